@@ -1,0 +1,135 @@
+// Package codec holds the primitives from which every wire and disk format is built.
+//
+// Encoders append to a slice. A Reader remembers its first error and returns zeroes from
+// then on, so a decoder reads all its fields and checks once at the end.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that no encoder could have produced.
+var ErrMalformed = errors.New("malformed or truncated record")
+
+// AppendUint appends a number that is usually small.
+func AppendUint[T ~uint64 | ~uint32 | ~uint8 | ~int](b []byte, v T) []byte {
+	return binary.AppendUvarint(b, uint64(v))
+}
+
+// AppendInt appends a number that may be negative.
+func AppendInt[T ~int64 | ~int32](b []byte, v T) []byte { return binary.AppendVarint(b, int64(v)) }
+
+// AppendFixed appends a number whose bits are all significant, such as a random id.
+func AppendFixed[T ~uint64](b []byte, v T) []byte {
+	return binary.LittleEndian.AppendUint64(b, uint64(v))
+}
+
+// AppendBytes appends a length and then the bytes.
+func AppendBytes[T ~[]byte | ~string](b []byte, v T) []byte {
+	return append(AppendUint(b, len(v)), v...)
+}
+
+// AppendBool appends one byte.
+func AppendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Reader decodes what the Append functions encode. It never allocates or panics.
+type Reader struct {
+	rest []byte
+	bad  bool
+}
+
+// NewReader returns a Reader of b.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Require marks the input as malformed unless ok.
+func (r *Reader) Require(ok bool) {
+	if !ok {
+		r.rest, r.bad = nil, true
+	}
+}
+
+// More reports whether there is input left and all has been well so far.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Err reports whether any read has failed.
+func (r *Reader) Err() error {
+	if r.bad {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Finish is Err for a caller that expects to have read everything.
+func (r *Reader) Finish() error {
+	r.Require(!r.More())
+	return r.Err()
+}
+
+// Uint reads what AppendUint wrote.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	r.Require(n > 0)
+	r.take(max(n, 0))
+	return v
+}
+
+// UintUpTo is Uint for a number that must not exceed limit.
+func (r *Reader) UintUpTo(limit int) int {
+	v := r.Uint()
+	if r.Require(v <= uint64(limit)); r.bad {
+		return 0
+	}
+	return int(v)
+}
+
+// Count reads the length of a list whose items take at least itemBytes each. The result
+// is safe to allocate: it is bounded by the input that remains.
+func (r *Reader) Count(itemBytes int) int { return r.UintUpTo(len(r.rest) / itemBytes) }
+
+// Int reads what AppendInt wrote.
+func (r *Reader) Int() int64 {
+	v, n := binary.Varint(r.rest)
+	r.Require(n > 0)
+	r.take(max(n, 0))
+	return v
+}
+
+// Fixed reads what AppendFixed wrote.
+func (r *Reader) Fixed() uint64 {
+	if b := r.take(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.UintUpTo(1) == 1 }
+
+// Bytes reads what AppendBytes wrote. The result aliases the input.
+func (r *Reader) Bytes() []byte { return r.take(r.Count(1)) }
+
+// Text is Bytes, copied into a string.
+func (r *Reader) Text() string { return string(r.Bytes()) }
+
+func (r *Reader) take(n int) []byte {
+	if r.Require(n <= len(r.rest)); r.bad {
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}

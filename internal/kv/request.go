@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Op is an atomic operation on the keys of one ensemble.
+type Op interface {
+	// Run reads and writes through tx and keeps its result for itself. It may be called
+	// several times, on any goroutine and under locks, so it must not block and must start
+	// afresh each time. Only the last call counts, and only if the outcome is Done.
+	Run(tx *Txn)
+}
+
+// Outcome says what became of a request.
+type Outcome uint8
+
+// Only after Done and Unknown can a request have had an effect.
+const (
+	// Done means that the last Run is committed, and its result may be shown.
+	Done Outcome = iota
+	// Moved means that another node leads the ensemble, or is about to.
+	Moved
+	// Electing means that the ensemble had no leader with a lease in time.
+	Electing
+	// Overloaded means that too much was waiting already.
+	Overloaded
+	// Late means that the request's deadline passed, or that it sat out a pause of this node.
+	Late
+	// NoQuorum means that too few of the ensemble's peers can be reached.
+	NoQuorum
+	// Full means that the write would grow a store that has no room.
+	Full
+	// TooLarge means that the write exceeds MaxWriteBytes.
+	TooLarge
+	// Unknown means that the write started but did not commit in time. It has either
+	// taken effect or never will by the time any later read of its keys succeeds.
+	Unknown
+)
+
+// Request is an Op on its way through an ensemble.
+type Request struct {
+	Op Op
+	// StartBy, unless zero, is the time on this node's clock after which Op must not write.
+	StartBy mono.Time
+	// Finish is called exactly once, perhaps before the submission returns, perhaps under
+	// locks. It must not block or submit. The leader is set for Moved.
+	Finish func(outcome Outcome, leader quorum.NodeID)
+}

@@ -1,0 +1,152 @@
+package kv
+
+import "bytes"
+
+// Basis is what a leader lends to a transaction.
+type Basis struct {
+	// Keys includes writes that are not committed yet.
+	Keys *Table
+	// Erasures dates the absence of keys.
+	Erasures *Erasures
+	// Next is the seq that the transaction's write will get.
+	Next Seq
+	// Now is the time of day, or zero if this node's clock cannot be trusted.
+	Now Wall
+	// Inherited is the last seq that another clock may have stamped. Such keys get Grace.
+	Inherited Seq
+}
+
+// Grace is how much longer a key lives when another clock stamped its expiry. Two trusted
+// clocks differ by less, so a hold never ends early.
+const Grace Wall = 600_000
+
+// Ended reports whether e has expired. Now must be set.
+func (b *Basis) Ended(e Entry) bool {
+	if e.Version <= b.Inherited {
+		return e.Expiry != 0 && b.Now-Grace >= e.Expiry
+	}
+	return e.Expiry != 0 && b.Now >= e.Expiry
+}
+
+// Erasures remembers the seq of the last delete in each of a few classes of keys. With no
+// tombstones, this is how a leader knows that a key's absence is not committed yet.
+type Erasures [64]Seq
+
+// Of returns the seq at or after the last delete of key.
+func (e *Erasures) Of(key []byte) *Seq { return &e[Hash(key)%uint64(len(e))] }
+
+// Txn collects what an Op reads and writes. It changes nothing itself: the leader applies
+// its changes as one write, and shows its result once everything it read is committed.
+// A Txn is reused through Begin.
+type Txn struct {
+	basis      Basis
+	changes    []Entry
+	index      map[string]int // of changes, once there are too many to search
+	depends    Seq
+	needsClock bool
+}
+
+const searchLimit = 16
+
+// Begin empties tx and points it at a leader's state.
+func (tx *Txn) Begin(b Basis) {
+	clear(tx.changes)
+	*tx = Txn{basis: b, changes: tx.changes[:0]}
+}
+
+// Get returns a key's entry, as this transaction has left it so far. An expired key is
+// absent and is deleted, so that nobody sees it free before that is committed. The entry's
+// slices stay valid for ever.
+func (tx *Txn) Get(key []byte) (Entry, bool) {
+	if i := tx.find(key); i >= 0 {
+		return tx.changes[i], !tx.changes[i].Deletes()
+	}
+	e, ok := tx.basis.Keys.Get(key)
+	if !ok {
+		tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
+		return Entry{}, false
+	}
+	tx.depends = max(tx.depends, e.Version)
+	if e.Expiry != 0 && tx.Now() != 0 && tx.basis.Ended(e) {
+		tx.change(Entry{Key: key})
+		return Entry{}, false
+	}
+	return e, true
+}
+
+// Stamp returns a number that differs between two transactions if the key was written
+// between them, even if it is absent in both. For an absent key it may also differ needlessly.
+func (tx *Txn) Stamp(key []byte) Seq {
+	if e, ok := tx.Get(key); ok {
+		return e.Version
+	}
+	const absent = 1 << 63
+	if tx.find(key) >= 0 {
+		return absent | tx.basis.Next
+	}
+	return absent | *tx.basis.Erasures.Of(key)
+}
+
+// Set writes a key. The slices must stay unchanged until the request finishes.
+func (tx *Txn) Set(key, value []byte, expiry Wall) {
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry})
+}
+
+// Delete removes a key, and reports whether it was there.
+func (tx *Txn) Delete(key []byte) bool {
+	_, ok := tx.Get(key)
+	if ok {
+		tx.change(Entry{Key: key})
+	}
+	return ok
+}
+
+// Version returns the version that the keys set by this transaction will have.
+func (tx *Txn) Version() Seq { return tx.basis.Next }
+
+// Now returns the time of day. Call it only when the result matters: on a node whose clock
+// is not trusted it returns zero, and the run is thrown away.
+func (tx *Txn) Now() Wall {
+	tx.needsClock = true
+	return tx.basis.Now
+}
+
+// Changes returns the transaction's write, at most one change for each key.
+func (tx *Txn) Changes() []Entry { return tx.changes }
+
+// Depends returns the seq that must be committed before the result may be shown.
+func (tx *Txn) Depends() Seq { return tx.depends }
+
+// Valid reports whether the run had everything that it asked for.
+func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }
+
+func (tx *Txn) find(key []byte) int {
+	if tx.index != nil {
+		if i, ok := tx.index[string(key)]; ok {
+			return i
+		}
+		return -1
+	}
+	for i := range tx.changes {
+		if bytes.Equal(tx.changes[i].Key, key) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (tx *Txn) change(e Entry) {
+	if i := tx.find(e.Key); i >= 0 {
+		tx.changes[i] = e
+		return
+	}
+	tx.changes = append(tx.changes, e)
+	if tx.index == nil && len(tx.changes) > searchLimit {
+		tx.index = make(map[string]int)
+	}
+	if tx.index != nil {
+		for i := len(tx.index); i < len(tx.changes); i++ {
+			tx.index[string(tx.changes[i].Key)] = i
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package meta
+
+import (
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// MaxNodes bounds the lists of nodes in messages.
+const MaxNodes = 1 << 14
+
+// Report is what a node tells the root. Reports may be lost, repeated or late: a node
+// keeps sending one until its metadata shows the effect, and sends none when all is well.
+type Report struct {
+	// Leads lists the ensembles that the node leads and whose records are out of date.
+	Leads []Lead
+	// Silent lists the neighbours that it cannot hear and that are not yet recorded as down.
+	Silent quorum.List
+	// Lost lists the nodes that it knows to be gone for good and that are not yet recorded so.
+	Lost quorum.List
+}
+
+// Lead is a leader's report on one ensemble.
+type Lead struct {
+	Ensemble quorum.EnsembleID
+	Epoch    quorum.Epoch
+	// Installed is the version of the joint view that is installed, or zero.
+	Installed quorum.Version
+}
+
+// Empty reports whether there is nothing to tell.
+func (r Report) Empty() bool { return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 }
+
+// Append encodes r.
+func (r Report) Append(b []byte) []byte {
+	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
+	for _, l := range r.Leads {
+		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
+	}
+	return b
+}
+
+// ReadReport decodes what Report.Append wrote.
+func ReadReport(r *codec.Reader) Report {
+	const smallestLead = 19
+	rep := Report{Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
+	for range r.Count(smallestLead) {
+		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint())})
+	}
+	return rep
+}

@@ -1,0 +1,67 @@
+package quorum
+
+import "math/bits"
+
+// Set is a set of a view's members: bit i stands for View.Members()[i].
+type Set uint32
+
+// Has reports whether member i is in s.
+func (s Set) Has(i int) bool { return s&(1<<i) != 0 }
+
+// With returns s and member i.
+func (s Set) With(i int) Set { return s | 1<<i }
+
+func (s Set) size() int { return bits.OnesCount32(uint32(s)) }
+
+// Rule decides which sets of members are quorums of one view. The zero Rule accepts none.
+type Rule struct{ old, new Set }
+
+// Rule returns the quorum rule of v.
+func (v View) Rule() Rule {
+	var r Rule
+	for i, id := range v.Members() {
+		if v.Old.Has(id) {
+			r.old = r.old.With(i)
+		}
+		if v.New.Has(id) {
+			r.new = r.new.With(i)
+		}
+	}
+	return r
+}
+
+// Met reports whether the given proven peers are a majority of every list. This is the
+// only quorum for writes, leases, installs and proving (F2).
+func (r Rule) Met(proven Set) bool {
+	return r != Rule{} && majority(r.old, proven) && majority(r.new, proven)
+}
+
+// Installed reports whether the root may finish a joint view: a quorum has acknowledged
+// the leader under it, and so has every added peer, proven or not (F4, F11).
+func (r Rule) Installed(acknowledged, proven Set) bool {
+	return r.new != 0 && r.Met(proven) && r.new&^r.old&^acknowledged == 0
+}
+
+// Votes are the promises, or the confirmations, that a candidate has gathered.
+type Votes struct {
+	// Given is every peer that voted; Proven and Marked say what each reported.
+	Given, Proven, Marked Set
+	// Lost is the peers that are known to be gone for good. One that has not voted counts
+	// as an empty disk that did.
+	Lost Set
+}
+
+// Elects reports whether the votes are a quorum for an election. A list without a proven
+// majority is also satisfied by all of its peers, since at most a minority of them can hold
+// an old disk. Too many empty disks mean that this no longer holds, except in a list that is
+// only now being filled (F10).
+func (r Rule) Elects(v Votes) bool {
+	unanimous := func(list Set) bool { return list&^v.Given&^v.Lost == 0 && majority(list, v.Given) }
+	proven := v.Given & v.Proven
+	return r != Rule{} &&
+		(majority(r.old, proven) || unanimous(r.old) && majority(r.old, v.Given&v.Marked)) &&
+		(majority(r.new, proven) || unanimous(r.new))
+}
+
+// majority holds trivially for a list that the view does not have.
+func majority(list, of Set) bool { return list == 0 || 2*(list&of).size() > list.size() }

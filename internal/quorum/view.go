@@ -1,0 +1,111 @@
+// Package quorum defines who belongs to an ensemble and how many of them are enough.
+//
+// The F and A numbers in comments, here and in the packages above, refer to the flaws
+// listed in docs/protocol.md.
+package quorum
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/codec"
+)
+
+// MaxPeers is the longest member list.
+const MaxPeers = 9
+
+// MaxGeneration keeps versions below 2^53; see View.Generation.
+const MaxGeneration = 1<<10 - 1
+
+// List is a member list. Its order carries no meaning for safety. Lists are shared
+// between goroutines and never modified.
+type List []NodeID
+
+// Has reports whether id is in the list.
+func (l List) Has(id NodeID) bool { return slices.Contains(l, id) }
+
+// Append encodes l.
+func (l List) Append(b []byte) []byte {
+	b = codec.AppendUint(b, len(l))
+	for _, id := range l {
+		b = codec.AppendFixed(b, id)
+	}
+	return b
+}
+
+// ReadList decodes a list of at most limit distinct nodes.
+func ReadList(r *codec.Reader, limit int) List {
+	n := r.Count(8)
+	if r.Require(n <= limit); n == 0 || n > limit {
+		return nil
+	}
+	l := make(List, 0, n)
+	for range n {
+		id := NodeID(r.Fixed())
+		r.Require(id != 0 && !l.Has(id))
+		l = append(l, id)
+	}
+	return l
+}
+
+// Version numbers an ensemble's views in the order in which the root decided them.
+type Version uint64
+
+// View is an ensemble's membership. The root takes it from stable(old) to joint(old, new)
+// and on to stable(new), or back to stable(old). An ensemble starts as joint(nobody, new).
+type View struct {
+	Version Version
+	// Old is the list of a stable view, and the outgoing list of a joint one.
+	Old List
+	// New is the incoming list of a joint view, and empty in a stable one.
+	New List
+	// Generation is the high bits of every seq written under this view. It rises when data
+	// is restored or given up, so that versions handed out before are never used again.
+	Generation uint32
+}
+
+// Joint reports whether a change of membership is under way.
+func (v View) Joint() bool { return len(v.New) > 0 }
+
+// Founding reports whether v is joint(nobody, new), under which no client is served.
+func (v View) Founding() bool { return len(v.Old) == 0 }
+
+// Has reports whether id is in any list of the view.
+func (v View) Has(id NodeID) bool { return v.Old.Has(id) || v.New.Has(id) }
+
+// Members returns each node of the view once: the old list, then those being added.
+func (v View) Members() List {
+	members := slices.Clip(v.Old)
+	for _, id := range v.New {
+		if !v.Old.Has(id) {
+			members = append(members, id)
+		}
+	}
+	return members
+}
+
+// Begin returns the joint view that starts a change from stable v to next.
+func (v View) Begin(next List) View {
+	return View{Version: v.Version + 1, Old: v.Old, New: next, Generation: v.Generation}
+}
+
+// Finish returns the stable view that completes joint v. The root may decide it only
+// once a leader has reported v installed.
+func (v View) Finish() View {
+	return View{Version: v.Version + 1, Old: v.New, Generation: v.Generation}
+}
+
+// Abort returns the stable view that abandons joint v, which must not be founding.
+func (v View) Abort() View { return View{Version: v.Version + 1, Old: v.Old, Generation: v.Generation} }
+
+// Append encodes v.
+func (v View) Append(b []byte) []byte {
+	return v.New.Append(v.Old.Append(codec.AppendUint(codec.AppendUint(b, v.Version), v.Generation)))
+}
+
+// ReadView decodes what View.Append wrote.
+func ReadView(r *codec.Reader) View {
+	v := View{Version: Version(r.Uint()), Generation: uint32(r.UintUpTo(MaxGeneration))}
+	v.Old, v.New = ReadList(r, MaxPeers), ReadList(r, MaxPeers)
+	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0)
+	return v
+}

@@ -1,0 +1,53 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Client is what an application or an operator needs to reach a cluster. The zero Client
+// reaches one that runs without security.
+type Client struct {
+	TLS      *tls.Config
+	Password string
+}
+
+// LoadClient reads a client's credentials. Either file may be left out; without
+// passwordFile the password comes from TUTTI_PASSWORD.
+func LoadClient(caFile, passwordFile string) (Client, error) {
+	password, err := loadPassword(passwordFile, "TUTTI_PASSWORD")
+	if err != nil || caFile == "" {
+		return Client{Password: password}, err
+	}
+	authority, err := loadAuthority(caFile)
+	if err != nil {
+		return Client{}, err
+	}
+	return Client{TLS: &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}, Password: password}, nil
+}
+
+func loadPassword(file, variable string) (string, error) {
+	if file == "" {
+		return os.Getenv(variable), nil
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return "", fmt.Errorf("reading a password: %w", err)
+	}
+	return strings.TrimSpace(string(text)), nil
+}
+
+func loadAuthority(file string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("reading the certificate authority: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate: give the ca.crt that `tutti certs` made", file)
+	}
+	return pool, nil
+}

@@ -36,6 +36,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
 	cmd.AddCommand(
+		certsCommand(),
 		versionCommand(),
 	)
 	return cmd

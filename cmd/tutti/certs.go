@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/auth"
+)
+
+func certsCommand() *cobra.Command {
+	var (
+		dir   string
+		hosts []string
+		days  uint16
+	)
+	cmd := &cobra.Command{
+		Use:   "certs",
+		Short: "Make the certificates and passwords of a cluster",
+		Long: `Make a certificate authority, a certificate for nodes, and a password for each role.
+
+An authority and passwords that are already in the directory are kept, so running
+this again renews the nodes' certificate, or makes one for other hosts.`,
+		Example: "  tutti certs --dir credentials --hosts '*.tutti.example.com'",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := auth.Generate(dir, hosts, time.Duration(days)*24*time.Hour); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), `%[1]s now holds the cluster's credentials.
+  nodes         everything but ca.key; tutti serve --credentials %[1]s
+  operators     --ca %[1]s/ca.crt --password-file %[1]s/admin.password
+  applications  ca.crt, and write.password or read.password
+  nobody        ca.key: it makes new nodes, so keep it off the cluster
+`, dir)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "credentials", "`directory` to write to")
+	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "names, wildcards and IP addresses that the nodes advertise")
+	cmd.Flags().Uint16Var(&days, "days", 730, "how long the nodes' certificate lasts")
+	return cmd
+}

@@ -1,0 +1,96 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const authorityLife = 10 * 365 * 24 * time.Hour
+
+// Generate fills dir with a cluster's credentials: an authority, a password for each role,
+// and a node's certificate for the given hosts. It keeps an authority and passwords that
+// are already there, so running it again renews the node's certificate or makes another's.
+func Generate(dir string, hosts []string, life time.Duration) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	authority, err := ensureAuthority(dir)
+	if err != nil {
+		return err
+	}
+	for role := Read; role <= Admin; role++ {
+		if _, err := os.Stat(role.passwordFile(dir)); errors.Is(err, os.ErrNotExist) {
+			if err := os.WriteFile(role.passwordFile(dir), []byte(rand.Text()+"\n"), 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	node := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Tutti node", OrganizationalUnit: []string{nodeUnit}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			node.IPAddresses = append(node.IPAddresses, ip)
+		} else {
+			node.DNSNames = append(node.DNSNames, host)
+		}
+	}
+	return issue(node, life, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
+}
+
+func ensureAuthority(dir string) (tls.Certificate, error) {
+	certFile, keyFile := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
+	if _, err := os.Stat(certFile); errors.Is(err, os.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject:  pkix.Name{CommonName: "Tutti authority " + rand.Text()[:8]},
+			KeyUsage: x509.KeyUsageCertSign,
+			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}
+		if err := issue(template, authorityLife, nil, certFile, keyFile); err != nil {
+			return tls.Certificate{}, err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return authority, fmt.Errorf("%w; run this where %s is kept, or use an empty directory for a new cluster", err, authorityKeyFile)
+	}
+	return authority, nil
+}
+
+// issue writes a new key and its certificate, which signs itself if signer is nil.
+func issue(template *x509.Certificate, life time.Duration, signer *tls.Certificate, certFile, keyFile string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	// An hour's head start allows for clocks that are behind this one.
+	template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(life)
+	certBytes, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	keyBytes, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certBytes}), 0o644)
+}

@@ -1,0 +1,159 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The files in a directory of credentials. Each role also has a file, ROLE.password.
+const (
+	authorityFile    = "ca.crt"
+	authorityKeyFile = "ca.key"
+	nodeFile         = "node.crt"
+	nodeKeyFile      = "node.key"
+)
+
+// nodeUnit is the organisational unit that makes a certificate a node's. The authority may
+// sign others, for applications say, and they open no peer port.
+const nodeUnit = "tutti-node"
+
+func (r Role) passwordFile(dir string) string { return filepath.Join(dir, r.String()+".password") }
+
+// Node is a node's credentials. The zero Node has none, and lets everyone do everything.
+type Node struct {
+	authority   *x509.CertPool
+	certificate tls.Certificate
+	digests     map[Role][sha256.Size]byte
+}
+
+// LoadNode reads the credentials in dir, which may be empty. A role's password that has no
+// file there comes from TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD or TUTTI_ADMIN_PASSWORD.
+func LoadNode(dir string) (Node, error) {
+	var n Node
+	if err := n.loadPasswords(dir); err != nil {
+		return Node{}, err
+	}
+	if _, ok := n.digests[Admin]; !ok && (dir != "" || n.HasPasswords()) {
+		return Node{}, errors.New("there is no admin password: put one in admin.password beside the certificates, or in TUTTI_ADMIN_PASSWORD")
+	}
+	if dir == "" {
+		return n, nil
+	}
+	var err error
+	if n.authority, err = loadAuthority(filepath.Join(dir, authorityFile)); err != nil {
+		return Node{}, err
+	}
+	if n.certificate, err = tls.LoadX509KeyPair(filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile)); err != nil {
+		return Node{}, fmt.Errorf("reading the node's certificate: %w", err)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(n.certificate.Certificate...))
+	if err == nil {
+		err = n.verifyNode(tls.ConnectionState{PeerCertificates: chain})
+	}
+	if err != nil {
+		return Node{}, fmt.Errorf("other nodes would refuse %s: %w; make a new one with `tutti certs`", filepath.Join(dir, nodeFile), err)
+	}
+	return n, nil
+}
+
+func (n *Node) loadPasswords(dir string) error {
+	n.digests = map[Role][sha256.Size]byte{}
+	for role := Read; role <= Admin; role++ {
+		file := role.passwordFile(dir)
+		if _, err := os.Stat(file); dir == "" || errors.Is(err, os.ErrNotExist) {
+			file = ""
+		}
+		password, err := loadPassword(file, "TUTTI_"+strings.ToUpper(role.String())+"_PASSWORD")
+		if err != nil {
+			return err
+		}
+		if password == "" {
+			continue
+		}
+		if other := n.Authenticate("", password); other != None {
+			return fmt.Errorf("the %s and %s passwords are the same: give each role its own", other, role)
+		}
+		n.digests[role] = sha256.Sum256([]byte(password))
+	}
+	return nil
+}
+
+// HasPasswords reports whether callers must authenticate.
+func (n Node) HasPasswords() bool { return len(n.digests) > 0 }
+
+// HasTLS reports whether the node has a certificate. It then has passwords too.
+func (n Node) HasTLS() bool { return n.authority != nil }
+
+// Expiry returns when the node's certificate ends. The node must have one.
+func (n Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
+
+// Authenticate returns the role that a password grants. The user, if there is one, must be
+// that role's name or Redis's "default".
+func (n Node) Authenticate(user, password string) Role {
+	given, granted := sha256.Sum256([]byte(password)), None
+	for role, digest := range n.digests {
+		if subtle.ConstantTimeCompare(given[:], digest[:]) == 1 {
+			granted = role
+		}
+	}
+	if user != "" && user != "default" && user != granted.String() {
+		return None
+	}
+	return granted
+}
+
+// PublicTLS is for the listeners of clients and of HTTP. It is nil without a certificate.
+func (n Node) PublicTLS() *tls.Config {
+	if !n.HasTLS() {
+		return nil
+	}
+	return &tls.Config{Certificates: []tls.Certificate{n.certificate}, MinVersion: tls.VersionTLS12}
+}
+
+// PeerTLS is for both ends of a connection between nodes. It is nil without a certificate.
+func (n Node) PeerTLS() *tls.Config {
+	if !n.HasTLS() {
+		return nil
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{n.certificate},
+		MinVersion:   tls.VersionTLS13,
+		ClientAuth:   tls.RequireAnyClientCert,
+		// Each end asks whether the other is a node, not what its host is called. So verifyNode
+		// replaces the library's check, and runs on every handshake.
+		InsecureSkipVerify:     true,
+		VerifyConnection:       n.verifyNode,
+		SessionTicketsDisabled: true,
+	}
+}
+
+func (n Node) verifyNode(c tls.ConnectionState) error {
+	if len(c.PeerCertificates) == 0 {
+		return errors.New("no certificate")
+	}
+	leaf := c.PeerCertificates[0]
+	options := x509.VerifyOptions{
+		Roots:         n.authority,
+		Intermediates: x509.NewCertPool(),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, cert := range c.PeerCertificates[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return err
+	}
+	if !slices.Contains(leaf.Subject.OrganizationalUnit, nodeUnit) {
+		return fmt.Errorf("the certificate of %q is not a node's: it lacks OU=%s", leaf.Subject.CommonName, nodeUnit)
+	}
+	return nil
+}

@@ -1,0 +1,255 @@
+// Package store is a node's disk: an ordered map of bytes on Pebble, read once at start and
+// from then on only written, in atomic, synced batches.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrInUse means that another store has the directory open.
+	ErrInUse = errors.New("data directory is in use")
+	// ErrCorrupt means that the directory no longer holds everything that was committed to it.
+	ErrCorrupt = errors.New("data directory is corrupt")
+)
+
+// The caller's keys are stored after this byte, which keeps them apart from the tally.
+const dataPrefix = 'd'
+
+// Options are the surroundings of a Store. The zero value means the real disk and no log.
+type Options struct {
+	FS  vfs.FS
+	Log *slog.Logger
+}
+
+// Store is an open data directory. After its first failure it does nothing more: see fuse.
+type Store struct {
+	dir     string
+	fs      vfs.FS
+	fuse    *fuse
+	lock    *pebble.Lock
+	db      *pebble.DB
+	witness vfs.File
+	commits uint64
+}
+
+// Open opens the store in dir, or creates one if there has never been one.
+func Open(dir string, o Options) (*Store, error) {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{dir: dir, fs: o.FS, fuse: newFuse(o.Log)}
+	if err := makeDir(s.fs, dir); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	var err error
+	if s.lock, err = pebble.LockDirectory(dir, s.fs); err != nil {
+		if errors.As(err, new(*fs.PathError)) {
+			return nil, fmt.Errorf("lock data directory: %w", err)
+		}
+		return nil, fmt.Errorf("%w: %s: stop the node that is running there, or give this one a directory of its own (%v)",
+			ErrInUse, dir, err)
+	}
+	if err := s.fuse.run(s.load); err != nil {
+		return nil, errors.Join(s.unreadable(err), s.lock.Close())
+	}
+	return s, nil
+}
+
+// makeDir syncs every parent, or a power cut could take the new directory and all that is in it.
+func makeDir(disk vfs.FS, dir string) error {
+	parent := disk.PathDir(dir)
+	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(disk, parent); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(disk, parent)
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+func (s *Store) load() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	o := s.tuning()
+	for _, name := range names {
+		o.ErrorIfNotExists = o.ErrorIfNotExists || name == witnessName || strings.HasSuffix(name, ".sst")
+	}
+	if s.db, err = pebble.Open(s.dir, o); err != nil {
+		return err
+	}
+	if err := s.audit(); err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	return nil
+}
+
+// tuning suits a store that is never read while it runs: no filters, next to no cache, and
+// a deep level 0, which slows only reads and saves rewriting.
+func (s *Store) tuning() *pebble.Options {
+	o := &pebble.Options{
+		// Naming a filesystem also turns off Pebble's disk-health tickers.
+		FS:                          fusedFS{s.fs, s.fuse},
+		Lock:                        s.lock,
+		Logger:                      s.fuse,
+		EventListener:               s.fuse.listener(),
+		Merger:                      tallyMerger,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   1 << 20,
+		MemTableSize:                16 << 20,
+		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       16,
+		L0StopWritesThreshold:       1000,
+		LBaseMaxBytes:               512 << 20,
+	}
+	o.TargetFileSizes[0] = 16 << 20
+	o.Levels[0].BlockSize = 32 << 10
+	o.Experimental.FileCacheShards = 1
+	// The default scheduler wakes ten times a second in case the number of compactions
+	// allowed has changed. Here it is always one. This is the same scheduler without the ticker.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return o
+}
+
+// unreadable explains a failure to read the store. Pebble does not mark every kind of damage
+// as such, so whatever the operating system is not to blame for counts.
+func (s *Store) unreadable(err error) error {
+	if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("open data directory %s: %w", s.dir, err)
+	}
+	return fmt.Errorf("%w: %s: %v; move it aside and start the node with an empty one, which its peers will refill",
+		ErrCorrupt, s.dir, err)
+}
+
+// Scan visits everything in key order, until visit fails. The slices are valid during the call.
+func (s *Store) Scan(visit func(key, value []byte) error) error {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{dataPrefix}, UpperBound: []byte{dataPrefix + 1}})
+	if err != nil {
+		return s.unreadable(err)
+	}
+	var stopped error
+	for ok := it.First(); ok; ok = it.Next() {
+		var value []byte
+		if value, err = it.ValueAndErr(); err != nil {
+			break
+		}
+		if stopped = visit(it.Key()[1:], value); stopped != nil {
+			break
+		}
+	}
+	if err = errors.Join(err, it.Close()); err != nil {
+		return s.unreadable(err)
+	}
+	return stopped
+}
+
+// Batch is a list of changes, which take effect in order and all together. Its methods
+// copy their arguments and do no I/O.
+type Batch struct {
+	changes *pebble.Batch
+}
+
+// NewBatch returns an empty batch.
+func (s *Store) NewBatch() *Batch { return &Batch{s.db.NewBatch()} }
+
+// Set gives a key a value.
+func (b *Batch) Set(key, value []byte) {
+	op := b.changes.SetDeferred(1+len(key), len(value))
+	putKey(op.Key, key)
+	copy(op.Value, value)
+}
+
+// Delete removes a key.
+func (b *Batch) Delete(key []byte) { putKey(b.changes.DeleteDeferred(1+len(key)).Key, key) }
+
+// DeleteRange removes every key at or after from and before to.
+func (b *Batch) DeleteRange(from, to []byte) {
+	op := b.changes.DeleteRangeDeferred(1+len(from), 1+len(to))
+	putKey(op.Key, from)
+	putKey(op.Value, to)
+}
+
+// Len returns the size of the batch in bytes, which is zero if it has no changes.
+func (b *Batch) Len() int {
+	if b.changes.Empty() {
+		return 0
+	}
+	return b.changes.Len()
+}
+
+func putKey(stored, key []byte) {
+	stored[0] = dataPrefix
+	copy(stored[1:], key)
+}
+
+// Commit makes a batch durable, and uses it up. Only one call may run at a time. After an
+// error the batch may or may not be on disk, and every later call fails too.
+func (s *Store) Commit(b *Batch) error {
+	err := s.fuse.run(func() error {
+		s.commits++
+		if err := b.changes.Merge(tallyKey, tally{count: 1, last: s.commits}.encode(), nil); err != nil {
+			return err
+		}
+		if err := b.changes.Commit(pebble.Sync); err != nil {
+			return err
+		}
+		return errors.Join(s.testify(), b.changes.Close())
+	})
+	if err != nil {
+		return fmt.Errorf("write to %s: %w; check the disk and its free space, then restart the node", s.dir, err)
+	}
+	return nil
+}
+
+// FreeBytes returns the room left on the store's filesystem.
+func (s *Store) FreeBytes() (uint64, error) {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	return usage.AvailBytes, err
+}
+
+// DiskBytes returns the size of the store's files. It takes none of Pebble's locks, which
+// a failed store holds for ever.
+func (s *Store) DiskBytes() uint64 {
+	var total uint64
+	names, _ := s.fs.List(s.dir)
+	for _, name := range names {
+		if info, err := s.fs.Stat(s.fs.PathJoin(s.dir, name)); err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}
+
+// Close releases the directory. A store that has failed returns its failure instead, and
+// keeps the directory locked until the process ends.
+func (s *Store) Close() error {
+	err := s.fuse.run(func() error {
+		return errors.Join(s.db.Close(), s.witness.Sync(), s.witness.Close(), s.lock.Close())
+	})
+	s.fuse.blow(fs.ErrClosed)
+	return err
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// readBufferBytes is all the buffer that a quiet connection holds.
+const readBufferBytes = 4 << 10
+
+// A conn is a connection whose handshake is done.
+type conn struct {
+	link    *link
+	stream  net.Conn
+	dialled bool // by this node
+	opened  time.Time
+	used    atomic.Bool // since the last check for idleness
+	closed  atomic.Bool
+}
+
+// read delivers frames until the connection ends.
+func (c *conn) read() {
+	t, peer := c.link.t, c.link.peer
+	t.connections.Add(1)
+	defer t.connections.Add(-1)
+	defer c.close()
+	defer context.AfterFunc(t.ctx, c.close)()
+	c.closeWhenIdle()
+
+	// An accepted connection is written to only once it has carried a frame. A node that
+	// wakes from a pause finds many that their diallers gave up long ago.
+	offered := c.dialled
+	deliver := func(payload []byte) {
+		// A removed node must dial again, and is then told why it was cut off.
+		if t.isRemoved(peer) {
+			c.close()
+			return
+		}
+		if !offered {
+			offered = true
+			c.link.adopt(c)
+		}
+		c.used.Store(true)
+		t.receivedFrames.Add(1)
+		t.receivedBytes.Add(uint64(headerBytes + len(payload)))
+		t.cfg.Receive(peer, payload)
+	}
+	in := bufio.NewReaderSize(c.stream, readBufferBytes)
+	var err error
+	for err == nil && !c.closed.Load() {
+		err = readFrame(in, deliver)
+	}
+	if errors.Is(err, errDamaged) {
+		t.damaged.Add(1)
+		t.cfg.Log.Warn("closed a connection that delivered damaged data", "node", c.link.name(), "lane", c.link.lane)
+	}
+}
+
+// write sends a frame and releases it.
+func (c *conn) write(f *frame) {
+	defer f.release()
+	t := c.link.t
+	c.used.Store(true)
+	n, err := c.stream.Write(f.seal())
+	t.sentBytes.Add(uint64(n))
+	if err != nil {
+		t.dropped.Add(uint64(f.payloads))
+		c.close()
+		return
+	}
+	t.sentFrames.Add(1)
+}
+
+func (c *conn) closeWhenIdle() {
+	time.AfterFunc(c.link.t.idleAfter, func() {
+		if c.used.Swap(false) {
+			c.closeWhenIdle()
+		} else {
+			c.close()
+		}
+	})
+}
+
+func (c *conn) close() {
+	c.closed.Store(true)
+	c.link.forget(c)
+	socket(c.stream).Close()
+}
+
+// socket returns the connection beneath any wrappers. Closing it never waits, as closing
+// TLS can; frames have lengths, so nobody needs TLS to say goodbye.
+func socket(c net.Conn) net.Conn {
+	for {
+		wrapper, ok := c.(interface{ NetConn() net.Conn })
+		if !ok {
+			return c
+		}
+		c = wrapper.NetConn()
+	}
+}

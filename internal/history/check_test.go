@@ -1,0 +1,203 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+func op(start, end time.Duration, outcome Outcome, keys ...Access) *Op {
+	return &Op{Start: start * ms, End: end * ms, Outcome: outcome, Keys: keys}
+}
+
+func (op *Op) at(version uint64) *Op {
+	op.Version = version
+	return op
+}
+
+func set(key, value string) Access { return Access{Key: key, Then: Set, Value: value} }
+func del(key string) Access        { return Access{Key: key, Then: Delete} }
+func incr(key, sum string) Access  { return Access{Key: key, Then: Add, Delta: 1, Value: sum} }
+
+func cas(key string, version uint64, value string) Access {
+	return Access{Key: key, If: VersionIs, IfVersion: version, Then: Set, Value: value}
+}
+
+func hold(key, value string, ttl time.Duration) Access {
+	return Access{Key: key, If: Absent, Then: Set, Value: value, TTL: ttl * ms}
+}
+
+func saw(key, value string) Access {
+	return Access{Key: key, Saw: Sight{Shows: Value, Present: value != "", Value: value}}
+}
+
+func sawAt(key, value string, version uint64) Access {
+	return Access{Key: key, Saw: SawEntry(value, version)}
+}
+
+func TestCheck(t *testing.T) {
+	for name, c := range map[string]struct {
+		ops    []*Op
+		broken []string
+	}{
+		"a sale": {ops: []*Op{
+			op(0, 2, Done, hold("a", "ann", 100), hold("b", "ann", 100)).at(4),
+			op(1, 3, Refused, cas("b", 0, "bob"), cas("c", 0, "bob")),
+			op(4, 5, Done, cas("a", 4, "sold"), cas("b", 4, "sold")).at(9),
+			op(5000, 5001, Done, sawAt("a", "sold", 9), sawAt("b", "sold", 9), sawAt("c", "", 0)),
+		}},
+		"reads that overlap a write": {ops: []*Op{
+			op(0, 9, Done, set("a", "x")), op(1, 2, Done, saw("a", "")), op(3, 4, Done, saw("a", "x")),
+		}},
+		"a read that goes back": {[]*Op{
+			op(0, 9, Done, set("a", "x")), op(1, 2, Done, saw("a", "x")), op(3, 4, Done, saw("a", "")),
+		}, []string{Linearizable}},
+		"a stale read": {[]*Op{
+			op(0, 1, Done, set("a", "x")), op(2, 3, Done, set("a", "y")), op(4, 5, Done, saw("a", "x")),
+		}, []string{Linearizable, NoLostHold}},
+		"a lost write": {[]*Op{
+			op(0, 1, Done, set("a", "x")), op(2, 3, Done, saw("a", "")),
+		}, []string{Linearizable, NoLostHold}},
+		"a value that nobody wrote": {[]*Op{op(2, 3, Done, saw("a", "x"))}, []string{Linearizable}},
+		"two winners at once": {[]*Op{
+			op(0, 5, Done, cas("a", 0, "ann")), op(1, 4, Done, cas("a", 0, "bob")),
+		}, []string{Linearizable, NoDoubleSale}},
+		"two winners of one version": {[]*Op{
+			op(0, 1, Done, set("a", "x")).at(3), op(2, 5, Done, cas("a", 3, "ann")), op(2, 5, Done, cas("a", 3, "bob")),
+		}, []string{Linearizable, NoDoubleSale}},
+		"two winners, with a release between": {ops: []*Op{
+			op(0, 1, Done, cas("a", 0, "ann")), op(2, 3, TimedOut, del("a")), op(4, 5, Done, cas("a", 0, "bob")),
+		}},
+		"a refusal for no reason": {[]*Op{op(0, 1, Refused, cas("a", 0, "ann"))}, []string{Linearizable}},
+		"a version used again": {[]*Op{
+			op(0, 1, Done, set("a", "x")).at(3), op(2, 3, Done, del("a")), op(4, 5, Done, set("a", "y")), op(6, 7, Done, sawAt("a", "y", 3)),
+		}, []string{Linearizable}},
+		"a version that changes by itself": {[]*Op{
+			op(0, 1, Done, set("a", "x")), op(2, 3, Done, sawAt("a", "x", 3)), op(4, 5, Done, sawAt("a", "x", 4)),
+		}, []string{Linearizable}},
+		"half of a timed-out group": {[]*Op{
+			op(0, 1, TimedOut, set("a", "x"), set("b", "x")), op(2, 3, Done, saw("a", "x")), op(4, 5, Done, saw("b", "")),
+		}, []string{AllOrNothing}},
+		"a torn read": {[]*Op{
+			op(0, 9, Done, set("a", "x"), set("b", "x")), op(2, 3, Done, saw("a", "x"), saw("b", "")),
+		}, []string{AllOrNothing}},
+		"a hold that ends": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(900, 901, Done, saw("a", "ann")), op(902, 903, Done, hold("a", "bob", 100)),
+		}},
+		"a hold that ends early": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(98, 99, Done, saw("a", "")),
+		}, []string{Linearizable, NoEarlyExpiry}},
+		"a hold that ends late": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(1102, 1103, Done, saw("a", "ann")),
+		}, []string{NoLateExpiry}},
+		"a hold that comes back": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(200, 201, Done, saw("a", "")), op(202, 203, Done, saw("a", "ann")),
+		}, []string{Linearizable}},
+		"a timer that survives the sale": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(2, 3, Done, set("a", "sold")), op(200, 201, Done, saw("a", "")),
+		}, []string{Linearizable, NoLostHold}},
+		"a timer that is kept": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 100)), op(2, 3, Done, Access{Key: "a", Then: Replace, Value: "x"}), op(200, 201, Done, saw("a", "")),
+		}},
+		"an error that applied": {[]*Op{
+			op(0, 1, NotApplied, set("a", "x")), op(2, 3, Done, saw("a", "x")),
+		}, []string{Linearizable, NeverApplied}},
+		"timeouts either way": {ops: []*Op{
+			op(0, 1, TimedOut, set("a", "x")), op(0, 1, TimedOut, set("b", "x")), op(2, 3, Done, saw("a", "x"), saw("b", "")),
+		}},
+		"a timeout that applies later": {[]*Op{
+			op(0, 1, TimedOut, set("a", "x")), op(2, 3, Done, saw("a", "")), op(4, 5, Done, saw("a", "x")),
+		}, []string{TimeoutsFinal}},
+		"an abandoned write that applies later": {ops: []*Op{
+			op(0, 1, Abandoned, set("a", "x")), op(2, 3, Done, saw("a", "")), op(4, 5, Done, saw("a", "x")),
+		}},
+		"a counter": {ops: []*Op{
+			op(0, 1, Done, incr("n", "1")), op(2, 3, TimedOut, incr("n", "")), op(4, 5, Done, incr("n", "3")),
+		}},
+		"an increment applied twice": {[]*Op{
+			op(0, 1, TimedOut, incr("n", "")), op(2, 3, Done, saw("n", "2")),
+		}, []string{Linearizable}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			verdicts := Check(c.ops, Options{})
+			var broken []string
+			for _, v := range verdicts {
+				if v.Broken > 0 {
+					broken = append(broken, v.Promise)
+				}
+			}
+			if !slices.Equal(broken, c.broken) {
+				t.Errorf("broken promises are %q, want %q\n%v", broken, c.broken, verdicts.Err())
+			}
+		})
+	}
+}
+
+func TestRunningOutOfTimeIsNoPass(t *testing.T) {
+	var ops []*Op
+	for i := range 40 {
+		ops = append(ops, op(0, 1, Done, set("a", fmt.Sprint(i))))
+	}
+	ops = append(ops, op(2, 3, Done, saw("a", "0")), op(4, 5, Done, saw("a", "1")))
+	if err := Check(ops, Options{Patience: 10 * ms}).Err(); err == nil || !strings.Contains(err.Error(), "ran out of time") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCheckRefusal(t *testing.T) {
+	outage := Outage{From: 100 * ms, To: 900 * ms, Lease: 500 * ms, Covers: func(key string) bool { return key == "a" }}
+	for _, c := range []struct {
+		op     *Op
+		broken int
+	}{
+		{op(99, 101, Done, set("a", "x")), 0},
+		{op(101, 102, Done, set("a", "x")), 1},
+		{op(101, 102, Done, set("b", "x")), 0},
+		{op(101, 800, TimedOut, set("a", "x")), 0},
+		{op(599, 601, Done, saw("a", "")), 0},
+		{op(601, 602, Done, saw("a", "")), 1},
+		{op(601, 602, Refused, cas("a", 1, "x")), 1},
+		{op(601, 901, Done, set("a", "x")), 0},
+	} {
+		if v := CheckRefusal([]*Op{c.op}, outage); v.Broken != c.broken {
+			t.Errorf("%v: %d violations, want %d", c.op, v.Broken, c.broken)
+		}
+	}
+}
+
+func TestCheckRecovery(t *testing.T) {
+	ops := []*Op{
+		op(0, 1, Done, set("fine", "x"), set("unread", "x")), op(2, 3, Done, saw("unread", "x")),
+		op(10, 11, Done, saw("fine", "x"), saw("stuck", "")),
+		op(10, 11, NotApplied, saw("unread", "")), op(12, 13, TimedOut, set("stuck", "x")),
+	}
+	if v := CheckRecovery(ops, 10*ms); v.Checked != 3 || v.Broken != 2 {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestViewLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		node   string
+		views  []View
+		broken int
+	}{
+		"the same":          {"n0", []View{{7, 2, "abc"}}, 0},
+		"newer":             {"n0", []View{{7, 3, "abd"}}, 0},
+		"another node lags": {"n1", []View{{7, 1, "ab"}}, 0},
+		"older":             {"n0", []View{{7, 1, "ab"}}, 1},
+		"gone":              {"n0", nil, 1},
+		"other lists":       {"n1", []View{{7, 2, "abd"}}, 1},
+	} {
+		var log ViewLog
+		log.Observe("n0", []View{{7, 2, "abc"}})
+		log.Observe(c.node, c.views)
+		if v := log.Verdict(); v.Broken != c.broken {
+			t.Errorf("%s: got %+v", name, v)
+		}
+	}
+}

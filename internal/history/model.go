@@ -1,0 +1,172 @@
+package history
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// cell is what the model knows of one key.
+type cell struct {
+	present bool
+	value   string
+	// version is the key's, or the one it last had. Not every answer tells it, so unless exact
+	// it is only a lower bound, until a read shows it.
+	version uint64
+	exact   bool
+	// A key with a timer may end from mayEnd on, and must be gone after mustEnd.
+	timer           bool
+	mayEnd, mustEnd time.Duration
+}
+
+// state has a cell for each key of a group.
+type state []cell
+
+// rules is the sequential specification of a group of keys. It is nondeterministic: timers
+// may or may not have fired, and unanswered writes may or may not have applied.
+type rules struct {
+	index map[string]int
+	// A key ends no more than early before its time, and no more than late after.
+	early, late time.Duration
+}
+
+func (r rules) model() porcupine.Model {
+	m := porcupine.NondeterministicModel{
+		Init:  func() []any { return []any{make(state, len(r.index))} },
+		Step:  func(s, op, _ any) []any { return r.step(s.(state), op.(*Op)) },
+		Equal: func(a, b any) bool { return slices.Equal(a.(state), b.(state)) },
+	}
+	return m.ToModel()
+}
+
+func (r rules) step(s state, op *Op) (next []any) {
+	if !op.Answered() {
+		next = append(next, s)
+	}
+	for _, s := range r.expiries(s, op) {
+		if r.run(s, op) {
+			next = append(next, s)
+		}
+	}
+	return next
+}
+
+// expiries returns a copy of s for each way that the timers of op's keys can stand.
+func (r rules) expiries(s state, op *Op) []state {
+	states := []state{slices.Clone(s)}
+	for _, a := range op.Keys {
+		i := r.index[a.Key]
+		if !s[i].timer || op.latest() < s[i].mayEnd {
+			continue
+		}
+		for _, ended := range states {
+			if op.Start <= s[i].mustEnd {
+				states = append(states, slices.Clone(ended))
+			}
+			ended[i] = cell{version: s[i].version}
+		}
+	}
+	return states
+}
+
+// run changes s as op would, and reports whether op's answer fits. An unanswered op is taken
+// to have applied.
+func (r rules) run(s state, op *Op) bool {
+	canFail := false
+	for i := range op.Keys {
+		a := &op.Keys[i]
+		c := &s[r.index[a.Key]]
+		if !c.show(a.Saw) {
+			return false
+		}
+		if op.Outcome == Refused {
+			canFail = canFail || c.canFail(a)
+		} else if !c.satisfy(a) || !r.change(c, a, op) {
+			return false
+		}
+	}
+	return op.Outcome != Refused || canFail
+}
+
+func (c *cell) show(s Sight) bool {
+	if s.Shows == 0 {
+		return true
+	}
+	if !s.Present || !c.present {
+		return s.Present == c.present
+	}
+	return (s.Shows&Value == 0 || s.Value == c.value) &&
+		(s.Shows&Timer == 0 || s.Timer == c.timer) &&
+		(s.Shows&Version == 0 || c.learn(s.Version))
+}
+
+// learn reports whether the key can have a version, which it has from then on.
+func (c *cell) learn(version uint64) bool {
+	ok := version == c.version || !c.exact && version > c.version
+	c.version, c.exact = version, true
+	return ok
+}
+
+func (c *cell) satisfy(a *Access) bool {
+	switch a.If {
+	case Absent:
+		return !c.present
+	case Present:
+		return c.present
+	case ValueIs:
+		return c.present && c.value == a.IfValue
+	case ValueIsNot:
+		return !c.present || c.value != a.IfValue
+	case VersionIs:
+		if !c.present {
+			return a.IfVersion == 0
+		}
+		return c.learn(a.IfVersion)
+	}
+	return true
+}
+
+func (c cell) canFail(a *Access) bool {
+	return a.If == VersionIs && c.present && !c.exact || !c.satisfy(a)
+}
+
+func (r rules) change(c *cell, a *Access, op *Op) bool {
+	switch a.Then {
+	case Nothing:
+		return true
+	case Delete:
+		*c = cell{version: c.version}
+		return true
+	case Expire:
+		if c.present {
+			c.exact = false
+			r.setTimer(c, a, op)
+		}
+		return true
+	case Add:
+		n, err := strconv.ParseInt(c.value, 10, 64)
+		c.value = strconv.FormatInt(n+a.Delta, 10)
+		if c.present && err != nil || op.Outcome == Done && a.Value != c.value {
+			return false
+		}
+	case Set:
+		r.setTimer(c, a, op)
+		fallthrough
+	case Replace:
+		c.value = a.Value
+	}
+	c.present, c.version, c.exact = true, c.version+1, false
+	return op.Version == 0 || c.learn(op.Version)
+}
+
+func (r rules) setTimer(c *cell, a *Access, op *Op) {
+	c.timer, c.mayEnd, c.mustEnd = a.TTL != 0, 0, 0
+	if c.timer {
+		c.mayEnd, c.mustEnd = op.Start+a.TTL-r.early, forever
+		if op.latest() != forever && r.late != forever {
+			c.mustEnd = op.End + a.TTL + r.late
+		}
+	}
+}

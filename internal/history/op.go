@@ -1,0 +1,214 @@
+// Package history records what clients asked and were told, and checks that record against
+// Tutti's promises. It reads no clock and knows no client, so real clusters and the simulator
+// are judged by the same code.
+package history
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Op is one request and its answer. Every command has the same shape: it looks at its keys
+// and, if all its conditions hold, changes them, in one step.
+type Op struct {
+	Client int `json:"client"`
+	// Command is the request's name, for people.
+	Command string `json:"command"`
+	// Start is no later than the request was sent, and End no earlier than its outcome was known.
+	// All the times in a history are on one clock, which keeps true time.
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+	// Keys names each key once.
+	Keys    []Access `json:"keys"`
+	Outcome Outcome  `json:"outcome"`
+	// Version is what the changed keys got, or zero if the answer did not say.
+	Version uint64 `json:"version,omitempty"`
+	// Error is the failure as the client saw it, for people.
+	Error string `json:"error,omitempty"`
+}
+
+// Outcome is what the client was told.
+type Outcome uint8
+
+const (
+	// Done means that the conditions held, and the changes were made.
+	Done Outcome = iota
+	// Refused means that a condition did not hold.
+	Refused
+	// NotApplied is an error that promises that nothing happened, and never will.
+	NotApplied
+	// TimedOut means applied or not, but finally so: it cannot take effect after End.
+	TimedOut
+	// Abandoned means no answer, as when a connection breaks. It may take effect at any time.
+	Abandoned
+)
+
+func (o Outcome) String() string {
+	return [...]string{"done", "refused", "not applied", "timed out", "abandoned"}[o]
+}
+
+// Access is what an Op does with one key.
+type Access struct {
+	Key string `json:"key"`
+
+	If Condition `json:"if,omitempty"`
+	// IfValue and IfVersion are the condition's operand.
+	IfValue   string `json:"ifValue,omitempty"`
+	IfVersion uint64 `json:"ifVersion,omitempty"`
+
+	Then Change `json:"then,omitempty"`
+	// Value is what Set writes, or the sum that a Done Add returned.
+	Value string `json:"value,omitempty"`
+	Delta int64  `json:"delta,omitempty"`
+	// TTL starts a timer, for Set and Expire. Zero clears the timer.
+	TTL time.Duration `json:"ttl,omitempty"`
+
+	// Saw is what the answer showed of the key as it was before the change.
+	Saw Sight `json:"saw,omitzero"`
+}
+
+// Condition is a test of one key.
+type Condition uint8
+
+// An absent key has version zero, and differs from every value.
+const (
+	Always Condition = iota
+	Absent
+	Present
+	ValueIs
+	ValueIsNot
+	VersionIs
+)
+
+// Change is what happens to one key.
+type Change uint8
+
+// Replace is Set with KEEPTTL, and Add is INCRBY. Expire leaves an absent key alone.
+const (
+	Nothing Change = iota
+	Set
+	Replace
+	Add
+	Delete
+	Expire
+)
+
+// Sight is an observation of one key. Any but the zero Sight tells whether it was Present.
+type Sight struct {
+	Shows   Detail `json:"shows"`
+	Present bool   `json:"present,omitempty"`
+	Value   string `json:"value,omitempty"`
+	Version uint64 `json:"version,omitempty"`
+	Timer   bool   `json:"timer,omitempty"`
+}
+
+// Detail is a set of the fields of a Sight.
+type Detail uint8
+
+// The fields that a Sight can show.
+const (
+	Presence Detail = 1 << iota
+	Value
+	Version
+	Timer
+)
+
+// SawEntry is the Sight of CAS.GET.
+func SawEntry(value string, version uint64) Sight {
+	return Sight{Shows: Value | Version, Present: version != 0, Value: value, Version: version}
+}
+
+const forever = time.Duration(math.MaxInt64)
+
+// Answered reports whether the store ran the request and said what happened.
+func (op *Op) Answered() bool { return op.Outcome == Done || op.Outcome == Refused }
+
+// Writes reports whether the request asked for a change.
+func (op *Op) Writes() bool {
+	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing })
+}
+
+func (op *Op) mayApply() bool { return op.Outcome != Refused && op.Outcome != NotApplied }
+
+// latest is the last moment at which the request can have taken effect.
+func (op *Op) latest() time.Duration {
+	if op.Outcome == Abandoned {
+		return forever
+	}
+	return op.End
+}
+
+func (a *Access) sets() bool { return a.Then == Set || a.Then == Replace }
+
+// claims reports whether the access takes the key only if it is free.
+func (a *Access) claims() bool {
+	return a.sets() && (a.If == Absent || a.If == VersionIs && a.IfVersion == 0)
+}
+
+func (op *Op) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "[%.4fs, %.4fs] client %d %s", op.Start.Seconds(), op.End.Seconds(), op.Client, op.Command)
+	for _, a := range op.Keys {
+		fmt.Fprintf(&b, " (%s)", a)
+	}
+	fmt.Fprintf(&b, ": %s", op.Outcome)
+	if op.Version != 0 {
+		fmt.Fprintf(&b, " v%d", op.Version)
+	}
+	return strings.TrimSpace(b.String() + " " + op.Error)
+}
+
+func (a Access) String() string {
+	s := a.Key + [...]string{
+		Always: "", Absent: " if absent", Present: " if present", ValueIs: " if " + a.IfValue,
+		ValueIsNot: " unless " + a.IfValue, VersionIs: fmt.Sprint(" if v", a.IfVersion),
+	}[a.If] + [...]string{
+		Nothing: "", Set: " := " + a.Value, Replace: " := " + a.Value + " keeping its timer",
+		Add: fmt.Sprint(" += ", a.Delta, " giving ", a.Value), Delete: " delete", Expire: " reset timer",
+	}[a.Then]
+	if a.TTL != 0 {
+		s += " for " + a.TTL.String()
+	}
+	if a.Saw.Shows != 0 {
+		s += " saw " + a.Saw.String()
+	}
+	return s
+}
+
+func (s Sight) String() string {
+	switch {
+	case !s.Present:
+		return "nothing"
+	case s.Shows&Version != 0:
+		return fmt.Sprintf("%s v%d", s.Value, s.Version)
+	case s.Shows&Value != 0:
+		return s.Value
+	case s.Shows&Timer != 0:
+		return fmt.Sprint("timer ", s.Timer)
+	}
+	return "something"
+}
+
+// Log collects operations. The zero value is ready, and safe for concurrent use.
+type Log struct {
+	mu  sync.Mutex
+	ops []*Op
+}
+
+// Add records a finished operation, which must not change afterwards.
+func (l *Log) Add(op *Op) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ops = append(l.ops, op)
+}
+
+// Ops returns the history so far. Check it only when no write is still on its way.
+func (l *Log) Ops() []*Op {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.ops)
+}

@@ -37,6 +37,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 	}
 	cmd.AddCommand(
 		certsCommand(),
+		devCommand(),
 		versionCommand(),
 	)
 	return cmd

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/devcluster"
+)
+
+func devCommand() *cobra.Command {
+	var cfg devcluster.Config
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster in the foreground, a process for each node",
+		Long: `Run a local cluster in the foreground, a process for each node.
+
+Node i listens on --port + 3i and logs to DIR/ni.log. A cluster already in DIR is resumed
+as it was. Once every ensemble is serving, DIR/nodes.json lists each node's pid and the
+command that starts it again. Nodes that die are not restarted. Ctrl-C stops them all.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd, cfg) },
+	}
+	f := cmd.Flags()
+	f.IntVar(&cfg.Nodes, "nodes", 5, "number of nodes")
+	f.IntVar(&cfg.Ensembles, "ensembles", 4096, "number of ensembles")
+	f.IntVar(&cfg.Peers, "peers", 5, "peers in each ensemble")
+	f.DurationVar(&cfg.Lease, "lease", 0, "length of a lease (default: that of tutti init)")
+	f.IntVar(&cfg.Zones, "zones", 0, "deal the nodes out to this many zones")
+	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")
+	f.IntVar(&cfg.Port, "port", 7379, "client port of the first node; 0 picks free ports")
+	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")
+	return cmd
+}
+
+func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
+	ctx := cmd.Context()
+	if cfg.Nodes < 1 {
+		return fmt.Errorf("--nodes is %d: a cluster needs at least one", cfg.Nodes)
+	}
+	c, err := devcluster.Start(ctx, cfg)
+	if ctx.Err() != nil && err != nil {
+		return fmt.Errorf("interrupted before the cluster was ready: %w", err)
+	} else if err != nil {
+		return err
+	}
+	defer c.Stop()
+	if err := c.Publish(); err != nil {
+		return err
+	}
+	how := "started"
+	if c.Resumed() {
+		how = "resumed"
+	}
+	first := c.Nodes()[0]
+	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes %s in %s\n  clients  %s\n  console  %s/\n",
+		len(c.Live()), how, c.Dir(), first.Addr, first.URL)
+	for _, n := range c.Nodes() {
+		go func() {
+			if _ = n.Wait(ctx); ctx.Err() == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s has exited; its log is %s\n", n, n.Log)
+			}
+		}()
+	}
+	<-ctx.Done()
+	return nil
+}

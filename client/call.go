@@ -1,0 +1,220 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero
+// means that the key is absent.
+type Version uint64
+
+// Item is a key with a value and a version. In a write, Version is the one that the key must
+// have beforehand, so an item that was read can be changed and written back.
+type Item struct {
+	Key     string
+	Value   []byte
+	Version Version
+}
+
+// Call is one request for [Client.Start], which needs no goroutine for each request in flight.
+// Set Done, describe the request with one of the methods, and start it. From then until Done
+// runs, the call belongs to the client. A call that is used again allocates nothing, and
+// overwrites its earlier results. The methods copy their arguments.
+type Call struct {
+	// Done runs on one of the client's goroutines, and holds up other replies meanwhile. It
+	// may start calls, but must neither wait for one nor close the client.
+	Done func(*Call)
+	// Timeout replaces Options.Timeout unless it is zero.
+	Timeout time.Duration
+
+	// Err is nil or wraps an Outcome. The other results are valid only if it is nil.
+	Err     error
+	Items   []Item  // of Get
+	Version Version // of CompareAndSet
+	Reply   any     // of Do
+
+	kind    kind
+	write   bool
+	slot    int
+	argc    int
+	request []byte // the arguments, encoded, without the array's header
+	values  []byte // backs the values of Items
+	invalid error
+	pinned  *node // the only node that may be asked, if any
+
+	attempt
+	cancelled atomic.Bool
+}
+
+// attempt is how far a call has got. At any moment a call is in one queue, or in the hands of
+// the one goroutine that took it out.
+type attempt struct {
+	deadline instant
+	route    route   // of the slot when the call was last dispatched
+	startBy  instant // a write, as last sent, cannot start after this; never beyond deadline
+	hops     uint8   // redirections since the last pause
+	pauses   uint8
+	late     uint8 // times that it reached a node after startBy
+	obstacle error // why the last attempt failed
+}
+
+type kind uint8
+
+const (
+	kindGet kind = iota + 1
+	kindSet
+	kindDelete
+	kindOther
+	kindPoll
+)
+
+var errNoKeys = errors.New("a call needs a command and at least one key")
+
+// Get makes c a read of keys of one slot, like [Client.MGet].
+func (c *Call) Get(keys ...string) {
+	c.describe(kindGet, false, "CAS.GET")
+	if cap(c.Items) < len(keys) {
+		c.Items = make([]Item, 0, len(keys))
+	}
+	for _, key := range keys {
+		c.addKey(key)
+		c.Items = append(c.Items, Item{Key: key})
+	}
+}
+
+// CompareAndSet makes c a write like [Client.CompareAndSet].
+func (c *Call) CompareAndSet(ttl time.Duration, items ...Item) {
+	c.describe(kindSet, true, "CAS.SET")
+	for _, item := range items {
+		c.addKey(item.Key)
+		c.addNumber(int64(item.Version))
+		addArg(c, item.Value)
+	}
+	if ttl < 0 {
+		c.invalid = fmt.Errorf("the time to live is negative: %v", ttl)
+	} else if ttl > 0 {
+		addArg(c, "PX")
+		c.addNumber(int64((ttl-1)/time.Millisecond) + 1) // rounded up: a hold never ends early
+	}
+}
+
+// CompareAndDelete makes c a write like [Client.CompareAndDelete].
+func (c *Call) CompareAndDelete(items ...Item) {
+	c.describe(kindDelete, true, "CAS.DEL")
+	for _, item := range items {
+		c.addKey(item.Key)
+		c.addNumber(int64(item.Version))
+	}
+}
+
+// Do makes c any other command, like [Client.Do].
+func (c *Call) Do(args ...string) {
+	if len(args) == 0 {
+		c.describe(kindOther, false, "")
+		return
+	}
+	// A command that is not listed is taken for a write, which is never unsafe.
+	write, key := true, 1
+	switch name := strings.ToUpper(args[0]); name {
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "STRLEN", "TYPE", "CAS.GET":
+		write = false
+	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG", "CLUSTER", "SCAN", "DBSIZE",
+		"TUTTI.CLOCK", "TUTTI.MAP", "TUTTI.PEERS":
+		write, key = false, len(args)
+	case "MSETEX":
+		key = 2
+	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT", "TUTTI.BY":
+		c.describe(kindOther, false, name)
+		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
+		return
+	}
+	c.describe(kindOther, write, args[0])
+	c.slot = 0
+	if key < len(args) {
+		c.slot = slot.Of(args[key])
+	}
+	for _, arg := range args[1:] {
+		addArg(c, arg)
+	}
+}
+
+func (c *Call) describe(k kind, write bool, name string) {
+	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
+	c.request, c.Items = c.request[:0], c.Items[:0]
+	addArg(c, name)
+}
+
+// addKey routes by the first key. The node checks that the others share its slot.
+func (c *Call) addKey(key string) {
+	if c.slot < 0 {
+		c.slot = slot.Of(key)
+	}
+	addArg(c, key)
+}
+
+func addArg[S string | []byte](c *Call, arg S) {
+	c.argc++
+	c.request = appendBulk(c.request, arg)
+}
+
+func (c *Call) addNumber(n int64) {
+	c.argc++
+	c.request = appendBulkNumber(c.request, n)
+}
+
+func (c *Call) begin(deadline instant) {
+	c.Err, c.Version, c.Reply = nil, 0, nil
+	c.attempt = attempt{deadline: deadline}
+	if c.kind == 0 || c.slot < 0 {
+		c.invalid = errNoKeys
+	}
+}
+
+func (c *Call) finish(err error) {
+	c.Err = err
+	c.Done(c)
+}
+
+// decode stores a reply that is not an error, and returns the call's result.
+func (c *Call) decode(reply []byte) error {
+	r := parser{rest: reply}
+	refused := false
+	switch c.kind {
+	case kindGet:
+		c.decodeItems(&r)
+	case kindSet:
+		if refused = r.null(); !refused {
+			c.Version = Version(r.number(':'))
+		}
+	case kindDelete:
+		refused = r.number(':') == 0
+	default:
+		c.Reply = r.value()
+	}
+	switch {
+	case r.bad && c.write:
+		return failure(ErrUnknown, errMalformed)
+	case r.bad:
+		return failure(ErrNotApplied, errMalformed)
+	case refused:
+		return ErrRefused
+	}
+	return nil
+}
+
+func (c *Call) decodeItems(r *parser) {
+	c.values = append(c.values[:0], r.rest...)
+	r.rest = c.values
+	r.array(len(c.Items))
+	for i := range c.Items {
+		r.array(2)
+		c.Items[i].Value = r.bulk()
+		c.Items[i].Version = Version(r.number(':'))
+	}
+}

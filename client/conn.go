@@ -1,0 +1,376 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// giveUpAfter is how long a connection may be silent, or take to open, before it is
+	// replaced. TCP would wait for minutes.
+	giveUpAfter = 3 * time.Second
+	firstRedial = 10 * time.Millisecond
+	lastRedial  = 200 * time.Millisecond
+)
+
+// clockProbe stands in the list of sent calls for a TUTTI.CLOCK.
+var clockProbe = new(Call)
+
+// conn is a queue of calls for one node, and the socket that serves it for the moment. One
+// goroutine opens the socket and writes; another reads.
+type conn struct {
+	client *Client
+	node   *node
+	work   chan struct{}
+	taken  atomic.Bool // has calls; only a hint, for pools
+	// Whoever sets wakeOwed must wake the writer, and has the use of nextAsleep until then.
+	wakeOwed   atomic.Bool
+	nextAsleep *conn
+
+	mu       sync.Mutex
+	queue    []*Call // not sent
+	sent     []*Call // in the order of their replies; nil if the sweeper took the call away
+	running  bool
+	socket   net.Conn
+	trouble  error   // why there is no socket
+	heard    instant // the last bytes arrived, or the conn ceased to be idle
+	stalled  instant // since when it has been too quiet, or zero
+	clock    nodeClock
+	clockDue instant
+	// The sweeper need not look at the calls before reviewAt, unless the routes change.
+	reviewAt instant
+	reviewed *routes
+}
+
+func newConn(c *Client, n *node) *conn {
+	cn := &conn{client: c, node: n, work: make(chan struct{}, 1), reviewAt: never}
+	cn.taken.Store(true)
+	return cn
+}
+
+func (cn *conn) pending() int { return len(cn.queue) + len(cn.sent) }
+
+// enqueue reports whether the caller must wake the writer.
+func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	switch pending := cn.pending(); {
+	case cn.client.closed():
+		return false, errClosed
+	case pending >= cn.client.options.MaxPending:
+		return false, errBusy
+	case pending == 0:
+		cn.heard = now
+	}
+	cn.queue = append(cn.queue, call)
+	cn.reviewAt = min(cn.reviewAt, call.deadline)
+	if !cn.running {
+		cn.running = true
+		go cn.run()
+	}
+	return len(cn.queue) == 1 && cn.wakeOwed.CompareAndSwap(false, true), nil
+}
+
+func (cn *conn) wake() {
+	select {
+	case cn.work <- struct{}{}:
+	default:
+	}
+}
+
+func (cn *conn) refreshClock() {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.clockDue = 0
+}
+
+// run opens one socket after another, for as long as there is work.
+func (cn *conn) run() {
+	c := cn.client
+	for pause := firstRedial; cn.needed(); pause = min(2*pause, lastRedial) {
+		socket, replies, err := cn.open()
+		if err == nil {
+			pause = firstRedial
+			err = cn.serve(socket, replies)
+		}
+		cn.lost(err)
+		select {
+		case <-time.After(pause):
+		case <-c.life.Done():
+		}
+	}
+}
+
+func (cn *conn) needed() bool {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.running = len(cn.queue) > 0 && !cn.client.closed()
+	return cn.running
+}
+
+// open connects, logs in and reads the node's clock. A frozen node still accepts connections,
+// so waiting for the clock also keeps writes away from one.
+func (cn *conn) open() (net.Conn, *replyReader, error) {
+	o := &cn.client.options
+	ctx, cancel := context.WithTimeout(cn.client.life, giveUpAfter)
+	defer cancel()
+	raw, err := o.Dial(ctx, "tcp", cn.node.addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := raw
+	if o.TLS != nil {
+		config := o.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(cn.node.addr)
+		}
+		socket = tls.Client(raw, config)
+	}
+	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	replies := &replyReader{from: socket}
+	reading, err := greet(socket, replies, o)
+	if !stop() {
+		err = errSilent
+	}
+	if err != nil {
+		raw.Close()
+		return nil, nil, err
+	}
+
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	now := cn.client.now()
+	cn.socket, cn.trouble, cn.heard, cn.stalled = raw, nil, now, 0
+	cn.clock, cn.clockDue = nodeClock{reading, now}, now+clockRefresh
+	return socket, replies, nil
+}
+
+func greet(socket net.Conn, replies *replyReader, o *Options) (clock int64, err error) {
+	var request []byte
+	owed := 1
+	if o.Password != "" && o.User != "" {
+		request, owed = appendCommand(nil, "AUTH", o.User, o.Password), 2
+	} else if o.Password != "" {
+		request, owed = appendCommand(nil, "AUTH", o.Password), 2
+	}
+	if _, err := socket.Write(appendCommand(request, "TUTTI.CLOCK")); err != nil {
+		return 0, err
+	}
+	for {
+		got, err := replies.read()
+		for _, reply := range got {
+			if refusal, ok := replyError(reply); ok {
+				return 0, refusal
+			}
+			if owed--; owed == 0 {
+				return parseClock(reply)
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+func parseClock(reply []byte) (int64, error) {
+	p := parser{rest: reply}
+	if reading := p.number(':'); !p.bad {
+		return reading, nil
+	}
+	return 0, errMalformed
+}
+
+// serve writes until the socket fails, and returns why.
+func (cn *conn) serve(socket net.Conn, replies *replyReader) error {
+	ended := make(chan error, 1)
+	go func() {
+		err := cn.receive(replies)
+		cn.hangUp()
+		ended <- err
+	}()
+	defer context.AfterFunc(cn.client.life, cn.hangUp)()
+	var out []byte
+	for {
+		if out = cn.take(out[:0]); len(out) > 0 {
+			if _, err := socket.Write(out); err != nil {
+				return <-ended // replies may have arrived before the failure
+			}
+			if cap(out) > 2*keptBuffer {
+				out = nil
+			}
+			continue
+		}
+		select {
+		case <-cn.work:
+			runtime.Gosched() // callers that are ready to run join this packet
+		case err := <-ended:
+			return err
+		}
+	}
+}
+
+func (cn *conn) hangUp() {
+	cn.mu.Lock()
+	socket := cn.socket
+	cn.socket = nil
+	cn.mu.Unlock()
+	if socket != nil {
+		socket.Close()
+	}
+}
+
+// take encodes queued calls, which count as sent from here on. A stalled connection sends
+// nothing, so that its queue can still go to another leader.
+func (cn *conn) take(out []byte) []byte {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if cn.stalled != 0 && len(cn.sent) > 0 || cn.socket == nil || len(cn.queue) == 0 {
+		return out
+	}
+	now, taken := cn.client.now(), 0
+	for _, call := range cn.queue {
+		if len(out) >= keptBuffer {
+			break
+		}
+		if call.deadline <= now || call.cancelled.Load() {
+			cn.client.sweeper.expire(call)
+		} else {
+			out = cn.encode(out, call, now)
+		}
+		taken++
+	}
+	cn.queue = dropFront(cn.queue, taken)
+	return out
+}
+
+func (cn *conn) encode(out []byte, call *Call, now instant) []byte {
+	if call.write {
+		if now >= cn.clockDue {
+			cn.clockDue = now + clockRefresh
+			out, cn.sent = appendCommand(out, "TUTTI.CLOCK"), append(cn.sent, clockProbe)
+		}
+		call.startBy = min(now+cn.client.options.StartWithin<<min(call.late, 8), call.deadline)
+		out = appendBulk(appendHeader(out, '*', call.argc+2), "TUTTI.BY")
+		out = appendBulkNumber(out, cn.clock.atLeast(call.startBy))
+	} else {
+		out = appendHeader(out, '*', call.argc)
+	}
+	cn.sent = append(cn.sent, call)
+	return append(out, call.request...)
+}
+
+// dropFront removes the first n calls, keeping the array when that is cheap.
+func dropFront(calls []*Call, n int) []*Call {
+	if rest := len(calls) - n; rest <= 4*n {
+		copy(calls, calls[n:])
+		clear(calls[rest:])
+		return calls[:rest]
+	}
+	clear(calls[:n])
+	return calls[n:]
+}
+
+// receive hands replies to their calls until the socket fails.
+func (cn *conn) receive(from *replyReader) error {
+	var calls []*Call
+	for {
+		replies, err := from.read()
+		if n := len(replies); n > 0 {
+			if refusal, ok := replyError(replies[n-1]); ok && refusal.Code() == "GOODBYE" {
+				replies, err = replies[:n-1], errGoodbye
+			}
+		}
+		b := batch{client: cn.client, now: cn.client.now()}
+		if calls = cn.match(calls[:0], replies, b.now); len(calls) < len(replies) {
+			return errMalformed
+		}
+		for i, call := range calls {
+			if call != nil && call != clockProbe {
+				b.answer(call, cn, replies[i])
+			}
+		}
+		clear(calls)
+		b.flush()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// match takes out the calls that the replies answer, or none if there are too few.
+func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if len(replies) > len(cn.sent) {
+		return calls
+	}
+	calls = append(calls, cn.sent[:len(replies)]...)
+	cn.sent = dropFront(cn.sent, len(replies))
+	for i, call := range calls {
+		if call == clockProbe {
+			if reading, err := parseClock(replies[i]); err == nil {
+				cn.clock.observe(reading, now)
+			}
+		}
+	}
+	if cn.stalled != 0 {
+		cn.wake()
+	}
+	cn.heard, cn.stalled = now, 0
+	if cn.pending() == 0 {
+		cn.taken.Store(false)
+	}
+	return calls
+}
+
+// lost deals with the calls of a socket that failed or would not open. Reads go back into the
+// queue. So do writes after GOODBYE, by which a node says that it has answered all that it will
+// ever run. Any other write may have arrived, or may yet, so it waits until it cannot start.
+func (cn *conn) lost(cause error) {
+	c := cn.client
+	trouble := fmt.Errorf("%s: %w", cn.node.addr, cause)
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if c.closed() {
+		return // the sweeper ends the calls
+	}
+	for _, call := range cn.sent {
+		switch {
+		case call == nil || call == clockProbe:
+		case call.write && cause != errGoodbye:
+			c.sweeper.finishAt(call, call.startBy, failure(ErrUnknown, trouble))
+		default:
+			cn.queue = append(cn.queue, call)
+		}
+	}
+	cn.sent, cn.trouble, cn.reviewAt = nil, trouble, 0
+	if cn.stalled == 0 && len(cn.queue) > 0 {
+		cn.stalled = c.now()
+	}
+	if incurable(cause) {
+		for _, call := range cn.queue {
+			c.sweeper.finishAt(call, 0, failure(ErrNotApplied, trouble))
+		}
+		cn.queue = nil
+	}
+}
+
+// incurable reports whether an error will last until someone changes a setting.
+func incurable(err error) bool {
+	if refusal, ok := errors.AsType[ServerError](err); ok {
+		switch refusal.Code() {
+		case "NOAUTH", "WRONGPASS", "NOPERM":
+			return true
+		}
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, plain := errors.AsType[tls.RecordHeaderError](err)
+	return untrusted || plain
+}

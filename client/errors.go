@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Outcome says what became of a call that did not succeed. Every error from a call wraps exactly
+// one, so errors.Is(err, ErrUnknown) and errors.As(err, new(Outcome)) both work.
+type Outcome uint8
+
+const (
+	// ErrRefused means that a version differed, so nothing changed.
+	ErrRefused Outcome = iota + 1
+	// ErrNotApplied means that the call had no effect and never will. It is safe to repeat.
+	ErrNotApplied
+	// ErrUnknown means that a write either took effect or did not, and that this is settled:
+	// the next successful read tells which, and no later read disagrees.
+	ErrUnknown
+	// ErrCancelled means that the caller stopped waiting. This alone is not final: a write may
+	// still be on its way, and take effect after a read has seen it absent.
+	ErrCancelled
+)
+
+func (o Outcome) Error() string {
+	switch o {
+	case ErrRefused:
+		return "tutti: refused: a version differed"
+	case ErrNotApplied:
+		return "tutti: not applied"
+	case ErrUnknown:
+		return "tutti: outcome unknown, read the keys to learn it"
+	default:
+		return "tutti: cancelled, a write may yet apply"
+	}
+}
+
+// Causes that an error may wrap beside its Outcome. Others are context.DeadlineExceeded,
+// context.Canceled, a ServerError and errors from the network.
+var (
+	ErrBusy   = errors.New("too many calls are waiting: slow down, or raise Options.MaxPending")
+	ErrClosed = errors.New("the client is closed")
+)
+
+// ServerError is an error reply from a node.
+type ServerError string
+
+func (e ServerError) Error() string { return string(e) }
+
+// Code returns the reply's first word, such as "OOM" or "NOPERM".
+func (e ServerError) Code() string {
+	code, _, _ := strings.Cut(string(e), " ")
+	return code
+}
+
+// passing reports whether the request was not applied for a reason that time may cure.
+func (e ServerError) passing() bool {
+	switch e.Code() {
+	case "TRYAGAIN", "CLUSTERDOWN", "LOADING":
+		return true
+	}
+	return false
+}
+
+var (
+	errBusy      = failure(ErrNotApplied, ErrBusy)
+	errClosed    = failure(ErrNotApplied, ErrClosed)
+	errReplaced  = failure(ErrUnknown, errors.New("the leader went quiet and was replaced"))
+	errSilent    = errors.New("the node stopped answering")
+	errMalformed = errors.New("malformed reply: is this the client port of a Tutti node?")
+	errGoodbye   = errors.New("the node is shutting down")
+)
+
+func failure(o Outcome, cause error) error { return fmt.Errorf("%w: %w", o, cause) }
+
+// timeout is the error of a call whose deadline has passed. The obstacle may be nil.
+func timeout(o Outcome, obstacle error) error {
+	if obstacle == nil {
+		return failure(o, context.DeadlineExceeded)
+	}
+	return fmt.Errorf("%w: %w: %w", o, context.DeadlineExceeded, obstacle)
+}

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+)
+
+// settled fails unless a node's clock has passed the deadline of every write that it was sent.
+func settled(t *testing.T, n *fakeNode) {
+	t.Helper()
+	n.cluster.with(func() {
+		if left := n.startBy - n.clock(); left >= 0 {
+			t.Errorf("an outcome was reported while the write could start for another %v", time.Duration(left))
+		}
+	})
+}
+
+func TestFrozenLeader(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c, ctx, old := f.dial(Options{}), t.Context(), f.nodes[0]
+		expect(t, hold(ctx, c, "warm"))
+		c.Get(ctx, "warm")
+		old.freeze()
+		frozen := time.Now()
+		f.elect(1, 1, 1, 2) // expected to win, but the epoch shows that it has not yet
+		time.AfterFunc(500*ms, func() { f.elect(1, 2, 1, 2) })
+
+		var stuck, read error
+		later := make([]error, 1000)
+		var callers sync.WaitGroup
+		callers.Go(func() { stuck = hold(ctx, c, "stuck") })
+		callers.Go(func() { _, read = c.Get(ctx, "warm") })
+		time.Sleep(60 * ms)
+		for i := range later {
+			callers.Go(func() { later[i] = hold(ctx, c, fmt.Sprint(i)) })
+		}
+		time.Sleep(430 * ms)
+		if n := f.count("CAS.SET", 1, 2) + f.count("CAS.GET", 1, 2); n > 0 {
+			t.Fatalf("%d calls went to a node that had not won", n)
+		}
+		callers.Wait()
+		if took := time.Since(frozen); took > 530*ms {
+			t.Errorf("the calls took %v, though a leader was elected after 500ms", took)
+		}
+		expect(t, stuck, ErrUnknown)
+		for _, err := range append(later, read) {
+			expect(t, err)
+		}
+
+		old.wake() // still believes that it leads
+		time.Sleep(time.Second)
+		if item, err := c.Get(ctx, "stuck"); err != nil || item.Version != 0 {
+			t.Errorf("a write applied after it was reported unknown: %v, %v", item, err)
+		}
+		if polls := f.count("TUTTI.MAP", 0, 1, 2); polls > 60 || c.Leader("stuck") != f.nodes[1].addr {
+			t.Errorf("%d polls, and the leader is taken to be %s", polls, c.Leader("stuck"))
+		}
+	})
+}
+
+func TestOlderMapIsIgnored(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.elect(1, 2, 0, 1, 2)
+		c := f.dial(Options{})
+		f.elect(0, 1, 0, 2)
+		f.nodes[1].on("CAS.GET", func() string { time.Sleep(time.Second); return "" })
+		_, err := c.Get(t.Context(), "a")
+		expect(t, err)
+		if f.count("TUTTI.MAP", 0) == 0 || f.count("CAS.GET", 0) > 0 {
+			t.Fatal("the client did not see the older map, or followed it")
+		}
+	})
+}
+
+func TestUnknownIsFinal(t *testing.T) {
+	faults := map[string]func(f *fakeCluster){
+		"deadline": func(f *fakeCluster) { f.nodes[0].freeze() },
+		"new leader at once": func(f *fakeCluster) {
+			f.nodes[0].freeze()
+			f.elect(1, 2, 1, 2)
+		},
+		"broken connection": func(f *fakeCluster) { f.nodes[0].on("CAS.SET", func() string { return hangUp }) },
+		"garbage":           func(f *fakeCluster) { f.nodes[0].on("CAS.SET", func() string { return "?" }) },
+	}
+	for name, fault := range faults {
+		for _, limit := range []time.Duration{20 * ms, time.Second, time.Minute} {
+			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				inCluster(t, func(t *testing.T, f *fakeCluster) {
+					f.nodes[0].rate = 0.991
+					c := f.dial(Options{})
+					expect(t, hold(t.Context(), c, "warm"))
+					f.with(func() { f.nodes[0].startBy = 0 })
+					time.Sleep(20 * time.Second)
+					fault(f)
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
+					defer cancel()
+					expect(t, hold(ctx, c, "a"), ErrUnknown)
+					settled(t, f.nodes[0])
+					if time.Sleep(time.Second); f.count("CAS.SET", 0, 1, 2) > 2 {
+						t.Error("a write that may have applied was sent again")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRepliesThatEndAWrite(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].on("CAS.SET", func() string { return "-TIMEOUT no majority in time" })
+		expect(t, hold(t.Context(), c, "a"), ErrUnknown)
+		if n := f.count("CAS.SET", 0); n != 1 {
+			t.Fatalf("sent %d times", n)
+		}
+		f.nodes[0].on("CAS.SET", func() string { return "-CLUSTERDOWN no quorum" })
+		expect(t, hold(t.Context(), c, "a"), ErrNotApplied, context.DeadlineExceeded, ServerError("CLUSTERDOWN no quorum"))
+		if n := f.count("CAS.SET", 0); n < 10 || n > 120 {
+			t.Fatalf("sent %d times in 5 s", n)
+		}
+	})
+}
+
+func TestCancelIsNotFinal(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		expect(t, hold(t.Context(), c, "warm"))
+		f.nodes[0].freeze()
+		for _, key := range []string{"sent", "held back"} {
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(100*ms, cancel)
+			expect(t, hold(ctx, c, key), ErrCancelled, context.Canceled)
+		}
+		f.nodes[0].wake()
+		expect(t, hold(t.Context(), c, "sent"), ErrRefused)
+		expect(t, hold(t.Context(), c, "held back"))
+	})
+}
+
+func TestChangesThatFailNoCall(t *testing.T) {
+	changes := map[string]func(f *fakeCluster){
+		"handover":             func(f *fakeCluster) { f.elect(2, 2, 0, 1, 2) },
+		"same epoch elsewhere": func(f *fakeCluster) { f.elect(2, 1, 0, 1, 2) },
+		"nodes disagree": func(f *fakeCluster) {
+			f.elect(1, 1, 0)
+			time.AfterFunc(300*ms, func() { f.elect(1, 2, 0, 1, 2) })
+		},
+		"election": func(f *fakeCluster) {
+			f.nodes[0].on("CAS.SET", func() string { return "-TRYAGAIN electing" })
+			time.AfterFunc(time.Second, func() { f.elect(1, 2, 1, 2) })
+		},
+		"restart with another clock": func(f *fakeCluster) {
+			f.nodes[0].kill()
+			time.AfterFunc(time.Second, f.nodes[0].restart)
+		},
+		"crash": func(f *fakeCluster) {
+			f.nodes[0].kill()
+			time.AfterFunc(time.Second, func() { f.elect(1, 2, 1, 2) })
+		},
+		"first map named a dead node": func(f *fakeCluster) {
+			f.nodes[0].kill()
+			f.elect(1, 1, 1, 2)
+		},
+		"goodbye": func(f *fakeCluster) {
+			f.nodes[0].on("CAS.SET", func() string { return "-GOODBYE shutting down" })
+			time.AfterFunc(100*ms, func() { f.elect(1, 2, 1, 2) })
+		},
+		"slow way in": func(f *fakeCluster) {
+			f.nodes[0].on("CAS.SET", func() string { time.Sleep(400 * ms); return "" })
+		},
+	}
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(t *testing.T, f *fakeCluster) {
+				c := f.dial(Options{})
+				expect(t, hold(t.Context(), c, "warm"))
+				change(f)
+				time.Sleep(ms)
+				expect(t, hold(t.Context(), c, "a"))
+				time.Sleep(2 * tick)
+				f.with(func() {
+					if want := f.nodes[f.nodes[1].leader].addr; c.Leader("a") != want {
+						t.Errorf("the client routes to %s, not %s", c.Leader("a"), want)
+					}
+				})
+				if n := f.count("CAS.SET", 0, 1, 2); n > 100 {
+					t.Errorf("sent %d times", n)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,272 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// fakeCluster is scripted nodes with one ensemble, on in-memory connections. Tests run it in a
+// synctest bubble, so that times are exact and cost nothing.
+type fakeCluster struct {
+	t     *testing.T
+	nodes []*fakeNode
+	tls   *tls.Config
+
+	mu      sync.Mutex
+	items   map[string]Item
+	version Version
+}
+
+// fakeNode's fields are under the cluster's lock.
+type fakeNode struct {
+	cluster *fakeCluster
+	addr    string
+	boot    time.Time
+	rate    float64 // of its clock
+	leader  int
+	epoch   uint32
+	thaw    chan struct{} // non-nil while frozen
+	down    bool
+	sockets []net.Conn
+	seen    map[string]int // commands, by name
+	startBy int64          // of the latest write
+	// script may answer in the node's place. It runs without the lock, and may sleep.
+	script func(args []string) (reply string)
+}
+
+const hangUp = "hang up"
+
+func inCluster(t *testing.T, test func(t *testing.T, f *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeCluster{t: t, items: map[string]Item{}}
+		for i := range 3 {
+			f.nodes = append(f.nodes, &fakeNode{cluster: f, addr: fmt.Sprintf("n%d:7379", i), rate: 1, epoch: 1,
+				boot: time.Now().Add(-time.Duration(i+1) * time.Hour), seen: map[string]int{}})
+		}
+		test(t, f)
+		for _, n := range f.nodes {
+			n.kill()
+			n.wake()
+		}
+		time.Sleep(time.Minute) // lets scripts end
+	})
+}
+
+func (f *fakeCluster) with(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func (f *fakeCluster) options(o Options) Options {
+	for _, n := range f.nodes {
+		o.Addrs = append(o.Addrs, n.addr)
+	}
+	o.Dial = f.connect
+	return o
+}
+
+func (f *fakeCluster) dial(o Options) *Client {
+	c, err := Dial(f.t.Context(), f.options(o))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// elect tells some nodes of a new leader.
+func (f *fakeCluster) elect(leader int, epoch uint32, told ...int) {
+	f.with(func() {
+		for _, i := range told {
+			f.nodes[i].leader, f.nodes[i].epoch = leader, epoch
+		}
+	})
+}
+
+func (f *fakeCluster) count(command string, nodes ...int) (total int) {
+	f.with(func() {
+		for _, i := range nodes {
+			total += f.nodes[i].seen[command]
+		}
+	})
+	return total
+}
+
+func (f *fakeCluster) connect(_ context.Context, _, addr string) (net.Conn, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.IndexFunc(f.nodes, func(n *fakeNode) bool { return n.addr == addr })
+	if i < 0 || f.nodes[i].down {
+		return nil, fmt.Errorf("dial %s: connection refused", addr)
+	}
+	ours, theirs := net.Pipe()
+	f.nodes[i].sockets = append(f.nodes[i].sockets, ours)
+	go f.nodes[i].serve(ours)
+	return theirs, nil
+}
+
+func (n *fakeNode) freeze() { n.cluster.with(func() { n.thaw = make(chan struct{}) }) }
+
+func (n *fakeNode) wake() {
+	n.cluster.with(func() {
+		if n.thaw != nil {
+			close(n.thaw)
+			n.thaw = nil
+		}
+	})
+}
+
+func (n *fakeNode) kill() {
+	n.cluster.with(func() {
+		for _, s := range n.sockets {
+			s.Close()
+		}
+		n.down, n.sockets = true, nil
+	})
+}
+
+func (n *fakeNode) restart() { n.cluster.with(func() { n.down, n.boot = false, time.Now() }) }
+
+// on scripts the replies to one command.
+func (n *fakeNode) on(command string, reply func() string) {
+	n.cluster.with(func() {
+		n.script = func(args []string) string {
+			if args[0] != command {
+				return ""
+			}
+			return reply()
+		}
+	})
+}
+
+func (n *fakeNode) clock() int64 { return int64(float64(time.Since(n.boot)) * n.rate) }
+
+// serve buffers requests as a kernel would, even while the node is frozen.
+func (n *fakeNode) serve(raw net.Conn) {
+	defer raw.Close()
+	var socket io.ReadWriter = raw
+	if n.cluster.tls != nil {
+		socket = tls.Server(raw, n.cluster.tls)
+	}
+	requests := make(chan []string, 4096)
+	go func() {
+		defer close(requests)
+		for r := (replyReader{from: socket}); ; {
+			got, err := r.read()
+			for _, request := range got {
+				var args []string
+				for _, arg := range (&parser{rest: request}).value().([]any) {
+					args = append(args, arg.(string))
+				}
+				requests <- args
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	for args := range requests {
+		reply := n.handle(args)
+		if reply == hangUp {
+			return
+		}
+		socket.Write([]byte(reply + "\r\n"))
+	}
+}
+
+func (n *fakeNode) handle(args []string) string {
+	f := n.cluster
+	var startBy int64
+	if args[0] == "TUTTI.BY" {
+		startBy, _ = strconv.ParseInt(args[1], 10, 64)
+		args = args[2:]
+	}
+	f.mu.Lock()
+	n.seen[args[0]]++
+	n.startBy = max(n.startBy, startBy)
+	thaw, script := n.thaw, n.script
+	f.mu.Unlock()
+	if thaw != nil {
+		<-thaw
+	}
+	if script != nil {
+		if reply := script(args); reply != "" {
+			return reply
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.run(args, startBy)
+}
+
+func bulk(s string) string { return fmt.Sprintf("$%d\r\n%s", len(s), s) }
+
+func (n *fakeNode) run(args []string, startBy int64) string {
+	f := n.cluster
+	addrs := "*3"
+	for _, peer := range f.nodes {
+		addrs += "\r\n" + bulk(peer.addr)
+	}
+	switch {
+	case args[0] == "TUTTI.CLOCK":
+		return fmt.Sprint(":", n.clock())
+	case args[0] == "TUTTI.PEERS":
+		return addrs
+	case args[0] == "TUTTI.MAP":
+		etag := fmt.Sprint(n.leader, n.epoch)
+		if args[len(args)-1] == etag {
+			return "$-1"
+		}
+		packed := binary.BigEndian.AppendUint64(nil, uint64(n.leader)<<32|uint64(n.epoch))
+		return "*3\r\n" + bulk(etag) + "\r\n" + addrs + "\r\n" + bulk(string(packed))
+	case f.nodes[n.leader] != n:
+		return "-MOVED 0 " + f.nodes[n.leader].addr
+	case args[0] == "CAS.GET":
+		reply := fmt.Sprint("*", len(args)-1)
+		for _, key := range args[1:] {
+			if item, ok := f.items[key]; ok {
+				reply += fmt.Sprintf("\r\n*2\r\n%s\r\n:%d", bulk(string(item.Value)), item.Version)
+			} else {
+				reply += "\r\n*2\r\n$-1\r\n:0"
+			}
+		}
+		return reply
+	case startBy == 0:
+		f.t.Errorf("a write came without a start deadline: %q", args)
+		return "-ERR"
+	case n.clock() > startBy:
+		return "-TRYAGAIN too late"
+	}
+	return f.write(args)
+}
+
+func (f *fakeCluster) write(args []string) string {
+	width, refusal := 3, "$-1"
+	if args[0] == "CAS.DEL" {
+		width, refusal = 2, ":0"
+	}
+	groups := slices.Collect(slices.Chunk(args[1:len(args)-(len(args)-1)%width], width))
+	for _, g := range groups {
+		if fmt.Sprint(f.items[g[0]].Version) != g[1] {
+			return refusal
+		}
+	}
+	f.version++
+	for _, g := range groups {
+		if delete(f.items, g[0]); width == 3 {
+			f.items[g[0]] = Item{g[0], []byte(g[2]), f.version}
+		}
+	}
+	return fmt.Sprint(":", f.version)
+}

@@ -1,0 +1,282 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	pollTimeout = time.Second
+	// An election is over within patience. A search that lasts longer slows down, and accepts
+	// any node's claim to lead.
+	patience = 2 * time.Second
+	slowPoll = 50 * time.Millisecond
+)
+
+var errNoEnsembles = errors.New("the cluster has no ensembles yet: has `tutti init` been run?")
+
+// poller keeps the routes up to date. However many calls are in trouble, each tick it asks for at
+// most two maps: one from a node that MOVED named, and one from a peer of an ensemble whose
+// leader fails to serve. Peers know their leader first-hand, even while the root is down.
+type poller struct {
+	client *Client
+	first  chan error // the fate of Dial
+
+	mu      sync.Mutex // taken after a conn's
+	named   *node      // by the latest MOVED
+	wanted  lead
+	leads   int          // offered since the last round; wanted is a fair pick of them
+	doubted map[int]bool // ensembles whose route is known to be wrong, whatever its epoch
+	guide   *node        // tells who an ensemble's peers are
+	began   instant      // the present run of searches
+	last    instant
+	err     error
+}
+
+// lead is a slot whose leader is sought, and the node that failed to serve it.
+type lead struct {
+	slot    int
+	suspect *node
+}
+
+// pollState is the poller's part of a node, under the poller's lock.
+type pollState struct {
+	asked instant // when the one outstanding question was put, or zero
+	etag  string
+}
+
+func (p *poller) init(c *Client) {
+	p.client, p.first, p.doubted = c, make(chan error, 1), map[int]bool{}
+}
+
+func (p *poller) lastError() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.err
+}
+
+func (p *poller) redirected(slot int, to *node) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.named, p.doubted[p.client.routes.Load().ensemble(slot)] = to, true
+	p.client.sweeper.wake()
+}
+
+func (p *poller) stalled(slot int, suspect *node, since time.Duration) {
+	p.search(slot, suspect)
+	if since > patience {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.doubted[p.client.routes.Load().ensemble(slot)] = true
+	}
+}
+
+func (p *poller) search(slot int, suspect *node) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.leads++; rand.IntN(p.leads) == 0 {
+		p.wanted = lead{slot, suspect}
+	}
+}
+
+// round asks this tick's questions, and reports whether the client still lacks its first map.
+func (p *poller) round(b *batch) (dialling bool) {
+	dialling = p.client.routes.Load() == nil
+	p.mu.Lock()
+	var questions []*Call
+	if p.named != nil && p.named.poll.asked == 0 {
+		questions, p.named = append(questions, p.askMap(p.named, true)), nil
+	}
+	if (dialling || p.leads > 0) && p.searchDue(b.now) {
+		if guide := p.pickGuide(b.now); guide != nil && dialling {
+			questions, p.guide = append(questions, p.askMap(guide, true)), nil
+		} else if guide != nil {
+			questions = append(questions, p.askPeers(guide, p.wanted))
+		}
+	}
+	p.leads = 0
+	p.mu.Unlock()
+	for _, q := range questions {
+		b.dispatch(q)
+	}
+	return dialling
+}
+
+func (p *poller) searchDue(now instant) bool {
+	if now-p.last > 2*longestPause {
+		p.began = now
+	}
+	if now-p.began > patience && now-p.last < slowPoll {
+		return false
+	}
+	p.last = now
+	return true
+}
+
+// pickGuide keeps to one node while it answers, and returns nil if its answer is still due.
+func (p *poller) pickGuide(now instant) *node {
+	if g := p.guide; g != nil && g != p.wanted.suspect {
+		if g.poll.asked == 0 {
+			return g
+		}
+		if now-g.poll.asked < p.client.options.Quiet {
+			return nil
+		}
+	}
+	p.guide = pick(p.client.allNodes(), p.wanted.suspect)
+	return p.guide
+}
+
+// pick returns at random a node that owes no answer, the suspect only if there is no other.
+func pick(nodes []*node, suspect *node) (picked *node) {
+	seen := 0
+	for _, n := range nodes {
+		switch {
+		case n.poll.asked != 0:
+		case n != suspect:
+			if seen++; rand.IntN(seen) == 0 {
+				picked = n
+			}
+		case picked == nil:
+			picked = n
+		}
+	}
+	return picked
+}
+
+// ask prepares a question. Its handler runs under the lock, and may return a further question.
+func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...string) *Call {
+	now := p.client.now()
+	n.poll.asked = max(now, 1)
+	q := &Call{Done: func(q *Call) {
+		p.mu.Lock()
+		n.poll.asked = 0
+		var next *Call
+		err := q.Err
+		if err == nil {
+			next, err = handle(q.Reply)
+		}
+		if err != nil {
+			p.failed(n, err)
+		}
+		p.mu.Unlock()
+		if next != nil {
+			p.client.Start(next)
+		}
+	}}
+	q.Do(args...)
+	q.kind, q.pinned, q.Timeout = kindPoll, n, pollTimeout
+	q.begin(now + pollTimeout)
+	return q
+}
+
+func (p *poller) failed(n *node, err error) {
+	if p.err = err; p.guide == n {
+		p.guide = nil
+	}
+	if incurable(err) {
+		p.settleDial(err)
+	}
+}
+
+func (p *poller) settleDial(err error) {
+	select {
+	case p.first <- err:
+	default:
+	}
+}
+
+func (p *poller) askPeers(guide *node, l lead) *Call {
+	return p.ask(guide, func(reply any) (*Call, error) {
+		peers, ok := p.parseNodes(reply)
+		if !ok {
+			return nil, errMalformed
+		}
+		peer := pick(peers, l.suspect)
+		if peer == nil {
+			return nil, nil
+		}
+		return p.askMap(peer, p.doubted[p.client.routes.Load().ensemble(l.slot)]), nil
+	}, "TUTTI.PEERS", strconv.Itoa(l.slot))
+}
+
+// askMap asks for a node's map: only if it has changed, unless a doubt makes it worth a second look.
+func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
+	args := []string{"TUTTI.MAP"}
+	if n.poll.etag != "" && !evenIfSeen {
+		args = append(args, n.poll.etag)
+	}
+	return p.ask(n, func(reply any) (*Call, error) {
+		if reply == nil {
+			return nil, nil
+		}
+		etag, offered, err := p.parseMap(reply)
+		if err == nil {
+			n.poll.etag = etag
+			p.merge(n, offered)
+		}
+		return nil, err
+	}, args...)
+}
+
+// merge adopts the routes with a higher epoch. That ignores a node that has just woken with an old
+// map, and also one that merely expects to win, where calls would hold up a shared connection. Only
+// a route in doubt gives way to a node's word that it leads the ensemble itself.
+func (p *poller) merge(from *node, offered routes) {
+	if known := p.client.routes.Load(); known != nil && len(*known) == len(offered) {
+		for e, old := range *known {
+			if offered[e].epoch > old.epoch || offered[e].node == from && p.doubted[e] {
+				delete(p.doubted, e)
+			} else {
+				offered[e] = old
+			}
+		}
+		if slices.Equal(*known, offered) {
+			return
+		}
+	}
+	p.client.routes.Store(&offered)
+	p.settleDial(nil)
+}
+
+func (p *poller) parseMap(reply any) (etag string, table routes, err error) {
+	parts, _ := reply.([]any)
+	if len(parts) < 3 {
+		return "", nil, errMalformed
+	}
+	etag, _ = parts[0].(string)
+	nodes, ok := p.parseNodes(parts[1])
+	packed, _ := parts[2].(string)
+	if !ok || len(packed)%8 != 0 {
+		return "", nil, errMalformed
+	}
+	if packed == "" {
+		return "", nil, errNoEnsembles
+	}
+	for entry := range slices.Chunk([]byte(packed), 8) {
+		index := binary.BigEndian.Uint32(entry)
+		if index >= uint32(len(nodes)) {
+			return "", nil, errMalformed
+		}
+		table = append(table, route{nodes[index], binary.BigEndian.Uint32(entry[4:])})
+	}
+	return etag, table, nil
+}
+
+func (p *poller) parseNodes(reply any) ([]*node, bool) {
+	addrs, ok := reply.([]any)
+	nodes := make([]*node, len(addrs))
+	for i, a := range addrs {
+		addr, ok := a.(string)
+		if !ok {
+			return nil, false
+		}
+		nodes[i] = p.client.node(addr)
+	}
+	return nodes, ok
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// route names the leader of an ensemble, and the epoch in which it is known to have led.
+type route struct {
+	node  *node
+	epoch uint32
+}
+
+// routes has an entry for each ensemble, and is immutable.
+type routes []route
+
+func (r routes) ensemble(s int) int { return slot.Ensemble(s, len(r)) }
+func (r routes) of(s int) route     { return r[r.ensemble(s)] }
+
+// lane is a kind of connection. Replies come in order, so a request that waits holds up all
+// behind it. Writes wait for a sync, and a request that is tried again may wait for an election;
+// each therefore keeps to connections of its own.
+type lane uint8
+
+const (
+	laneRead lane = iota
+	laneWrite
+	laneRetriedRead
+	laneRetriedWrite
+	lanePoll
+	lanes
+)
+
+func (c *Call) lane() lane {
+	if c.kind == kindPoll {
+		return lanePoll
+	}
+	l := laneRead
+	if c.write {
+		l = laneWrite
+	}
+	if c.hops > 0 || c.pauses > 0 {
+		l += laneRetriedRead
+	}
+	return l
+}
+
+// node is one address of the cluster.
+type node struct {
+	addr  string
+	lanes [lanes]pool
+	poll  pollState
+}
+
+// pool holds a node's connections of one lane.
+type pool struct {
+	only  atomic.Pointer[conn] // set if there can never be a second
+	mu    sync.Mutex
+	conns []*conn
+	turn  int
+}
+
+func (c *Client) node(addr string) *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[addr]
+	if n == nil {
+		n = &node{addr: strings.Clone(addr)}
+		c.nodes[n.addr], c.known = n, append(c.known, n)
+	}
+	return n
+}
+
+func (c *Client) allNodes() []*node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.known
+}
+
+func (c *Client) allConns() []*conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.conns
+}
+
+// conn picks a connection: an idle one, else a new one if allowed, else the next in turn.
+func (c *Client) conn(n *node, l lane) *conn {
+	p := &n.lanes[l]
+	if cn := p.only.Load(); cn != nil {
+		return cn
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for range p.conns {
+		p.turn = (p.turn + 1) % len(p.conns)
+		if cn := p.conns[p.turn]; !cn.taken.Load() {
+			cn.taken.Store(true)
+			return cn
+		}
+	}
+	limit := c.options.Connections
+	if l > laneWrite {
+		limit = 1
+	}
+	if len(p.conns) >= limit {
+		p.turn = (p.turn + 1) % len(p.conns)
+		return p.conns[p.turn]
+	}
+	cn := newConn(c, n)
+	p.conns = append(p.conns, cn)
+	if limit == 1 {
+		p.only.Store(cn)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.conns = append(c.conns, cn)
+	return cn
+}
+
+// batch queues calls, and wakes the writers only at the end, so that the calls share packets.
+// No lock may be held while it is used, since it may finish a call.
+type batch struct {
+	client *Client
+	now    instant
+	asleep *conn // a list through conn.nextAsleep
+}
+
+// dispatch sends a call to the leader of its slot.
+func (b *batch) dispatch(call *Call) {
+	switch {
+	case call.invalid != nil:
+		call.finish(failure(ErrNotApplied, call.invalid))
+	case call.pinned != nil:
+		b.send(call, call.pinned)
+	default:
+		call.route = b.client.routes.Load().of(call.slot)
+		b.send(call, call.route.node)
+	}
+}
+
+func (b *batch) send(call *Call, to *node) {
+	cn := b.client.conn(to, call.lane())
+	wake, err := cn.enqueue(call, b.now)
+	if err != nil {
+		call.finish(err)
+	} else if wake {
+		cn.nextAsleep, b.asleep = b.asleep, cn
+	}
+}
+
+func (b *batch) flush() {
+	for b.asleep != nil {
+		cn := b.asleep
+		b.asleep = cn.nextAsleep
+		cn.wakeOwed.Store(false)
+		cn.wake()
+		b.client.sweeper.wake()
+	}
+}
+
+// maxHops is how many redirections a call follows before it pauses: nodes that disagree about a
+// leader would otherwise bounce it between them at full speed.
+const maxHops = 3
+
+// answer acts on a node's reply to a call.
+func (b *batch) answer(call *Call, from *conn, reply []byte) {
+	refusal, isError := replyError(reply)
+	if !isError {
+		call.finish(call.decode(reply))
+		return
+	}
+	c, code := b.client, refusal.Code()
+	call.obstacle = refusal
+	switch {
+	case code == "TIMEOUT" && call.write:
+		call.finish(failure(ErrUnknown, refusal))
+	case call.pinned != nil:
+		call.finish(failure(ErrNotApplied, refusal))
+	case code == "MOVED":
+		b.redirect(call, from.node, c.node(string(refusal[strings.LastIndexByte(string(refusal), ' ')+1:])))
+	case refusal.passing() || code == "TIMEOUT":
+		if call.write {
+			from.refreshClock()
+			if b.now >= call.startBy {
+				call.late++
+			}
+		}
+		c.poller.search(call.slot, from.node)
+		c.sweeper.pause(call, b.now)
+	default:
+		call.finish(failure(ErrNotApplied, refusal))
+	}
+}
+
+// redirect follows MOVED for this call alone. MOVED carries no epoch, so it may be older than
+// what the client knows; the routes change when the poller has the new leader's map.
+func (b *batch) redirect(call *Call, from, to *node) {
+	c := b.client
+	if current := c.routes.Load().of(call.slot); current != call.route && current.node != from {
+		b.dispatch(call)
+		return
+	}
+	c.poller.redirected(call.slot, to)
+	if call.hops++; call.hops > maxHops || to == from {
+		c.sweeper.pause(call, b.now)
+		return
+	}
+	b.send(call, to)
+}

@@ -1,0 +1,269 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	tick         = 10 * time.Millisecond
+	longestPause = 160 * time.Millisecond
+	// reviewEvery catches a call that was routed just before the routes changed, and joined a
+	// stalled connection just after its review.
+	reviewEvery = 50 * time.Millisecond
+)
+
+// sweeper is the client's one timer. While any call is under way it ticks, to end calls whose
+// time is up, notice quiet connections, move calls to new leaders and pace the poller.
+type sweeper struct {
+	client  *Client
+	awake   atomic.Bool
+	alarm   chan struct{}
+	stopped chan struct{}
+
+	mu      sync.Mutex // taken after a conn's
+	waiting []waiting
+	over    bool
+}
+
+// waiting is a call on no connection. At its time it ends with err or, without one, is sent again.
+type waiting struct {
+	call *Call
+	at   instant
+	err  error
+}
+
+func (s *sweeper) start(c *Client) {
+	s.client, s.alarm, s.stopped = c, make(chan struct{}, 1), make(chan struct{})
+	go s.run()
+}
+
+func (s *sweeper) wake() {
+	if !s.awake.Load() && !s.awake.Swap(true) {
+		select {
+		case s.alarm <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *sweeper) run() {
+	defer close(s.stopped)
+	c := s.client
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for !c.closed() {
+		// Work that arrives from here on sounds the alarm, in case this sweep misses it.
+		s.awake.Store(false)
+		if !s.sweep() {
+			select {
+			case <-s.alarm:
+			case <-c.life.Done():
+			}
+		}
+		s.awake.Store(true)
+		timer.Reset(tick)
+		select {
+		case <-timer.C:
+		case <-c.life.Done():
+		}
+	}
+	s.abandon()
+}
+
+// sweep reports whether anything is still under way.
+func (s *sweeper) sweep() (busy bool) {
+	c := s.client
+	b := batch{client: c, now: c.now()}
+	table := c.routes.Load()
+	for _, cn := range c.allConns() {
+		busy = cn.sweep(b.now, table) || busy
+	}
+	for _, w := range s.due(b.now, table) {
+		if w.err != nil {
+			w.call.finish(w.err)
+		} else {
+			b.dispatch(w.call)
+		}
+	}
+	busy = c.poller.round(&b) || busy
+	b.flush()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return busy || len(s.waiting) > 0
+}
+
+func (s *sweeper) due(now instant, table *routes) (due []waiting) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting = slices.DeleteFunc(s.waiting, func(w waiting) bool {
+		if w.err == nil && (w.call.deadline <= now || w.call.cancelled.Load()) {
+			w.err = timeout(ErrNotApplied, w.call.obstacle)
+		} else if w.at > now && (w.err != nil || table.of(w.call.slot) == w.call.route) {
+			return false
+		}
+		due = append(due, w)
+		return true
+	})
+	return due
+}
+
+// pause retries a call that was not applied: later each time, but at once if its leader changes.
+func (s *sweeper) pause(call *Call, now instant) {
+	longest := min(tick<<min(call.pauses, 8), longestPause)
+	call.hops, call.pauses = 0, min(call.pauses, 8)+1
+	s.mu.Lock()
+	full := len(s.waiting) >= s.client.options.MaxPending
+	s.mu.Unlock()
+	if full {
+		call.finish(errBusy)
+	} else if !s.add(waiting{call: call, at: now + rand.N(longest)}) {
+		call.finish(errClosed)
+	}
+}
+
+// finishAt, expire and resend are for callers that hold a conn's lock, and so must not run a
+// call's Done. The sweeper empties that conn before it stops, so it never turns them down.
+func (s *sweeper) finishAt(call *Call, at instant, err error) { s.add(waiting{call, at, err}) }
+func (s *sweeper) resend(call *Call)                          { s.add(waiting{call: call}) }
+func (s *sweeper) expire(call *Call) {
+	s.finishAt(call, 0, timeout(ErrNotApplied, call.obstacle))
+}
+
+func (s *sweeper) add(w waiting) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.over {
+		return false
+	}
+	s.waiting = append(s.waiting, w)
+	s.wake()
+	return true
+}
+
+// abandon ends every call of a closed client.
+func (s *sweeper) abandon() {
+	cancelled := failure(ErrCancelled, ErrClosed)
+	for _, cn := range s.client.allConns() {
+		cn.mu.Lock()
+		for _, call := range cn.sent {
+			if call != nil && call != clockProbe {
+				s.finishAt(call, 0, cancelled)
+			}
+		}
+		for _, call := range cn.queue {
+			s.finishAt(call, 0, errClosed)
+		}
+		cn.queue, cn.sent = nil, nil
+		cn.mu.Unlock()
+	}
+	s.mu.Lock()
+	left := s.waiting
+	s.waiting, s.over = nil, true
+	s.mu.Unlock()
+	for _, w := range left {
+		if w.err != nil && w.at > s.client.now() {
+			w.err = cancelled // it could still start
+		}
+		w.call.finish(cmp.Or(w.err, errClosed))
+	}
+}
+
+// sweep looks after one connection, and reports whether it has calls.
+func (cn *conn) sweep(now instant, table *routes) bool {
+	c := cn.client
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if cn.pending() == 0 {
+		cn.taken.Store(false)
+		return false
+	}
+	if cn.stalled == 0 && now-cn.heard >= c.options.Quiet {
+		cn.stalled, cn.reviewAt = now, 0
+	}
+	if now >= cn.reviewAt || cn.stalled != 0 && table != cn.reviewed {
+		cn.review(now, table)
+	}
+	if cn.stalled == 0 {
+		return true
+	}
+	if call := cn.anyRouted(); call != nil {
+		c.poller.stalled(call.slot, cn.node, now-cn.stalled)
+	}
+	if cn.socket != nil && len(cn.sent) > 0 && now-cn.heard >= giveUpAfter {
+		cn.socket.SetDeadline(time.Unix(1, 0))
+	}
+	return true
+}
+
+// review takes away the calls whose time is up and, if the connection has stalled, those that
+// have a new leader.
+func (cn *conn) review(now instant, table *routes) {
+	s := &cn.client.sweeper
+	cn.reviewAt, cn.reviewed = never, table
+	if cn.stalled != 0 {
+		cn.reviewAt = now + reviewEvery
+	}
+	leaves := func(call *Call, mayApply bool) bool {
+		replaced := cn.stalled != 0 && cn.replaced(call, table)
+		switch {
+		case mayApply && call.deadline <= now:
+			s.finishAt(call, call.startBy, timeout(ErrUnknown, nil))
+		case mayApply && replaced && call.startBy <= now:
+			s.finishAt(call, call.startBy, errReplaced)
+		case mayApply && replaced:
+			cn.reviewAt = min(cn.reviewAt, call.startBy)
+			return false
+		case call.deadline <= now || call.cancelled.Load():
+			call.obstacle = cmp.Or(cn.trouble, call.obstacle)
+			s.expire(call)
+		case replaced:
+			call.hops, call.pauses = 0, 0
+			s.resend(call)
+		default:
+			cn.reviewAt = min(cn.reviewAt, call.deadline)
+			return false
+		}
+		return true
+	}
+	for i, call := range cn.sent {
+		if call != nil && call != clockProbe && leaves(call, call.write) {
+			cn.sent[i] = nil
+		}
+	}
+	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool { return leaves(call, false) })
+}
+
+// replaced reports whether, since the call was dispatched, another node has come to lead it.
+func (cn *conn) replaced(call *Call, table *routes) bool {
+	if call.pinned != nil {
+		return false
+	}
+	current := table.of(call.slot)
+	return current != call.route && current.node != cn.node
+}
+
+// anyRouted picks a waiting call at random, so that the poller looks hardest where most wait.
+func (cn *conn) anyRouted() *Call {
+	total := cn.pending()
+	if total == 0 {
+		return nil
+	}
+	start := rand.IntN(total)
+	for i := range total {
+		var call *Call
+		if at := (start + i) % total; at < len(cn.sent) {
+			call = cn.sent[at]
+		} else {
+			call = cn.queue[at-len(cn.sent)]
+		}
+		if call != nil && call != clockProbe && call.pinned == nil {
+			return call
+		}
+	}
+	return nil
+}

@@ -23,6 +23,22 @@ type List []NodeID
 // Has reports whether id is in the list.
 func (l List) Has(id NodeID) bool { return slices.Contains(l, id) }
 
+// Same reports whether two lists have the same members, in any order.
+func (l List) Same(o List) bool {
+	return len(l) == len(o) && !slices.ContainsFunc(l, func(id NodeID) bool { return !o.Has(id) })
+}
+
+// Without returns the members of l that are not in o.
+func (l List) Without(o ...NodeID) List {
+	var rest List
+	for _, id := range l {
+		if !slices.Contains(o, id) {
+			rest = append(rest, id)
+		}
+	}
+	return rest
+}
+
 // Append encodes l.
 func (l List) Append(b []byte) []byte {
 	b = codec.AppendUint(b, len(l))

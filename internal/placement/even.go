@@ -1,0 +1,119 @@
+package placement
+
+// overshoot is how much more than it lacks a host may be given, so that a seat can move
+// whole. It bounds a rebalance at that multiple of the fewest moves that would even it out.
+const overshoot = 1.15
+
+// even moves peers until every open host is within its band, or nothing more can move.
+// Moves that help both ends come first.
+func (p *planner) even() {
+	ceilings := make([]int, len(p.hosts))
+	for _, h := range p.open {
+		_, share := band(h.share, 0)
+		ceilings[h.index] = min(h.high, max(share, h.load+int(overshoot*(h.share-float64(h.load)))))
+	}
+	room := func(h *host) int { return ceilings[h.index] - h.load }
+	stock := func(h *host) int { return h.load - h.low }
+	// A band with no slack in it leaves nothing to gain by going further than is needed.
+	excess := func(h *host) int {
+		if h.load > h.high && h.high-h.low > 1 {
+			return stock(h)
+		}
+		return h.load - h.high
+	}
+	need := func(h *host) int {
+		if h.load < h.low && h.high-h.low > 1 {
+			return room(h)
+		}
+		return h.low - h.load
+	}
+	for moved := true; moved; {
+		p.shed(excess, need)
+		p.shed(excess, room)
+		p.gather(stock, need)
+		moved = p.relay(excess, room) || p.relay(stock, need)
+	}
+}
+
+// quota says how many peers a host may give, or take, in one move; none if not positive.
+type quota func(*host) int
+
+func (p *planner) having(q quota) []*host {
+	var hosts []*host
+	for _, h := range p.open {
+		if q(h) > 0 {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+// shed lets the givers take turns to make their cheapest move, until none has one.
+func (p *planner) shed(give, take quota) {
+	for moved := true; moved; {
+		moved = false
+		takers := p.having(take)
+		for _, h := range p.having(give) {
+			moved = p.transfer([]*host{h}, takers, give, take) || moved
+		}
+	}
+}
+
+// gather lets each taker make its cheapest moves until it has enough.
+func (p *planner) gather(give, take quota) {
+	for _, h := range p.having(take) {
+		givers := p.having(give)
+		for take(h) > 0 && p.transfer(givers, []*host{h}, give, take) {
+		}
+	}
+}
+
+func (p *planner) transfer(givers, takers []*host, give, take quota) bool {
+	best := p.cheapest(givers, takers, give, take)
+	if best.count > 0 {
+		p.apply(best)
+	}
+	return best.count > 0
+}
+
+func (p *planner) cheapest(givers, takers []*host, give, take quota) move {
+	var best choice
+	for _, from := range givers {
+		offered := min(give(from), p.setSize)
+		for _, set := range from.sets {
+			size := min(offered, len(set.ensembles))
+			if size <= 0 {
+				continue
+			}
+			for _, to := range takers {
+				if wanted := take(to); wanted > 0 && p.fits(set, from, to) {
+					best.offer(move{set, from, to, min(size, wanted)})
+				}
+			}
+		}
+	}
+	return best.move
+}
+
+// relay moves peers through a third host, for when the zone limit keeps the takers out
+// of all the givers' copysets.
+func (p *planner) relay(give, take quota) bool {
+	givers, takers := p.having(give), p.having(take)
+	if len(givers) == 0 || len(takers) == 0 {
+		return false
+	}
+	plenty := func(*host) int { return p.setSize }
+	for _, via := range p.open {
+		second := p.cheapest([]*host{via}, takers, plenty, take)
+		if second.count == 0 {
+			continue
+		}
+		first := p.cheapest(givers, []*host{via}, give, func(*host) int { return second.count })
+		if second.count = first.count; first.count > 0 {
+			p.apply(first)
+			p.apply(second)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,137 @@
+package placement
+
+import "slices"
+
+// found deals the ensembles out to new copysets, in turn, so that neighbouring slots land
+// on different nodes.
+func (p *planner) found() {
+	if p.ensembles == 0 {
+		return
+	}
+	unplaced := p.copyset(nil)
+	for i := range p.setCount {
+		unplaced.ensembles = unplaced.ensembles[:0]
+		for e := i; e < p.ensembles; e += p.setCount {
+			unplaced.ensembles = append(unplaced.ensembles, e)
+		}
+		set, count := unplaced, len(unplaced.ensembles)
+		for range min(p.peers, len(p.open)) {
+			set = p.apply(move{set: set, to: p.emptiest(set), count: count})
+		}
+	}
+}
+
+// emptiest returns the open host outside a copyset that has the least of its share and,
+// of equals, the least in common with the members. It keeps the zone limit if any host
+// does: a list in too few zones is better than a short one.
+func (p *planner) emptiest(set *copyset) *host {
+	var best *host
+	var bestFits bool
+	var bestFill float64
+	var bestCommon int
+	for _, h := range p.open {
+		fill := float64(h.load) / (h.share + 1)
+		if bestFits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
+			continue
+		}
+		fits, common := p.fits(set, nil, h), 0
+		for _, m := range set.members {
+			common += int(m.shared[h.index])
+		}
+		if best == nil || fits && !bestFits || fits == bestFits && (fill < bestFill || fill == bestFill && common < bestCommon) {
+			best, bestFits, bestFill, bestCommon = h, fits, fill, common
+		}
+	}
+	return best
+}
+
+// spare counts the open hosts that are not in a copyset.
+func (p *planner) spare(set *copyset) int {
+	n := len(p.open)
+	for _, h := range set.members {
+		if h.Role == Open {
+			n--
+		}
+	}
+	return n
+}
+
+// vacateLeavers empties the seats of leaving hosts, as far as they can be filled again.
+func (p *planner) vacateLeavers() {
+	type group struct {
+		set   *copyset
+		count int
+	}
+	// A copyset may be joined by ensembles that have already been dealt with. They are
+	// appended, and moves take from the end, so shorter lists go first.
+	var groups []group
+	for _, set := range p.sets {
+		groups = append(groups, group{set, len(set.ensembles)})
+	}
+	slices.SortStableFunc(groups, func(a, b group) int { return len(a.set.members) - len(b.set.members) })
+	for _, g := range groups {
+		set := g.set
+		for range min(p.spare(set), len(set.members)) {
+			leaver := slices.MaxFunc(set.members, func(a, b *host) int { return int(a.Role) - int(b.Role) })
+			if leaver.Role < Leaving {
+				break
+			}
+			set = p.apply(move{set: set, from: leaver, count: g.count})
+		}
+	}
+}
+
+// vacateCrowdedZones empties the seats by which a zone exceeds its limit, fullest host
+// first, wherever a host of another zone can take them.
+func (p *planner) vacateCrowdedZones() {
+	for i := 0; i < len(p.sets); i++ {
+		for set := p.sets[i]; len(set.ensembles) > 0; {
+			crowder := p.crowder(set)
+			if crowder == nil {
+				break
+			}
+			for next := set; crowder != nil; crowder = p.crowder(next) {
+				next = p.apply(move{set: next, from: crowder, count: min(p.setSize, len(next.ensembles))})
+			}
+		}
+	}
+}
+
+func (p *planner) crowder(set *copyset) *host {
+	var worst *host
+	for _, h := range set.members {
+		if h.Role == Open && set.inZone(h.zone, nil) > p.zoneLimit && (worst == nil || h.load > worst.load) {
+			worst = h
+		}
+	}
+	if worst == nil || !slices.ContainsFunc(p.open, func(h *host) bool { return p.fits(set, worst, h) }) {
+		return nil
+	}
+	return worst
+}
+
+// fill gives every vacant seat to an open host. The copysets with the most members have
+// the least choice, so they choose first.
+func (p *planner) fill() {
+	sets := slices.Clone(p.sets)
+	slices.SortStableFunc(sets, func(a, b *copyset) int { return len(b.members) - len(a.members) })
+	for _, set := range sets {
+		p.fillSet(set)
+	}
+}
+
+func (p *planner) fillSet(set *copyset) {
+	for len(set.ensembles) > 0 && len(set.members) < p.peers && p.spare(set) > 0 {
+		var best choice
+		size := min(len(set.ensembles), p.setSize)
+		for _, h := range p.open {
+			if h.load < h.high && p.fits(set, nil, h) {
+				best.offer(move{set: set, to: h, count: min(size, h.high-h.load)})
+			}
+		}
+		if best.count == 0 {
+			best.move = move{set: set, to: p.emptiest(set), count: min(size, ceilDiv(p.setSize, 4))}
+		}
+		p.fillSet(p.apply(best.move))
+	}
+}

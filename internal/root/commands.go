@@ -1,0 +1,262 @@
+package root
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+var (
+	// ErrRetired refuses a node whose id has been removed or declared lost.
+	ErrRetired = errors.New("it can never return; to use the machine again, start it with an empty data directory")
+	// ErrNoSuchNode refuses a command that names a node which the cluster has never had.
+	ErrNoSuchNode = errors.New("no such node; tutti status lists them")
+
+	errAnonymous   = errors.New("a node needs an id and a name")
+	errFounding    = fmt.Errorf("the ensembles are still being founded: %w", ErrBusy)
+	errGenerations = fmt.Errorf("data can be restored or given up at most %d times; copy the keys into a new cluster", quorum.MaxGeneration)
+)
+
+// named returns the latest holder of a name, or nil. At most one is neither lost nor removed.
+func named(s *meta.State, name string) *meta.Node {
+	var found *meta.Node
+	for _, n := range s.Nodes() {
+		if n.Name == name && (found == nil || n.State < found.State) {
+			found = n
+		}
+	}
+	return found
+}
+
+// onNode makes a command of a decision about the node with the given name.
+func onNode(name string, decide func(*meta.State, *meta.Node) ([]meta.Record, error)) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		n := named(s, name)
+		if n == nil {
+			return nil, fmt.Errorf("%s: %w", name, ErrNoSuchNode)
+		}
+		return decide(s, n)
+	}
+}
+
+func retired(n *meta.Node) error {
+	return fmt.Errorf("node %s (id %s) is %s: %w", n.Name, n.ID, n.State, ErrRetired)
+}
+
+// Join adds a node, or updates the zone and the client and HTTP addresses of a known one.
+// A new id under a known name is that machine back with an empty disk: the old id is lost,
+// and the new one inherits its peers.
+func Join(joiner meta.Node) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		n := withState(&joiner, meta.Active)
+		n.Down = false
+		known := s.Node(n.ID)
+		switch {
+		case n.ID == 0 || n.Name == "":
+			return nil, errAnonymous
+		case known != nil:
+			return rejoin(known, n)
+		case len(s.Nodes()) >= meta.MaxNodes:
+			return nil, fmt.Errorf("the cluster has had %d nodes, which is the most it can record", meta.MaxNodes)
+		}
+		if old := named(s, n.Name); old != nil && old.State < meta.Lost {
+			return []meta.Record{withState(old, meta.Lost), n}, nil
+		}
+		return []meta.Record{n}, nil
+	}
+}
+
+func rejoin(known, n *meta.Node) ([]meta.Record, error) {
+	if known.State >= meta.Lost {
+		return nil, retired(known)
+	}
+	if known.Name != n.Name || known.PeerAddr != n.PeerAddr {
+		return nil, fmt.Errorf("this data directory belongs to node %s at %s, and a copy of it must not run; start with an empty one", known.Name, known.PeerAddr)
+	}
+	if n.Revision, n.State, n.Down = known.Revision, known.State, known.Down; *n == *known {
+		return nil, nil
+	}
+	return []meta.Record{n}, nil
+}
+
+// Drain moves every peer off a node, which stays in the cluster.
+func Drain(name string) Command { return retire(name, meta.Draining) }
+
+// Remove drains a node and then takes it out of the cluster for good.
+func Remove(name string) Command { return retire(name, meta.Leaving) }
+
+func retire(name string, state meta.NodeState) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		if n.State >= state {
+			return nil, nil
+		}
+		others, needed := 0, 0
+		for _, other := range s.Nodes() {
+			others += rank(other.State == meta.Active && other != n)
+		}
+		for e := range s.Ensembles() {
+			needed = max(needed, len(destination(e)))
+		}
+		if others < needed && holdsAny(s, n.ID) {
+			return nil, fmt.Errorf("without %s there would be %d active nodes, and each ensemble has %d peers; join another node first", name, others, needed)
+		}
+		return []meta.Record{withState(n, state)}, nil
+	})
+}
+
+// Undrain calls off a drain or a removal. The node keeps the peers that it still has, and
+// the next rebalance gives it more.
+func Undrain(name string) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		if n.State >= meta.Lost {
+			return nil, retired(n)
+		}
+		if n.State == meta.Active {
+			return nil, nil
+		}
+		leaves := func(e *meta.Ensemble) bool { return e.View.Old.Has(n.ID) && !e.Target.Has(n.ID) }
+		return append(dropTargets(s, leaves), withState(n, meta.Active)), nil
+	})
+}
+
+// CancelMoves abandons a rebalance where it stands. Moves that a drain, a loss or healing
+// calls for are planned again.
+func CancelMoves() Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		return dropTargets(s, func(*meta.Ensemble) bool { return true }), nil
+	}
+}
+
+func dropTargets(s *meta.State, of func(*meta.Ensemble) bool) []meta.Record {
+	var records []meta.Record
+	for e := range s.Ensembles() {
+		if len(e.Target) > 0 && of(e) {
+			records = append(records, withTarget(e, nil))
+		}
+	}
+	return records
+}
+
+// Rebalance evens out peers and leaders, with at most maxMoves ensembles in a joint view
+// at once; zero picks the default. It starts from where the present plan will end, so
+// repeating it changes nothing but the throttle.
+func Rebalance(maxMoves int) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if maxMoves < 0 || maxMoves > slot.Count {
+			return nil, fmt.Errorf("the number of moves at once must be from 1 to %d, or 0 for the default", slot.Count)
+		}
+		if s.Ensemble(0) == nil {
+			return nil, errFounding
+		}
+		moving := false
+		for e := range s.Ensembles() {
+			if e.View.Founding() {
+				return nil, errFounding
+			}
+			moving = moving || !settled(e)
+		}
+		f := fleet(s, nil)
+		records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), f.Rebalance(destinations(s)))
+		if !moving && len(records) == 0 {
+			records = evenLeaders(s)
+		}
+		if s.Cluster.MaxMoves != maxMoves {
+			c := clone(s.Cluster)
+			c.MaxMoves, records = maxMoves, append(records, c)
+		}
+		return records, nil
+	}
+}
+
+// Prefer makes a node the preferred leader of count ensembles, or of all that it is a
+// member of if that is fewer. The next rebalance or change of members evens leaders out again.
+func Prefer(name string, count int) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		if n.State != meta.Active {
+			return nil, fmt.Errorf("node %s is %s, and only an active node can be given leaders", name, n.State)
+		}
+		var others []*meta.Ensemble
+		wanted := count
+		for e := range s.Ensembles() {
+			switch {
+			case !settled(e):
+				return nil, fmt.Errorf("ensembles are moving: %w", ErrBusy)
+			case e.ID == quorum.Root:
+			case e.Preferred == n.ID:
+				wanted--
+			case e.View.Has(n.ID):
+				others = append(others, e)
+			}
+		}
+		var records []meta.Record
+		for _, e := range others[:max(0, min(wanted, len(others)))] {
+			e = clone(e)
+			e.Preferred, records = n.ID, append(records, e)
+		}
+		return records, nil
+	})
+}
+
+// SetHealAfter sets how long a node may be down before its peers are replaced; zero is for ever.
+func SetHealAfter(d time.Duration) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if d < 0 {
+			return nil, errors.New("the time before healing cannot be negative; 0 turns healing off")
+		}
+		if s.Cluster.HealAfter == d {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.HealAfter = d
+		return []meta.Record{c}, nil
+	}
+}
+
+// BeyondRepair reports whether an ensemble has lost so many disks that it will never elect
+// a leader, and only AcceptLoss can bring it back.
+func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
+	return !e.View.Founding() && 2*len(survivors(s, e.View.Old)) <= len(e.View.Old)
+}
+
+func survivors(s *meta.State, list quorum.List) quorum.List {
+	return slices.DeleteFunc(slices.Clone(list), func(id quorum.NodeID) bool { return s.Node(id).State >= meta.Lost })
+}
+
+// AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
+// their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
+func AcceptLoss(ids []quorum.EnsembleID) Command {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	return func(s *meta.State) ([]meta.Record, error) {
+		var lost []*meta.Ensemble
+		var lists []quorum.List
+		fix := newFixer(s, new(health))
+		for _, id := range ids {
+			switch e := s.Ensemble(id); {
+			case e == nil:
+				return nil, fmt.Errorf("there is no ensemble %d", id)
+			case id == quorum.Root:
+				return nil, errors.New("the root's data cannot be given up; restore a backup into a new cluster")
+			case e.View.Founding():
+			case !BeyondRepair(s, e):
+				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
+			case e.View.Generation >= quorum.MaxGeneration:
+				return nil, errGenerations
+			default:
+				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.Old)))
+			}
+		}
+		var records []meta.Record
+		for i, list := range fleet(s, nil).Repair(lists) {
+			if len(list) == 0 {
+				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
+			}
+			records = append(records, refound(lost[i], list, lost[i].View.Generation+1))
+		}
+		return records, nil
+	}
+}

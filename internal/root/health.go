@@ -1,0 +1,185 @@
+package root
+
+import (
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// These waits are in leases.
+const (
+	// listenEvery is how often the root checks on the nodes that it watches.
+	listenEvery = 0.25
+	// downAfter is how long the root must fail to hear a node that its neighbours cannot.
+	downAfter = 2
+	// replanAfter is how long a plan waits for a down node: long enough for a restart.
+	replanAfter = 20
+	// healEvery is the least time between starting to heal one node and the next.
+	healEvery = 10
+)
+
+// verdict is how far the root has gone in doing without a node.
+type verdict uint8
+
+const (
+	suspected verdict = iota // reported silent
+	down                     // recorded as down
+	absent                   // down for so long that plans no longer count on it
+	healed                   // down for so long that its peers are being replaced
+)
+
+type watch struct {
+	verdict verdict
+	// since is when it was reported silent or, once down, when this term first knew that.
+	since mono.Time
+}
+
+// health is the root's own watch on the nodes that may be down.
+type health struct {
+	watching quorum.List // shared with callers, so replaced rather than modified
+	watches  map[quorum.NodeID]watch
+	resumed  bool
+	nextHeal mono.Time
+}
+
+// suspect starts to watch a node, and reports whether that is new.
+func (h *health) suspect(now mono.Time, id quorum.NodeID) bool {
+	if _, ok := h.watches[id]; ok || len(h.watches) >= meta.MaxNodes {
+		return false
+	}
+	if h.watches == nil {
+		h.watches = map[quorum.NodeID]watch{}
+	}
+	h.watches[id] = watch{since: now}
+	return true
+}
+
+func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdict }
+
+// checkHealth sets and clears Down, and gives up on nodes that stay down.
+func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
+	h := &r.health
+	if !h.resumed {
+		h.resumed = true
+		for _, n := range d.Nodes() {
+			if n.Down {
+				h.suspect(r.now, n.ID)
+			}
+		}
+	}
+	var changed []meta.Record
+	for _, id := range sortedKeys(h.watches) {
+		n := d.Node(id)
+		if n == nil || n.State == meta.Removed {
+			delete(h.watches, id)
+		} else if isDown := r.judge(d.State, n, hears(id)); isDown != n.Down {
+			n = clone(n)
+			n.Down = isDown
+			changed, r.mustPlan = append(changed, n), true
+		}
+	}
+	d.put(changed...)
+	if h.watching = sortedKeys(h.watches); len(h.watching) > 0 {
+		r.heal(d.State)
+		r.wake(r.now.Add(leases(d.State, listenEvery)))
+	}
+}
+
+// judge updates the watch on a node, and reports whether the node is down.
+func (r *Root) judge(s *meta.State, n *meta.Node, heard bool) bool {
+	if heard {
+		delete(r.health.watches, n.ID)
+		return false
+	}
+	w := r.health.watches[n.ID]
+	switch silence := r.now.Sub(w.since); {
+	case w.verdict == suspected && (n.Down || silence >= leases(s, downAfter)):
+		w = watch{down, r.now}
+	case w.verdict == down && silence >= leases(s, replanAfter):
+		w.verdict, r.mustPlan = absent, true
+	}
+	r.health.watches[n.ID] = w
+	return w.verdict >= down
+}
+
+// heal picks the next node whose peers are to be replaced, if it is time for one.
+func (r *Root) heal(s *meta.State) {
+	h := &r.health
+	if s.Cluster.HealAfter == 0 || r.now < h.nextHeal {
+		return
+	}
+	var overdue quorum.List
+	for _, id := range h.watching {
+		w := h.watches[id]
+		if (w.verdict == down || w.verdict == absent) && r.now.Sub(w.since) >= s.Cluster.HealAfter {
+			overdue = append(overdue, id)
+		}
+	}
+	if len(overdue) == 0 {
+		return
+	}
+	h.nextHeal = r.now.Add(leases(s, healEvery))
+	holders := holders(s)
+	if outage(s, holders) {
+		return
+	}
+	for _, id := range overdue {
+		h.watches[id], r.mustPlan = watch{healed, h.watches[id].since}, true
+		if holders[id] {
+			return
+		}
+	}
+}
+
+// outage reports whether so much of the fleet is down that the cause is more likely a
+// network or a power feed than the machines. Copying all their data would only add load,
+// and they will probably be back. Nodes that hold nothing any more do not count.
+func outage(s *meta.State, holders map[quorum.NodeID]bool) bool {
+	dead, all := 0, 0
+	for _, n := range s.Nodes() {
+		if alive(n) {
+			all++
+		} else if n.State < meta.Lost && holders[n.ID] {
+			dead++
+			all++
+		}
+	}
+	return dead > 2 && 5*dead >= all
+}
+
+// holders returns the nodes that are in some view or target.
+func holders(s *meta.State) map[quorum.NodeID]bool {
+	found := make(map[quorum.NodeID]bool, len(s.Nodes()))
+	for e := range s.Ensembles() {
+		for _, list := range [...]quorum.List{e.View.Old, e.View.New, e.Target} {
+			for _, id := range list {
+				found[id] = true
+			}
+		}
+	}
+	return found
+}
+
+// removeEmptyNodes removes the leaving and lost nodes that hold nothing. It looks at
+// committed views only: a node is refused once it is removed, and until the view that
+// retires it is committed, the root itself may need it.
+func removeEmptyNodes(d *draft) {
+	var removed []meta.Record
+	for _, n := range d.Nodes() {
+		if departing(n) && !holdsAny(d.State, n.ID) {
+			removed = append(removed, withState(n, meta.Removed))
+		}
+	}
+	d.put(removed...)
+}
+
+func departing(n *meta.Node) bool { return n.State == meta.Leaving || n.State == meta.Lost }
+
+func holdsAny(s *meta.State, id quorum.NodeID) bool {
+	for e := range s.Ensembles() {
+		if e.View.Has(id) || e.Target.Has(id) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,261 @@
+package root
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// DefaultMaxMoves is how many ensembles may be in a joint view at once, unless the
+	// cluster's record says otherwise.
+	DefaultMaxMoves = 512
+	// maxIncoming is how many ensembles one node may be copying at once.
+	maxIncoming = 32
+	// handoverWait is how long, in leases, a retiring leader is given to hand over.
+	handoverWait = 2
+)
+
+// hold is a report that a joint view is installed, kept until the view can finish.
+type hold struct {
+	version quorum.Version
+	until   mono.Time
+}
+
+// recordLeads records new leaders, and finishes the joint views that they report installed.
+func (r *Root) recordLeads(d *draft) {
+	for id, h := range r.held {
+		l := r.leads[id]
+		l.Installed = max(l.Installed, h.version)
+		r.leads[id] = l
+	}
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.leads) {
+		e, l := d.Ensemble(id), r.leads[id]
+		if e == nil {
+			continue
+		}
+		next := *e
+		if e.Leader.Less(l.Epoch) && d.Node(l.Epoch.Node) != nil {
+			next.Leader = l.Epoch
+		}
+		installed := e.View.Joint() && l.Installed == e.View.Version
+		if !installed || !e.View.Founding() && !onCourse(e) {
+			delete(r.held, id)
+		} else if !r.awaitsHandover(d.State, &next) {
+			delete(r.held, id)
+			finish(&next)
+			r.mustMove, r.mustEven = true, true
+			// A founding view cannot have a target, so it may be owed one now.
+			r.mustPlan = r.mustPlan || e.View.Founding()
+		}
+		if next.Leader != e.Leader || next.View.Version != e.View.Version {
+			changed = append(changed, &next)
+		}
+	}
+	clear(r.leads)
+	d.put(changed...)
+}
+
+// awaitsHandover reports whether to put off finishing an installed view. Retiring a
+// leader costs an election, whereas its handing over first costs clients almost nothing.
+func (r *Root) awaitsHandover(s *meta.State, e *meta.Ensemble) bool {
+	if e.View.New.Has(e.Leader.Node) {
+		return false
+	}
+	if r.held[e.ID].version != e.View.Version {
+		r.held[e.ID] = hold{e.View.Version, r.now.Add(leases(s, handoverWait))}
+	}
+	return r.wake(r.held[e.ID].until)
+}
+
+func finish(e *meta.Ensemble) {
+	if e.View = e.View.Finish(); e.Target.Same(e.View.Old) {
+		e.Target = nil
+	}
+	if !e.View.Has(e.Preferred) {
+		e.Preferred = e.View.Old[0]
+	}
+}
+
+// mover takes ensembles one step towards their targets.
+type mover struct {
+	*meta.State
+	room     int
+	incoming map[quorum.NodeID]int
+	// led counts each node's preferred leaderships.
+	led     map[quorum.NodeID]int
+	dead    map[quorum.NodeID]bool
+	changed []meta.Record
+}
+
+// move aborts the joint views that cannot or should not finish, and begins as many as the
+// throttle allows. When nothing is left to move, it evens out the leaders.
+func (r *Root) move(d *draft, committed *meta.State) {
+	m := newMover(d.State)
+	var waiting []*meta.Ensemble
+	busy := false
+	for e := range d.Ensembles() {
+		busy = busy || !settled(e)
+		m.led[e.Preferred]++
+		switch {
+		case e.View.Founding():
+			r.mustPlan = m.rescueRoot(e, &r.health) || r.mustPlan
+		case e.View.Joint():
+			m.review(e)
+		case len(e.Target) > 0 && e.View.Version == committed.Ensemble(e.ID).View.Version:
+			// A view that has only just finished is committed before the next one begins.
+			waiting = append(waiting, e)
+		}
+	}
+	// Ensembles that are short of a live peer go first.
+	for _, urgent := range []bool{true, false} {
+		for _, e := range waiting {
+			if (m.room > 0 || e.ID == quorum.Root) && (m.live(e.View.Old) < len(e.View.Old)) == urgent {
+				m.begin(e)
+			}
+		}
+	}
+	d.put(m.changed...)
+	if r.mustEven && !busy && d.Ensemble(0) != nil {
+		r.mustEven = false
+		d.put(evenLeaders(d.State)...)
+	}
+	// A decision may leave a node empty or an ensemble free to go on; look again after it.
+	if r.mustMove = len(d.written) > 0; r.mustMove {
+		r.due = r.now
+	}
+}
+
+func newMover(s *meta.State) *mover {
+	m := &mover{
+		State: s, room: cmp.Or(s.Cluster.MaxMoves, DefaultMaxMoves),
+		incoming: map[quorum.NodeID]int{}, led: map[quorum.NodeID]int{}, dead: map[quorum.NodeID]bool{},
+	}
+	for _, n := range s.Nodes() {
+		if !alive(n) && n.State != meta.Removed {
+			m.dead[n.ID] = true
+		}
+	}
+	return m
+}
+
+func (m *mover) live(list quorum.List) int {
+	n := 0
+	for _, id := range list {
+		n += rank(!m.dead[id])
+	}
+	return n
+}
+
+// viable reports whether a joint view could be installed, and serve meanwhile. A new peer
+// is proven only by a quorum, so the members that stay must be a majority of the new list
+// by themselves; failing that, as in the shortest lists, an election needs every one of them.
+func (m *mover) viable(old, next quorum.List) bool {
+	added := next.Without(old...)
+	staying := m.live(next) - len(added)
+	return m.live(added) == len(added) && 2*m.live(old) > len(old) &&
+		(2*staying > len(next) || m.live(next) == len(next))
+}
+
+// review aborts a joint view that is no longer viable or planned, or else counts it
+// against the throttle.
+func (m *mover) review(e *meta.Ensemble) {
+	if onCourse(e) && m.viable(e.View.Old, e.View.New) {
+		m.count(e.View)
+		return
+	}
+	e = clone(e)
+	if e.View = e.View.Abort(); !e.View.Has(e.Preferred) {
+		e.Preferred = e.View.Old[0]
+	}
+	m.changed = append(m.changed, e)
+}
+
+// onCourse reports whether a joint view is a step towards the ensemble's target.
+func onCourse(e *meta.Ensemble) bool {
+	added, dropped := e.View.New.Without(e.View.Old...), e.View.Old.Without(e.View.New...)
+	return len(added.Without(e.Target...)) == 0 && !slices.ContainsFunc(dropped, e.Target.Has)
+}
+
+func (m *mover) count(v quorum.View) {
+	m.room--
+	for _, id := range v.New.Without(v.Old...) {
+		m.incoming[id]++
+	}
+}
+
+// rescueRoot finishes the root's founding view when a member will never acknowledge it.
+// The stable view has the same list and so the same quorums, one of which is committing
+// this very decision. The missing member is then replaced like any other.
+func (m *mover) rescueRoot(e *meta.Ensemble, h *health) bool {
+	missing := func(id quorum.NodeID) bool { return m.Node(id).State == meta.Lost || h.verdict(id) >= absent }
+	if e.ID != quorum.Root || !slices.ContainsFunc(e.View.New, missing) {
+		return false
+	}
+	e = clone(e)
+	finish(e)
+	m.changed = append(m.changed, e)
+	return true
+}
+
+// begin starts the best step that an ensemble can take now, if there is one.
+func (m *mover) begin(e *meta.Ensemble) {
+	old := e.View.Old
+	var best quorum.List
+	bestPrice := 0
+	for _, in := range e.Target {
+		if old.Has(in) || m.incoming[in] >= maxIncoming && e.ID != quorum.Root {
+			continue
+		}
+		outs := old.Without(e.Target...)
+		if len(old) < len(e.Target) {
+			outs = append(outs, 0)
+		}
+		for _, out := range outs {
+			next := append(old.Without(out), in)
+			if price := m.price(e, next, out); m.viable(old, next) && (best == nil || price < bestPrice) {
+				best, bestPrice = next, price
+			}
+		}
+	}
+	if best == nil {
+		return
+	}
+	e = clone(e)
+	e.View = e.View.Begin(best)
+	m.count(e.View)
+	m.prefer(e)
+	m.changed = append(m.changed, e)
+}
+
+// price orders the steps towards a target: replace the dead first, then keep zones apart,
+// then spare the leader, so that it hands over once, to a member that stays.
+func (m *mover) price(e *meta.Ensemble, next quorum.List, out quorum.NodeID) int {
+	zone, crowd := m.Node(next[len(next)-1]).Zone, 0
+	for _, id := range next {
+		crowd += rank(m.Node(id).Zone == zone)
+	}
+	return 100*rank(!m.dead[out]) + 2*crowd + rank(out == e.Preferred)
+}
+
+// prefer picks who should lead an ensemble that has begun a step. The preferred leader
+// changes if it is the one going or, on the last step, if another member leads clearly
+// less. So leaders even out as the moves go, and not in one burst of handovers at the end.
+func (m *mover) prefer(e *meta.Ensemble) {
+	order := func(id quorum.NodeID) int {
+		// The incoming peer can take over only after its copy, too late for a retiring leader.
+		late := !e.View.Old.Has(id) && !e.View.New.Has(e.Preferred)
+		return rank(m.dead[id])<<22 + rank(!e.Target.Has(id))<<21 + rank(late)<<20 + m.led[id]
+	}
+	best := slices.MinFunc(e.View.New, func(a, b quorum.NodeID) int { return order(a) - order(b) })
+	lastStep := e.ID != quorum.Root && e.Target.Same(e.View.New)
+	if !e.View.New.Has(e.Preferred) || lastStep && m.led[best]+1 < m.led[e.Preferred] {
+		m.led[e.Preferred]--
+		m.led[best]++
+		e.Preferred = best
+	}
+}

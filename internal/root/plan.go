@@ -1,0 +1,269 @@
+package root
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/placement"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// Genesis returns the records that init hands to every founding node: the settings, the
+// nodes, and the root's first view. The order of the nodes does not matter.
+func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
+	switch {
+	case c.ID == 0:
+		return meta.Delta{}, errors.New("the cluster needs an id")
+	case c.Ensembles < 1 || c.Ensembles > slot.Count:
+		return meta.Delta{}, fmt.Errorf("the number of ensembles must be from 1 to %d", slot.Count)
+	case c.Peers < 1 || c.Peers > quorum.MaxPeers:
+		return meta.Delta{}, fmt.Errorf("the number of peers must be from 1 to %d", quorum.MaxPeers)
+	case c.Lease <= 0 || c.HealAfter < 0:
+		return meta.Delta{}, errors.New("the lease must be positive, and the time before healing not negative")
+	case c.Generation > quorum.MaxGeneration:
+		return meta.Delta{}, errGenerations
+	case len(nodes) < 1 || len(nodes) > meta.MaxNodes:
+		return meta.Delta{}, fmt.Errorf("a cluster needs from 1 to %d nodes", meta.MaxNodes)
+	}
+	c.Revision = 0
+	records := []meta.Record{&c}
+	names, ids := map[string]bool{}, map[quorum.NodeID]bool{}
+	for _, n := range nodes {
+		if n.ID == 0 || n.Name == "" {
+			return meta.Delta{}, errAnonymous
+		}
+		if names[n.Name] || ids[n.ID] {
+			return meta.Delta{}, fmt.Errorf("two nodes have the name or the id of %s; give each its own name and data directory", n.Name)
+		}
+		names[n.Name], ids[n.ID] = true, true
+		n = withState(n, meta.Active)
+		n.Revision, n.Down = 0, false
+		records = append(records, n)
+	}
+	s, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	first := fleet(s, nil).Spread(nil)
+	s, _ = s.Merge(meta.Delta{Records: []meta.Record{founded(quorum.Root, first, first[0], c.Generation)}})
+	return s.Since(0), nil
+}
+
+func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, generation uint32) *meta.Ensemble {
+	return &meta.Ensemble{ID: id, View: quorum.View{Version: 1, New: list, Generation: generation}, Preferred: preferred}
+}
+
+// fleet describes the nodes to the planner. Without h, none is being healed.
+func fleet(s *meta.State, h *health) placement.Fleet {
+	f := placement.Fleet{Peers: s.Cluster.Peers}
+	for _, n := range s.Nodes() {
+		role := placement.Open
+		switch {
+		case n.State == meta.Removed:
+			continue
+		case n.State == meta.Lost || h != nil && h.verdict(n.ID) == healed:
+			role = placement.Gone
+		case n.State != meta.Active:
+			role = placement.Leaving
+		case n.Down:
+			role = placement.Fixed
+		}
+		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role})
+	}
+	return f
+}
+
+// destinations returns the planned list of each ensemble but the root.
+func destinations(s *meta.State) []quorum.List {
+	lists := make([]quorum.List, 0, s.Cluster.Ensembles)
+	for e := range s.Ensembles() {
+		if e.ID != quorum.Root {
+			lists = append(lists, destination(e))
+		}
+	}
+	return lists
+}
+
+// plan brings every target into line with the nodes' states.
+func (r *Root) plan(d *draft) {
+	f := fleet(d.State, &r.health)
+	if d.Ensemble(0) == nil {
+		found(d, f)
+		return
+	}
+	fix := newFixer(d.State, &r.health)
+	rootList := f.Spread(fix.list(d.Ensemble(quorum.Root)))
+	lists := make([]quorum.List, d.Cluster.Ensembles)
+	for i := range lists {
+		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
+	}
+	switch {
+	case fix.unbalanced:
+		lists = f.Rebalance(lists)
+	case fix.repairable:
+		lists = f.Repair(lists)
+	}
+	d.put(retarget(d.State, rootList, lists)...)
+	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+func found(d *draft, f placement.Fleet) {
+	lists := f.Found(d.Cluster.Ensembles)
+	if len(lists[0]) == 0 {
+		return
+	}
+	records := make([]meta.Record, len(lists))
+	for i, preferred := range f.Leaders(lists, nil) {
+		records[i] = founded(quorum.EnsembleID(i), lists[i], preferred, d.Cluster.Generation)
+	}
+	d.put(records...)
+}
+
+// retarget returns the records that head each ensemble for its new list.
+func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.Record {
+	var records []meta.Record
+	for e := range s.Ensembles() {
+		list := rootList
+		if e.ID != quorum.Root {
+			list = lists[e.ID]
+		}
+		switch {
+		case len(list) == 0 || list.Same(destination(e)):
+		case !e.View.Founding():
+			records = append(records, withTarget(e, list))
+		case e.ID != quorum.Root:
+			records = append(records, refound(e, list, e.View.Generation))
+		}
+	}
+	return records
+}
+
+// refound gives an ensemble a new founding view. Between two founding views nothing has
+// to be carried over, because no client is served under either.
+func refound(e *meta.Ensemble, list quorum.List, generation uint32) *meta.Ensemble {
+	e = clone(e)
+	e.View, e.Target = quorum.View{Version: e.View.Version + 1, New: list, Generation: generation}, nil
+	if !list.Has(e.Preferred) {
+		e.Preferred = list[int(e.ID)%len(list)]
+	}
+	return e
+}
+
+// fixer takes out of planned lists the nodes that the plan can no longer count on, and
+// notes how much work that leaves for the planner.
+type fixer struct {
+	s *meta.State
+	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
+	// back empty under the names of lost ones.
+	unfit map[quorum.NodeID]verdict
+	heirs map[quorum.NodeID]quorum.NodeID
+	open  int
+
+	repairable, unbalanced, leaderLeaving bool
+}
+
+func newFixer(s *meta.State, h *health) *fixer {
+	fix := &fixer{s: s, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
+	for _, n := range s.Nodes() {
+		if open(n) {
+			fix.open++
+		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent) {
+			fix.unfit[n.ID] = v
+		}
+		if n.State != meta.Lost {
+			continue
+		}
+		if heir := named(s, n.Name); open(heir) && heir.Zone == n.Zone {
+			fix.heirs[n.ID] = heir.ID
+		}
+	}
+	return fix
+}
+
+// inherit returns the list with each lost node's place given to its heir.
+func (fix *fixer) inherit(list quorum.List) quorum.List {
+	for i, id := range list {
+		if heir, ok := fix.heirs[id]; ok && !list.Has(heir) {
+			list = slices.Clone(list)
+			list[i] = heir
+		}
+	}
+	return list
+}
+
+func (fix *fixer) list(e *meta.Ensemble) quorum.List {
+	list := fix.inherit(destination(e))
+	for _, id := range list {
+		v, unfit := fix.unfit[id]
+		if !unfit {
+			continue
+		}
+		n := fix.s.Node(id)
+		fix.repairable = fix.repairable || n.State != meta.Active || v == healed
+		fix.leaderLeaving = fix.leaderLeaving || n.State != meta.Active && e.Preferred == id
+		switch {
+		case e.View.Founding():
+			// A founding view cannot be aborted and needs all its members, so it goes on
+			// without the missing. After a loss, though, a down member may hold the last copy.
+			if n.State == meta.Lost || v >= absent && e.View.Generation == fix.s.Cluster.Generation {
+				list = list.Without(id)
+			}
+		case !e.View.Old.Has(id):
+			list = fix.callOff(e, list, id)
+		}
+	}
+	fix.repairable = fix.repairable || len(list) < fix.s.Cluster.Peers && fix.open > 0
+	return list
+}
+
+// callOff takes an incoming node out of a planned list, and keeps a member that was to go.
+func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) quorum.List {
+	outgoing := e.View.Old.Without(list...)
+	if list = list.Without(id); len(list) >= len(e.View.Old) {
+		return list
+	}
+	zone := fix.s.Node(id).Zone
+	kept := slices.MinFunc(outgoing, func(a, b quorum.NodeID) int {
+		return keepOrder(fix.s.Node(a), zone) - keepOrder(fix.s.Node(b), zone)
+	})
+	fix.repairable = true
+	// A healthy member was going only to even out the fleet, which is now to be done afresh.
+	fix.unbalanced = fix.unbalanced || e.ID != quorum.Root && open(fix.s.Node(kept))
+	return append(list, kept)
+}
+
+// keepOrder puts healthy nodes first and, among them, those in the given zone.
+func keepOrder(n *meta.Node, zone string) int {
+	return 2*rank(!open(n)) + rank(n.Zone != zone)
+}
+
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// evenLeaders returns the records that spread the preferred leaders evenly. No ensemble
+// may have a target, since a preferred leader must be a member already.
+func evenLeaders(s *meta.State) []meta.Record {
+	lists := destinations(s)
+	current := make([]quorum.NodeID, len(lists))
+	for i := range current {
+		current[i] = s.Ensemble(quorum.EnsembleID(i)).Preferred
+	}
+	f := fleet(s, nil)
+	var records []meta.Record
+	prefer := func(e *meta.Ensemble, id quorum.NodeID) {
+		if e.Preferred != id {
+			e = clone(e)
+			e.Preferred, records = id, append(records, e)
+		}
+	}
+	root := s.Ensemble(quorum.Root)
+	prefer(root, f.Leaders([]quorum.List{destination(root)}, []quorum.NodeID{root.Preferred})[0])
+	for i, id := range f.Leaders(lists, current) {
+		prefer(s.Ensemble(quorum.EnsembleID(i)), id)
+	}
+	return records
+}

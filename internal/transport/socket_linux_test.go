@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// deafen makes the kernel discard every packet for a socket, until heal is called.
+func deafen(t testing.TB, socket any) (heal func()) {
+	control := func(set func(fd int) error) {
+		raw, err := socket.(syscall.Conn).SyscallConn()
+		if err == nil {
+			raw.Control(func(fd uintptr) { err = set(int(fd)) })
+		}
+		if err != nil {
+			t.Skip("this kernel has no socket filters:", err)
+		}
+	}
+	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	control(func(fd int) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+	})
+	return func() {
+		control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+	}
+}
+
+// partition connects two nodes and then drops everything that a sends to b.
+func partition(t testing.TB) (a, b *node, heal func()) {
+	a, b = newPair(t)
+	serve(b)
+	a.reach(t, b, "before")
+	l := b.link(route{a.id, Control})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	healConn, healListener := deafen(t, l.conn.stream), deafen(t, b.listener)
+	return a, b, func() { healConn(); healListener() }
+}
+
+func TestABlackHoledConnectionIsReplaced(t *testing.T) {
+	a, b, heal := partition(t)
+	eventually(t, "a second dial", func() bool {
+		a.say(b.id, "lost")
+		return a.Stats().Dials > 1
+	})
+	heal()
+	a.reach(t, b, "after")
+	b.reach(t, a, "answer")
+	eventually(t, "the old connection to close", func() bool { return b.Stats().Connections == 1 })
+}
+
+// BenchmarkHeal measures from the end of a partition to the first payload through, over
+// partitions of 0.1 to 3 s. Run it with -benchtime 30x.
+func BenchmarkHeal(b *testing.B) {
+	var total, worst time.Duration
+	for i := 0; b.Loop(); i++ {
+		near, far, heal := partition(b)
+		end := time.Now().Add(time.Duration(1+i%30) * 103 * time.Millisecond)
+		for ; time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			near.say(far.id, "lost")
+		}
+		heal()
+		healed := time.Now()
+		near.reach(b, far, "after")
+		took := time.Since(healed)
+		total, worst = total+took, max(worst, took)
+	}
+	b.ReportMetric(total.Seconds()*1000/float64(b.N), "mean-ms")
+	b.ReportMetric(worst.Seconds()*1000, "max-ms")
+}

@@ -92,6 +92,15 @@ func (tx *Txn) Set(key, value []byte, expiry Wall) {
 	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry})
 }
 
+// KeptExpiry returns the expiry with which to rewrite e so that it ends no sooner. The new
+// version will look stamped by this clock, so any grace that e had goes into the expiry.
+func (tx *Txn) KeptExpiry(e Entry) Wall {
+	if e.Expiry != 0 && e.Version <= tx.basis.Inherited {
+		return e.Expiry + Grace
+	}
+	return e.Expiry
+}
+
 // Delete removes a key, and reports whether it was there.
 func (tx *Txn) Delete(key []byte) bool {
 	_, ok := tx.Get(key)

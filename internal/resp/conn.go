@@ -1,0 +1,261 @@
+package resp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+const (
+	// idleInput is the input buffer of a connection that is idle or does not pipeline.
+	idleInput = 1 << 10
+	// busyInput is how far the buffer grows merely because reads keep filling it.
+	busyInput = 64 << 10
+	// batchOutput is how much of a batch's replies is collected before it is sent.
+	batchOutput = 32 << 10
+	// linger is how long a closing connection waits for the client to read its last replies.
+	linger = 250 * time.Millisecond
+)
+
+var (
+	memberLimits   = wire.Limits{Args: 1 << 15, Bytes: kv.MaxWriteBytes + 1<<20}
+	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
+
+	errNoBuffer = wire.Errorf(wire.TryAgain, "this node has too many large requests under way")
+	errSlow     = wire.Errorf(wire.Err, "the request took too long to arrive")
+	errSilent   = wire.Errorf(wire.NoAuth, "Authentication took too long.")
+)
+
+// conn is one client. Apart from replies and counters, it belongs to the goroutine in serve.
+type conn struct {
+	server   *Server
+	socket   net.Conn
+	id       uint64
+	replies  replies
+	counters counters
+
+	input      []byte // read and not yet parsed; its capacity is the buffer
+	inputLoan  loan
+	parser     wire.Parser
+	filled     bool // the last read filled the buffer
+	progressed bool // a request was completed since the read deadline was set
+
+	// The batch in hand.
+	out       *wire.Output
+	arrived   time.Time
+	answered  [Kinds]int
+	unflushed bool
+
+	// The request in hand. These are fields so that passing them on allocates nothing.
+	call    command.Call
+	op      operation
+	tx      kv.Txn
+	startBy mono.Time
+	kind    Kind
+	queued  bool // it was submitted, and will be counted when it finishes
+
+	session
+}
+
+// session is what a client has told the server about itself.
+type session struct {
+	role     auth.Role
+	name     string
+	resp3    bool
+	hasClock bool // it has read this boot's clock
+	caching  bool // it means to cache the next reply
+	quitting bool
+	multi    *transaction
+}
+
+func newConn(s *Server, socket net.Conn, id uint64) *conn {
+	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
+	c.replies.init(c)
+	c.resetSession()
+	return c
+}
+
+func (c *conn) resetSession() {
+	c.endTransaction()
+	c.session = session{}
+	if c.server.Authenticate == nil {
+		c.role = auth.Admin
+	}
+	c.setDeadline()
+}
+
+func (c *conn) serve() {
+	var fatal *wire.Error
+	for fatal == nil && !c.quitting && !c.server.closing.Load() {
+		if fatal = c.read(); fatal == nil {
+			fatal = c.runBatch()
+		}
+	}
+	if fatal != nil {
+		c.counters.dropped.Store(true)
+		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
+		c.beginBatch()
+		c.fail(fatal)
+		c.endBatch()
+	}
+	c.replies.settle()
+	c.endTransaction()
+	c.input = nil
+	c.server.budget.cover(&c.inputLoan, 0)
+	c.hangUp()
+}
+
+// hangUp closes the socket gently. Closing it with input unread would reset the connection,
+// and the client could lose replies that it has not read yet.
+func (c *conn) hangUp() {
+	defer c.socket.Close()
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		c.socket.SetReadDeadline(time.Now().Add(linger))
+		io.Copy(io.Discard, c.socket)
+	}
+}
+
+// read waits for more input. It returns an error only if the client is to be dropped.
+func (c *conn) read() *wire.Error {
+	size, full := cap(c.input), len(c.input) == cap(c.input)
+	if full || c.filled && size < busyInput {
+		if !c.resize(min(2*size, memberLimits.Bytes+idleInput)) && full {
+			return errNoBuffer
+		}
+	}
+	// Shutdown sets its flag and then a deadline, so one of the two is noticed.
+	if c.server.closing.Load() {
+		return nil
+	}
+	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
+	c.input = c.input[:len(c.input)+n]
+	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
+	switch {
+	case err == nil || n > 0:
+	case !errors.Is(err, os.ErrDeadlineExceeded) || c.server.closing.Load():
+		c.quitting = true
+	case c.role == auth.None:
+		return errSilent
+	case len(c.input) >= idleInput && !c.progressed:
+		return errSlow
+	default:
+		c.resize(len(c.input) + idleInput - len(c.input)%idleInput)
+	}
+	return nil
+}
+
+// resize replaces the input buffer, if the budget allows.
+func (c *conn) resize(size int) bool {
+	if !c.server.budget.cover(&c.inputLoan, size) {
+		return false
+	}
+	c.input = append(make([]byte, 0, size), c.input...)
+	c.setDeadline()
+	return true
+}
+
+// setDeadline arranges for read to look again at a connection that is holding something: a
+// place without credentials, or a larger buffer. Other connections may idle for ever.
+func (c *conn) setDeadline() {
+	var deadline time.Time
+	if c.role == auth.None || cap(c.input) > idleInput {
+		deadline = time.Now().Add(c.server.Patience)
+	}
+	c.progressed = false
+	c.socket.SetReadDeadline(deadline)
+}
+
+// runBatch runs every complete request in the input.
+func (c *conn) runBatch() *wire.Error {
+	c.beginBatch()
+	defer c.endBatch()
+	rest := c.input
+	for !c.quitting {
+		limits := memberLimits
+		if c.role == auth.None {
+			limits = strangerLimits
+		}
+		args, size, err := c.parser.Parse(rest, limits)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			break
+		}
+		rest, c.progressed = rest[size:], true
+		if len(args) > 0 {
+			c.handle(args)
+		}
+		if c.out.Len() >= batchOutput {
+			c.breakBatch()
+		}
+	}
+	if len(rest) < len(c.input) {
+		c.input = append(c.input[:0], rest...)
+	}
+	c.slim()
+	return nil
+}
+
+// slim lets go of what an unusually large request left behind.
+func (c *conn) slim() {
+	const usualChanges = 32
+	c.parser.Release()
+	c.call, c.op = command.Call{}, operation{}
+	if c.tx.Begin(kv.Basis{}); cap(c.tx.Changes()) > usualChanges {
+		c.tx = kv.Txn{}
+	}
+	if cap(c.input) > busyInput && len(c.input) < busyInput {
+		c.resize(busyInput)
+	}
+}
+
+func (c *conn) beginBatch() {
+	c.out, c.arrived = newOutput(), time.Now()
+	c.out.RESP3 = c.resp3
+}
+
+// endBatch sets the submitted requests going and sends the replies that are ready. It blocks
+// while the client has too much waiting, which is how a client is slowed down.
+func (c *conn) endBatch() {
+	if c.unflushed {
+		c.unflushed = false
+		c.server.Backend.Flush()
+	}
+	took := time.Since(c.arrived)
+	for kind, n := range c.answered {
+		if n > 0 {
+			c.counters.observe(Kind(kind), n, took)
+		}
+	}
+	c.answered = [Kinds]int{}
+	if !c.replies.publish(c.out) {
+		c.quitting = true
+	}
+	c.out, c.op.out = nil, nil
+}
+
+func (c *conn) breakBatch() {
+	c.endBatch()
+	c.beginBatch()
+}
+
+// settle waits until everything that this client has asked so far is answered.
+func (c *conn) settle() {
+	c.endBatch()
+	c.replies.settle()
+	c.beginBatch()
+}
+
+func (c *conn) fail(err *wire.Error) {
+	c.counters.errors[err.Code].Add(1)
+	c.out.Error(err)
+}

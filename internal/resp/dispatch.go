@@ -1,0 +1,168 @@
+package resp
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// handler is a command as the server sees it.
+type handler struct {
+	*command.Spec
+	// run is nil for the commands that package command runs. It writes one reply or returns
+	// an error.
+	run   func(c *conn, args command.Args) *wire.Error
+	flags flags
+}
+
+type flags uint8
+
+const (
+	// public commands need no credentials.
+	public flags = 1 << iota
+	// immediate commands run at once even after MULTI.
+	immediate
+)
+
+// handlers is filled by init because some of them refer to it.
+var (
+	handlers     = make(map[string]*handler)
+	handlerNames []string
+)
+
+func init() {
+	for _, spec := range command.All {
+		handlers[spec.Name] = &handler{Spec: spec}
+	}
+	add := func(name string, arity int, run func(*conn, command.Args) *wire.Error, f flags) {
+		handlers[name] = &handler{&command.Spec{Name: name, Arity: arity}, run, f}
+	}
+	add("hello", -1, (*conn).hello, public)
+	add("auth", -2, (*conn).auth, public)
+	add("quit", -1, (*conn).quit, public|immediate)
+	add("reset", 1, (*conn).reset, public|immediate)
+	add("client", -2, (*conn).client, 0)
+	add("select", 2, (*conn).selectDatabase, 0)
+	add("readonly", 1, (*conn).agree, 0)
+	add("readwrite", 1, (*conn).agree, 0)
+	add("asking", 1, (*conn).agree, 0)
+
+	add("command", -1, (*conn).command, 0)
+	add("info", -1, (*conn).info, 0)
+	add("config", -2, (*conn).config, 0)
+	add("role", 1, (*conn).replicationRole, 0)
+	add("time", 1, (*conn).time, 0)
+	add("cluster", -2, (*conn).cluster, 0)
+	add("scan", -2, (*conn).scan, 0)
+	add("dbsize", 1, (*conn).dbsize, 0)
+
+	add("multi", 1, (*conn).begin, immediate)
+	add("exec", 1, (*conn).exec, immediate)
+	add("discard", 1, (*conn).discard, immediate)
+	add("watch", -2, (*conn).watch, immediate)
+	handlers["watch"].Keys = command.Keys{First: 1, Last: -1, Step: 1}
+	handlers["unwatch"].run = (*conn).unwatch
+
+	add("tutti.clock", 1, (*conn).clock, 0)
+	add("tutti.by", -3, (*conn).by, immediate)
+	add("tutti.map", -1, (*conn).routeMap, 0)
+	add("tutti.peers", 2, (*conn).peers, 0)
+	handlerNames = slices.Sorted(maps.Keys(handlers))
+}
+
+var (
+	errNoAuth  = wire.Errorf(wire.NoAuth, "Authentication required.")
+	errNoClock = wire.Errorf(wire.Err, "TUTTI.BY needs TUTTI.CLOCK first, on the same connection")
+	errCaching = wire.Errorf(wire.Err, "Tutti does not support client-side caching, since a cached read can be stale")
+)
+
+func lookup(name []byte) *handler {
+	var word wire.Word
+	return handlers[string(word.Lower(name))]
+}
+
+// handle answers one request, or submits it.
+func (c *conn) handle(args command.Args) {
+	c.kind, c.queued, c.startBy = Other, false, 0
+	caching := c.caching
+	if err := c.dispatch(args); err != nil {
+		c.fail(err)
+	}
+	if caching && !c.inMulti() {
+		c.caching = false
+	}
+	if !c.queued {
+		c.answered[c.kind]++
+	}
+}
+
+func (c *conn) dispatch(args command.Args) *wire.Error {
+	h := lookup(args[0])
+	slot, err := c.check(h, args)
+	switch {
+	case err != nil:
+		if c.inMulti() {
+			c.multi.failed = true
+		}
+		return err
+	case c.inMulti() && h.flags&immediate == 0:
+		return c.queue(h, slot)
+	case h.run != nil:
+		return h.run(c, args)
+	}
+	return c.runCall(slot)
+}
+
+// check makes a request the call in hand, and returns its slot unless it may not run.
+func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) {
+	switch {
+	case h == nil:
+		// A web page can make a browser send HTTP here, with commands in the body.
+		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
+		return 0, wire.Errorf(wire.Err, "unknown command '%.64s': Tutti does not support it; COMMAND LIST shows what it does", args[0])
+	case !h.Accepts(len(args)):
+		return 0, command.ErrArity(h.Name)
+	case c.role == auth.None && h.flags&public == 0:
+		return 0, errNoAuth
+	case h.Writes && c.role < auth.Write:
+		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
+	case c.caching && h.Keys.First > 0:
+		return 0, errCaching
+	}
+	c.call = command.Call{Spec: h.Spec, Args: args}
+	return c.call.Slot()
+}
+
+func (c *conn) clock(command.Args) *wire.Error {
+	c.hasClock = true
+	c.out.Int(int64(c.server.Backend.Now()))
+	return nil
+}
+
+// by runs a command that must not write after a deadline on this node's clock.
+func (c *conn) by(args command.Args) *wire.Error {
+	var err *wire.Error
+	switch deadline, ok := wire.ParseInt(args[1]); {
+	case !c.hasClock:
+		err = errNoClock
+	case !ok || deadline <= 0:
+		err = command.ErrInteger
+	case c.startBy != 0 || c.inMulti() && !wire.Is(args[2], "exec"):
+		err = wire.Errorf(wire.Err, "TUTTI.BY cannot be nested or queued; in a transaction, put it before EXEC")
+	default:
+		c.startBy = mono.Time(deadline)
+		return c.dispatch(args[2:])
+	}
+	if c.inMulti() {
+		c.multi.failed = true
+	}
+	return err
+}
+
+func errSubcommand(args command.Args) *wire.Error {
+	return wire.Errorf(wire.Err, "unknown subcommand or wrong number of arguments: Tutti does not support '%.64s %.64s' in this form", args[0], args[1])
+}

@@ -1,0 +1,198 @@
+package resp
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// maxBacklog is what one connection may have waiting, in requests and replies, if it can
+// borrow that much. It is room for about two thousand writes.
+const maxBacklog = 4 << 20
+
+var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
+
+func newOutput() *wire.Output { return outputs.Get().(*wire.Output) }
+
+func freeOutput(out *wire.Output) {
+	out.Reset(4 * batchOutput)
+	outputs.Put(out)
+}
+
+// replies keeps a connection's replies in the order of its requests, and sends each as soon
+// as all before it are known. The order is: ready, then for each submitted request its own
+// reply and the replies that follow it.
+//
+// The backend takes mu while it holds its own locks, so nothing calls the backend or the
+// socket with mu held.
+type replies struct {
+	conn *conn
+	// sendLater is send as a value, so that starting it allocates nothing.
+	sendLater func()
+
+	mu          sync.Mutex
+	drained     sync.Cond
+	ready       *wire.Output
+	first, last *submitted
+	backlog     int // the cost of all the above, and of what is being sent
+	loan        loan
+	sending     bool // some goroutine has the job of sending
+	broken      bool // the socket has failed, and replies are discarded
+
+	deadlineSet time.Time // belongs to the goroutine that is sending
+}
+
+func (r *replies) init(c *conn) {
+	r.conn, r.drained.L = c, &r.mu
+	r.sendLater = func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.send()
+	}
+}
+
+// enqueue reserves the next place for s, after moving the replies in out into line. It
+// reports whether there is room for more.
+func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(out)
+	if r.last == nil {
+		r.first = s
+	} else {
+		r.last.next = s
+	}
+	r.last = s
+	r.backlog += s.cost
+	return r.hasRoom()
+}
+
+// finished sees to it that the reply to s is sent. It does not block.
+func (r *replies) finished(s *submitted) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.done = true
+	if s == r.first && !r.sending {
+		r.sending = true
+		go r.sendLater()
+	}
+}
+
+// publish takes out, sends whatever is ready, and waits until there is room for more. It
+// reports whether the client can still be written to.
+func (r *replies) publish(out *wire.Output) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ready == nil && r.first == nil && out.Len() > 0 {
+		r.ready = out
+		r.backlog += out.Len()
+	} else {
+		r.add(out)
+		freeOutput(out)
+	}
+	if !r.sending {
+		r.sending = true
+		r.send()
+	}
+	for !r.hasRoom() {
+		r.drained.Wait()
+	}
+	return !r.broken
+}
+
+// settle waits until everything published has been sent.
+func (r *replies) settle() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.backlog > 0 {
+		r.drained.Wait()
+	}
+}
+
+func (r *replies) add(out *wire.Output) {
+	switch {
+	case out.Len() == 0:
+		return
+	case r.last != nil:
+		r.last.following.Append(out)
+		r.last.cost += out.Len()
+	default:
+		if r.ready == nil {
+			r.ready = newOutput()
+		}
+		r.ready.Append(out)
+	}
+	r.backlog += out.Len()
+	out.Rewind(wire.Mark{})
+}
+
+// hasRoom borrows in steps, so that a deep pipeline seldom touches the shared budget.
+func (r *replies) hasRoom() bool {
+	if r.backlog <= allowance+int(r.loan) {
+		return true
+	}
+	return r.backlog <= maxBacklog && r.conn.server.budget.cover(&r.loan, min(2*r.backlog, maxBacklog))
+}
+
+// send writes until nothing more is ready. It is called with mu held and sending set.
+func (r *replies) send() {
+	for r.ready != nil || r.first != nil && r.first.done {
+		out, finished, broken := r.ready, r.takeFinished(), r.broken
+		r.ready = nil
+		r.mu.Unlock()
+
+		if out == nil {
+			out = newOutput()
+		}
+		cost := out.Len()
+		for now := time.Now(); finished != nil; {
+			s := finished
+			finished, cost = s.next, cost+s.cost
+			s.deliver(out, now)
+		}
+		broken = broken || out.Send(r) != nil
+		freeOutput(out)
+
+		r.mu.Lock()
+		r.broken = broken
+		if r.backlog -= cost; r.backlog <= allowance {
+			r.conn.server.budget.cover(&r.loan, 0)
+		}
+		r.drained.Signal()
+	}
+	r.sending = false
+}
+
+// takeFinished unlinks the finished requests at the head of the line.
+func (r *replies) takeFinished() *submitted {
+	var head *submitted
+	tail := &head
+	for r.first != nil && r.first.done {
+		*tail, tail, r.first = r.first, &r.first.next, r.first.next
+	}
+	*tail = nil
+	if r.first == nil {
+		r.last = nil
+	}
+	return head
+}
+
+// Write sends to the client, and hangs up on one that has stopped reading.
+func (r *replies) Write(b []byte) (int, error) {
+	c := r.conn
+	if patience := c.server.Patience; time.Since(r.deadlineSet) > patience/8 {
+		r.deadlineSet = time.Now()
+		c.socket.SetWriteDeadline(r.deadlineSet.Add(patience))
+	}
+	n, err := c.socket.Write(b)
+	if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.counters.dropped.Store(true)
+		}
+		c.socket.Close()
+	}
+	return n, err
+}

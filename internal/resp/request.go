@@ -1,0 +1,176 @@
+package resp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// operation makes a kv.Op of a command's body. Each run replaces the reply of the last.
+type operation struct {
+	body   command.Body
+	writes bool
+	out    *wire.Output
+	start  wire.Mark
+
+	err     *wire.Error
+	changed bool
+}
+
+// Run implements kv.Op.
+func (o *operation) Run(tx *kv.Txn) {
+	o.out.Rewind(o.start)
+	o.err = o.body.Exec(tx, o.out)
+	o.changed = len(tx.Changes()) > 0
+}
+
+func (o *operation) kind() Kind {
+	switch {
+	case o.err != nil:
+		return Other
+	case !o.writes:
+		return Read
+	case o.changed:
+		return Write
+	}
+	return Refusal
+}
+
+// try runs a body on the spot, which works for all that neither changes nor awaits anything.
+func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	if slot == command.NoSlot {
+		return true, body.Exec(nil, c.out)
+	}
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark()}
+	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
+		c.out.Rewind(c.op.start)
+		return false, nil
+	}
+	c.kind = c.op.kind()
+	return true, c.op.err
+}
+
+// runCall answers or submits the command in hand.
+func (c *conn) runCall(slot int) *wire.Error {
+	writes := c.call.Spec.Writes
+	done, err := c.try(slot, &c.call, writes)
+	if !done {
+		s := newSubmitted()
+		s.arguments = s.call.CopyFrom(&c.call, s.arguments)
+		s.op.body, s.op.writes, s.cost = &s.call, writes, s.call.Cost()
+		c.submit(slot, s)
+	}
+	return err
+}
+
+// submit hands s to the backend, and keeps its place among the replies.
+func (c *conn) submit(slot int, s *submitted) {
+	s.conn, s.slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
+	s.cost += submittedBytes
+	room := c.replies.enqueue(c.out, s)
+	c.queued, c.unflushed = true, true
+	c.server.Backend.Submit(slot, &s.Request)
+	if !room {
+		c.breakBatch()
+	}
+}
+
+// submitted is a request that the backend has been given.
+type submitted struct {
+	kv.Request
+	conn      *conn
+	slot      int
+	arrived   time.Time
+	op        operation
+	call      command.Call
+	arguments []byte
+	reply     wire.Output
+	// succeeded, unless nil, is set when the request turns out Done.
+	succeeded *bool
+
+	outcome kv.Outcome
+	leader  quorum.NodeID
+
+	// These belong to the connection's replies.
+	next      *submitted
+	following wire.Output
+	cost      int
+	done      bool
+}
+
+// submittedBytes is about what a submitted request holds, apart from its arguments.
+const submittedBytes = 1 << 10
+
+var spareSubmitted = sync.Pool{New: func() any {
+	s := new(submitted)
+	s.Op, s.op.out = &s.op, &s.reply
+	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
+		s.outcome, s.leader = outcome, leader
+		s.conn.replies.finished(s)
+	}
+	return s
+}}
+
+func newSubmitted() *submitted { return spareSubmitted.Get().(*submitted) }
+
+// deliver writes the reply to a finished request and those that follow it, and recycles s.
+func (s *submitted) deliver(out *wire.Output, now time.Time) {
+	kind, err := s.op.kind(), s.op.err
+	switch s.outcome {
+	case kv.Done:
+	case kv.Moved:
+		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.slot, s.leader)
+	case kv.Unknown:
+		kind, err = Write, failures[s.outcome]
+	default:
+		kind, err = Other, failures[s.outcome]
+	}
+	if err == nil {
+		out.Append(&s.reply)
+	} else {
+		out.Error(err)
+		s.conn.counters.errors[err.Code].Add(1)
+	}
+	if s.succeeded != nil {
+		*s.succeeded = err == nil
+	}
+	out.Append(&s.following)
+	s.conn.counters.observe(kind, 1, now.Sub(s.arrived))
+	s.recycle()
+}
+
+func (s *submitted) recycle() {
+	const keepBytes, keepArgs = 2 << 10, 32
+	if cap(s.arguments) > keepBytes || cap(s.call.Args) > keepArgs {
+		s.arguments, s.call.Args = nil, nil
+	}
+	s.reply.Reset(keepBytes)
+	s.following.Reset(keepBytes)
+	s.op = operation{out: &s.reply}
+	s.conn, s.next, s.succeeded, s.done = nil, nil, nil, false
+	spareSubmitted.Put(s)
+}
+
+var failures = [...]*wire.Error{
+	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader"),
+	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
+	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time"),
+	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
+	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
+	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
+	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which"),
+}
+
+func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {
+	node := state.Node(leader)
+	if node == nil || leader == s.Backend.Self() {
+		return failures[kv.Electing]
+	}
+	host, port := hostPort(node.ClientAddr)
+	return wire.Errorf(wire.Moved, "%d %s:%d", slot, host, port)
+}

@@ -1,0 +1,157 @@
+package resp
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// maxScanCount bounds the work of one SCAN, much of which is done under a lock.
+const maxScanCount = 1000
+
+// inspect shows f the keys of an ensemble, unless it is another node's. If clients are being
+// sent here for it, its keys must not be left out silently.
+func (c *conn) inspect(routes *meta.Routes, ensemble int, f func(kv.Basis)) *wire.Error {
+	b := c.server.Backend
+	if routes.Leaders[ensemble].Node != b.Self() || b.Inspect(quorum.EnsembleID(ensemble), f) {
+		return nil
+	}
+	return wire.Errorf(wire.TryAgain, "ensemble %d has no leader at the moment", ensemble)
+}
+
+func (c *conn) dbsize(command.Args) *wire.Error {
+	c.settle()
+	routes, keys := c.server.Backend.Routes(), 0
+	count := func(b kv.Basis) { keys += b.Keys.Len() }
+	for ensemble := range routes.Leaders {
+		if err := c.inspect(routes, ensemble, count); err != nil {
+			return err
+		}
+	}
+	c.out.Int(int64(keys))
+	return nil
+}
+
+type scanOptions struct {
+	pattern []byte
+	count   int
+	none    bool // the client wants a type that no key has
+}
+
+func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
+	o := scanOptions{pattern: []byte("*"), count: 10}
+	for ; len(args) > 0; args = args[2:] {
+		switch {
+		case len(args) < 2:
+			return o, command.ErrSyntax
+		case wire.Is(args[0], "match") && len(args[1]) <= kv.MaxKeyBytes:
+			o.pattern = args[1]
+		case wire.Is(args[0], "type"):
+			o.none = !wire.Is(args[1], "string")
+		case wire.Is(args[0], "count"):
+			n, ok := wire.ParseInt(args[1])
+			if !ok {
+				return o, command.ErrInteger
+			}
+			if o.count = int(min(n, maxScanCount)); n < 1 {
+				return o, command.ErrSyntax
+			}
+		default:
+			return o, command.ErrSyntax
+		}
+	}
+	return o, nil
+}
+
+// scan serves SCAN. A cursor is an ensemble, and in its low bits a place in that one's table.
+func (c *conn) scan(args command.Args) *wire.Error {
+	cursor, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
+	if parseErr != nil {
+		return wire.Errorf(wire.Err, "invalid cursor")
+	}
+	o, err := parseScanOptions(args[2:])
+	if err != nil {
+		return err
+	}
+	c.settle()
+	routes, places := c.server.Backend.Routes(), uint64(kv.MaxDepth.Buckets())
+	end := uint64(len(routes.Leaders)) * places
+	var keys [][]byte
+	for left := o.count; left > 0 && cursor < end; {
+		ensemble, next := cursor/places, 0
+		if err := c.inspect(routes, int(ensemble), func(b kv.Basis) {
+			next = b.Keys.Scan(int(cursor%places), left, func(e kv.Entry) {
+				if left--; b.Now == 0 || !b.Ended(e) {
+					keys = append(keys, e.Key)
+				}
+			})
+		}); err != nil {
+			return err
+		}
+		if cursor = ensemble*places + uint64(next); next == 0 {
+			cursor += places
+		}
+	}
+	if cursor >= end {
+		cursor = 0
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return o.none || !matches(o.pattern, key) })
+	c.out.Array(2)
+	c.out.Text(strconv.FormatUint(cursor, 10))
+	c.out.Array(len(keys))
+	for _, key := range keys {
+		c.out.Value(key)
+	}
+	return nil
+}
+
+// matches reports whether s fits one of Redis's glob patterns. Only the latest star is ever
+// tried again, so no pattern takes exponential time.
+func matches(pattern, s []byte) bool {
+	var afterStar, retry []byte
+	starred := false
+	for len(s) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			pattern = pattern[1:]
+			afterStar, retry, starred = pattern, s, true
+		} else if rest, ok := matchByte(pattern, s[0]); ok {
+			pattern, s = rest, s[1:]
+		} else if starred {
+			retry = retry[1:]
+			pattern, s = afterStar, retry
+		} else {
+			return false
+		}
+	}
+	return len(bytes.TrimLeft(pattern, "*")) == 0
+}
+
+// matchByte matches c against the first element of a pattern, and returns the other elements.
+func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
+	switch {
+	case len(pattern) == 0:
+		return nil, false
+	case pattern[0] == '\\' && len(pattern) > 1:
+		return pattern[2:], pattern[1] == c
+	case pattern[0] != '[':
+		return pattern[1:], pattern[0] == '?' || pattern[0] == c
+	}
+	class, negated := bytes.CutPrefix(pattern[1:], []byte("^"))
+	for len(class) > 0 && class[0] != ']' {
+		switch {
+		case class[0] == '\\' && len(class) > 1:
+			ok, class = ok || class[1] == c, class[2:]
+		case len(class) > 2 && class[1] == '-':
+			ok, class = ok || min(class[0], class[2]) <= c && c <= max(class[0], class[2]), class[3:]
+		default:
+			ok, class = ok || class[0] == c, class[1:]
+		}
+	}
+	return bytes.TrimPrefix(class, []byte("]")), ok != negated
+}

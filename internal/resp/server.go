@@ -1,0 +1,171 @@
+// Package resp serves clients in the protocol of Redis Cluster.
+//
+// A connection has one goroutine, which reads a batch of requests, answers on the spot all
+// that need no waiting, submits the rest, and sends the replies in one write. When a submitted
+// request finishes, a short-lived goroutine sends its reply and those that waited behind it.
+// Each connection has a small allowance of memory, and borrows the rest from one budget.
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Backend is the node behind the server.
+type Backend interface {
+	Self() quorum.NodeID
+	Now() mono.Time
+	Meta() *meta.State
+	// Routes returns the same pointer until something changes.
+	Routes() *meta.Routes
+	// Read runs op at once, and reports whether it changed nothing and its result is final.
+	// Otherwise nothing has happened, and op must be submitted.
+	Read(slot int, tx *kv.Txn, op kv.Op) bool
+	// Submit starts a request. A later Read or Submit of the same keys takes effect after it.
+	Submit(slot int, req *kv.Request)
+	// Flush must follow a run of Submits, before anything waits for them.
+	Flush()
+	// Inspect shows f an ensemble's keys, if this node leads it and has a lease.
+	Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool
+}
+
+// Config is what a Server needs. All but Backend may be left zero.
+type Config struct {
+	Backend Backend
+	// Authenticate checks credentials. If it is nil, every client is an administrator.
+	Authenticate func(user, password string) auth.Role
+	Log          *slog.Logger
+	// Version is Tutti's own, for INFO.
+	Version string
+	// MaxConnections defaults to 20,000.
+	MaxConnections int
+	// BufferBytes is the memory that all connections share for large requests, transactions
+	// and deep pipelines. It defaults to 256 MiB.
+	BufferBytes int64
+	// Patience is how long a client may take to authenticate, to finish sending a large
+	// request, or to accept a reply. It defaults to 15 s.
+	Patience time.Duration
+}
+
+// Server answers clients.
+type Server struct {
+	Config
+	started  time.Time
+	budget   budget
+	topology atomic.Pointer[topology]
+	closing  atomic.Bool
+	running  sync.WaitGroup
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+	past      Stats // of everything but the open connections
+}
+
+// NewServer returns a server that is ready to Serve.
+func NewServer(c Config) *Server {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Version = cmp.Or(c.Version, "unknown")
+	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
+	c.BufferBytes = cmp.Or(c.BufferBytes, 256<<20)
+	c.Patience = cmp.Or(c.Patience, 15*time.Second)
+	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{})}
+	s.budget.limit = c.BufferBytes
+	return s
+}
+
+// Serve accepts clients until l is closed. It returns nil if Shutdown closed it.
+func (s *Server) Serve(l net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	if s.closing.Load() {
+		l.Close()
+	}
+	for failing := false; ; {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(socket)
+		case s.closing.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			if !failing {
+				s.Log.Warn("cannot accept clients; check the limit on open files", "error", err)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Server) admit(socket net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing.Load() || len(s.conns) >= s.MaxConnections {
+		s.past.Rejected++
+		go reject(socket)
+		return
+	}
+	s.past.Accepted++
+	c := newConn(s, socket, s.past.Accepted)
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+		c.counters.addTo(&s.past)
+	})
+}
+
+func reject(socket net.Conn) {
+	defer socket.Close()
+	socket.SetDeadline(time.Now().Add(100 * time.Millisecond))
+	socket.Write([]byte("-ERR max number of clients reached\r\n"))
+}
+
+// Shutdown stops reading, answers every request that has been read, and closes the
+// connections. If ctx ends first, it closes them at once and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.closing.Store(true)
+	s.mu.Lock()
+	for _, l := range s.listeners {
+		l.Close()
+	}
+	for c := range s.conns {
+		c.socket.SetReadDeadline(time.Now())
+	}
+	s.mu.Unlock()
+
+	done := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for c := range s.conns {
+			go c.socket.Close() // under TLS this writes, and so may block
+		}
+		return ctx.Err()
+	}
+}

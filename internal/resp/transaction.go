@@ -1,0 +1,150 @@
+package resp
+
+import (
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// maxTransaction bounds the cost of what one connection has watched and queued.
+const maxTransaction = 16 << 20
+
+var (
+	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
+	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
+)
+
+// transaction is what a client has watched and queued. It all lies in one slot.
+type transaction struct {
+	command.Transaction
+	slot   int
+	open   bool // MULTI has been sent
+	failed bool // a command could not be queued
+	writes bool
+	cost   int
+	loan   loan
+}
+
+func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
+
+func (c *conn) transaction() *transaction {
+	if c.multi == nil {
+		c.multi = &transaction{slot: command.NoSlot}
+	}
+	return c.multi
+}
+
+func (c *conn) endTransaction() {
+	if c.multi != nil {
+		c.server.budget.cover(&c.multi.loan, 0)
+		c.multi = nil
+	}
+}
+
+// makeRoom checks that the call in hand can join the transaction, and returns the new cost.
+func (c *conn) makeRoom(slot int) (cost int, err *wire.Error) {
+	t := c.transaction()
+	cost = t.cost + c.call.Cost()
+	switch {
+	case slot != command.NoSlot && t.slot != command.NoSlot && slot != t.slot:
+		err = command.ErrCrossSlot
+	case cost > maxTransaction:
+		err = errTooLong
+	case !c.server.budget.cover(&t.loan, cost):
+		err = errNoBuffer
+	}
+	return cost, err
+}
+
+func (c *conn) watch(args command.Args) *wire.Error {
+	if c.inMulti() {
+		return wire.Errorf(wire.Err, "WATCH inside MULTI is not allowed")
+	}
+	at := slot.Of(args[1])
+	cost, err := c.makeRoom(at)
+	if err != nil {
+		return err
+	}
+	w := command.NewWatch(args[1:])
+	watching, _ := c.try(at, w, false)
+	if !watching {
+		// What the next requests mean depends on how this one ends.
+		s := newSubmitted()
+		s.op.body, s.cost, s.succeeded = w, 0, &watching
+		c.submit(at, s)
+		c.settle()
+	}
+	if t := c.multi; watching {
+		t.Watches, t.slot, t.cost = append(t.Watches, w), at, cost
+	}
+	return nil
+}
+
+func (c *conn) unwatch(command.Args) *wire.Error {
+	c.endTransaction()
+	c.out.OK()
+	return nil
+}
+
+func (c *conn) begin(command.Args) *wire.Error {
+	if c.inMulti() {
+		return wire.Errorf(wire.Err, "MULTI calls can not be nested")
+	}
+	c.transaction().open = true
+	c.out.OK()
+	return nil
+}
+
+// queue adds the call in hand to the transaction, or else dooms the transaction.
+func (c *conn) queue(h *handler, at int) *wire.Error {
+	t := c.multi
+	cost, err := c.makeRoom(at)
+	if h.run != nil && h.Spec != command.Unwatch {
+		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
+	}
+	if err == nil && at != command.NoSlot {
+		// Stock clients expect the redirect here, not from EXEC.
+		routes := c.server.Backend.Routes()
+		if n := len(routes.Leaders); n > 0 {
+			if leader := routes.Leaders[slot.Ensemble(at, n)].Node; leader != c.server.Backend.Self() {
+				err = c.server.redirect(routes.State, at, leader)
+			}
+		}
+	}
+	if err != nil {
+		t.failed = true
+		return err
+	}
+	var call command.Call
+	call.CopyFrom(&c.call, nil)
+	t.Calls, t.cost, t.writes = append(t.Calls, call), cost, t.writes || h.Writes
+	if at != command.NoSlot {
+		t.slot = at
+	}
+	c.out.Status("QUEUED")
+	return nil
+}
+
+func (c *conn) exec(command.Args) *wire.Error {
+	if !c.inMulti() {
+		return wire.Errorf(wire.Err, "EXEC without MULTI")
+	}
+	t := c.multi
+	defer c.endTransaction()
+	if t.failed {
+		return errAborted
+	}
+	if done, _ := c.try(t.slot, t, t.writes); !done {
+		s := newSubmitted()
+		s.op.body, s.op.writes, s.cost = t, t.writes, t.cost
+		c.submit(t.slot, s)
+	}
+	return nil
+}
+
+func (c *conn) discard(args command.Args) *wire.Error {
+	if !c.inMulti() {
+		return wire.Errorf(wire.Err, "DISCARD without MULTI")
+	}
+	return c.unwatch(args)
+}

@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strconv"
+	"sync"
+)
+
+// Output collects replies. Long values that never change are kept by reference, so a reply
+// costs memory in proportion to its request, however much it returns.
+type Output struct {
+	// RESP3 selects the version of the protocol.
+	RESP3 bool
+
+	bytes       []byte
+	shared      []insert
+	sharedBytes int
+}
+
+// insert is a slice that belongs in the stream before bytes[at].
+type insert struct {
+	at   int
+	data []byte
+}
+
+// MaxCopy is the longest value that Value copies.
+const MaxCopy = 128
+
+// Mark is a position in an Output. The zero Mark is its start.
+type Mark struct{ bytes, shared, sharedBytes int }
+
+// Mark returns the end of what has been written so far.
+func (o *Output) Mark() Mark { return Mark{len(o.bytes), len(o.shared), o.sharedBytes} }
+
+// Rewind drops everything after m.
+func (o *Output) Rewind(m Mark) {
+	clear(o.shared[m.shared:])
+	o.bytes, o.shared, o.sharedBytes = o.bytes[:m.bytes], o.shared[:m.shared], m.sharedBytes
+}
+
+// Reset empties o for reuse, and keeps at most about the given number of bytes allocated.
+func (o *Output) Reset(keep int) {
+	const insertSize = 32
+	o.Rewind(Mark{})
+	if cap(o.bytes)+cap(o.shared)*insertSize > keep {
+		o.bytes, o.shared = nil, nil
+	}
+}
+
+// Len returns the size of the stream.
+func (o *Output) Len() int { return len(o.bytes) + o.sharedBytes }
+
+// Status writes a short text that has no line breaks.
+func (o *Output) Status(s string) { o.bytes = append(append(append(o.bytes, '+'), s...), "\r\n"...) }
+
+// OK writes the usual reply to a command that has nothing to say.
+func (o *Output) OK() { o.Status("OK") }
+
+// Error writes an error. Its text may quote a client, so line breaks are blanked.
+func (o *Output) Error(e *Error) {
+	o.bytes = append(append(append(o.bytes, '-'), e.Code.String()...), ' ')
+	for _, c := range []byte(e.Text) {
+		if c == '\r' || c == '\n' {
+			c = ' '
+		}
+		o.bytes = append(o.bytes, c)
+	}
+	o.bytes = append(o.bytes, "\r\n"...)
+}
+
+// Int writes an integer.
+func (o *Output) Int(n int64) { o.number(':', n) }
+
+// Flag writes 1 or 0.
+func (o *Output) Flag(set bool) {
+	if set {
+		o.Int(1)
+	} else {
+		o.Int(0)
+	}
+}
+
+// Text writes a bulk string.
+func (o *Output) Text(s string) { bulk(o, s) }
+
+// Bulk writes a copy of b as a bulk string.
+func (o *Output) Bulk(b []byte) { bulk(o, b) }
+
+// Value writes b, which must never change, as a bulk string.
+func (o *Output) Value(b []byte) {
+	if len(b) <= MaxCopy {
+		bulk(o, b)
+		return
+	}
+	o.number('$', int64(len(b)))
+	o.Encoded(b)
+	o.bytes = append(o.bytes, "\r\n"...)
+}
+
+// Encoded writes b, which must never change, as it is.
+func (o *Output) Encoded(b []byte) {
+	o.shared = append(o.shared, insert{len(o.bytes), b})
+	o.sharedBytes += len(b)
+}
+
+// Null writes the absence of a string.
+func (o *Output) Null() { o.null('$') }
+
+// NullArray writes the absence of an array.
+func (o *Output) NullArray() { o.null('*') }
+
+// Array starts an array of n replies.
+func (o *Output) Array(n int) { o.number('*', int64(n)) }
+
+// Map starts n pairs of replies.
+func (o *Output) Map(n int) {
+	if o.RESP3 {
+		o.number('%', int64(n))
+	} else {
+		o.Array(2 * n)
+	}
+}
+
+// Append writes the replies in from.
+func (o *Output) Append(from *Output) {
+	for _, s := range from.shared {
+		o.shared = append(o.shared, insert{len(o.bytes) + s.at, s.data})
+	}
+	o.bytes = append(o.bytes, from.bytes...)
+	o.sharedBytes += from.sharedBytes
+}
+
+var stages = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+
+// Send writes the stream to w: in one call, unless it is long.
+func (o *Output) Send(w io.Writer) error {
+	if len(o.shared) == 0 {
+		_, err := w.Write(o.bytes)
+		return err
+	}
+	stage := stages.Get().(*bufio.Writer)
+	stage.Reset(w)
+	// A bufio.Writer remembers its first error, and Flush returns it.
+	sent := 0
+	for _, s := range o.shared {
+		stage.Write(o.bytes[sent:s.at])
+		stage.Write(s.data)
+		sent = s.at
+	}
+	stage.Write(o.bytes[sent:])
+	err := stage.Flush()
+	stage.Reset(nil)
+	stages.Put(stage)
+	return err
+}
+
+// Encode returns what write writes, for use with Encoded.
+func Encode(resp3 bool, write func(*Output)) []byte {
+	out := Output{RESP3: resp3}
+	write(&out)
+	var b bytes.Buffer
+	out.Send(&b) // cannot fail
+	return b.Bytes()
+}
+
+func (o *Output) null(kind byte) {
+	if o.RESP3 {
+		o.bytes = append(o.bytes, "_\r\n"...)
+	} else {
+		o.number(kind, -1)
+	}
+}
+
+func (o *Output) number(kind byte, n int64) {
+	o.bytes = append(strconv.AppendInt(append(o.bytes, kind), n, 10), "\r\n"...)
+}
+
+func bulk[S string | []byte](o *Output, s S) {
+	o.number('$', int64(len(s)))
+	o.bytes = append(append(o.bytes, s...), "\r\n"...)
+}

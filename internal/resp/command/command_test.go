@@ -1,0 +1,170 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// leader commits each command at once. What Tutti shares with Redis 7 is also compared with a
+// real one, in test/clients.
+type leader struct {
+	t *testing.T
+	kv.Basis
+}
+
+func newLeader(t *testing.T) *leader {
+	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: 1000 * second}}
+}
+
+// run returns the reply to a line, with spaces for line breaks and no lengths.
+func (l *leader) run(line string) string {
+	args := bytes.Fields([]byte(line))
+	i := slices.IndexFunc(All, func(s *Spec) bool { return len(args) > 0 && wire.Is(args[0], s.Name) })
+	if i < 0 || !All[i].Accepts(len(args)) {
+		return "unacceptable"
+	}
+	call := Call{All[i], args}
+	_, err := call.Slot()
+	var tx kv.Txn
+	tx.Begin(l.Basis)
+	reply := wire.Encode(true, func(out *wire.Output) {
+		if err == nil {
+			err = call.Exec(&tx, out)
+		}
+	})
+	if (err == nil) == (len(reply) == 0) {
+		l.t.Fatalf("%s: replied %q, with error %v", line, reply, err)
+	}
+	for _, change := range tx.Changes() {
+		if old, _ := l.Keys.Get(change.Key); (err != nil || !call.Spec.Writes) && !l.Ended(old) {
+			l.t.Fatalf("%s: changed %s, with error %v", line, change.Key, err)
+		}
+		l.Keys.Apply(change)
+	}
+	if l.Next += kv.Seq(min(len(tx.Changes()), 1)); err != nil {
+		return err.String()
+	}
+	return strings.Join(slices.DeleteFunc(strings.Fields(string(reply)), func(s string) bool { return s[0] == '$' || s[0] == '*' }), " ")
+}
+
+// play runs lines of the form "command => reply", "wait duration" and "failover".
+func (l *leader) play(script string) {
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		request, want, _ := strings.Cut(strings.TrimSpace(line), " => ")
+		if d, err := time.ParseDuration(strings.TrimPrefix(request, "wait ")); err == nil {
+			l.Now += kv.Wall(d.Microseconds())
+		} else if request == "failover" {
+			l.Inherited = l.Next - 1
+		} else if got := l.run(request); want != "" && got != want {
+			l.t.Errorf("%s: got %q, want %q", request, got, want)
+		}
+	}
+}
+
+var scripts = map[string]string{
+	"versions": `
+		CAS.GET {r}a {r}b => _ :0 _ :0
+		CAS.SET {r}a 0 ann {r}b 0 ann PX 500 => :1
+		CAS.SET {r}c 0 bob {r}b 0 bob => _
+		CAS.SET {r}a 1 x {r}b -1 x => ERR a version is a positive integer, or 0 for an absent key
+		CAS.SET {r}a 1 x PX 0 => ERR invalid expire time in 'cas.set' command
+		CAS.SET {r}a 1 x EX 1 => ERR syntax error
+		CAS.SET a 0 x b 0 x => CROSSSLOT Keys in request don't hash to the same slot
+		CAS.SET {r}a 1 sold => :2
+		CAS.DEL {r}a 2 {r}b 2 => :0
+		CAS.GET {r}a {r}b {r}c => sold :2 ann :1 _ :0
+		wait 500ms
+		CAS.SET {r}b 1 sold => _
+		CAS.DEL {r}a 2 {r}b 0 => :1
+		CAS.SET px 0 px => :5`,
+	"conditions": `
+		SET a 1 IFEQ 1 => _
+		SET a 1 IFNE 1 => +OK
+		SET a 2 IFNE 1 GET => 1
+		SET a 2 IFEQ 1 GET => 1
+		SET a 3 NX IFEQ 2 => ERR syntax error
+		SET a 3 IFEQ => ERR syntax error
+		DELIFEQ a 1 => :0
+		DELEX a IFNE 2 => :0
+		DELEX a NX GET => ERR syntax error
+		DELEX a IFEQ 2 => :1
+		DELEX a IFNE 2 => :0
+		SET a 1 => +OK
+		DELIFEQ a 1 => :1
+		SET a 1 => +OK
+		DELEX a => :1`,
+	"groups": `
+		MSETEX 2 {r}a 1 {r}b 2 NX PX 100 => :1
+		MSETEX 2 {r}c 3 {r}b 3 NX => :0
+		MSETEX 2 {r}a 3 {r}c 3 XX => :0
+		MSETEX 1 {r}a 4 XX KEEPTTL => :1
+		MSETEX 2 {r}a 1 => ERR invalid numkeys value
+		MSETEX 1 {r}a 1 GET => ERR syntax error
+		MSET {r}a 1 {r}b => ERR wrong number of arguments for 'mset' command
+		MSETNX {r}c 1 {r}a 1 => :0
+		MGET {r}a {r}b {r}c => 4 2 _
+		PTTL {r}a => :100`,
+	"expiry": `
+		SET a 1 PX 100 => +OK
+		wait 99999us
+		GET a => 1
+		wait 1us
+		INCR a => :1
+		TTL a => :-1
+		SET a 2 EX 9223372036854775 => ERR invalid expire time in 'set' command
+		EXPIRE a -9223372036854775807 => ERR invalid expire time in 'expire' command
+		EXPIRE a 10 GT => :0
+		EXPIRE a 10 LT => :1
+		PERSIST a => :1
+		EXPIREAT a 0 => :1
+		EXISTS a => :0`,
+	"grace": `
+		SET a 1 PX 100 => +OK
+		SET b 1 PX 100 => +OK
+		SET c 1 PXAT 999999 => +OK
+		failover
+		GET c => _
+		wait 300ms
+		PTTL a => :0
+		INCR b => :2
+		wait 399ms
+		GET a => 1
+		GET b => 2
+		wait 1ms
+		GET a => _
+		GET b => _`,
+	"counters": `
+		INCRBY a 9223372036854775807 => :9223372036854775807
+		INCR a => ERR increment or decrement would overflow
+		DECRBY b -9223372036854775808 => ERR decrement would overflow
+		INCRBY b -9223372036854775808 => :-9223372036854775808
+		DECR b => ERR increment or decrement would overflow`,
+}
+
+func TestScripts(t *testing.T) {
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) { newLeader(t).play(script) })
+	}
+}
+
+// FuzzCommands relies on the checks in run: one reply or one error, and no change by a read or
+// by a command that fails.
+func FuzzCommands(f *testing.F) {
+	for _, script := range scripts {
+		f.Add(script)
+	}
+	f.Fuzz(func(t *testing.T, script string) {
+		l := newLeader(t)
+		for line := range strings.Lines(script) {
+			request, _, _ := strings.Cut(line, " => ")
+			l.run(request)
+			l.Now += 30 * millisecond
+		}
+	})
+}

@@ -12,12 +12,17 @@ import (
 // readBufferBytes is all the buffer that a quiet connection holds.
 const readBufferBytes = 4 << 10
 
+// stallMargin is how overdue an acknowledgement must be to count as lost, and how often that
+// is checked while writing.
+const stallMargin = 50 * time.Millisecond
+
 // A conn is a connection whose handshake is done.
 type conn struct {
 	link    *link
 	stream  net.Conn
 	dialled bool // by this node
 	opened  time.Time
+	checked time.Time   // for a stall; guarded by the link's lock
 	used    atomic.Bool // since the last check for idleness
 	closed  atomic.Bool
 }
@@ -73,6 +78,24 @@ func (c *conn) write(f *frame) {
 		return
 	}
 	t.sentFrames.Add(1)
+}
+
+func (c *conn) dueForCheck() bool {
+	if time.Since(c.checked) < stallMargin {
+		return false
+	}
+	c.checked = time.Now()
+	return true
+}
+
+// closeIfStalled gives up a connection whose packets are vanishing. TCP would double its
+// pauses and leave a healed network unused, whereas dials go out at a steady pace. Asking
+// before a write needs no timer: if anything matters, the protocol will send it again.
+func (c *conn) closeIfStalled() {
+	if tcp, ok := socket(c.stream).(*net.TCPConn); ok && stalled(tcp) {
+		_ = tcp.SetLinger(0) // or the kernel would go on trying to deliver stale bytes
+		c.close()
+	}
 }
 
 func (c *conn) closeWhenIdle() {

@@ -151,6 +151,6 @@ func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange
 func tune(stream net.Conn, patience time.Duration) {
 	if tcp, ok := socket(stream).(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false)
-		failWhenUnacknowledged(tcp, patience)
+		failWhenStuck(tcp, patience)
 	}
 }

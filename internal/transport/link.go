@@ -72,6 +72,9 @@ func (l *link) drain() {
 			l.mu.Unlock()
 			l.connect(ctx)
 			cancel()
+		case c.dueForCheck():
+			l.mu.Unlock()
+			c.closeIfStalled()
 		default:
 			l.queue = nil
 			l.mu.Unlock()

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // deafen makes the kernel discard every packet for a socket, until heal is called.
 func deafen(t testing.TB, socket any) (heal func()) {
-	control := func(set func(fd int) error) {
+	apply := func(set func(fd int) error) {
 		raw, err := socket.(syscall.Conn).SyscallConn()
 		if err == nil {
 			raw.Control(func(fd uintptr) { err = set(int(fd)) })
@@ -20,11 +22,11 @@ func deafen(t testing.TB, socket any) (heal func()) {
 		}
 	}
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	control(func(fd int) error {
+	apply(func(fd int) error {
 		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
 	})
 	return func() {
-		control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+		apply(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
 	}
 }
 
@@ -50,6 +52,25 @@ func TestABlackHoledConnectionIsReplaced(t *testing.T) {
 	a.reach(t, b, "after")
 	b.reach(t, a, "answer")
 	eventually(t, "the old connection to close", func() bool { return b.Stats().Connections == 1 })
+}
+
+func TestAPausedPeerKeepsItsConnection(t *testing.T) {
+	a, b := newPair(t)
+	resume := make(chan struct{})
+	b.cfg.Receive = func(_ quorum.NodeID, payload []byte) {
+		<-resume
+		b.received.Write(payload)
+	}
+	serve(b)
+	for range 100 {
+		a.say(b.id, "x")
+		time.Sleep(15 * time.Millisecond)
+	}
+	close(resume)
+	eventually(t, "everything sent during the pause", func() bool { return b.received.count("x") == 100 })
+	if s := a.Stats(); s.Dials != 1 {
+		t.Errorf("%+v", s)
+	}
 }
 
 // BenchmarkHeal measures from the end of a partition to the first payload through, over

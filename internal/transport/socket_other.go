@@ -8,4 +8,7 @@ import (
 )
 
 // Only Linux is asked: elsewhere, TCP notices a healed network at its own pace.
-func failWhenUnacknowledged(*net.TCPConn, time.Duration) {}
+
+func stalled(*net.TCPConn) bool { return false }
+
+func failWhenStuck(*net.TCPConn, time.Duration) {}

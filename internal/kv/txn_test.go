@@ -1,0 +1,112 @@
+package kv
+
+import (
+	"maps"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// commit does a leader's part.
+func commit(b *Basis, tx *Txn) {
+	for _, change := range tx.Changes() {
+		if b.Keys.Apply(change); change.Deletes() {
+			*b.Erasures.Of(change.Key) = b.Next
+		}
+	}
+	b.Next++
+}
+
+func newBasis(entries ...Entry) Basis {
+	b := Basis{Keys: new(Table), Erasures: new(Erasures), Next: 100, Now: 1}
+	for _, e := range entries {
+		b.Keys.Apply(e)
+	}
+	return b
+}
+
+func TestTransactionsMatchAMap(t *testing.T) {
+	const keys = 3 * searchLimit
+	rapid.Check(t, func(t *rapid.T) {
+		var tx Txn
+		b, want, written := newBasis(), map[int]string{}, map[int]Seq{}
+		stamps := func() (all [keys]Seq) {
+			for n := range all {
+				tx.Begin(b)
+				if all[n] = tx.Stamp(keyOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
+					t.Fatalf("key %d was written at %d, but a read depends on %d", n, written[n], tx.Depends())
+				}
+			}
+			return all
+		}
+		for range 5 {
+			before, digest, draft, touched := stamps(), b.Keys.Digest(), maps.Clone(want), map[int]bool{}
+			tx.Begin(b)
+			for range rapid.SampledFrom([]int{1, 5, 80}).Draw(t, "steps") {
+				n := rapid.IntRange(0, keys-1).Draw(t, "key")
+				value, present := draft[n]
+				if e, ok := tx.Get(keyOf(n)); ok != present || string(e.Value) != value {
+					t.Fatalf("key %d is %q, %v; want %q, %v", n, e.Value, ok, value, present)
+				}
+				if value = rapid.StringN(0, 2, -1).Draw(t, "value, or delete"); value != "" {
+					tx.Set(keyOf(n), []byte(value), 0)
+					draft[n], touched[n] = value, true
+				} else if tx.Delete(keyOf(n)) != present {
+					t.Fatalf("Delete of key %d is not %v", n, present)
+				} else if present {
+					delete(draft, n)
+					touched[n] = true
+				}
+			}
+			if len(tx.Changes()) != len(touched) || b.Keys.Digest() != digest {
+				t.Fatalf("%d changes for %d keys, or the table changed early", len(tx.Changes()), len(touched))
+			}
+			for n := range touched {
+				written[n] = tx.Version()
+			}
+			commit(&b, &tx)
+			want = draft
+			for n, stamp := range stamps() {
+				if _, present := want[n]; touched[n] && stamp == before[n] || !touched[n] && present && stamp != before[n] {
+					t.Fatalf("key %d, written: %v, went from stamp %d to %d", n, touched[n], before[n], stamp)
+				}
+			}
+		}
+	})
+}
+
+func TestExpiry(t *testing.T) {
+	const end = 5_000_000
+	hold := Entry{Key: []byte("seat"), Version: 10, Expiry: end}
+	for name, c := range map[string]struct {
+		now       Wall
+		inherited Seq
+		lives     bool
+	}{
+		"just before":                 {end - 1, 9, true},
+		"on time":                     {end, 9, false},
+		"another clock, within grace": {end + Grace - 1, 10, true},
+		"another clock, after grace":  {end + Grace, 10, false},
+		"no clock":                    {0, 9, true},
+	} {
+		b := newBasis(hold)
+		b.Now, b.Inherited = c.now, c.inherited
+		var tx Txn
+		tx.Begin(b)
+		_, lives := tx.Get(hold.Key)
+		deleted := len(tx.Changes()) == 1 && tx.Changes()[0].Deletes()
+		if lives != c.lives || deleted == lives || tx.Valid() != (c.now != 0) || tx.Depends() != hold.Version {
+			t.Errorf("%s: lives %v, deleted %v, valid %v, depends on %d", name, lives, deleted, tx.Valid(), tx.Depends())
+		}
+	}
+}
+
+func TestOnlyExpiriesNeedTheClock(t *testing.T) {
+	b := newBasis(Entry{Key: []byte("sold"), Version: 1})
+	b.Now = 0
+	var tx Txn
+	tx.Begin(b)
+	if _, ok := tx.Get([]byte("sold")); !ok || !tx.Valid() {
+		t.Error("a key without an expiry needed the clock")
+	}
+}

@@ -22,7 +22,9 @@ func Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.Node
 				return
 			}
 		}
-		turn := int(uint32(id) * 0x9e3779b1 >> 16)
+		// A node's ensembles have evenly spaced ids, which one multiplication does not scatter.
+		mixed := uint32(id) * 0x9e3779b1
+		turn := int((mixed ^ mixed>>15) * 0x85ebca6b >> 16)
 		for i := range n {
 			if !yield(rest[(turn+i)%n]) {
 				return

@@ -9,15 +9,27 @@ const overshoot = 1.15
 func (p *planner) even() {
 	ceilings := make([]int, len(p.hosts))
 	for _, h := range p.open {
-		_, share := band(h.share, 0)
-		ceilings[h.index] = min(h.high, max(share, h.load+int(overshoot*(h.share-float64(h.load)))))
+		if _, share := band(h.share, 0); h.load < share {
+			ceilings[h.index] = min(h.high, max(share, h.load+int(overshoot*(h.share-float64(h.load)))))
+		}
 	}
 	room := func(h *host) int { return ceilings[h.index] - h.load }
 	stock := func(h *host) int { return h.load - h.low }
+	// A host may shed more than it must only while that leaves room for what the others must.
+	surplus, countedAt := 0, -1
+	spareRoom := func() int {
+		if countedAt != p.moves {
+			surplus, countedAt = 0, p.moves
+			for _, h := range p.open {
+				surplus += max(0, room(h)) - max(0, h.load-h.high)
+			}
+		}
+		return max(0, surplus)
+	}
 	// A band with no slack in it leaves nothing to gain by going further than is needed.
 	excess := func(h *host) int {
 		if h.load > h.high && h.high-h.low > 1 {
-			return stock(h)
+			return min(stock(h), h.load-h.high+spareRoom())
 		}
 		return h.load - h.high
 	}
@@ -54,7 +66,10 @@ func (p *planner) shed(give, take quota) {
 		moved = false
 		takers := p.having(take)
 		for _, h := range p.having(give) {
-			moved = p.transfer([]*host{h}, takers, give, take) || moved
+			giver := []*host{h}
+			if p.transfer(giver, p.shortlist(takers, giver), give, take) || p.transfer(giver, takers, give, take) {
+				moved = true
+			}
 		}
 	}
 }
@@ -62,8 +77,9 @@ func (p *planner) shed(give, take quota) {
 // gather lets each taker make its cheapest moves until it has enough.
 func (p *planner) gather(give, take quota) {
 	for _, h := range p.having(take) {
-		givers := p.having(give)
-		for take(h) > 0 && p.transfer(givers, []*host{h}, give, take) {
+		givers, taker := p.having(give), []*host{h}
+		for moved := true; moved && take(h) > 0; {
+			moved = p.transfer(p.shortlist(givers, taker), taker, give, take) || p.transfer(givers, taker, give, take)
 		}
 	}
 }

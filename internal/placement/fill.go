@@ -21,16 +21,19 @@ func (p *planner) found() {
 	}
 }
 
-// emptiest returns the open host outside a copyset that has the least of its share and,
-// of equals, the least in common with the members. It keeps the zone limit if any host
-// does: a list in too few zones is better than a short one.
+// emptiest returns the open host outside a copyset that has the least of its share, in whole
+// seats, and, of equals, the least in common with the members. It keeps the zone limit if any
+// host does: a list in too few zones is better than a short one.
 func (p *planner) emptiest(set *copyset) *host {
 	var best *host
 	var bestFits bool
 	var bestFill float64
 	var bestCommon int
-	for _, h := range p.open {
-		fill := float64(h.load) / (h.share + 1)
+	// Starting somewhere else each time keeps the same hosts from being left until last together.
+	start := int(uint32(p.moves) * 0x9e3779b1 >> 16)
+	for i := range p.open {
+		h := p.open[(start+i)%len(p.open)]
+		fill := float64(ceilDiv(h.load, p.setSize)) / float64(h.high+1)
 		if bestFits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
 			continue
 		}
@@ -122,16 +125,23 @@ func (p *planner) fill() {
 
 func (p *planner) fillSet(set *copyset) {
 	for len(set.ensembles) > 0 && len(set.members) < p.peers && p.spare(set) > 0 {
-		var best choice
-		size := min(len(set.ensembles), p.setSize)
-		for _, h := range p.open {
-			if h.load < h.high && p.fits(set, nil, h) {
-				best.offer(move{set: set, to: h, count: min(size, h.high-h.load)})
-			}
+		best := p.cheapestFiller(set, p.shortlist(p.open, set.members))
+		if best.count == 0 {
+			best = p.cheapestFiller(set, p.open)
 		}
 		if best.count == 0 {
-			best.move = move{set: set, to: p.emptiest(set), count: min(size, ceilDiv(p.setSize, 4))}
+			best = move{set: set, to: p.emptiest(set), count: min(len(set.ensembles), ceilDiv(p.setSize, 4))}
 		}
-		p.fillSet(p.apply(best.move))
+		p.fillSet(p.apply(best))
 	}
+}
+
+func (p *planner) cheapestFiller(set *copyset, hosts []*host) move {
+	var best choice
+	for _, h := range hosts {
+		if h.load < h.high && p.fits(set, nil, h) {
+			best.offer(move{set: set, to: h, count: min(len(set.ensembles), p.setSize, h.high-h.load)})
+		}
+	}
+	return best.move
 }

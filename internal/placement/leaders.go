@@ -19,11 +19,18 @@ func (f Fleet) Leaders(lists []quorum.List, current []quorum.NodeID) []quorum.No
 			b.assign(e, i)
 		}
 	}
-	// Taking ensembles in order gives a node some leaderships in each of its copysets, so
-	// that they scatter over all its neighbours when it fails.
-	for e := range lists {
+	// The members of a copyset take turns, so that a node leads some ensembles in each of
+	// its copysets, and they scatter over all its neighbours when it fails.
+	turns := map[[quorum.MaxPeers]quorum.NodeID]int{}
+	for e, list := range lists {
 		if b.leader[e] < 0 {
-			b.assign(e, b.idlest(e))
+			var set [quorum.MaxPeers]quorum.NodeID
+			copy(set[:], list)
+			if turns[set] == 0 {
+				turns[set] = slices.Index(b.candidates[e], b.idlest(e))
+			}
+			b.assign(e, b.candidates[e][turns[set]%len(b.candidates[e])])
+			turns[set]++
 		}
 	}
 	low, high := band(float64(len(lists))/float64(max(1, b.standing)), leaderSlack)
@@ -33,8 +40,13 @@ func (f Fleet) Leaders(lists []quorum.List, current []quorum.NodeID) []quorum.No
 			b.assign(e, to)
 		}
 	}
-	b.level(high)
-	b.level(low)
+	// Where the lists keep some nodes from reaching the band, bring them as near as can be.
+	for b.level(high); slices.ContainsFunc(b.led, func(led []int) bool { return len(led) > high+1 }); b.level(high) {
+		high += 1 + high/32
+	}
+	for b.level(low); b.anyBelow(low - 1); b.level(low) {
+		low -= 1 + low/32
+	}
 	leaders := make([]quorum.NodeID, len(lists))
 	for e, i := range b.leader {
 		leaders[e] = f.Nodes[i].ID
@@ -48,7 +60,8 @@ type ballot struct {
 	leader     []int   // by ensemble; -1 for none
 	position   []int   // by ensemble: where it is in its leader's led
 	led        [][]int // by node
-	standing   int     // how many nodes are a candidate for something
+	stands     []bool  // by node: whether it is a candidate for anything
+	standing   int     // how many are
 }
 
 func newBallot(f Fleet, lists []quorum.List) (*ballot, map[quorum.NodeID]int) {
@@ -57,7 +70,8 @@ func newBallot(f Fleet, lists []quorum.List) (*ballot, map[quorum.NodeID]int) {
 		index[n.ID] = i
 	}
 	b := &ballot{leader: slices.Repeat([]int{-1}, len(lists)), position: make([]int, len(lists)), led: make([][]int, len(f.Nodes))}
-	stands, all := make([]bool, len(f.Nodes)), make([]int, 0, len(lists)*f.Peers)
+	b.stands = make([]bool, len(f.Nodes))
+	all := make([]int, 0, len(lists)*f.Peers)
 	for _, list := range lists {
 		// Leaving nodes stand only where there is nobody else, and gone ones last of all.
 		start := len(all)
@@ -65,8 +79,8 @@ func newBallot(f Fleet, lists []quorum.List) (*ballot, map[quorum.NodeID]int) {
 			for _, id := range list {
 				if i := index[id]; f.Nodes[i].Role <= worst {
 					all = append(all, i)
-					if !stands[i] {
-						stands[i] = true
+					if !b.stands[i] {
+						b.stands[i] = true
 						b.standing++
 					}
 				}
@@ -86,6 +100,15 @@ func (b *ballot) assign(e, node int) {
 	}
 	b.leader[e], b.position[e] = node, len(b.led[node])
 	b.led[node] = append(b.led[node], e)
+}
+
+func (b *ballot) anyBelow(line int) bool {
+	for i, led := range b.led {
+		if b.stands[i] && len(led) < line {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *ballot) idlest(e int) int {

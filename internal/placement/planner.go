@@ -53,9 +53,12 @@ type planner struct {
 	sets             []*copyset // in order of creation; some may have no ensembles left
 	byMembers        map[copysetKey]*copyset
 	peers, zoneLimit int
-	ensembles        int
+	ensembles, moves int
 	// setCount copysets of setSize ensembles give every node the ideal number of neighbours.
 	setCount, setSize int
+	// short is shortlist's buffer, and turn where its strangers start.
+	short []*host
+	turn  int
 }
 
 func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
@@ -86,7 +89,7 @@ func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
 	}
 	setsPerNode := idealNeighbours / max(1, p.peers-1)
 	p.setCount = max(1, min(len(lists), ceilDiv(setsPerNode*len(p.open), p.peers)))
-	p.setSize = ceilDiv(len(lists), p.setCount)
+	p.setSize = max(1, ceilDiv(len(lists), p.setCount))
 	p.shareOut(len(zones))
 	return p
 }
@@ -179,6 +182,7 @@ func (p *planner) apply(m move) *copyset {
 	m.set.ensembles = m.set.ensembles[:keep]
 	m.set.account(-m.count)
 	next.account(m.count)
+	p.moves++
 	return next
 }
 
@@ -234,6 +238,27 @@ func (h *host) strain(change int) int {
 		return over * over * over
 	}
 	return price(h.neighbours+change) - price(h.neighbours)
+}
+
+// shortlist narrows the hosts that a move is sought among, so that planning stays quick in
+// a large fleet: it keeps the neighbours of those in near, and the next few strangers in turn.
+func (p *planner) shortlist(hosts, near []*host) []*host {
+	const strangers = 48
+	if len(hosts) <= strangers {
+		return hosts
+	}
+	p.short, p.turn = p.short[:0], (p.turn+strangers)%len(hosts)
+	for i := range strangers {
+		p.short = append(p.short, hosts[(p.turn+i)%len(hosts)])
+	}
+	for _, n := range near {
+		for _, h := range hosts {
+			if n.shared[h.index] > 0 {
+				p.short = append(p.short, h)
+			}
+		}
+	}
+	return p.short
 }
 
 // choice keeps the cheapest of the moves offered to it and, of equals, the largest.

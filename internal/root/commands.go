@@ -102,7 +102,7 @@ func retire(name string, state meta.NodeState) Command {
 		for e := range s.Ensembles() {
 			needed = max(needed, len(destination(e)))
 		}
-		if others < needed && holdsAny(s, n.ID) {
+		if others < needed {
 			return nil, fmt.Errorf("without %s there would be %d active nodes, and each ensemble has %d peers; join another node first", name, others, needed)
 		}
 		return []meta.Record{withState(n, state)}, nil

@@ -1,7 +1,11 @@
 // Package kv holds an ensemble's keys in memory, and the transactions that run on them.
 package kv
 
-import "github.com/brightgate/tutti/internal/codec"
+import (
+	"math"
+
+	"github.com/brightgate/tutti/internal/codec"
+)
 
 // Limits on what a client may store.
 const (
@@ -20,6 +24,9 @@ func FirstSeq(generation uint32) Seq { return Seq(generation) << 43 }
 // Wall is a time of day, in microseconds since 1970. It decides when holds end, and
 // nothing else.
 type Wall int64
+
+// NoExpiry is later than every expiry.
+const NoExpiry Wall = math.MaxInt64
 
 // Entry is one key as it is stored. Its slices are never modified.
 type Entry struct {

@@ -1,0 +1,228 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+type phase uint8
+
+const (
+	polling phase = iota
+	preparing
+	confirming
+	fetching
+)
+
+// campaign is an attempt to be elected, up to the moment at which sealing starts.
+type campaign struct {
+	phase     phase
+	epoch     quorum.Epoch // zero while polling
+	inherited bool
+	ballots   map[quorum.NodeID]ballot
+
+	source     quorum.NodeID // the promiser with the highest mark, once fetching
+	progressAt mono.Time
+	askAt      mono.Time
+	asked      int // times in this phase
+}
+
+// ballot is one peer's answer to the poll or, later, its promise.
+type ballot struct {
+	at        mono.Time
+	boot      quorum.Boot
+	proven    bool
+	mark      Mark
+	state     Part
+	confirmed bool
+}
+
+func (p *Peer) tickCampaign() mono.Time {
+	c, env := p.campaign, p.env
+	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
+		p.concede()
+		return env.Now
+	}
+	if env.Now >= c.askAt {
+		p.ask()
+	}
+	return c.askAt
+}
+
+// concede ends a campaign, and lets every other peer have its turn before this one's next.
+func (p *Peer) concede() {
+	p.campaign, p.heir, p.courtedUntil = nil, 0, 0
+	p.orphanedAt = p.env.Now.Add(p.env.Leases.Period() + time.Duration(len(p.members))*p.env.turn())
+}
+
+// ask sends the current phase's request to those who have not answered it.
+func (p *Peer) ask() {
+	c, env := p.campaign, p.env
+	// Peers stop supporting a silent leader at almost the same moment, so the first retries
+	// come quickly.
+	c.askAt = env.Now.Add(env.Leases.Period() / 64 << min(c.asked, 5))
+	c.asked++
+	if c.phase == polling && !p.mayPromise(env.Self) {
+		return
+	}
+	for _, id := range p.members {
+		b, answered := c.ballots[id]
+		switch {
+		case !env.neighbour(id).Up:
+		case c.phase == polling:
+			p.send(id, &Message{Kind: Poll, Released: p.released})
+		case c.phase == preparing && !answered:
+			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
+		case c.phase == confirming && answered && !b.confirmed, c.phase == fetching && answered:
+			// During a long fetch, this keeps the others from standing.
+			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch})
+		}
+	}
+}
+
+func (p *Peer) enter(next phase) {
+	c := p.campaign
+	c.phase, c.progressAt, c.asked = next, p.env.Now, 2
+	p.ask()
+}
+
+func (p *Peer) prepare() {
+	c := p.campaign
+	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
+	// Even if its own promise is never given, this boot must not use the number again.
+	p.highest = c.epoch.Number
+	c.ballots = nil
+	p.enter(preparing)
+}
+
+// campaignUnderView carries on under a new view. Promises stay good, but once confirming has
+// begun no more may be added, and those in hand may no longer be a quorum.
+func (p *Peer) campaignUnderView() {
+	if p.campaign.phase > preparing {
+		p.prepare()
+	}
+}
+
+func (p *Peer) onVote(from quorum.NodeID, m *Message) {
+	c, env := p.campaign, p.env
+	p.highest = max(p.highest, m.Promised.Number)
+	if !m.Leader.IsZero() && !m.Leader.Less(p.rumour) {
+		p.rumour, p.rumourUntil = m.Leader, env.Now.Add(env.Leases.Period())
+	}
+	if c == nil || m.Epoch != c.epoch {
+		return
+	}
+	b, promised := c.ballots[from]
+	switch {
+	case m.Kind == Unwilling && c.phase == polling:
+		delete(c.ballots, from)
+	case m.Kind == Willing && c.phase == polling, m.Kind == Promise && c.phase == preparing:
+		if c.ballots == nil {
+			c.ballots = map[quorum.NodeID]ballot{}
+		}
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, state: m.Part}
+	case m.Kind == Confirmed && c.phase == confirming && promised && m.Boot == b.boot:
+		// Only the boot that promised can say that the promise was not forgotten (F1).
+		b.confirmed = true
+		c.ballots[from] = b
+	case m.Kind == State && c.phase == fetching && from == c.source:
+		p.onState(m)
+		return
+	default:
+		return
+	}
+	if votes := p.votes(); votes.Given.Has(p.index(env.Self)) && p.rule.Elects(votes) {
+		switch c.phase {
+		case polling:
+			p.prepare()
+		case preparing:
+			p.enter(confirming)
+		case confirming:
+			p.takeHighest()
+		}
+	}
+}
+
+// votes returns the answers that count in the current phase.
+func (p *Peer) votes() (v quorum.Votes) {
+	c, env := p.campaign, p.env
+	for i, id := range p.members {
+		if env.Lost.Has(id) {
+			v.Lost = v.Lost.With(i)
+		}
+		b, ok := c.ballots[id]
+		if !ok || c.phase == polling && env.Now >= b.at.Add(env.Leases.Period()) || c.phase == confirming && !b.confirmed {
+			continue
+		}
+		v.Given = v.Given.With(i)
+		if b.proven {
+			v.Proven = v.Proven.With(i)
+		}
+		if !b.mark.IsZero() {
+			v.Marked = v.Marked.With(i)
+		}
+	}
+	return v
+}
+
+// takeHighest starts on the state of the promiser with the highest mark.
+func (p *Peer) takeHighest() {
+	c := p.campaign
+	c.source = p.env.Self
+	for _, id := range p.members {
+		if c.ballots[c.source].mark.Less(c.ballots[id].mark) {
+			c.source = id
+		}
+	}
+	best := c.ballots[c.source]
+	if best.mark.IsZero() {
+		p.clearKeys()
+	}
+	if c.source == p.env.Self || best.state.Digest == p.Keys.Digest() {
+		p.startLeading(best.mark.Seq)
+		return
+	}
+	p.enter(fetching)
+	p.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Part: best.state})
+}
+
+func (p *Peer) onState(m *Message) {
+	c := p.campaign
+	if m.Mark != c.ballots[c.source].mark {
+		p.concede()
+		return
+	}
+	c.progressAt = p.env.Now
+	if p.catchUp(c.source, m) {
+		p.startLeading(m.Mark.Seq)
+	}
+}
+
+// startLeading seals this peer, whose keys are now the chosen state, and starts on the rest.
+func (p *Peer) startLeading(seq kv.Seq) {
+	c := p.campaign
+	p.follow(c.epoch)
+	p.campaign, p.repair = nil, nil
+	p.setMark(Mark{c.epoch, max(seq, kv.FirstSeq(p.View.Generation))})
+	p.lead = newLeadership(p, c)
+	p.leadUnderView()
+}
+
+// onOutbid handles word that a peer has promised more than this one's epoch.
+func (p *Peer) onOutbid(m *Message) {
+	p.highest = max(p.highest, m.Promised.Number)
+	switch {
+	case !p.holds(m.Epoch) || !m.Epoch.Less(m.Promised):
+	case p.campaign != nil:
+		p.campaign, p.courtedUntil = nil, 0
+		p.orphanedAt = p.env.Now.Add(p.env.turn())
+	case p.leased(p.env.Now):
+		// That candidate failed, but the peer is no use to this epoch any more.
+		p.lead.outbid = true
+	default:
+		p.stop(0)
+	}
+}

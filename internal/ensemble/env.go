@@ -1,0 +1,106 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Effects is everything that a peer does to the world. No method keeps its arguments or
+// calls back into the peer. Saves made during one call of the peer reach the disk together
+// or not at all.
+type Effects interface {
+	// Send sends a message at once, even to this node.
+	Send(to quorum.NodeID, m *Message)
+	// Answer sends a message once everything saved so far is on disk.
+	Answer(to quorum.NodeID, m *Message)
+
+	// SaveStanding saves a peer's Promised and View.
+	SaveStanding(id quorum.EnsembleID, d *Durable)
+	// SaveMark notes that a peer's Mark has changed.
+	SaveMark(id quorum.EnsembleID)
+	SaveKey(id quorum.EnsembleID, change kv.Entry)
+	DropKeys(id quorum.EnsembleID)
+
+	// Notify tells the node of something that it may have to act on or count.
+	Notify(id quorum.EnsembleID, event Event)
+}
+
+// Event is a change in a peer that matters beyond it.
+type Event uint8
+
+const (
+	// ViewAdopted means that the peer's neighbours may have changed.
+	ViewAdopted Event = iota
+	// RouteChanged means that Route has a new result.
+	RouteChanged
+	// Elected and Inherited mean that the peer leads, by an election of its own accord or
+	// by a handover.
+	Elected
+	Inherited
+	// Installed means that the root may finish the joint view.
+	Installed
+)
+
+// Env is what all the peers of one node share. The node keeps it current.
+type Env struct {
+	Effects
+	Self   quorum.NodeID
+	Boot   quorum.Boot
+	Leases *lease.Table
+
+	// Now is when the current event began. Wall is the time of day then, or zero if the
+	// clock is not trusted.
+	Now  mono.Time
+	Wall kv.Wall
+	// Clock reads the time afresh.
+	Clock func() mono.Time
+
+	Health lease.Health
+	// AnyFull is set if this node or a neighbour has no room to grow.
+	AnyFull bool
+	// Lost lists the nodes whose disks are gone for good.
+	Lost quorum.List
+	// WokeUntil is the end of the moments after a pause of this node, during which what it
+	// reads from its sockets may be old, and its neighbours' silence means nothing.
+	WokeUntil mono.Time
+
+	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
+	Waiting, WaitingBytes int
+	// Repairs paces the bytes that peers pull, and Handovers the leaderships given away.
+	Repairs, Handovers Throttle
+	// RepairedBytes counts what peers have pulled.
+	RepairedBytes uint64
+
+	txn kv.Txn
+}
+
+// Every timeout scales with the lease, the one setting that says how slow the fleet may be.
+
+// retry is how long to wait for an answer before asking again.
+func (e *Env) retry() time.Duration { return e.Leases.Period() / 4 }
+
+// turn is how long each peer in the succession has before the next one stands.
+func (e *Env) turn() time.Duration { return e.Leases.Period() / 4 }
+
+// stall is how long an election may go without progress.
+func (e *Env) stall() time.Duration { return 2 * e.Leases.Period() }
+
+// patience is how long a request may wait: long enough to sit out a failover.
+func (e *Env) patience() time.Duration {
+	return max(1200*time.Millisecond, 2*e.Leases.Period()+200*time.Millisecond)
+}
+
+// settling is how long a node must have been fit before it is handed back its leaderships.
+func (e *Env) settling() time.Duration { return min(4*e.Leases.Period(), 5*time.Second) }
+
+// neighbour is Leases.Neighbour, extended to this node.
+func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
+	if id == e.Self {
+		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Full: e.Health.Full, Boot: e.Boot}
+	}
+	return e.Leases.Neighbour(id)
+}

@@ -1,0 +1,275 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// following is what a peer knows of the ensemble's leader.
+type following struct {
+	// leader is the epoch that this peer last acknowledged. The peer is bound to it while
+	// this node supports the leader's, unless it equals released.
+	leader, released quorum.Epoch
+	// heir is the peer that the released leader named.
+	heir quorum.NodeID
+
+	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
+	// can hear that leader has vouched for it.
+	rumour      quorum.Epoch
+	rumourUntil mono.Time
+
+	// orphanedAt is when the succession started counting turns; zero while there is a leader.
+	orphanedAt mono.Time
+	// courtedUntil is how long the candidate that this peer promised is left undisturbed.
+	courtedUntil mono.Time
+	queriedAt    mono.Time
+	// highest is the highest epoch number heard of, which a campaign must beat.
+	highest uint64
+}
+
+// onRequest handles whatever a candidate or leader asks of a peer.
+func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
+	if m.Kind == Poll || m.Kind == Prepare {
+		p.onRelease(m.Released, 0)
+	}
+	switch {
+	case m.Kind == Poll:
+		p.onPoll(from)
+	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
+		// Not the sender's to use, or a leftover of this peer's own campaign.
+	case p.retired() || m.Epoch.Less(p.Promised):
+		p.reply(from, m, &Message{Kind: Refuse, Promised: p.Promised})
+	case m.Kind == Prepare:
+		p.onPrepare(from, m)
+	case m.Kind == Confirm && m.Epoch == p.Promised:
+		p.court()
+		p.reply(from, m, &Message{Kind: Confirmed})
+	case m.Kind == Fetch:
+		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Part: p.partFor(&m.Have)})
+	case m.Kind == Seal:
+		p.onSeal(from, m)
+	case m.Kind == Write:
+		p.onWrite(from, m)
+	}
+}
+
+// onPoll answers at once, since the answer promises nothing. Polls exist so that a peer that
+// has merely lost touch cannot depose a working leader by raising epochs.
+func (p *Peer) onPoll(from quorum.NodeID) {
+	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised}
+	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Up
+	if p.retired() || p.env.Health.Stalled || courted || !p.mayPromise(from) {
+		answer.Kind = Unwilling
+		if p.led() || p.lead != nil {
+			answer.Leader = p.leader
+		}
+	}
+	p.send(from, answer)
+}
+
+func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
+	if !p.mayPromise(from) {
+		return // The candidate asks again.
+	}
+	p.promise(m.Epoch)
+	p.court()
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Part: p.describe()})
+}
+
+// mayPromise reports whether no lease can rest on this peer, other than the candidate's own.
+// If one may, it asks that leader, whose release might have been lost (F9).
+func (p *Peer) mayPromise(candidate quorum.NodeID) bool {
+	env := p.env
+	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.leased(env.Now) {
+		return false
+	}
+	bound := p.leader != p.released && p.leader.Node != candidate && env.Leases.Supports(p.leader.Node, env.Now)
+	if bound && env.Now >= p.queriedAt.Add(env.retry()) {
+		p.queriedAt = env.Now
+		p.send(p.leader.Node, &Message{Kind: Query, Epoch: p.leader, Promised: p.Promised})
+	}
+	return !bound
+}
+
+// court gives the candidate that this peer has promised time to finish.
+func (p *Peer) court() {
+	p.courtedUntil = p.env.Now.Add(p.env.Leases.Period())
+	if p.campaign != nil && p.campaign.phase == polling {
+		p.campaign = nil
+	}
+}
+
+func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
+	p.promise(m.Epoch)
+	p.follow(m.Epoch)
+	// Within an epoch a peer never goes backwards: it may have acknowledged what it holds.
+	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
+		if !p.catchUp(from, m) {
+			return
+		}
+		p.setMark(Mark{m.Epoch, m.Seq})
+	}
+	if m.Vouch == p.env.Boot {
+		p.proven = true
+	}
+	p.acknowledge(from, m)
+}
+
+func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
+	if p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+		p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+		return
+	}
+	p.follow(m.Epoch)
+	if m.Seq == p.Mark.Seq+1 {
+		for _, change := range m.Changes {
+			p.change(change)
+		}
+		p.setMark(Mark{m.Epoch, m.Seq})
+	}
+	p.acknowledge(from, m)
+}
+
+// acknowledge says that this peer holds all that the leader had written when it sent m, and
+// is bound to it for as long as the named generation of support lasts.
+func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
+	p.reply(to, m, &Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.env.Leases.Count(to)})
+}
+
+func (p *Peer) follow(e quorum.Epoch) {
+	if p.leader != e {
+		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
+	}
+}
+
+func (p *Peer) onQuery(from quorum.NodeID, m *Message) {
+	if p.holds(m.Epoch) {
+		p.onOutbid(m)
+	} else if m.Epoch.Node == p.env.Self {
+		p.send(from, &Message{Kind: Release, Released: m.Epoch})
+	}
+}
+
+func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
+	if e != p.leader || p.holds(e) {
+		return
+	}
+	p.released = e
+	if heir == 0 || p.heir != 0 || p.Promised != e {
+		return
+	}
+	p.heir, p.orphanedAt = heir, p.env.Now
+	if heir == p.env.Self && !p.retired() {
+		p.campaign = &campaign{inherited: true}
+		p.prepare()
+	}
+}
+
+// led reports whether another node is believed to be leading this peer.
+func (p *Peer) led() bool {
+	if p.leader != p.Promised || p.leader == p.released || !p.members.Has(p.leader.Node) {
+		return false
+	}
+	n := p.env.Leases.Neighbour(p.leader.Node)
+	return n.Supported && n.Boot == p.leader.Boot
+}
+
+// tickFollow starts a campaign when there is no leader and this peer's turn has come.
+func (p *Peer) tickFollow() mono.Time {
+	env := p.env
+	if p.led() {
+		p.campaign, p.orphanedAt = nil, 0
+		return mono.Never
+	}
+	if p.campaign != nil {
+		return p.tickCampaign()
+	}
+	if env.Health.Stalled || !p.quorumInReach() {
+		p.orphanedAt = 0
+		return mono.Never
+	}
+	if p.orphanedAt == 0 {
+		p.orphanedAt = env.Now
+	}
+	_, rank := p.succession()
+	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
+	if env.neighbour(p.Promised.Node).Up {
+		start = max(start, p.courtedUntil)
+	}
+	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
+		return turn
+	}
+	p.campaign = &campaign{}
+	return p.tickCampaign()
+}
+
+func (p *Peer) quorumInReach() bool {
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Up }))
+}
+
+// succession returns the peer that should stand first, and how many stand before this one.
+// Peers that would make poor leaders stand last, but they do stand.
+func (p *Peer) succession() (first quorum.NodeID, rank int) {
+	var good, poor quorum.List
+	preferred := p.preferred
+	if p.heir != 0 {
+		preferred = p.heir
+	}
+	for id := range meta.Succession(p.id, p.members, preferred) {
+		if n := p.env.neighbour(id); n.Fit && (p.stays(id) || id == p.heir) {
+			good = append(good, id)
+		} else if n.Up {
+			poor = append(poor, id)
+		}
+	}
+	for i, id := range append(good, poor...) {
+		if i == 0 {
+			first = id
+		}
+		if id == p.env.Self {
+			rank = i
+		}
+	}
+	return first, rank
+}
+
+// stays reports whether a member is one however the current change of view ends.
+func (p *Peer) stays(id quorum.NodeID) bool {
+	v := p.View
+	return (v.Founding() || v.Old.Has(id)) && (!v.Joint() || v.New.Has(id))
+}
+
+// Route returns where this peer sends clients. The node is zero if it cannot say.
+func (p *Peer) Route() meta.Route { return p.route }
+
+// reroute works out where clients should go, and deals with those that are waiting here.
+func (p *Peer) reroute() {
+	if route := p.findRoute(); route != p.route {
+		p.route = route
+		p.env.Notify(p.id, RouteChanged)
+	}
+	p.unpark()
+}
+
+func (p *Peer) findRoute() meta.Route {
+	env := p.env
+	route := meta.Route{Epoch: max(p.leader.Number, p.rumour.Number)}
+	rumoured := env.neighbour(p.rumour.Node)
+	switch {
+	case p.retired():
+		route.Node = p.heir
+	case p.lead != nil:
+		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
+	case p.led():
+		route = meta.Route{Node: p.leader.Node, Epoch: p.leader.Number}
+	case env.Now < p.courtedUntil && env.neighbour(p.Promised.Node).Up:
+		route.Node = p.Promised.Node
+	case p.rumour.Node != env.Self && p.rumour != p.released &&
+		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Up && rumoured.Boot == p.rumour.Boot):
+		route.Node = p.rumour.Node
+	case p.quorumInReach():
+		route.Node, _ = p.succession()
+	}
+	return route
+}

@@ -1,0 +1,307 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// leadership is one epoch of this peer's, from its own seal until it stops. The peer's keys
+// run ahead of what is committed: writes are applied when they get their seq.
+type leadership struct {
+	epoch     quorum.Epoch
+	inherited bool
+	// established is set once a quorum is sealed. Nothing is committed before.
+	established bool
+	committed   kv.Seq
+	installed   bool
+
+	// round rises whenever the leader needs acknowledgements of something sent from now on.
+	// Those of rounds before viewRound were sent under another view, and never count (F3).
+	round, viewRound uint64
+	followers        []follower // one for each member, this peer included, in order
+
+	// worriedAt is when the leader found itself without a lease or, while sealing, last made
+	// progress; zero while it has a lease.
+	worriedAt mono.Time
+	outbid    bool
+	handover
+
+	waiters    []waiter
+	answered   kv.Seq // no waiter is at or below this
+	erasures   kv.Erasures
+	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
+	nextExpiry kv.Wall // no key expires before
+}
+
+// follower is what the leader knows of one member.
+type follower struct {
+	id quorum.NodeID
+
+	// acked is the furthest that it has acknowledged under this view, and counted is
+	// the same for acknowledgements that it gave while proven. Only those make quorums.
+	acked, counted progress
+	grant          *lease.Grant
+	proven         bool // as of its last acknowledgement
+
+	// vouch is the boot that seals will prove. Before that, trial is an unproven boot, and
+	// trialRound a round begun after the leader saw it.
+	vouch, trial quorum.Boot
+	trialRound   uint64
+	trialPassed  bool
+
+	// streaming is set while it is thought to be in step, and is sent each write.
+	streaming bool
+	sealedSeq kv.Seq // of the last seal sent
+	askedAt   mono.Time
+	asked     int // times since it last answered
+}
+
+type progress struct {
+	round uint64
+	seq   kv.Seq
+}
+
+func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
+
+func newLeadership(p *Peer, c *campaign) *leadership {
+	l := &leadership{epoch: c.epoch, inherited: c.inherited, stamped: p.Mark.Seq,
+		nextExpiry: p.Keys.NextExpiry(), worriedAt: p.env.Now}
+	for i := range l.erasures {
+		l.erasures[i] = p.Mark.Seq
+	}
+	// A boot that promised before the confirmations cannot have helped a later epoch and
+	// forgotten it, so the seal may prove it.
+	for _, id := range p.members {
+		l.followers = append(l.followers, follower{id: id, vouch: c.ballots[id].boot, streaming: true})
+	}
+	return l
+}
+
+// leadUnderView forgets every acknowledgement, and starts a round under the current view.
+func (p *Peer) leadUnderView() {
+	l := p.lead
+	followers := make([]follower, len(p.members))
+	for i, id := range p.members {
+		followers[i].id = id
+		if old := l.follower(id); old != nil {
+			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
+		}
+	}
+	l.followers, l.installed, l.handover = followers, false, handover{}
+	l.viewRound = l.round + 1
+	p.startRound()
+}
+
+func (l *leadership) follower(id quorum.NodeID) *follower {
+	for i := range l.followers {
+		if l.followers[i].id == id {
+			return &l.followers[i]
+		}
+	}
+	return nil
+}
+
+func (l *leadership) where(test func(*follower) bool) (s quorum.Set) {
+	for i := range l.followers {
+		if test(&l.followers[i]) {
+			s = s.With(i)
+		}
+	}
+	return s
+}
+
+func (p *Peer) startRound() {
+	l := p.lead
+	l.round++
+	for i := range l.followers {
+		if f := &l.followers[i]; f.id == p.env.Self || p.env.neighbour(f.id).Up {
+			p.seal(f, p.describe())
+		} else {
+			f.streaming = false
+		}
+	}
+}
+
+// seal sends a follower a description of the leader's state, and any part that it pulled.
+func (p *Peer) seal(f *follower, part Part) {
+	l := p.lead
+	part.Urgent = !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
+	f.asked++
+	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Part: part})
+}
+
+// write applies a write here, gives it the next seq and sends it out. The leader's own disk
+// works alongside its followers', and counts like any of them.
+func (p *Peer) write(changes []kv.Entry) {
+	l, env := p.lead, p.env
+	m := &Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
+		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
+	for _, change := range changes {
+		p.change(change)
+		if change.Deletes() {
+			*l.erasures.Of(change.Key) = m.Seq
+		} else if change.Expiry != 0 {
+			l.nextExpiry = min(l.nextExpiry, change.Expiry)
+		}
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.acked.seq == p.Mark.Seq && f.streaming {
+			f.askedAt = env.Now
+		}
+		if f.streaming && f.id != env.Self {
+			env.Send(f.id, m)
+		}
+	}
+	p.setMark(Mark{l.epoch, m.Seq})
+	p.acknowledge(env.Self, m)
+	p.writes++
+}
+
+func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
+	l := p.lead
+	if l == nil || m.Epoch != l.epoch || m.Round > l.round || m.Seq > p.Mark.Seq {
+		return
+	}
+	f := l.follower(from)
+	if f == nil {
+		return
+	}
+	switch m.Kind {
+	case Ack:
+		p.onAck(f, m)
+	case Gap:
+		if f.streaming && m.Seq > f.sealedSeq {
+			f.streaming = false
+			p.seal(f, p.describe())
+		}
+	case Pull:
+		if !l.established {
+			l.worriedAt = p.env.Now
+		}
+		// After the last part the follower has the leader's state, and later writes follow it.
+		part := p.partFor(&m.Have)
+		f.streaming, f.asked = part.Answer && part.Left == 0, 0
+		p.seal(f, part)
+	}
+}
+
+func (p *Peer) onAck(f *follower, m *Message) {
+	l, env := p.lead, p.env
+	if m.Round < l.viewRound {
+		return
+	}
+	f.acked.advance(m)
+	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
+	if m.Proven {
+		f.counted.advance(m)
+		f.grant = env.Leases.Grant(f.id, lease.Generation{Boot: m.Boot, Count: m.Count})
+	}
+	if m.Boot == f.trial && m.Round >= f.trialRound {
+		f.trialPassed = true
+	}
+	f.streaming = f.streaming || m.Seq == p.Mark.Seq
+	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
+		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
+		p.startRound()
+	} else if !f.streaming && m.Seq >= f.sealedSeq {
+		p.seal(f, p.describe())
+	}
+	p.advance()
+}
+
+// advance draws every conclusion that the acknowledgements so far allow.
+func (p *Peer) advance() {
+	l := p.lead
+	counted := l.where(func(f *follower) bool { return f.counted.round != 0 })
+	if !p.rule.Met(counted) {
+		return
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		seq := f.counted.seq
+		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
+			l.committed = seq
+		}
+		// The round shows that this epoch was still the latest after that boot began, so
+		// the boot now holds everything that its disk may have forgotten.
+		if f.trialPassed && p.rule.Met(l.where(func(o *follower) bool { return o.counted.round >= f.trialRound })) {
+			f.vouch, f.trial, f.trialPassed = f.trial, 0, false
+			p.seal(f, p.describe())
+		}
+	}
+	if !l.established {
+		l.established, l.worriedAt = true, 0
+		if l.inherited {
+			p.env.Notify(p.id, Inherited)
+		} else {
+			p.env.Notify(p.id, Elected)
+		}
+	}
+	if p.View.Joint() && !l.installed &&
+		p.rule.Installed(l.where(func(f *follower) bool { return f.acked.round != 0 }), counted) {
+		l.installed = true
+		p.env.Notify(p.id, Installed)
+	}
+	p.finishCommitted()
+	p.finishHandover()
+	p.unpark()
+}
+
+// leased reports whether no other peer can have been elected by now.
+func (p *Peer) leased(now mono.Time) bool {
+	return p.lead.established && p.rule.Met(p.lead.where(func(f *follower) bool {
+		return f.grant.Holds(now) || f.id == p.env.Self && f.counted.round != 0
+	}))
+}
+
+func (p *Peer) tickLead() mono.Time {
+	l, env := p.lead, p.env
+	due := mono.Never
+	if env.Wall == 0 {
+		l.stamped = p.Mark.Seq
+	}
+	if p.leased(env.Now) {
+		l.worriedAt = 0
+		if due = min(p.tickHandover(), p.tickExpiry()); p.lead != l {
+			return env.Now
+		}
+	} else {
+		// A lease often comes back: after a change of view, or a hiccup that nobody acted on.
+		if l.worriedAt == 0 {
+			l.worriedAt = env.Now
+		}
+		if due = l.worriedAt.Add(env.Leases.Period() / 2); !l.established {
+			due = l.worriedAt.Add(env.stall())
+		}
+		if env.Now >= due {
+			p.stop(0)
+			return env.Now
+		}
+	}
+	for i := range l.followers {
+		due = min(due, p.chase(&l.followers[i]))
+	}
+	return due
+}
+
+// chase seals a follower again if it owes an answer. It is the only retransmission there is.
+func (p *Peer) chase(f *follower) mono.Time {
+	l, env := p.lead, p.env
+	n := env.neighbour(f.id)
+	if !n.Up {
+		f.streaming, f.askedAt, f.asked = false, 0, 0
+		return mono.Never
+	}
+	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
+		return mono.Never
+	}
+	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-1, 0), 3)) }
+	if env.Now >= again() {
+		p.seal(f, p.describe())
+	}
+	return again()
+}

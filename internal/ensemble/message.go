@@ -1,0 +1,323 @@
+package ensemble
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Mark says which state a peer holds: the epoch it was last sealed in, and its last seq.
+// Equal marks mean equal keys. The zero Mark means no state at all.
+type Mark struct {
+	Epoch quorum.Epoch
+	Seq   kv.Seq
+}
+
+// IsZero reports whether the peer has never been sealed, or has been retired since.
+func (m Mark) IsZero() bool { return m.Epoch.IsZero() }
+
+// Less orders marks by epoch first: a later seal outranks any number of older writes.
+func (m Mark) Less(o Mark) bool {
+	return m.Epoch.Less(o.Epoch) || m.Epoch == o.Epoch && cmp.Less(m.Seq, o.Seq)
+}
+
+// Append encodes m.
+func (m Mark) Append(b []byte) []byte { return codec.AppendUint(m.Epoch.Append(b), m.Seq) }
+
+// ReadMark decodes what Mark.Append wrote.
+func ReadMark(r *codec.Reader) Mark { return Mark{quorum.ReadEpoch(r), kv.Seq(r.Uint())} }
+
+// Kind is the type of a message.
+type Kind uint8
+
+const (
+	// Poll asks whether a peer would promise, and changes nothing. Willing or Unwilling answers.
+	Poll Kind = iota
+	Willing
+	Unwilling
+	// Prepare asks for a Promise; Confirm asks, once there are enough, whether it still stands.
+	Prepare
+	Promise
+	Confirm
+	Confirmed
+	// Fetch asks the promiser with the highest mark for what the candidate lacks; State answers.
+	Fetch
+	State
+	// Seal describes the leader's state, with any parts that the peer has pulled. It is also
+	// the leader's empty message, with which it starts rounds. Ack or Pull answers.
+	Seal
+	Pull
+	// Write carries one write. Ack or Gap answers.
+	Write
+	Ack
+	Gap
+	// Refuse answers a request whose epoch is too low, or that reached a retired peer.
+	Refuse
+	// Query asks a leader whether it still holds an epoch; Release says that it does not.
+	Query
+	Release
+	kinds
+)
+
+func (k Kind) String() string {
+	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release"}[k]
+}
+
+// Message is anything that one peer of an ensemble says to another. Which fields a kind uses
+// is given by the table below.
+type Message struct {
+	Kind     Kind
+	Ensemble quorum.EnsembleID
+	// View is the sender's (F4). Its lists are left out when the receiver is thought to have them.
+	View quorum.View
+	// Epoch is the candidate's or leader's, in both directions.
+	Epoch quorum.Epoch
+
+	// Boot and Proven describe the sender of an answer, and Count is its lease generation.
+	Boot   quorum.Boot
+	Proven bool
+	Count  uint64
+
+	// Round and Seq say how far the leader was when it spoke; an Ack echoes them.
+	Round uint64
+	Seq   kv.Seq
+	// Changes is the write with that Seq.
+	Changes []kv.Entry
+	// Vouch is the boot of the receiver that becomes proven by accepting this seal.
+	Vouch quorum.Boot
+
+	// Promised is the sender's highest promise, and Leader the epoch that it follows.
+	Promised, Leader quorum.Epoch
+	// Released is an epoch that its leader has given up.
+	Released quorum.Epoch
+	// Heir is the peer that should stand next, if any.
+	Heir quorum.NodeID
+
+	Mark Mark
+	Part Part
+	Have Have
+}
+
+// Part describes a whole state, and carries some of it.
+type Part struct {
+	Digest kv.Digest
+	Depth  kv.Depth
+	Bytes  int
+	// Urgent is set when the ensemble is waiting for this copy, so it must not be throttled.
+	Urgent bool
+	// Answer is set if Buckets answers a Have; Left counts those that differ and did not fit.
+	Answer  bool
+	Left    int
+	Buckets []Bucket
+}
+
+// Bucket is all the entries of one bucket, in the order of their keys.
+type Bucket struct {
+	Index   int
+	Entries []kv.Entry
+}
+
+// Have is a peer's digests, and how many bytes it wants of the buckets that differ.
+type Have struct {
+	Depth   kv.Depth
+	Digests []kv.Digest
+	Limit   int
+}
+
+type fields uint16
+
+const (
+	fSender fields = 1 << iota // Boot, Proven, Count
+	fRound                     // Round, Seq
+	fChanges
+	fVouch
+	fPromised // Promised, Leader
+	fReleased // Released, Heir
+	fMark
+	fPart
+	fHave
+)
+
+var fieldsOf = [kinds]fields{
+	Poll:      fReleased,
+	Willing:   fSender | fPromised | fMark,
+	Unwilling: fPromised,
+	Prepare:   fReleased,
+	Promise:   fSender | fMark | fPart,
+	Confirmed: fSender,
+	Fetch:     fHave,
+	State:     fMark | fPart,
+	Seal:      fRound | fVouch | fPart,
+	Pull:      fHave,
+	Write:     fRound | fChanges,
+	Ack:       fSender | fRound,
+	Gap:       fRound,
+	Refuse:    fPromised,
+	Query:     fPromised,
+	Release:   fReleased,
+}
+
+// HasLists reports whether the message carries its view whole.
+func (m *Message) HasLists() bool { return len(m.View.Old)+len(m.View.New) > 0 }
+
+// Append encodes m.
+func (m *Message) Append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendUint(b, m.Kind), m.Ensemble)
+	if b = codec.AppendBool(b, m.HasLists()); m.HasLists() {
+		b = m.View.Append(b)
+	} else {
+		b = codec.AppendUint(b, m.View.Version)
+	}
+	b = m.Epoch.Append(b)
+	f := fieldsOf[m.Kind]
+	if f&fSender != 0 {
+		b = codec.AppendUint(codec.AppendBool(codec.AppendFixed(b, m.Boot), m.Proven), m.Count)
+	}
+	if f&fRound != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, m.Round), m.Seq)
+	}
+	if f&fChanges != 0 {
+		b = appendEntries(b, m.Changes)
+	}
+	if f&fVouch != 0 {
+		b = codec.AppendFixed(b, m.Vouch)
+	}
+	if f&fPromised != 0 {
+		b = m.Leader.Append(m.Promised.Append(b))
+	}
+	if f&fReleased != 0 {
+		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
+	}
+	if f&fMark != 0 {
+		b = m.Mark.Append(b)
+	}
+	if f&fPart != 0 {
+		b = m.Part.append(b)
+	}
+	if f&fHave != 0 {
+		b = m.Have.append(b)
+	}
+	return b
+}
+
+// Read decodes into m what Append wrote. Keys and values alias the input, and Changes
+// reuses m's old slice.
+func (m *Message) Read(r *codec.Reader) {
+	*m = Message{Changes: m.Changes[:0]}
+	m.Kind, m.Ensemble = Kind(r.UintUpTo(int(kinds)-1)), meta.ReadEnsembleID(r)
+	if r.Bool() {
+		m.View = quorum.ReadView(r)
+	} else {
+		m.View.Version = quorum.Version(r.Uint())
+	}
+	m.Epoch = quorum.ReadEpoch(r)
+	f := fieldsOf[m.Kind]
+	if f&fSender != 0 {
+		m.Boot, m.Proven, m.Count = quorum.Boot(r.Fixed()), r.Bool(), r.Uint()
+	}
+	if f&fRound != 0 {
+		m.Round, m.Seq = r.Uint(), kv.Seq(r.Uint())
+	}
+	if f&fChanges != 0 {
+		m.Changes = readEntries(r, m.Changes)
+	}
+	if f&fVouch != 0 {
+		m.Vouch = quorum.Boot(r.Fixed())
+	}
+	if f&fPromised != 0 {
+		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)
+	}
+	if f&fReleased != 0 {
+		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
+	}
+	if f&fMark != 0 {
+		m.Mark = ReadMark(r)
+	}
+	if f&fPart != 0 {
+		m.Part.read(r)
+	}
+	if f&fHave != 0 {
+		m.Have.read(r)
+	}
+}
+
+func (m *Message) String() string {
+	s := fmt.Sprintf("%v ensemble=%d v%d %v", m.Kind, m.Ensemble, m.View.Version, m.Epoch)
+	f := fieldsOf[m.Kind]
+	if f&fRound != 0 {
+		s += fmt.Sprintf(" round=%d seq=%d", m.Round, m.Seq)
+	}
+	if f&fSender != 0 {
+		s += fmt.Sprintf(" proven=%t", m.Proven)
+	}
+	if f&fMark != 0 {
+		s += fmt.Sprintf(" mark=%v/%d", m.Mark.Epoch, m.Mark.Seq)
+	}
+	if m.Part.Answer {
+		s += fmt.Sprintf(" buckets=%d left=%d", len(m.Part.Buckets), m.Part.Left)
+	}
+	return s
+}
+
+func (p *Part) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(codec.AppendFixed(b, p.Digest), p.Depth), p.Bytes)
+	b = codec.AppendUint(codec.AppendBool(codec.AppendBool(b, p.Urgent), p.Answer), p.Left)
+	b = codec.AppendUint(b, len(p.Buckets))
+	for _, bucket := range p.Buckets {
+		b = appendEntries(codec.AppendUint(b, bucket.Index), bucket.Entries)
+	}
+	return b
+}
+
+func (p *Part) read(r *codec.Reader) {
+	p.Digest, p.Depth, p.Bytes = kv.Digest(r.Fixed()), readDepth(r), r.UintUpTo(math.MaxInt)
+	p.Urgent, p.Answer, p.Left = r.Bool(), r.Bool(), r.UintUpTo(p.Depth.Buckets())
+	for n := r.Count(2); n > 0 && r.Err() == nil; n-- {
+		bucket := Bucket{r.UintUpTo(p.Depth.Buckets() - 1), readEntries(r, nil)}
+		for i, e := range bucket.Entries {
+			ordered := i == 0 || byKey(bucket.Entries[i-1], e) < 0
+			r.Require(ordered && !e.Deletes() && p.Depth.Bucket(e.Key) == bucket.Index)
+		}
+		p.Buckets = append(p.Buckets, bucket)
+	}
+}
+
+func (h *Have) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(b, h.Depth), h.Limit)
+	for _, d := range h.Digests {
+		b = codec.AppendFixed(b, d)
+	}
+	return b
+}
+
+func (h *Have) read(r *codec.Reader) {
+	h.Depth, h.Limit = readDepth(r), r.UintUpTo(maxPartBytes)
+	for len(h.Digests) < h.Depth.Buckets() && r.Err() == nil {
+		h.Digests = append(h.Digests, kv.Digest(r.Fixed()))
+	}
+}
+
+func readDepth(r *codec.Reader) kv.Depth { return kv.Depth(r.UintUpTo(int(kv.MaxDepth))) }
+
+func appendEntries(b []byte, entries []kv.Entry) []byte {
+	b = codec.AppendUint(b, len(entries))
+	for _, e := range entries {
+		b = e.Append(b)
+	}
+	return b
+}
+
+func readEntries(r *codec.Reader, into []kv.Entry) []kv.Entry {
+	for n := r.Count(4); n > 0 && r.Err() == nil; n-- {
+		e := kv.ReadEntry(r)
+		r.Require(len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes)
+		into = append(into, e)
+	}
+	return into
+}

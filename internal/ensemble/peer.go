@@ -1,0 +1,228 @@
+// Package ensemble is the replication protocol: one peer of one ensemble, as a state
+// machine. Messages, requests and ticks go in; Effects come out. docs/protocol.md gives
+// the rules and what breaks without each.
+//
+// Every peer is a follower (follow.go). It may also be standing for election (campaign.go)
+// or leading (lead.go), in which case it serves requests (serve.go). A peer that is behind
+// is repaired from another's state (repair.go): there is no log.
+//
+// A Peer does no locking. Its caller must not let two calls overlap, and must not let any
+// but Read and Inspect overlap with a call on another peer of the same Env.
+package ensemble
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Durable is what a peer keeps on disk. In memory it runs ahead of the disk; Effects.Answer
+// holds back whatever reports on it.
+type Durable struct {
+	Promised quorum.Epoch
+	View     quorum.View
+	Mark     Mark
+	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
+	Keys kv.Table
+}
+
+// Peer is one node's part in one ensemble.
+type Peer struct {
+	Durable
+	env *Env
+	id  quorum.EnsembleID
+
+	members   quorum.List // of View
+	rule      quorum.Rule // of View
+	preferred quorum.NodeID
+
+	// proven is false after every start: the disk may be an old copy, and cannot tell.
+	proven bool
+
+	following
+	campaign *campaign   // nil unless standing
+	lead     *leadership // nil unless sealing or leading; never both
+	repair   *repair     // nil unless catching up
+
+	parked        []waiter // requests that have not run yet, in order of arrival
+	route         meta.Route
+	reads, writes uint64
+}
+
+// NewPeer returns a peer with what its disk held, which may be nothing.
+func NewPeer(env *Env, id quorum.EnsembleID, d Durable) *Peer {
+	return &Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule()}
+}
+
+// Members returns the nodes of the peer's view, or nil if it is retired.
+func (p *Peer) Members() quorum.List {
+	if p.retired() {
+		return nil
+	}
+	return p.members
+}
+
+// Learn takes in the ensemble's record from the metadata.
+func (p *Peer) Learn(rec *meta.Ensemble) {
+	p.preferred = rec.Preferred
+	p.adopt(rec.View)
+	if p.rumour.Less(rec.Leader) {
+		p.rumour, p.rumourUntil = rec.Leader, 0
+	}
+}
+
+// Receive handles a message.
+func (p *Peer) Receive(from quorum.NodeID, m *Message) {
+	if m.View.Version > p.View.Version {
+		if !m.HasLists() {
+			// Acting on it before adopting its view would be F4. A Gap makes the leader seal.
+			if m.Kind == Write {
+				p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+			}
+			return
+		}
+		p.adopt(m.View)
+	}
+	switch m.Kind {
+	case Poll, Prepare, Confirm, Fetch, Seal, Write:
+		p.onRequest(from, m)
+	case Willing, Unwilling, Promise, Confirmed, State:
+		p.onVote(from, m)
+	case Ack, Gap, Pull:
+		p.onFollower(from, m)
+	case Refuse:
+		p.onOutbid(m)
+	case Query:
+		p.onQuery(from, m)
+	case Release:
+		p.onRelease(m.Released, m.Heir)
+	}
+	if m.Kind != Write && m.Kind != Ack {
+		p.reroute()
+	}
+}
+
+// Tick does whatever time or a change among the neighbours calls for. It returns when it
+// must next be called, which is never for an idle ensemble. It must also be called soon after
+// any other method but Read and Inspect, and whenever the Env's health or neighbours change.
+func (p *Peer) Tick() mono.Time {
+	due := mono.Never
+	if p.lead != nil {
+		due = p.tickLead()
+	}
+	if p.lead == nil && !p.retired() {
+		due = min(p.tickFollow(), p.tickRepair())
+	}
+	p.reroute()
+	return min(due, p.expireRequests())
+}
+
+func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
+
+func (p *Peer) adopt(v quorum.View) {
+	if v.Version <= p.View.Version {
+		return
+	}
+	refounded := v.Generation != p.View.Generation
+	p.View, p.members, p.rule = v, v.Members(), v.Rule()
+	p.env.SaveStanding(p.id, &p.Durable)
+	p.env.Notify(p.id, ViewAdopted)
+	if p.retired() || refounded {
+		p.stop(0)
+	}
+	switch {
+	case p.retired():
+		// Promised and View stay (F8), and so does the binding to the last leader.
+		p.clearKeys()
+		p.setMark(Mark{})
+		p.proven, p.repair = false, nil
+	case p.lead != nil:
+		p.leadUnderView()
+	case p.campaign != nil:
+		p.campaignUnderView()
+	}
+}
+
+// promise raises Promised, which ends any lower epoch of this peer's own.
+func (p *Peer) promise(e quorum.Epoch) {
+	if !p.Promised.Less(e) {
+		return
+	}
+	p.Promised = e
+	p.env.SaveStanding(p.id, &p.Durable)
+	if !p.holds(e) {
+		p.stop(0)
+	}
+}
+
+// holds reports whether this peer leads in e, or may yet.
+func (p *Peer) holds(e quorum.Epoch) bool {
+	return p.lead != nil && p.lead.epoch == e || p.campaign != nil && p.campaign.epoch == e
+}
+
+// stop ends this peer's campaign or leadership, if any. A leader stops serving before it
+// releases its followers, which is what lets an heir stand without waiting out the lease.
+func (p *Peer) stop(heir quorum.NodeID) {
+	l := p.lead
+	p.campaign, p.lead = nil, nil
+	if l == nil {
+		return
+	}
+	for _, f := range l.followers {
+		if f.id != p.env.Self {
+			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir})
+		}
+	}
+	p.onRelease(l.epoch, heir)
+	for _, w := range l.waiters {
+		p.abandon(w)
+	}
+}
+
+func (p *Peer) setMark(m Mark) {
+	p.Mark = m
+	p.env.SaveMark(p.id)
+}
+
+func (p *Peer) change(e kv.Entry) {
+	p.Keys.Apply(e)
+	p.env.SaveKey(p.id, e)
+}
+
+func (p *Peer) clearKeys() {
+	if p.Keys.Len() > 0 {
+		p.env.DropKeys(p.id)
+	}
+	p.Keys = kv.Table{}
+}
+
+// send sends a message with this peer's whole view.
+func (p *Peer) send(to quorum.NodeID, m *Message) {
+	m.Ensemble, m.View = p.id, p.View
+	p.env.Send(to, m)
+}
+
+// reply answers a request once what the answer reports is on disk.
+func (p *Peer) reply(to quorum.NodeID, request, m *Message) {
+	m.Ensemble, m.Epoch, m.View = p.id, request.Epoch, p.View
+	if request.View.Version >= p.View.Version {
+		m.View = quorum.View{Version: p.View.Version}
+	}
+	m.Boot, m.Proven = p.env.Boot, p.proven
+	p.env.Answer(to, m)
+}
+
+// membersWhere returns the members for which test holds.
+func (p *Peer) membersWhere(test func(i int, id quorum.NodeID) bool) (s quorum.Set) {
+	for i, id := range p.members {
+		if test(i, id) {
+			s = s.With(i)
+		}
+	}
+	return s
+}
+
+func (p *Peer) index(id quorum.NodeID) int { return slices.Index(p.members, id) }

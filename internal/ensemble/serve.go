@@ -1,0 +1,231 @@
+package ensemble
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Beyond these, a node refuses requests rather than let them wait.
+const (
+	maxWaiting      = 16 << 10
+	maxWaitingBytes = 32 << 20
+	// maxUncommitted also covers writes whose requests have timed out.
+	maxUncommitted = 8 << 10
+)
+
+// waiter is a request that is parked, or has run and waits for seq to commit.
+type waiter struct {
+	*kv.Request
+	expires mono.Time
+	// stale is set if the request may have sat in a socket while this node was paused.
+	stale bool
+	seq   kv.Seq
+	// wrote is the size of its write, and zero if it only read.
+	wrote int
+}
+
+// Read runs an op and reports whether that settled it: this peer has a lease, and the op
+// changed nothing and saw only committed writes. The times must have been read after the
+// caller excluded other calls, so that reading the keys and checking the lease are one instant.
+func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
+	if len(p.parked) > 0 || !p.serving(now) {
+		return false
+	}
+	tx.Begin(p.basis(wall))
+	op.Run(tx)
+	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
+		return false
+	}
+	p.reads++
+	return true
+}
+
+// Inspect returns the leader's state, if this peer is serving, and whether all of it is
+// committed. The same rule for times holds as for Read.
+func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (b kv.Basis, committed, ok bool) {
+	if !p.serving(now) {
+		return kv.Basis{}, false, false
+	}
+	return p.basis(wall), p.lead.committed == p.Mark.Seq, true
+}
+
+// Submit takes on a request. Requests run in the order of submission.
+func (p *Peer) Submit(req *kv.Request) {
+	env := p.env
+	if env.Waiting >= maxWaiting && p.id != quorum.Root {
+		req.Finish(kv.Overloaded, 0)
+		return
+	}
+	env.Waiting++
+	w := waiter{Request: req, expires: env.Now.Add(env.patience()), stale: env.Now < env.WokeUntil && req.StartBy == 0}
+	if len(p.parked) > 0 || !p.start(w) {
+		p.parked = append(p.parked, w)
+	}
+}
+
+// serving reports whether this peer may answer clients. Only the root works under its
+// founding view, since it is the root that ends it.
+func (p *Peer) serving(now mono.Time) bool {
+	return p.lead != nil && p.leased(now) && (!p.View.Founding() || p.id == quorum.Root)
+}
+
+func (p *Peer) basis(wall kv.Wall) kv.Basis {
+	return kv.Basis{Keys: &p.Keys, Erasures: &p.lead.erasures, Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
+}
+
+// start runs or refuses a request, or reports that it must stay parked.
+func (p *Peer) start(w waiter) bool {
+	l, env := p.lead, p.env
+	if env.Now >= w.expires {
+		p.abandon(w)
+		return true
+	}
+	if l == nil {
+		if p.findRoute().Node == env.Self {
+			return false
+		}
+		p.abandon(w)
+		return true
+	}
+	if !p.serving(env.Now) {
+		return false
+	}
+	tx := &env.txn
+	tx.Begin(p.basis(env.Wall))
+	w.Op.Run(tx)
+	changes := tx.Changes()
+	if !tx.Valid() || len(changes) > 0 && l.heir != 0 {
+		return false
+	}
+	if w.seq = tx.Depends(); len(changes) == 0 {
+		p.reads++
+	} else if refusal := p.admit(w, changes); refusal != kv.Done {
+		p.finish(w, refusal, 0)
+		return true
+	} else {
+		p.write(changes)
+		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
+		env.WaitingBytes += w.wrote
+	}
+	if w.seq <= l.committed {
+		p.finish(w, kv.Done, 0)
+	} else {
+		l.waiters = append(l.waiters, w)
+	}
+	return true
+}
+
+// admit returns why a write must not start, or Done.
+func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
+	env := p.env
+	switch {
+	case p.id == quorum.Root:
+		return kv.Done
+	case w.stale, w.StartBy != 0 && env.Clock() >= w.StartBy:
+		// The clock is read afresh, with readers excluded. So a read that follows the
+		// client's timeout either waits for this write or comes after its refusal.
+		return kv.Late
+	case sizeOf(changes) > kv.MaxWriteBytes:
+		return kv.TooLarge
+	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
+		return kv.Overloaded
+	case env.AnyFull && p.grows(changes) &&
+		!p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { n := env.neighbour(id); return n.Up && !n.Full })):
+		return kv.Full
+	}
+	return kv.Done
+}
+
+func (p *Peer) grows(changes []kv.Entry) bool {
+	growth := 0
+	for _, change := range changes {
+		if old, ok := p.Keys.Get(change.Key); ok {
+			growth -= size(old)
+		}
+		if !change.Deletes() {
+			growth += size(change)
+		}
+	}
+	return growth > 0
+}
+
+// size is roughly what an entry takes in a message. It is never zero.
+func size(e kv.Entry) int { return len(e.Key) + len(e.Value) + 16 }
+
+func sizeOf(entries []kv.Entry) (n int) {
+	for _, e := range entries {
+		n += size(e)
+	}
+	return n
+}
+
+func (p *Peer) unpark() {
+	started := 0
+	for started < len(p.parked) && p.start(p.parked[started]) {
+		started++
+	}
+	if p.parked = slices.Delete(p.parked, 0, started); len(p.parked) == 0 {
+		p.parked = nil
+	}
+}
+
+func (p *Peer) finishCommitted() {
+	l := p.lead
+	if len(l.waiters) == 0 || l.answered == l.committed {
+		return
+	}
+	l.answered = l.committed
+	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
+		if w.seq <= l.committed {
+			p.finish(w, kv.Done, 0)
+		}
+		return w.seq <= l.committed
+	})
+}
+
+// expireRequests answers those that have waited too long. The leader keeps trying to commit
+// their writes, and reads of those keys keep waiting, which is what makes a timeout final.
+func (p *Peer) expireRequests() mono.Time {
+	due := mono.Never
+	expired := func(w waiter) bool {
+		late := w.seq == 0 && w.StartBy != 0 && w.StartBy < w.expires
+		end := w.expires
+		if late {
+			end = w.StartBy
+		}
+		if p.env.Now < end {
+			due = min(due, end)
+			return false
+		}
+		p.abandon(w)
+		return true
+	}
+	p.parked = slices.DeleteFunc(p.parked, expired)
+	if p.lead != nil {
+		p.lead.waiters = slices.DeleteFunc(p.lead.waiters, expired)
+	}
+	return due
+}
+
+// abandon answers a request that this peer cannot complete.
+func (p *Peer) abandon(w waiter) {
+	switch to := p.findRoute().Node; {
+	case w.wrote > 0:
+		p.finish(w, kv.Unknown, 0)
+	case to == 0 && !p.retired():
+		p.finish(w, kv.NoQuorum, 0)
+	case to == 0 || to == p.env.Self:
+		p.finish(w, kv.Electing, 0)
+	default:
+		p.finish(w, kv.Moved, to)
+	}
+}
+
+func (p *Peer) finish(w waiter, outcome kv.Outcome, leader quorum.NodeID) {
+	p.env.Waiting--
+	p.env.WaitingBytes -= w.wrote
+	w.Finish(outcome, leader)
+}

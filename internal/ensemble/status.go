@@ -1,0 +1,67 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Status is what a peer can tell an operator.
+type Status struct {
+	ID   quorum.EnsembleID
+	View quorum.View
+	// Leader is the epoch that this peer leads or follows, and zero if there is none.
+	Leader quorum.Epoch
+	// Leading means that a quorum is sealed, and Serving that clients are answered too.
+	Leading, Serving bool
+	Proven, Marked   bool
+	Seq              kv.Seq
+	Keys, Bytes      int
+	// Reads and Writes count what it has done as leader since the node started.
+	Reads, Writes uint64
+
+	// Behind lists, at a leader, the members that are not proven and in step.
+	Behind quorum.List
+	// WaitingFor lists, without a leader, the members whose answers are missing, and Empty
+	// those that have no data.
+	WaitingFor, Empty quorum.List
+}
+
+// Status describes the peer.
+func (p *Peer) Status() Status {
+	env := p.env
+	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven, Marked: !p.Mark.IsZero(),
+		Seq: p.Mark.Seq, Keys: p.Keys.Len(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
+	switch l := p.lead; {
+	case l != nil:
+		s.Leader, s.Leading = l.epoch, l.established
+		for _, f := range l.followers {
+			if n := env.neighbour(f.id); !f.streaming || !f.proven || !n.Up || f.grant != n.Grant {
+				s.Behind = append(s.Behind, f.id)
+			}
+		}
+	case p.led():
+		s.Leader = p.leader
+	default:
+		for _, id := range p.members {
+			b, answered := ballot{}, env.neighbour(id).Up
+			if p.campaign != nil {
+				b, answered = p.campaign.ballots[id]
+			}
+			if lost := env.Lost.Has(id); !answered && !lost {
+				s.WaitingFor = append(s.WaitingFor, id)
+			} else if !answered || p.campaign != nil && b.mark.IsZero() {
+				s.Empty = append(s.Empty, id)
+			}
+		}
+	}
+	return s
+}
+
+// Committed returns the epoch that this peer leads and the last seq committed in it. The epoch
+// is zero unless a quorum is sealed.
+func (p *Peer) Committed() Mark {
+	if p.lead == nil || !p.lead.established {
+		return Mark{}
+	}
+	return Mark{p.lead.epoch, p.lead.committed}
+}

@@ -1,0 +1,72 @@
+package lease
+
+import (
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Beat is the heartbeat of one node to one neighbour. It both asks for support and answers
+// the neighbour's last request for it, so a pair of nodes needs nothing else.
+type Beat struct {
+	Boot   quorum.Boot
+	Sent   mono.Time
+	Wall   kv.Wall
+	Health Health
+
+	// Wants is set if the sender wants heartbeats back.
+	Wants bool
+	// Hears is set if the sender has heard the receiver lately. Otherwise it asks for no
+	// support: a leader that can send but not hear must not bind its followers for ever.
+	Hears bool
+	// Ahead is set if the receiver's wall clock is ahead of the sender's by more than Skew.
+	Ahead bool
+
+	// Echo is the last request for support that the sender granted.
+	Echo Echo
+}
+
+// Echo names a heartbeat of the receiver, and the generation under which it won support.
+type Echo struct {
+	Boot  quorum.Boot
+	Sent  mono.Time
+	Count uint64
+}
+
+// Health is what a node says of itself.
+type Health struct {
+	// Fit means that it is willing and able to lead.
+	Fit bool
+	// Stalled means that its disk has stopped. It then asks for no support.
+	Stalled bool
+	// Full means that it has no room to grow.
+	Full bool
+}
+
+func (b *Beat) flags() [6]*bool {
+	return [...]*bool{&b.Wants, &b.Hears, &b.Ahead, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full}
+}
+
+// Append encodes b.
+func (b Beat) Append(out []byte) []byte {
+	var flags byte
+	for i, set := range b.flags() {
+		if *set {
+			flags |= 1 << i
+		}
+	}
+	out = codec.AppendInt(codec.AppendInt(codec.AppendFixed(append(out, flags), b.Boot), b.Sent), b.Wall)
+	return codec.AppendUint(codec.AppendInt(codec.AppendFixed(out, b.Echo.Boot), b.Echo.Sent), b.Echo.Count)
+}
+
+// ReadBeat decodes what Beat.Append wrote.
+func ReadBeat(r *codec.Reader) Beat {
+	flags := r.Byte()
+	b := Beat{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Wall: kv.Wall(r.Int())}
+	b.Echo = Echo{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Count: r.Uint()}
+	for i, set := range b.flags() {
+		*set = flags&(1<<i) != 0
+	}
+	return b
+}

@@ -1,0 +1,62 @@
+package lease
+
+import (
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Generation names one unbroken stretch of a follower's support for a leader's node. The
+// count rises whenever support starts or resumes (F5); zero means no support yet.
+type Generation struct {
+	Boot  quorum.Boot
+	Count uint64
+}
+
+// Grant is a leader's side of one generation of support. Every ensemble that the follower
+// acknowledged under that generation points to the same Grant, so a heartbeat renews them
+// all with one store, and a reader on any goroutine checks it with one load.
+type Grant struct {
+	generation Generation
+	until      atomic.Int64
+}
+
+// Holds reports whether the follower is certainly still supporting. A nil Grant never holds.
+func (g *Grant) Holds(now mono.Time) bool { return now < g.end() }
+
+func (g *Grant) end() mono.Time {
+	if g == nil {
+		return 0
+	}
+	return mono.Time(g.until.Load())
+}
+
+// grants is the last few generations heard of from one neighbour. There is more than one
+// because acknowledgements and heartbeats overtake each other. Forgetting one is safe: it
+// is just never renewed.
+type grants [3]*Grant
+
+func (gs *grants) of(generation Generation) *Grant {
+	oldest := 0
+	for i, g := range gs {
+		if g != nil && g.generation == generation {
+			return g
+		}
+		if gs[oldest] != nil && (g == nil || g.end() < gs[oldest].end()) {
+			oldest = i
+		}
+	}
+	gs[oldest] = &Grant{generation: generation}
+	return gs[oldest]
+}
+
+// current returns the grant that holds longest, or nil if none holds.
+func (gs *grants) current(now mono.Time) (best *Grant) {
+	for _, g := range gs {
+		if g.Holds(now) && g.end() > best.end() {
+			best = g
+		}
+	}
+	return best
+}

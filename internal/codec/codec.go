@@ -122,6 +122,9 @@ func (r *Reader) Bool() bool { return r.UintUpTo(1) == 1 }
 // Bytes reads what AppendBytes wrote. The result aliases the input.
 func (r *Reader) Bytes() []byte { return r.take(r.Count(1)) }
 
+// Rest reads all that is left. The result aliases the input.
+func (r *Reader) Rest() []byte { return r.take(len(r.rest)) }
+
 // Text is Bytes, copied into a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 

@@ -40,6 +40,9 @@ type ballot struct {
 	confirmed bool
 }
 
+// hopeless reports whether polls have failed for so long that clients should not wait.
+func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.asked > 7 }
+
 func (p *Peer) tickCampaign() mono.Time {
 	c, env := p.campaign, p.env
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {

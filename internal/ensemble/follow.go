@@ -268,7 +268,7 @@ func (p *Peer) findRoute() meta.Route {
 	case p.rumour.Node != env.Self && p.rumour != p.released &&
 		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Up && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node
-	case p.quorumInReach():
+	case p.quorumInReach() && !p.campaign.hopeless():
 		route.Node, _ = p.succession()
 	}
 	return route

@@ -67,7 +67,7 @@ func (p *Peer) Members() quorum.List {
 
 // Learn takes in the ensemble's record from the metadata.
 func (p *Peer) Learn(rec *meta.Ensemble) {
-	p.preferred = rec.Preferred
+	p.preferred, p.highest = rec.Preferred, max(p.highest, rec.Leader.Number)
 	p.adopt(rec.View)
 	if p.rumour.Less(rec.Leader) {
 		p.rumour, p.rumourUntil = rec.Leader, 0

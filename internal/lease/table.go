@@ -133,7 +133,7 @@ func (t *Table) Tick(now mono.Time, wall kv.Wall, health Health, send func(quoru
 	if all {
 		t.health, t.beatAt = health, now.Add(t.period/beatsPerPeriod)
 	}
-	t.due = t.beatAt
+	due := t.beatAt
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
 		t.observe(l, now)
 		if !l.wanted && now >= l.heardAt.Add(t.period) {
@@ -146,10 +146,11 @@ func (t *Table) Tick(now mono.Time, wall kv.Wall, health Health, send func(quoru
 		}
 		l.owed = false
 		if l.supportUntil > now {
-			t.due = min(t.due, l.supportUntil)
+			due = min(due, l.supportUntil)
 		}
 		return false
 	})
+	t.due = due
 }
 
 // Due returns when Tick must next be called.
@@ -258,5 +259,5 @@ func (t *Table) observe(l *link, now mono.Time) {
 	if belief.Fit && (!l.belief.Fit || belief.Boot != l.belief.Boot) {
 		l.fitSince = now
 	}
-	l.belief, t.changed = belief, true
+	l.belief, t.changed, t.due = belief, true, 0
 }

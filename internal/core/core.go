@@ -1,0 +1,292 @@
+// Package core is a whole node as one state machine: its leases, its peers of every
+// ensemble, its gossip and, while it leads the root, the root's decisions. Bytes and ticks go
+// in; bytes for the disk and the network come out. Package node drives it with real ones,
+// and package sim with simulated ones.
+//
+// Calls must not overlap, except those in read.go, which any goroutine may make at any time.
+package core
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/gossip"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// ErrNoCluster means that the disk holds no metadata yet.
+var ErrNoCluster = errors.New("this node is not part of a cluster yet")
+
+// Clock tells the time. Now may be called on any goroutine.
+type Clock interface {
+	Now() mono.Time
+	Wall() kv.Wall
+}
+
+// Config is a Core's surroundings.
+type Config struct {
+	Self  quorum.NodeID
+	Boot  quorum.Boot
+	Clock Clock
+	Rand  *rand.Rand
+	Disk  Disk
+	Net   Net
+	Log   *slog.Logger
+	// MemoryLimit is roughly how many bytes the keys may take, or zero.
+	MemoryLimit int64
+	// NoPush is gossip.Config.NoPush.
+	NoPush bool
+}
+
+const (
+	// tickGap is the least time between two rounds of the peers' ticks, so that a busy node
+	// does them in bulk.
+	tickGap = 5 * time.Millisecond
+
+	repairBytesPerSecond = 96 << 20
+	handoversPerSecond   = 1500
+)
+
+// hosted is one of this node's peers. Its lock is held for every call that changes the peer,
+// which is what lets reads bypass the rest of the node.
+type hosted struct {
+	mu sync.Mutex
+	*ensemble.Peer
+	id quorum.EnsembleID
+
+	due       mono.Time // mono.Never unless in Core.active
+	bytes     int64     // as counted in Core.keyBytes
+	markDirty bool
+	reporting
+}
+
+// Core is the state of one node.
+type Core struct {
+	cfg    Config
+	env    ensemble.Env
+	gossip *gossip.Gossip
+
+	peers  []atomic.Pointer[hosted] // indexed by id+1
+	hosted []*hosted
+	// active is the peers that want a tick. An idle ensemble costs nothing.
+	active   []*hosted
+	peersDue mono.Time
+	// regroup is set when the set of neighbours may have changed.
+	regroup  bool
+	keyBytes int64
+
+	outbox
+	health
+	reporter
+	term *term
+
+	// What other goroutines may read.
+	state     atomic.Pointer[meta.State]
+	routes    atomic.Pointer[meta.Routes] // nil when out of date
+	confirmed atomic.Bool
+
+	lastRoutes *meta.Routes
+	stats      Stats
+	elections  []Election
+}
+
+// New returns a node that has just started with the given disk.
+func New(cfg Config, image *Image) (*Core, error) {
+	state, err := image.finish()
+	if err != nil {
+		return nil, err
+	}
+	now := cfg.Clock.Now()
+	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
+	c.env = ensemble.Env{
+		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
+		Leases:    lease.New(cfg.Boot, state.Cluster.Lease, now),
+		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
+		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
+	}
+	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, NoPush: cfg.NoPush}, state, image.lost)
+	c.state.Store(state)
+	c.wall.start(cfg.Clock)
+	for _, p := range image.peers {
+		c.host(p.id, p.Durable)
+	}
+	for rec := range state.Ensembles() {
+		c.learn(rec)
+	}
+	return c, nil
+}
+
+// Submit takes on a client's request for an ensemble.
+func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
+	c.begin()
+	if h := c.peer(id); h != nil && h.Members() != nil {
+		h.mu.Lock()
+		h.Submit(req)
+		c.release(h)
+	} else if to := c.route(id).Node; to != 0 && to != c.cfg.Self {
+		req.Finish(kv.Moved, to)
+	} else {
+		req.Finish(kv.Electing, 0)
+	}
+	c.end()
+}
+
+// Tick does whatever is due.
+func (c *Core) Tick() {
+	c.begin()
+	env := &c.env
+	changed := c.checkHealth()
+	if c.regroup {
+		c.regroup = false
+		env.Leases.Want(env.Now, c.neighbours())
+	}
+	env.Leases.Tick(env.Now, c.cfg.Clock.Wall(), env.Health, c.sendBeat)
+	if env.Leases.Changed() || changed {
+		c.neighboursChanged()
+	}
+	if env.Now >= c.peersDue {
+		c.tickPeers()
+	}
+	c.end()
+	c.tickRoot()
+	c.tickReports()
+	c.gossip.Tick(env.Now)
+	c.end()
+}
+
+// Due returns when Tick must next be called. Any call may bring it forward.
+func (c *Core) Due() mono.Time {
+	due := min(c.env.Leases.Due(), c.peersDue, c.gossip.Due(), c.reportDue)
+	if c.term != nil {
+		due = min(due, c.term.due)
+	}
+	return due
+}
+
+// begin starts an event.
+func (c *Core) begin() {
+	env := &c.env
+	now := c.cfg.Clock.Now()
+	// Heartbeats make several events in every period, so a whole one without any is a pause.
+	if period := env.Leases.Period(); now.Sub(env.Now) > period {
+		c.cfg.Log.Warn("this node was paused", "for", now.Sub(env.Now).Round(time.Millisecond))
+		env.WokeUntil = now.Add(period / 2)
+	}
+	env.Now, env.Wall = now, c.wall.at(now)
+}
+
+func (c *Core) peer(id quorum.EnsembleID) *hosted {
+	if i := int(id) + 1; i >= 0 && i < len(c.peers) {
+		return c.peers[i].Load()
+	}
+	return nil
+}
+
+func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable) *hosted {
+	h := &hosted{Peer: ensemble.NewPeer(&c.env, id, d), id: id, due: mono.Never}
+	h.mu.Lock()
+	c.peers[id+1].Store(h)
+	c.hosted = append(c.hosted, h)
+	if rec := c.Meta().Ensemble(id); rec != nil {
+		h.Learn(rec)
+	}
+	c.release(h)
+	return h
+}
+
+// learn passes a record to its peer, which it creates if the view names this node.
+func (c *Core) learn(rec *meta.Ensemble) {
+	if h := c.peer(rec.ID); h != nil {
+		h.mu.Lock()
+		h.Learn(rec)
+		c.release(h)
+	} else if rec.View.Has(c.cfg.Self) && int(rec.ID)+1 < len(c.peers) {
+		c.host(rec.ID, ensemble.Durable{})
+	}
+}
+
+// release unlocks a peer after an event, and arranges for its tick.
+func (c *Core) release(h *hosted) {
+	c.account(h)
+	h.mu.Unlock()
+	c.wake(h, c.env.Now.Add(tickGap))
+	if h.id == quorum.Root && c.term != nil {
+		c.term.due = c.env.Now
+	}
+}
+
+func (c *Core) account(h *hosted) {
+	const bytesPerKey = 80
+	bytes := int64(h.Keys.Bytes() + bytesPerKey*h.Keys.Len())
+	c.keyBytes += bytes - h.bytes
+	h.bytes = bytes
+}
+
+// wake makes sure that a peer ticks in the next round, and that there is one by the given time.
+func (c *Core) wake(h *hosted, by mono.Time) {
+	if h.due == mono.Never {
+		c.active = append(c.active, h)
+	}
+	h.due, c.peersDue = 0, min(c.peersDue, by)
+}
+
+func (c *Core) tickPeers() {
+	now, due := c.env.Now, mono.Never
+	stillActive := c.active[:0]
+	for _, h := range c.active {
+		if h.due <= now {
+			h.mu.Lock()
+			h.due = h.Tick()
+			c.account(h)
+			h.mu.Unlock()
+		}
+		if h.due != mono.Never {
+			stillActive = append(stillActive, h)
+			due = min(due, h.due)
+		}
+	}
+	c.active, c.peersDue = stillActive, max(due, now.Add(tickGap))
+}
+
+func (c *Core) neighboursChanged() {
+	env := &c.env
+	up, _ := env.Leases.Neighbours(env.Now)
+	c.gossip.Meet(up)
+	env.AnyFull = env.Health.Full
+	for _, id := range up {
+		env.AnyFull = env.AnyFull || env.Leases.Neighbour(id).Full
+	}
+	for _, h := range c.hosted {
+		c.wake(h, env.Now)
+	}
+	c.routes.Store(nil)
+}
+
+// neighbours returns the nodes with which this one needs heartbeats.
+func (c *Core) neighbours() quorum.List {
+	var list quorum.List
+	seen := map[quorum.NodeID]bool{c.cfg.Self: true}
+	add := func(ids quorum.List) {
+		for _, id := range ids {
+			if !seen[id] {
+				seen[id], list = true, append(list, id)
+			}
+		}
+	}
+	for _, h := range c.hosted {
+		add(h.Members())
+	}
+	if c.term != nil {
+		add(c.term.watching)
+	}
+	return list
+}

@@ -1,0 +1,178 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// The disk is an ordered map:
+//
+//	a                 the version of this layout
+//	e <id> k <key>    a key's version, expiry and value
+//	e <id> m          a peer's mark, and the digest of its keys
+//	e <id> s          a peer's standing: promised and view
+//	l                 the lost nodes
+//	m <record's key>  a record of the metadata
+//	r                 the metadata's revision
+const (
+	layoutVersion = 1
+
+	layoutTag   = 'a'
+	peerTag     = 'e'
+	lostTag     = 'l'
+	recordTag   = 'm'
+	revisionTag = 'r'
+
+	keyTag      = 'k'
+	markTag     = 'm'
+	standingTag = 's'
+)
+
+// ErrDamaged means that the disk holds something that no node wrote.
+var ErrDamaged = errors.New("the node's data is damaged")
+
+func peerKey(b []byte, id quorum.EnsembleID, tag byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(b, peerTag), uint16(id+1)), tag)
+}
+
+func (c *Core) set(key, value []byte) {
+	c.cfg.Disk.Set(key, value)
+	c.open.saved += len(key) + len(value)
+}
+
+func (c *Core) writeStanding(id quorum.EnsembleID, d *ensemble.Durable) {
+	c.key, c.buf = peerKey(c.key[:0], id, standingTag), d.View.Append(d.Promised.Append(c.buf[:0]))
+	c.set(c.key, c.buf)
+}
+
+func (c *Core) writeMark(h *hosted) {
+	h.markDirty = false
+	c.key, c.buf = peerKey(c.key[:0], h.id, markTag), codec.AppendFixed(h.Mark.Append(c.buf[:0]), h.Keys.Digest())
+	c.set(c.key, c.buf)
+}
+
+func (c *Core) writeKey(id quorum.EnsembleID, e kv.Entry) {
+	c.key = append(peerKey(c.key[:0], id, keyTag), e.Key...)
+	if e.Deletes() {
+		c.cfg.Disk.Delete(c.key)
+		c.open.saved += len(c.key)
+		return
+	}
+	c.buf = append(codec.AppendInt(codec.AppendUint(c.buf[:0], e.Version), e.Expiry), e.Value...)
+	c.set(c.key, c.buf)
+}
+
+func (c *Core) dropKeys(id quorum.EnsembleID) {
+	c.cfg.Disk.DeleteRange(peerKey(nil, id, keyTag), peerKey(nil, id, keyTag+1))
+	c.open.saved++
+}
+
+// Seed writes a node's first metadata, from init or from joining, to an empty disk.
+func Seed(disk Disk, d meta.Delta) {
+	disk.Set([]byte{layoutTag}, codec.AppendUint(nil, layoutVersion))
+	writeMeta(disk, d.Records, d.To)
+}
+
+func writeMeta(disk Disk, records []meta.Record, revision meta.Revision) (bytes int) {
+	var value []byte
+	for _, rec := range records {
+		value = meta.AppendRecord(value[:0], rec, meta.RevisionOf(rec))
+		disk.Set(append([]byte{recordTag}, rec.Key()...), value)
+		bytes += len(value)
+	}
+	disk.Set([]byte{revisionTag}, codec.AppendUint(nil, revision))
+	return bytes + 1
+}
+
+// Image is a disk's contents, being read back. The zero Image is an empty disk.
+type Image struct {
+	versioned bool
+	meta      meta.Delta
+	lost      quorum.List
+	peers     []*peerImage
+}
+
+type peerImage struct {
+	ensemble.Durable
+	id     quorum.EnsembleID
+	digest kv.Digest
+}
+
+// Empty reports whether nothing has been loaded.
+func (im *Image) Empty() bool { return !im.versioned }
+
+// Load takes in one entry of the disk. Entries must come in the order of their keys.
+func (im *Image) Load(key, value []byte) error {
+	k, r := codec.NewReader(key), codec.NewReader(value)
+	tag := k.Byte()
+	r.Require(im.versioned || tag == layoutTag)
+	switch tag {
+	case layoutTag:
+		if version := r.Uint(); version != layoutVersion && r.Err() == nil {
+			return fmt.Errorf("the data has layout %d and this program reads layout %d: run the release that wrote it", version, layoutVersion)
+		}
+		im.versioned = true
+	case peerTag:
+		im.loadPeer(&k, &r)
+	case lostTag:
+		im.lost = quorum.ReadList(&r, meta.MaxNodes)
+	case recordTag:
+		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
+	case revisionTag:
+		im.meta.To = meta.Revision(r.Uint())
+	default:
+		r.Require(false)
+	}
+	if r.Finish() != nil || k.Err() != nil {
+		return fmt.Errorf("%w: cannot read the record %q", ErrDamaged, key)
+	}
+	return nil
+}
+
+func (im *Image) loadPeer(k, r *codec.Reader) {
+	id := quorum.EnsembleID(k.Byte())<<8 + quorum.EnsembleID(k.Byte()) - 1
+	r.Require(id < slot.Count)
+	if len(im.peers) == 0 || im.peers[len(im.peers)-1].id != id {
+		im.peers = append(im.peers, &peerImage{id: id})
+	}
+	switch p := im.peers[len(im.peers)-1]; k.Byte() {
+	case keyTag:
+		e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Wall(r.Int()), Value: r.Rest()}
+		if r.Require(!e.Deletes() && len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes); r.Err() == nil {
+			p.Keys.Apply(e)
+		}
+	case markTag:
+		p.Mark, p.digest = ensemble.ReadMark(r), kv.Digest(r.Fixed())
+	case standingTag:
+		p.Promised, p.View = quorum.ReadEpoch(r), quorum.ReadView(r)
+	default:
+		r.Require(false)
+	}
+}
+
+// finish checks what must hold between records. The digests catch keys that have gone
+// missing or come back, which no checksum of the store would.
+func (im *Image) finish() (*meta.State, error) {
+	if im.Empty() {
+		return nil, ErrNoCluster
+	}
+	state, _ := new(meta.State).Merge(im.meta)
+	if state.Cluster == nil || state.Ensemble(quorum.Root) == nil {
+		return nil, fmt.Errorf("%w: the cluster's settings are missing", ErrDamaged)
+	}
+	for _, p := range im.peers {
+		if int(p.id) >= state.Cluster.Ensembles || p.View.Version == 0 || p.Promised.Less(p.Mark.Epoch) ||
+			!p.Mark.IsZero() && p.digest != p.Keys.Digest() {
+			return nil, fmt.Errorf("%w: the records of ensemble %d contradict each other", ErrDamaged, p.id)
+		}
+	}
+	return state, nil
+}

@@ -1,0 +1,88 @@
+package core
+
+import (
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/gossip"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// effects is a Core as its peers and its gossip see it: ensemble.Effects and gossip.Effects.
+type effects Core
+
+func (e *effects) core() *Core { return (*Core)(e) }
+
+func (e *effects) Send(to quorum.NodeID, m *ensemble.Message) {
+	e.buf = m.Append(e.core().start(tagEnsemble))
+	e.core().transmit(to, DataTraffic, e.buf)
+}
+
+func (e *effects) Answer(to quorum.NodeID, m *ensemble.Message) {
+	e.buf = m.Append(e.core().start(tagEnsemble))
+	e.core().answer(to, e.buf)
+}
+
+func (e *effects) SaveStanding(id quorum.EnsembleID, d *ensemble.Durable) {
+	e.core().writeStanding(id, d)
+}
+
+// SaveMark puts the mark off until the batch is cut, since it may change many times before.
+func (e *effects) SaveMark(id quorum.EnsembleID) {
+	if h := e.core().peer(id); !h.markDirty {
+		h.markDirty, e.dirtyMarks = true, append(e.dirtyMarks, h)
+		e.open.saved++
+	}
+}
+
+func (e *effects) SaveKey(id quorum.EnsembleID, change kv.Entry) { e.core().writeKey(id, change) }
+
+func (e *effects) DropKeys(id quorum.EnsembleID) { e.core().dropKeys(id) }
+
+func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
+	c := e.core()
+	switch event {
+	case ensemble.ViewAdopted:
+		c.regroup = true
+	case ensemble.RouteChanged:
+		c.routes.Store(nil)
+	case ensemble.Elected, ensemble.Inherited:
+		c.countElection(c.peer(id), event == ensemble.Inherited)
+		c.reportSoon(c.peer(id))
+	case ensemble.Installed:
+		c.reportSoon(c.peer(id))
+	}
+}
+
+func (e *effects) Gossip(to quorum.List, m *gossip.Message) {
+	e.buf = m.Append(e.core().start(tagGossip))
+	for _, id := range to {
+		e.core().transmit(id, GossipTraffic, e.buf)
+	}
+}
+
+func (e *effects) SaveMeta(records []meta.Record, revision meta.Revision, saved func()) {
+	e.open.saved += writeMeta(e.cfg.Disk, records, revision)
+	e.core().afterSync(saved)
+}
+
+func (e *effects) SaveLost(lost quorum.List) {
+	c := e.core()
+	c.set([]byte{lostTag}, lost.Append(nil))
+	c.env.Lost, c.reportDue = lost, 0
+}
+
+func (e *effects) Learned(news []meta.Record) {
+	c := e.core()
+	c.state.Store(c.gossip.State())
+	c.routes.Store(nil)
+	for _, rec := range news {
+		if rec, ok := rec.(*meta.Ensemble); ok {
+			c.learn(rec)
+		}
+	}
+	c.checkConfirmed()
+	if c.term != nil {
+		c.term.due = c.env.Now
+	}
+}

@@ -1,0 +1,49 @@
+package core
+
+import (
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// The methods in this file may be called on any goroutine, at any time. They take no lock
+// but that of the one ensemble concerned.
+
+// Read runs an op and reports whether that settled it. If not, nothing has happened, and the
+// op must be submitted.
+func (c *Core) Read(id quorum.EnsembleID, tx *kv.Txn, op kv.Op) bool {
+	h := c.peer(id)
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := c.cfg.Clock.Now()
+	return h.Read(now, c.wall.at(now), tx, op)
+}
+
+// Inspect shows f an ensemble's keys, uncommitted writes included, if this node is serving it.
+func (c *Core) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
+	h := c.peer(id)
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := c.cfg.Clock.Now()
+	basis, _, ok := h.Inspect(now, c.wall.at(now))
+	if ok {
+		f(basis)
+	}
+	return ok
+}
+
+// Meta returns this node's metadata. All of it is on disk.
+func (c *Core) Meta() *meta.State { return c.state.Load() }
+
+// Confirmed reports whether the root has confirmed, since this node started, that Meta is at
+// least as new as anything that an earlier boot can have shown.
+func (c *Core) Confirmed() bool { return c.confirmed.Load() }
+
+// CachedRoutes returns what Routes would, or nil if that has to be worked out again.
+func (c *Core) CachedRoutes() *meta.Routes { return c.routes.Load() }

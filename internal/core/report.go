@@ -1,0 +1,110 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// reporter tells the root what it has to record. Nothing is acknowledged: the node keeps
+// reporting until its own metadata shows the effect.
+type reporter struct {
+	unreported []*hosted
+	reportDue  mono.Time
+	// repeatAt is when everything outstanding is sent again; repeats counts such times in a row.
+	repeatAt mono.Time
+	repeats  int
+	// mustReach is the revision that the root has named for this boot, or zero.
+	mustReach meta.Revision
+}
+
+// reporting is one peer's part in that.
+type reporting struct {
+	listed   bool // in Core.unreported
+	reported meta.Lead
+}
+
+func (c *Core) reportSoon(h *hosted) {
+	if !h.listed {
+		h.listed, c.unreported = true, append(c.unreported, h)
+	}
+	c.reportDue = min(c.reportDue, c.env.Now.Add(tickGap))
+}
+
+func (c *Core) tickReports() {
+	env, state := &c.env, c.Meta()
+	repeat := env.Now >= c.repeatAt
+	if !repeat && env.Now < c.reportDue {
+		return
+	}
+	c.reportDue = mono.Never
+	report := meta.Report{Leads: c.leadsToReport(repeat)}
+	for _, id := range env.Lost {
+		if n := state.Node(id); n != nil && n.State < meta.Lost {
+			report.Lost = append(report.Lost, id)
+		}
+	}
+	var boot quorum.Boot
+	if repeat {
+		c.repeatAt = env.Now.Add(min(env.Leases.Period()/2, time.Second))
+		_, silent := env.Leases.Neighbours(env.Now)
+		report.Silent = slices.DeleteFunc(silent, func(id quorum.NodeID) bool {
+			n := state.Node(id)
+			return n == nil || n.Down || n.State == meta.Removed
+		})
+		if !c.Confirmed() {
+			boot = c.cfg.Boot
+		}
+		if c.repeats++; report.Empty() && boot == 0 {
+			c.repeats = 0
+		}
+	}
+	if report.Empty() && boot == 0 {
+		return
+	}
+	// If reports go unheeded, the root may have a leader that this node has not heard of.
+	to := quorum.List{c.RootLeader()}
+	if repeat && c.repeats > 1 {
+		to = state.Ensemble(quorum.Root).View.Members()
+	}
+	c.buf = codec.AppendFixed(report.Append(c.start(tagReport)), boot)
+	for _, id := range to {
+		c.transmit(id, DataTraffic, c.buf)
+	}
+}
+
+func (c *Core) leadsToReport(repeat bool) (leads []meta.Lead) {
+	c.unreported = slices.DeleteFunc(c.unreported, func(h *hosted) bool {
+		lead, leading := h.Lead()
+		rec := c.Meta().Ensemble(h.id)
+		news := leading && (rec == nil || rec.Leader.Less(lead.Epoch) || lead.Installed >= rec.View.Version)
+		if news && (repeat || lead != h.reported) {
+			leads, h.reported = append(leads, lead), lead
+		}
+		h.listed = news || leading && h.View.Joint()
+		return !h.listed
+	})
+	return leads
+}
+
+func (c *Core) onConfirm(from quorum.NodeID, boot quorum.Boot, revision meta.Revision) {
+	if boot != c.cfg.Boot || c.Confirmed() {
+		return
+	}
+	if c.mustReach == 0 {
+		c.mustReach = revision
+	}
+	if c.checkConfirmed(); c.gossip.Merged() < c.mustReach {
+		c.gossip.Ask(from)
+	}
+}
+
+func (c *Core) checkConfirmed() {
+	if c.mustReach != 0 && c.Meta().Revision >= c.mustReach {
+		c.confirmed.Store(true)
+	}
+}

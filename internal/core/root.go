@@ -1,0 +1,193 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// ErrNotRoot means that a command must be sent to the root's leader.
+var ErrNotRoot = errors.New("this node does not lead the root")
+
+// Every decision costs every node a sync, so larger clusters decide less often, in larger batches.
+const decisionGapPerNode = 150 * time.Microsecond
+
+// term is this node's time as the root's leader. It has one write in flight at most, and goes
+// round in a loop: decide, commit, publish to its own metadata, wait for that to be on disk.
+// So each decision sees exactly the committed state, and nothing uncommitted ever gets out.
+type term struct {
+	*root.Root
+	epoch    quorum.Epoch
+	due      mono.Time
+	decideAt mono.Time
+	// adopted is set once the root's keys are known to hold all of this node's metadata.
+	adopted, deciding bool
+	watching          quorum.List
+	toConfirm         []booted
+}
+
+type booted struct {
+	node quorum.NodeID
+	boot quorum.Boot
+}
+
+// Command asks the root for a decision. done is called once, perhaps at once.
+func (c *Core) Command(cmd root.Command, done func(error)) {
+	if c.term == nil {
+		done(ErrNotRoot)
+		return
+	}
+	c.term.Submit(cmd, done)
+	c.term.due = 0
+}
+
+func (c *Core) onReport(from quorum.NodeID, report meta.Report, boot quorum.Boot) {
+	t := c.term
+	if t == nil {
+		return
+	}
+	t.Report(c.env.Now, from, report)
+	if boot != 0 && len(t.toConfirm) < meta.MaxNodes {
+		t.toConfirm = append(t.toConfirm, booted{from, boot})
+	}
+	t.due = min(t.due, max(c.env.Now, t.decideAt))
+}
+
+func (c *Core) tickRoot() {
+	h, now := c.peer(quorum.Root), c.env.Now
+	if h == nil {
+		return
+	}
+	committed := h.Committed()
+	if c.term != nil && c.term.epoch != committed.Epoch {
+		c.term.Stop()
+		c.term, c.regroup = nil, true
+	}
+	if c.term == nil && !committed.IsZero() {
+		c.cfg.Log.Info("leading the root", "epoch", committed.Epoch.Number)
+		c.term, c.repeatAt = &term{Root: root.New(now), epoch: committed.Epoch}, 0
+	}
+	t := c.term
+	if t == nil {
+		return
+	}
+	t.due = mono.Never
+	basis, settled, serving := h.Inspect(now, 0)
+	if !serving || !settled {
+		return
+	}
+	revision := meta.Revision(committed.Seq)
+	if from := c.gossip.Merged(); from < revision {
+		c.gossip.Publish(meta.Delta{From: from, To: revision, Records: recordsSince(basis.Keys, from)})
+	}
+	if c.Meta().Revision != revision {
+		return
+	}
+	if t.deciding {
+		t.deciding = false
+		t.Committed()
+	}
+	if !t.adopted {
+		if missing := missingFrom(basis.Keys, c.Meta()); len(missing) > 0 {
+			c.commit(h, missing)
+			return
+		}
+		t.adopted = true
+	}
+	c.confirm(revision)
+	c.decide(h)
+}
+
+// confirm answers the nodes that asked before this leader checked its lease. No earlier boot
+// of theirs can have seen a later revision.
+func (c *Core) confirm(revision meta.Revision) {
+	for _, b := range c.term.toConfirm {
+		c.buf = codec.AppendUint(codec.AppendFixed(c.start(tagConfirm), b.boot), revision)
+		c.transmit(b.node, DataTraffic, c.buf)
+	}
+	c.term.toConfirm = nil
+}
+
+func (c *Core) decide(h *hosted) {
+	t, now, state := c.term, c.env.Now, c.Meta()
+	if now >= max(t.Due(), t.decideAt) {
+		hears := func(id quorum.NodeID) bool { return id == c.cfg.Self || c.env.Leases.Neighbour(id).Up }
+		if records := t.Decide(now, state, hears); len(records) > 0 {
+			t.deciding = true
+			c.commit(h, records)
+		}
+		t.decideAt = now.Add(max(tickGap, time.Duration(len(state.Nodes()))*decisionGapPerNode))
+	}
+	if watching := t.Watching(); !slices.Equal(watching, t.watching) {
+		t.watching, c.regroup = slices.Clone(watching), true
+	}
+	t.due = max(t.Due(), t.decideAt)
+}
+
+// commit writes records to the root's keys. The outcome needs no watching: the write commits
+// unless the term ends first.
+func (c *Core) commit(h *hosted, records []meta.Record) {
+	h.mu.Lock()
+	h.Submit(&kv.Request{Op: putRecords(records), Finish: func(kv.Outcome, quorum.NodeID) {}})
+	c.release(h)
+}
+
+type putRecords []meta.Record
+
+func (records putRecords) Run(tx *kv.Txn) {
+	for _, rec := range records {
+		tx.Set(rec.Key(), meta.AppendRecord(nil, rec, meta.Revision(tx.Version())), 0)
+	}
+}
+
+func recordsSince(keys *kv.Table, from meta.Revision) (records []meta.Record) {
+	for e := range keys.All() {
+		if meta.Revision(e.Version) > from {
+			r := codec.NewReader(e.Value)
+			if rec := meta.ReadRecord(&r); r.Finish() == nil {
+				records = append(records, rec)
+			}
+		}
+	}
+	return records
+}
+
+// missingFrom returns the records that this node knows and the root's keys lack: those of
+// init, and any that were lost before the root was refounded.
+func missingFrom(keys *kv.Table, state *meta.State) []meta.Record {
+	return slices.DeleteFunc(state.Since(0).Records, func(rec meta.Record) bool {
+		e, ok := keys.Get(rec.Key())
+		return ok && meta.Revision(e.Version) >= meta.RevisionOf(rec)
+	})
+}
+
+// RefoundRoot gives up on a root that has lost too many disks, and founds it again on the
+// given nodes, this one among them, from what they and this node's metadata still hold. It is
+// the one change of view that the root does not decide, so it is safe only if the old root can
+// never run again, and only on one node. saved is called once the new view is on disk.
+func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
+	c.begin()
+	defer c.end()
+	rec := *c.Meta().Ensemble(quorum.Root)
+	if h := c.peer(quorum.Root); h != nil && h.View.Version > rec.View.Version {
+		rec.View = h.View
+	}
+	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers || rec.View.Generation == quorum.MaxGeneration {
+		return fmt.Errorf("cannot refound the root on %v from node %v", members, c.cfg.Self)
+	}
+	// The old root may have decided a few views that no survivor heard of.
+	const unheardViews = 1000
+	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: rec.View.Generation + 1}
+	rec.Revision, rec.Preferred, rec.Target = meta.Revision(kv.FirstSeq(rec.View.Generation)), c.cfg.Self, nil
+	c.gossip.Publish(meta.Delta{Records: []meta.Record{&rec}})
+	c.afterSync(saved)
+	return nil
+}

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Status is what a node can tell an operator.
+type Status struct {
+	Leaving, ClockTrusted, DiskStalled, Full bool
+	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
+	Silent, Lost quorum.List
+	// Peers has one entry for each ensemble that it is a member of.
+	Peers []ensemble.Status
+	// Elections lists the last few that it won, oldest first.
+	Elections []Election
+}
+
+// Election is one leadership that a node gained.
+type Election struct {
+	Ensemble quorum.EnsembleID
+	Epoch    quorum.Epoch
+	At       kv.Wall
+	// Handover is set if the last leader chose this one.
+	Handover bool
+}
+
+// Stats is a node's counters since it started, and its gauges.
+type Stats struct {
+	// Elections does not include Handovers.
+	Elections, Handovers                           uint64
+	GossipSentBytes, LeaseSentBytes, DataSentBytes uint64
+	RepairBytes, Syncs                             uint64
+
+	// Waiting is the number of clients' requests that the node holds.
+	Waiting int
+	// Hosted counts the ensembles that it is a member of, and Leading those that it leads.
+	Hosted, Leading int
+	Neighbours      int
+	Keys            int
+	// KeyBytes is what the memory limit applies to.
+	KeyBytes int64
+}
+
+const recentElections = 128
+
+// Status describes the node.
+func (c *Core) Status() Status {
+	env := &c.env
+	s := Status{Leaving: c.leaving, ClockTrusted: env.Wall != 0, DiskStalled: env.Health.Stalled, Full: env.Health.Full,
+		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
+	_, s.Silent = env.Leases.Neighbours(env.Now)
+	c.begin()
+	for _, h := range c.hosted {
+		if h.Members() != nil {
+			h.mu.Lock()
+			s.Peers = append(s.Peers, h.Status())
+			h.mu.Unlock()
+		}
+	}
+	return s
+}
+
+// Stats returns the node's counters and gauges.
+func (c *Core) Stats() Stats {
+	s := c.stats
+	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.keyBytes
+	up, silent := c.env.Leases.Neighbours(c.env.Now)
+	s.Neighbours = len(up) + len(silent)
+	for _, h := range c.hosted {
+		if h.Members() != nil {
+			s.Hosted++
+			s.Keys += h.Keys.Len()
+		}
+		if !h.Committed().IsZero() {
+			s.Leading++
+		}
+	}
+	return s
+}
+
+// Peer returns this node's peer of an ensemble, or nil, for checkers to look at.
+func (c *Core) Peer(id quorum.EnsembleID) *ensemble.Peer {
+	if h := c.peer(id); h != nil {
+		return h.Peer
+	}
+	return nil
+}
+
+func (c *Core) countElection(h *hosted, handover bool) {
+	if handover {
+		c.stats.Handovers++
+	} else {
+		c.stats.Elections++
+	}
+	if len(c.elections) == 2*recentElections {
+		c.elections = slices.Delete(c.elections, 0, recentElections)
+	}
+	c.elections = append(c.elections, Election{h.id, h.Committed().Epoch, micros(c.env.Now) + c.wall.offset, handover})
+}

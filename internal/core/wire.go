@@ -1,0 +1,90 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/gossip"
+	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// A payload is any number of messages, each a tag and a body that delimits itself. The
+// transport's handshake carries the version of all this.
+const (
+	tagBeat byte = iota + 1
+	tagEnsemble
+	tagGossip
+	tagReport  // a meta.Report, and the sender's boot if it wants its metadata confirmed
+	tagConfirm // that boot, and the revision that it must reach
+)
+
+// Receive handles a payload from another node. It stops at the first malformed message.
+func (c *Core) Receive(from quorum.NodeID, payload []byte) error {
+	if from == c.cfg.Self {
+		return fmt.Errorf("a message claims to be from this node, %v", from)
+	}
+	c.begin()
+	defer c.end()
+	return c.dispatch(from, payload)
+}
+
+func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
+	r := codec.NewReader(payload)
+	for r.More() {
+		switch tag := r.Byte(); tag {
+		case tagEnsemble:
+			if c.message.Read(&r); r.Err() == nil {
+				c.onEnsemble(from, &c.message)
+			}
+		case tagBeat:
+			if b := lease.ReadBeat(&r); r.Err() == nil {
+				c.env.Leases.Receive(c.env.Now, c.cfg.Clock.Wall(), from, b)
+			}
+		case tagGossip:
+			if m := gossip.ReadMessage(&r); r.Err() == nil {
+				c.gossip.Receive(from, m)
+			}
+		case tagReport:
+			if report, boot := meta.ReadReport(&r), quorum.Boot(r.Fixed()); r.Err() == nil {
+				c.onReport(from, report, boot)
+			}
+		case tagConfirm:
+			if boot, revision := quorum.Boot(r.Fixed()), meta.Revision(r.Uint()); r.Err() == nil {
+				c.onConfirm(from, boot, revision)
+			}
+		default:
+			r.Require(false)
+		}
+	}
+	if err := r.Err(); err != nil {
+		return fmt.Errorf("message from node %v: %w", from, err)
+	}
+	return nil
+}
+
+func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
+	if from != c.cfg.Self && (m.Kind == ensemble.Write || m.Kind == ensemble.Seal) && c.backlogged() {
+		return
+	}
+	h := c.peer(m.Ensemble)
+	if h == nil {
+		if !m.HasLists() || int(m.Ensemble)+1 >= len(c.peers) {
+			return
+		}
+		h = c.host(m.Ensemble, ensemble.Durable{})
+	}
+	h.mu.Lock()
+	h.Receive(from, m)
+	c.release(h)
+}
+
+// start begins a payload in the scratch buffer.
+func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
+
+func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
+	c.buf = b.Append(c.start(tagBeat))
+	c.transmit(to, LeaseTraffic, c.buf)
+}

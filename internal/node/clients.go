@@ -1,0 +1,45 @@
+package node
+
+import (
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// Read runs an op from memory, without the node's lock, and reports whether that settled it.
+// If not, nothing has happened, and the op must be submitted.
+func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool { return n.core.Read(n.owner(slot), tx, op) }
+
+// Submit starts a request. Any later Read or Submit of its keys takes effect after it. The
+// caller must call Flush before it waits.
+func (n *Node) Submit(slot int, req *kv.Request) {
+	n.mu.Lock()
+	n.core.Submit(n.owner(slot), req)
+	n.unlockQuietly()
+}
+
+// Flush sends what has been submitted, so that a run of requests shares its packets.
+func (n *Node) Flush() { n.transport.Flush() }
+
+// Inspect shows f an ensemble's keys, if this node is serving it. f must not change them.
+func (n *Node) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool { return n.core.Inspect(id, f) }
+
+// Now reads the clock that kv.Request.StartBy is measured on.
+func (n *Node) Now() mono.Time { return n.clock.Now() }
+
+// Ensembles returns how many ensembles share the slots.
+func (n *Node) Ensembles() int { return n.ensembles }
+
+// Routes returns where this node sends clients. The pointer changes only when that does.
+func (n *Node) Routes() *meta.Routes {
+	if routes := n.core.CachedRoutes(); routes != nil {
+		return routes
+	}
+	return locked(n, n.core.Routes)
+}
+
+func (n *Node) owner(s int) quorum.EnsembleID {
+	return quorum.EnsembleID(slot.Ensemble(s, n.ensembles))
+}

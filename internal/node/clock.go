@@ -1,0 +1,51 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+)
+
+// clock is a monotonic clock that counts suspend. Go's own does not, and the system's that
+// does costs a system call. But a suspend also moves the wall clock against Go's, and both
+// come with one cheap reading; so the costly clock is consulted only when the two part.
+type clock struct {
+	start      time.Time
+	startSlept time.Duration
+	wallOffset func() time.Duration
+
+	// seen is how far the wall clock had run ahead of Go's when slept was last measured.
+	seen, slept atomic.Int64
+}
+
+func newClock(wallOffset func() time.Duration) *clock {
+	return &clock{start: time.Now(), startSlept: timeSuspended(), wallOffset: wallOffset}
+}
+
+// Now implements core.Clock.
+func (c *clock) Now() mono.Time {
+	const noticed = int64(time.Millisecond)
+	now := time.Now()
+	awake := int64(now.Sub(c.start))
+	ahead := now.UnixNano() - c.start.UnixNano() - awake
+	if change := ahead - c.seen.Load(); change > noticed || change < -noticed {
+		slept := int64(timeSuspended() - c.startSlept)
+		for old := c.slept.Load(); slept > old+noticed && !c.slept.CompareAndSwap(old, slept); {
+			old = c.slept.Load()
+		}
+		c.seen.Store(ahead)
+	}
+	// The clock starts at an hour, so that zero is long ago.
+	return mono.Time(int64(time.Hour) + awake + c.slept.Load())
+}
+
+// Wall implements core.Clock.
+func (c *clock) Wall() kv.Wall {
+	now := time.Now()
+	if c.wallOffset != nil {
+		now = now.Add(c.wallOffset())
+	}
+	return kv.Wall(now.UnixMicro())
+}

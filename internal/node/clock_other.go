@@ -1,0 +1,14 @@
+//go:build !linux
+
+package node
+
+import "time"
+
+var processStart = time.Now()
+
+// timeSuspended takes every gain of the wall clock on Go's for a suspend. That errs on the
+// safe side for a leader but not for its followers, so only Linux is fit for production.
+func timeSuspended() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(processStart.Round(0)) - now.Sub(processStart)
+}

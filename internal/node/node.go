@@ -1,0 +1,271 @@
+// Package node runs a core.Core against a real clock, store and transport.
+//
+// There is no event loop to hand work to. Whichever goroutine has an event, a connection's
+// reader or a client's, takes the node's lock, steps the core, and starts what came out on its
+// way. Two goroutines belong to the node itself: one syncs batches, and one ticks.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/store"
+	"github.com/brightgate/tutti/internal/transport"
+)
+
+var (
+	// ErrNoCluster means that neither the store nor Config.Genesis has any metadata.
+	ErrNoCluster = core.ErrNoCluster
+	// ErrRemoved means that the cluster has removed this node.
+	ErrRemoved = errors.New("this node has been removed from its cluster")
+	// ErrClosed means that the node has stopped.
+	ErrClosed = errors.New("this node is shutting down")
+)
+
+// Config says which node to run.
+type Config struct {
+	Self quorum.NodeID
+	// Store stays the caller's, to close after the node.
+	Store *store.Store
+	// Genesis is the first metadata, used only if the store is empty.
+	Genesis meta.Delta
+	// TLS is for dialling other nodes; nil means plain TCP.
+	TLS *tls.Config
+	Log *slog.Logger
+	// Keys stop growing when they take about MemoryLimit bytes, or fewer than DiskReserve are
+	// free. Zero turns either off.
+	MemoryLimit int64
+	DiskReserve uint64
+
+	// WallOffset is for fault tests: it is added to the wall clock.
+	WallOffset func() time.Duration
+	// NoPush is for fault tests: it leaves news to periodic gossip.
+	NoPush bool
+}
+
+// Node is one running node.
+type Node struct {
+	cfg       Config
+	ensembles int
+	clock     *clock
+	transport *transport.Transport
+
+	mu    sync.Mutex
+	core  *core.Core
+	batch *store.Batch // the core's open batch
+	timer *time.Timer
+	armed mono.Time // when the timer fires
+
+	sync    chan struct{}
+	failed  chan error
+	closing context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start reads the store and starts the node.
+func Start(cfg Config) (*Node, error) {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	image, err := load(cfg.Store, cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, clock: newClock(cfg.WallOffset), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
+		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
+	n.core, err = core.New(core.Config{
+		Self: cfg.Self, Boot: quorum.Boot(rand.Uint64() | 1), Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, NoPush: cfg.NoPush,
+	}, image)
+	if err != nil {
+		return nil, err
+	}
+	cluster := n.Meta().Cluster
+	n.ensembles = cluster.Ensembles
+	n.transport = transport.New(transport.Config{
+		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: n.receive, TLS: cfg.TLS, Log: cfg.Log,
+		Refused: func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
+	})
+	n.closing, n.stop = context.WithCancel(context.Background())
+	n.running.Go(n.syncBatches)
+	n.running.Go(n.tick)
+	n.running.Go(n.watch)
+	return n, nil
+}
+
+func load(s *store.Store, genesis meta.Delta) (*core.Image, error) {
+	image := new(core.Image)
+	if err := s.Scan(image.Load); err != nil || !image.Empty() || len(genesis.Records) == 0 {
+		return image, err
+	}
+	batch := s.NewBatch()
+	core.Seed(batch, genesis)
+	if err := s.Commit(batch); err != nil {
+		return nil, err
+	}
+	return image, s.Scan(image.Load)
+}
+
+// ServePeers accepts other nodes' connections until l or the node is closed.
+func (n *Node) ServePeers(l net.Listener) { n.transport.Serve(l) }
+
+// Failed yields the reason why the node cannot go on, if there comes to be one.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Leave hands over everything that the node leads. It returns when that is done, when no peer
+// is taking over any more, or when ctx ends.
+func (n *Node) Leave(ctx context.Context) {
+	n.mu.Lock()
+	n.core.Leave()
+	n.unlock()
+	const poll, patience = 10 * time.Millisecond, time.Second
+	for fewest, progress := n.ensembles+2, time.Now(); time.Since(progress) < patience; {
+		switch stats := n.Stats(); {
+		case stats.Leading+stats.Waiting == 0 || stats.Neighbours == 0:
+			return
+		case stats.Leading < fewest:
+			fewest, progress = stats.Leading, time.Now()
+		}
+		select {
+		case <-time.After(poll):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Close stops the node. Requests that it still holds are never finished.
+func (n *Node) Close() error {
+	n.stop()
+	n.transport.Close()
+	n.running.Wait()
+	return nil
+}
+
+// unlock ends a step of the core, and starts whatever it asked for.
+func (n *Node) unlock() {
+	n.unlockQuietly()
+	n.Flush()
+}
+
+// unlockQuietly is unlock for a caller that will call Flush soon.
+func (n *Node) unlockQuietly() {
+	if due := n.core.Due(); due < n.armed {
+		n.armed = due
+		n.timer.Reset(due.Sub(n.clock.Now()))
+	}
+	needsSync := n.core.NeedsSync()
+	n.mu.Unlock()
+	if needsSync {
+		select {
+		case n.sync <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *Node) receive(from quorum.NodeID, payload []byte) {
+	n.mu.Lock()
+	err := n.core.Receive(from, payload)
+	n.unlock()
+	if err != nil {
+		n.cfg.Log.Warn("ignored a message", "err", err)
+	}
+}
+
+func (n *Node) tick() {
+	for {
+		select {
+		case <-n.timer.C:
+		case <-n.closing.Done():
+			return
+		}
+		n.mu.Lock()
+		n.core.Tick()
+		n.armed = mono.Never
+		n.unlock()
+	}
+}
+
+// syncBatches is the group commit: while one batch is being synced, the next one fills.
+func (n *Node) syncBatches() {
+	for {
+		select {
+		case <-n.sync:
+		case <-n.closing.Done():
+			return
+		}
+		n.mu.Lock()
+		if !n.core.NeedsSync() {
+			n.mu.Unlock()
+			continue
+		}
+		n.core.Cut()
+		batch := n.batch
+		n.batch = n.cfg.Store.NewBatch()
+		n.mu.Unlock()
+
+		// After a failed sync nothing is known of the disk, and a retry could falsely succeed.
+		if err := n.cfg.Store.Commit(batch); err != nil {
+			n.fail(fmt.Errorf("cannot write to the disk: %w", err))
+			return
+		}
+		n.mu.Lock()
+		n.core.Synced()
+		n.unlock()
+	}
+}
+
+// watch looks, now and then, at what no event reports.
+func (n *Node) watch() {
+	for {
+		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
+			n.fail(ErrRemoved)
+		}
+		if n.cfg.DiskReserve > 0 {
+			free, err := n.cfg.Store.FreeBytes()
+			n.mu.Lock()
+			n.core.SetDiskFull(err == nil && free < n.cfg.DiskReserve)
+			n.mu.Unlock()
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-n.closing.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
+
+// output is a Node as its core sees it: core.Disk and core.Net. The node's lock is held.
+type output Node
+
+func (o *output) Set(key, value []byte)       { o.batch.Set(key, value) }
+func (o *output) Delete(key []byte)           { o.batch.Delete(key) }
+func (o *output) DeleteRange(from, to []byte) { o.batch.DeleteRange(from, to) }
+
+func (o *output) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
+	lane := transport.Data
+	if class == core.LeaseTraffic {
+		lane = transport.Control
+	}
+	o.transport.Send(to, lane, payload)
+}

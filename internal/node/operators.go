@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+	"github.com/brightgate/tutti/internal/transport"
+)
+
+// Self returns the node's id.
+func (n *Node) Self() quorum.NodeID { return n.cfg.Self }
+
+// Meta returns the node's metadata, all of which is on disk.
+func (n *Node) Meta() *meta.State { return n.core.Meta() }
+
+// Confirmed reports whether the root has confirmed Meta since the node started.
+func (n *Node) Confirmed() bool { return n.core.Confirmed() }
+
+// Status describes the node and each of its peers.
+func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
+
+// Stats returns the node's counters and gauges.
+func (n *Node) Stats() core.Stats { return locked(n, n.core.Stats) }
+
+// Traffic returns the transport's counters.
+func (n *Node) Traffic() transport.Stats { return n.transport.Stats() }
+
+// RootLeader returns the node that is thought to lead the root.
+func (n *Node) RootLeader() quorum.NodeID { return locked(n, n.core.RootLeader) }
+
+// Command has the root decide, and waits for the commit. It fails with core.ErrNotRoot unless
+// this node leads the root.
+func (n *Node) Command(ctx context.Context, cmd root.Command) error {
+	return n.await(ctx, func(done func(error)) { n.core.Command(cmd, done) })
+}
+
+// MarkLost durably records that a node's disk is gone for good. It needs no root.
+func (n *Node) MarkLost(ctx context.Context, id quorum.NodeID) error {
+	return n.await(ctx, func(done func(error)) { n.core.MarkLost(id, func() { done(nil) }) })
+}
+
+// RefoundRoot is core.Core.RefoundRoot, whose warnings apply.
+func (n *Node) RefoundRoot(ctx context.Context, members quorum.List) error {
+	return n.await(ctx, func(done func(error)) {
+		if err := n.core.RefoundRoot(members, func() { done(nil) }); err != nil {
+			done(err)
+		}
+	})
+}
+
+// await starts something under the node's lock, and waits for it to be done.
+func (n *Node) await(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	n.mu.Lock()
+	start(func(err error) { result <- err })
+	n.unlock()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.closing.Done():
+		return ErrClosed
+	}
+}
+
+// locked calls f, which must send and save nothing, under the node's lock.
+func locked[T any](n *Node, f func() T) T {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return f()
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -180,7 +181,7 @@ func (b *batch) answer(call *Call, from *conn, reply []byte) {
 	case call.pinned != nil:
 		call.finish(failure(ErrNotApplied, refusal))
 	case code == "MOVED":
-		b.redirect(call, from.node, c.node(string(refusal[strings.LastIndexByte(string(refusal), ' ')+1:])))
+		b.redirect(call, from.node, c.node(refusal.movedTo()))
 	case refusal.passing() || code == "TIMEOUT":
 		if call.write {
 			from.refreshClock()
@@ -209,4 +210,11 @@ func (b *batch) redirect(call *Call, from, to *node) {
 		return
 	}
 	b.send(call, to)
+}
+
+// movedTo returns the address in a MOVED, where an IPv6 host comes without brackets.
+func (e ServerError) movedTo() string {
+	addr := string(e[strings.LastIndexByte(string(e), ' ')+1:])
+	colon := strings.LastIndexByte(addr, ':')
+	return net.JoinHostPort(addr[:max(colon, 0)], addr[colon+1:])
 }

@@ -152,7 +152,7 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
-	s.conn, s.next, s.succeeded, s.done = nil, nil, nil, false
+	s.conn, s.next, s.succeeded, s.cost, s.done = nil, nil, nil, 0, false
 	spareSubmitted.Put(s)
 }
 

@@ -20,6 +20,7 @@ type transaction struct {
 	slot   int
 	open   bool // MULTI has been sent
 	failed bool // a command could not be queued
+	split  bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes bool
 	cost   int
 	loan   loan
@@ -41,13 +42,15 @@ func (c *conn) endTransaction() {
 	}
 }
 
+func (t *transaction) excludes(at int) bool {
+	return at != command.NoSlot && t.slot != command.NoSlot && at != t.slot
+}
+
 // makeRoom checks that the call in hand can join the transaction, and returns the new cost.
-func (c *conn) makeRoom(slot int) (cost int, err *wire.Error) {
+func (c *conn) makeRoom() (cost int, err *wire.Error) {
 	t := c.transaction()
 	cost = t.cost + c.call.Cost()
 	switch {
-	case slot != command.NoSlot && t.slot != command.NoSlot && slot != t.slot:
-		err = command.ErrCrossSlot
 	case cost > maxTransaction:
 		err = errTooLong
 	case !c.server.budget.cover(&t.loan, cost):
@@ -61,7 +64,10 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		return wire.Errorf(wire.Err, "WATCH inside MULTI is not allowed")
 	}
 	at := slot.Of(args[1])
-	cost, err := c.makeRoom(at)
+	if c.transaction().excludes(at) {
+		return command.ErrCrossSlot
+	}
+	cost, err := c.makeRoom()
 	if err != nil {
 		return err
 	}
@@ -70,7 +76,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if !watching {
 		// What the next requests mean depends on how this one ends.
 		s := newSubmitted()
-		s.op.body, s.cost, s.succeeded = w, 0, &watching
+		s.op.body, s.succeeded = w, &watching
 		c.submit(at, s)
 		c.settle()
 	}
@@ -98,7 +104,7 @@ func (c *conn) begin(command.Args) *wire.Error {
 // queue adds the call in hand to the transaction, or else dooms the transaction.
 func (c *conn) queue(h *handler, at int) *wire.Error {
 	t := c.multi
-	cost, err := c.makeRoom(at)
+	cost, err := c.makeRoom()
 	if h.run != nil && h.Spec != command.Unwatch {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
@@ -119,7 +125,7 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	call.CopyFrom(&c.call, nil)
 	t.Calls, t.cost, t.writes = append(t.Calls, call), cost, t.writes || h.Writes
 	if at != command.NoSlot {
-		t.slot = at
+		t.split, t.slot = t.split || t.excludes(at), at
 	}
 	c.out.Status("QUEUED")
 	return nil
@@ -131,6 +137,9 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	t := c.multi
 	defer c.endTransaction()
+	if t.split {
+		return command.ErrCrossSlot
+	}
 	if t.failed {
 		return errAborted
 	}

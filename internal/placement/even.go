@@ -5,47 +5,45 @@ package placement
 const overshoot = 1.15
 
 // even moves peers until every open host is within its band, or nothing more can move.
-// Moves that help both ends come first.
 func (p *planner) even() {
 	ceilings := make([]int, len(p.hosts))
 	for _, h := range p.open {
-		if _, share := band(h.share, 0); h.load < share {
-			ceilings[h.index] = min(h.high, max(share, h.load+int(overshoot*(h.share-float64(h.load)))))
-		}
+		_, share := band(h.share, 0)
+		ceilings[h.index] = min(h.high, max(share, h.load+int(overshoot*(h.share-float64(h.load)))))
 	}
 	room := func(h *host) int { return ceilings[h.index] - h.load }
 	stock := func(h *host) int { return h.load - h.low }
-	// A host may shed more than it must only while that leaves room for what the others must.
-	surplus, countedAt := 0, -1
-	spareRoom := func() int {
-		if countedAt != p.moves {
-			surplus, countedAt = 0, p.moves
-			for _, h := range p.open {
-				surplus += max(0, room(h)) - max(0, h.load-h.high)
-			}
-		}
-		return max(0, surplus)
-	}
-	// A band with no slack in it leaves nothing to gain by going further than is needed.
+	// A host with slack in its band, once it must give or take, goes on to its share or its
+	// ceiling: a few large moves make fewer neighbours than many small ones.
 	excess := func(h *host) int {
-		if h.load > h.high && h.high-h.low > 1 {
-			return min(stock(h), h.load-h.high+spareRoom())
+		if h.load > h.high && h.hasSlack() {
+			return int(float64(h.load) - h.share)
 		}
 		return h.load - h.high
 	}
 	need := func(h *host) int {
-		if h.load < h.low && h.high-h.low > 1 {
+		if h.load < h.low && h.hasSlack() {
 			return room(h)
 		}
 		return h.low - h.load
 	}
+	// A host without slack is served first, or it would have to be topped up by extra moves.
+	exactNeed := func(h *host) int {
+		if h.hasSlack() {
+			return 0
+		}
+		return need(h)
+	}
 	for moved := true; moved; {
-		p.shed(excess, need)
+		p.shed(excess, exactNeed)
 		p.shed(excess, room)
 		p.gather(stock, need)
 		moved = p.relay(excess, room) || p.relay(stock, need)
 	}
 }
+
+// hasSlack reports whether the band is wide enough that rounding to whole peers is no matter.
+func (h *host) hasSlack() bool { return h.high-h.low > 5 }
 
 // quota says how many peers a host may give, or take, in one move; none if not positive.
 type quota func(*host) int

@@ -28,6 +28,10 @@ type State struct {
 	FailSyncs bool
 	// From has what happens to messages from other nodes, by the sender's name.
 	From map[string]Link
+	// Gossip is what happens to the gossip that the node sends, besides. It cannot be Held.
+	Gossip Link
+	// NoPush leaves news to periodic gossip, from the node's next start.
+	NoPush bool
 	// WallOffset is added to the time of day.
 	WallOffset time.Duration
 }
@@ -53,7 +57,8 @@ type order struct {
 
 // Hooks is the node's side of the control channel.
 type Hooks struct {
-	disk *disk
+	disk    *disk
+	network network
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -84,7 +89,7 @@ func Inherit() (*Hooks, error) {
 
 // obey returns once the first order is in force, so that faults can outlast a restart.
 func obey(conn net.Conn, die func()) (*Hooks, error) {
-	h := new(Hooks)
+	h := &Hooks{network: network{delayed: make(map[string][]frame)}}
 	h.changed.L, h.disk = &h.mu, newDisk(h)
 	orders, answers := json.NewDecoder(conn), json.NewEncoder(conn)
 	next := func() error {
@@ -133,3 +138,6 @@ func (h *Hooks) now() State { return h.once(func(State) bool { return false }) }
 
 // WallOffset returns how wrong the time of day should be.
 func (h *Hooks) WallOffset() time.Duration { return h.now().WallOffset }
+
+// NoPush reports whether news should be left to periodic gossip.
+func (h *Hooks) NoPush() bool { return h.now().NoPush }

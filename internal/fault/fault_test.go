@@ -119,9 +119,9 @@ func TestLinks(t *testing.T) {
 	s.Change(func(s *State) {
 		s.From["cut"], s.From["held"], s.From["slow"] = Link{Loss: 1}, Link{Held: true}, Link{Jitter: 10 * time.Millisecond}
 	})
-	network := connected(t, &s).Network()
+	hooks := connected(t, &s)
 	arrived := make(chan string, 16)
-	send := func(from, text string) { network.Pass(from, []byte(text), func(b []byte) { arrived <- string(b) }) }
+	send := func(from, text string) { hooks.Arriving(from, []byte(text), func(b []byte) { arrived <- string(b) }) }
 	go send("held", "late")
 	send("cut", "never")
 	send("fine", "now")

@@ -10,13 +10,13 @@ import (
 // maxDelayed bounds the frames from one sender that are being delayed. More are lost.
 const maxDelayed = 1 << 14
 
-// Network stands between a node's transport and the node. Faults act where frames arrive, so
-// each direction of each pair of nodes has its own.
-type Network struct {
-	hooks *Hooks
+// gossipQueue is no node's name.
+const gossipQueue = "*"
 
+// network delays frames, keeping the order of each queue.
+type network struct {
 	mu sync.Mutex
-	// delayed has a sender's queue for as long as a goroutine is emptying it.
+	// delayed has a queue for as long as a goroutine is emptying it.
 	delayed map[string][]frame
 }
 
@@ -26,12 +26,19 @@ type frame struct {
 	deliver func([]byte)
 }
 
-// Network returns a new filter for frames.
-func (h *Hooks) Network() *Network { return &Network{hooks: h, delayed: make(map[string][]frame)} }
+// Arriving delivers a frame now, later or never. Links fail where frames arrive, so each
+// direction of each pair of nodes has its own faults. The payload is not kept after the call.
+func (h *Hooks) Arriving(sender string, payload []byte, deliver func([]byte)) {
+	state := h.once(func(s State) bool { return s.From[sender].Held })
+	h.network.pass(sender, state.From[sender], payload, deliver)
+}
 
-// Pass delivers a frame now, later or never. The payload need be valid only during the call.
-func (n *Network) Pass(sender string, payload []byte, deliver func([]byte)) {
-	link := n.hooks.once(func(s State) bool { return s.From[sender].Held }).From[sender]
+// Gossiping does the same for gossip that the node sends, and never blocks.
+func (h *Hooks) Gossiping(payload []byte, send func([]byte)) {
+	h.network.pass(gossipQueue, h.now().Gossip, payload, send)
+}
+
+func (n *network) pass(sender string, link Link, payload []byte, deliver func([]byte)) {
 	if rand.Float64() < link.Loss {
 		return
 	}
@@ -52,7 +59,7 @@ func (n *Network) Pass(sender string, payload []byte, deliver func([]byte)) {
 	}
 }
 
-func (n *Network) drain(sender string) {
+func (n *network) drain(sender string) {
 	for {
 		n.mu.Lock()
 		queue := n.delayed[sender]

@@ -20,8 +20,8 @@ type clock struct {
 	seen, slept atomic.Int64
 }
 
-func newClock(wallOffset func() time.Duration) *clock {
-	return &clock{start: time.Now(), startSlept: timeSuspended(), wallOffset: wallOffset}
+func newClock() *clock {
+	return &clock{start: time.Now(), startSlept: timeSuspended()}
 }
 
 // Now implements core.Clock.

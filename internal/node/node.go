@@ -47,11 +47,19 @@ type Config struct {
 	// free. Zero turns either off.
 	MemoryLimit int64
 	DiskReserve uint64
+	// Faults is nil, except under fault tests.
+	Faults Faults
+}
 
-	// WallOffset is for fault tests: it is added to the wall clock.
-	WallOffset func() time.Duration
-	// NoPush is for fault tests: it leaves news to periodic gossip.
-	NoPush bool
+// Faults stands between a node and the world. Package fault implements it.
+type Faults interface {
+	// WallOffset is added to the wall clock.
+	WallOffset() time.Duration
+	// NoPush, asked once, leaves news to periodic gossip.
+	NoPush() bool
+	// Arriving and Gossiping pass a payload on: at once, later or never. Only Arriving may block.
+	Arriving(sender string, payload []byte, deliver func([]byte))
+	Gossiping(payload []byte, send func([]byte))
 }
 
 // Node is one running node.
@@ -83,11 +91,15 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, clock: newClock(cfg.WallOffset), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
+	n := &Node{cfg: cfg, clock: newClock(), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
+	receive, noPush := n.receive, false
+	if cfg.Faults != nil {
+		n.clock.wallOffset, receive, noPush = cfg.Faults.WallOffset, n.receiveThroughFaults, cfg.Faults.NoPush()
+	}
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: quorum.Boot(rand.Uint64() | 1), Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, NoPush: cfg.NoPush,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, NoPush: noPush,
 	}, image)
 	if err != nil {
 		return nil, err
@@ -95,7 +107,7 @@ func Start(cfg Config) (*Node, error) {
 	cluster := n.Meta().Cluster
 	n.ensembles = cluster.Ensembles
 	n.transport = transport.New(transport.Config{
-		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: n.receive, TLS: cfg.TLS, Log: cfg.Log,
+		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: receive, TLS: cfg.TLS, Log: cfg.Log,
 		Refused: func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
 	})
 	n.closing, n.stop = context.WithCancel(context.Background())
@@ -185,6 +197,14 @@ func (n *Node) receive(from quorum.NodeID, payload []byte) {
 	}
 }
 
+func (n *Node) receiveThroughFaults(from quorum.NodeID, payload []byte) {
+	var name string
+	if sender := n.Meta().Node(from); sender != nil {
+		name = sender.Name
+	}
+	n.cfg.Faults.Arriving(name, payload, func(payload []byte) { n.receive(from, payload) })
+}
+
 func (n *Node) tick() {
 	for {
 		select {
@@ -263,6 +283,13 @@ func (o *output) Delete(key []byte)           { o.batch.Delete(key) }
 func (o *output) DeleteRange(from, to []byte) { o.batch.DeleteRange(from, to) }
 
 func (o *output) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
+	if o.cfg.Faults != nil && class == core.GossipTraffic {
+		o.cfg.Faults.Gossiping(payload, func(payload []byte) {
+			o.transport.Send(to, transport.Data, payload)
+			o.transport.Flush()
+		})
+		return
+	}
 	lane := transport.Data
 	if class == core.LeaseTraffic {
 		lane = transport.Control

@@ -22,6 +22,9 @@ type Conn struct {
 	in       *bufio.Reader
 }
 
+// FirstPlainClient is where the history's numbers for plain connections start.
+const FirstPlainClient = 100
+
 // Sent is a command that awaits its reply.
 type Sent struct {
 	command Command
@@ -34,7 +37,7 @@ func (r *Recorder) Connect(addr string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{Conn: conn, recorder: r, who: int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
+	return &Conn{Conn: conn, recorder: r, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
 }
 
 // Send writes a command. It enters the history only through Receive, which must follow.

@@ -1,9 +1,14 @@
 package main
 
 import (
+	"context"
+
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/operate"
 )
 
 const defaultAddr = "127.0.0.1:7379"
@@ -21,3 +26,22 @@ func (c *connection) addFlags(flags *pflag.FlagSet) {
 }
 
 func (c *connection) credentials() (auth.Client, error) { return auth.LoadClient(c.ca, c.passwordFile) }
+
+// operatorCommand gives cmd the flags of a connection, and has it run with a client of that cluster.
+func operatorCommand(cmd *cobra.Command, run func(context.Context, operate.Operator, []string) error) *cobra.Command {
+	var conn connection
+	conn.addFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		credentials, err := conn.credentials()
+		if err != nil {
+			return err
+		}
+		client, err := admin.NewClient(conn.addrs, credentials)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(cmd.Context(), operate.Operator{Client: client, Out: cmd.OutOrStdout()}, args)
+	}
+	return cmd
+}

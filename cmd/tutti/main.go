@@ -12,7 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/brightgate/tutti/internal/server"
 )
+
+// exitRefused is EX_CONFIG, which tells a supervisor that a restart will not help.
+const exitRefused = 78
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -20,6 +25,9 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tutti:", err)
+		if _, final := errors.AsType[server.Refusal](err); final {
+			os.Exit(exitRefused)
+		}
 		os.Exit(1)
 	}
 }
@@ -36,6 +44,15 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
 	cmd.AddCommand(
+		serveCommand(),
+		initCommand(),
+		statusCommand(),
+		rebalanceCommand(),
+		drainCommand(),
+		removeCommand(),
+		recoverCommand(),
+		preferCommand(),
+		setCommand(),
 		certsCommand(),
 		devCommand(),
 		versionCommand(),

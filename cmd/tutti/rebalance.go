@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func rebalanceCommand() *cobra.Command {
+	var (
+		maxMoves             int
+		dryRun, wait, cancel bool
+	)
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "rebalance",
+		Short: "Even out peers and leaders over the nodes that have joined",
+		Long: `Even out peers and leaders over the nodes that have joined.
+
+The plan lives in the cluster, and goes on if this command is interrupted. Running it again
+shows the progress, or changes --max-moves.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, o operate.Operator, _ []string) error {
+		if cancel {
+			return o.CancelMoves(ctx, wait)
+		}
+		return o.Rebalance(ctx, maxMoves, dryRun, wait)
+	})
+	flags := cmd.Flags()
+	flags.BoolVar(&dryRun, "dry-run", false, "show the plan, and change nothing")
+	flags.BoolVar(&wait, "wait", false, "show progress, and return when it is done")
+	flags.IntVar(&maxMoves, "max-moves", 0, "throttle: the most ensembles to move at once (default: the root's own limit)")
+	flags.BoolVar(&cancel, "cancel", false, "abandon the moves that have not finished")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "dry-run")
+	return cmd
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func recoverCommand() *cobra.Command {
+	var (
+		lost            []string
+		acceptLoss, yes bool
+	)
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "recover",
+		Short: "Go on without machines that will not come back",
+		Long: `Go on without machines that will not come back. "tutti status" says when this is needed.
+
+--lost lets elections count a node as an empty disk, and has its peers replaced. It loses
+nothing while most of each ensemble's disks are intact, and it works with the root down.
+
+--accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
+their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,
+and changes nothing without --yes.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, o operate.Operator, _ []string) error {
+		if acceptLoss {
+			return o.AcceptLoss(ctx, yes)
+		}
+		return o.MarkLost(ctx, lost)
+	})
+	flags := cmd.Flags()
+	flags.StringSliceVar(&lost, "lost", nil, "`names` of nodes that are gone for good, comma-separated")
+	flags.BoolVar(&acceptLoss, "accept-data-loss", false, "give up the writes that only lost disks held")
+	flags.BoolVar(&yes, "yes", false, "confirm --accept-data-loss")
+	cmd.MarkFlagsOneRequired("lost", "accept-data-loss")
+	cmd.MarkFlagsMutuallyExclusive("lost", "accept-data-loss")
+	return cmd
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/server"
+)
+
+type serveFlags struct {
+	server.Config
+	listen, advertise, credentials string
+	join                           []string
+	peerPort, httpPort             uint16
+	memoryLimit, diskReserve       byteSize
+	logFormat                      string
+	logLevel                       slog.Level
+}
+
+func serveCommand() *cobra.Command {
+	f := serveFlags{diskReserve: 256 << 20}
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node. It joins the cluster that --join leads to, or waits for "tutti init".
+
+A node has one address, HOST:PORT. Clients use PORT, other nodes PORT+1 and HTTP PORT+2.
+Wherever an address is asked for, HOST:PORT/PEERPORT/HTTPPORT names other ports.
+
+SIGTERM hands the node's leaderships over before it exits. Exit status 78 means
+that starting it again will not help; the message says what will.`,
+		Example: "  tutti serve --name n1 --data /var/lib/tutti --listen 10.0.0.1:7379 --join 10.0.0.2:7379 --credentials /etc/tutti/credentials",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.resolve(); err != nil {
+				return server.Refusal(err.Error())
+			}
+			return server.Run(cmd.Context(), f.Config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.Name, "name", "", "the node's name, unique in its cluster (required)")
+	flags.StringVar(&f.Data, "data", "", "the node's data `directory`, made if it is missing (required)")
+	flags.StringVar(&f.listen, "listen", defaultAddr, "`address` to listen on")
+	flags.StringVar(&f.advertise, "advertise", "", "`address` at which others reach this node, for its whole life (default --listen)")
+	flags.Uint16Var(&f.peerPort, "peer-port", 0, "`port` for other nodes, instead of PORT+1")
+	flags.Uint16Var(&f.httpPort, "http-port", 0, "`port` for HTTP, instead of PORT+2")
+	flags.StringSliceVar(&f.join, "join", nil, "`addresses` of other nodes, comma-separated")
+	flags.StringVar(&f.Zone, "zone", "", "the node's failure domain, such as a rack or an availability zone")
+	flags.StringVar(&f.credentials, "credentials", "", "`directory` of certificates and passwords, as made by \"tutti certs\"")
+	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without credentials")
+	flags.Var(&f.memoryLimit, "memory-limit", "refuse growth once keys and values take this much memory, such as 4GiB (default no limit)")
+	flags.Var(&f.diskReserve, "disk-reserve", "refuse growth when the disk has less than this free")
+	flags.BoolVar(&f.Pprof, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	return cmd
+}
+
+// resolve fills in the rest of f.Config.
+func (f *serveFlags) resolve() (err error) {
+	if f.Listen, err = f.ownAddress(f.listen); err != nil {
+		return err
+	}
+	if f.Advertise, err = f.ownAddress(cmp.Or(f.advertise, f.listen)); err != nil {
+		return err
+	}
+	if f.Join, err = address.ParseAll(f.join); err != nil {
+		return err
+	}
+	if f.Credentials, err = auth.LoadNode(f.credentials); err != nil {
+		return err
+	}
+	f.MemoryLimit, f.DiskReserve, f.Version = int64(f.memoryLimit), uint64(f.diskReserve), version()
+	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
+	case "text":
+		f.Log = slog.New(server.Throttle(slog.NewTextHandler(os.Stderr, options)))
+	case "json":
+		f.Log = slog.New(server.Throttle(slog.NewJSONHandler(os.Stderr, options)))
+	default:
+		return fmt.Errorf("--log-format is text or json, not %q", f.logFormat)
+	}
+	return nil
+}
+
+func (f *serveFlags) ownAddress(text string) (address.Address, error) {
+	a, err := address.Parse(text)
+	a.PeerPort, a.HTTPPort = cmp.Or(int(f.peerPort), a.PeerPort), cmp.Or(int(f.httpPort), a.HTTPPort)
+	return a, err
+}
+
+// byteSize is a flag such as 512MiB or 4GB.
+type byteSize int64
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	*b = byteSize(min(n, math.MaxInt64))
+	return err
+}
+
+func (b *byteSize) String() string {
+	if *b == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*b))
+}
+
+func (*byteSize) Type() string { return "size" }

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func setCommand() *cobra.Command {
+	var healAfter time.Duration
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "set",
+		Short: "Change a setting of the cluster",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, o operate.Operator, _ []string) error { return o.SetHealAfter(ctx, healAfter) })
+	cmd.Flags().DurationVar(&healAfter, "heal-after", 0, "replace the peers of a node that has been down this long; 0 is never")
+	cobra.CheckErr(cmd.MarkFlagRequired("heal-after"))
+	return cmd
+}

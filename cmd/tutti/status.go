@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func statusCommand() *cobra.Command {
+	var options operate.StatusOptions
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, leaders and moves, and what any unavailable ensemble is waiting for",
+		Long: `Show nodes, leaders and moves, and what any unavailable ensemble is waiting for.
+
+The exit status is 0 only if every ensemble is serving, the root included.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, o operate.Operator, _ []string) error { return o.Status(ctx, options) })
+	flags := cmd.Flags()
+	flags.BoolVar(&options.JSON, "json", false, "print JSON")
+	flags.BoolVar(&options.Details, "details", false, "list every node and every ensemble")
+	flags.BoolVar(&options.Healthy, "healthy", false, "exit 0 only if, besides, every peer is caught up and no view is pending")
+	flags.DurationVar(&options.Wait, "wait", 0, "keep asking for up to this long, until the exit status would be 0")
+	return cmd
+}

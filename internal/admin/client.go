@@ -1,0 +1,194 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+const (
+	// The client tries another node every probeStagger until one answers, so that a frozen
+	// one costs no more than that.
+	probeStagger = 100 * time.Millisecond
+	probeTimeout = 3 * time.Second
+	// callTimeout outlasts the node's own timeouts, so that its explanation arrives.
+	callTimeout = commandTimeout + 4*time.Second
+	retryEvery  = 200 * time.Millisecond
+)
+
+// Client calls a cluster through whichever of its nodes answers. It is not safe for
+// concurrent use.
+type Client struct {
+	caller rpc.Caller
+	addrs  []address.Address
+	// seen is the newest revision of any plan, and no older one is returned after it.
+	seen meta.Revision
+}
+
+// NewClient returns a client for the cluster that has nodes at the given addresses.
+func NewClient(addrs []string, credentials auth.Client) (*Client, error) {
+	parsed, err := address.ParseAll(addrs)
+	if err != nil {
+		return nil, err
+	}
+	if len(parsed) == 0 {
+		return nil, errors.New("give the address of at least one node")
+	}
+	c := &Client{caller: rpc.NewCaller(credentials.TLS), addrs: parsed}
+	c.caller.Password = credentials.Password
+	return c, nil
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() { c.caller.Close() }
+
+// Init creates a cluster from the client's nodes, waiting a while for the first to start.
+func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, err error) {
+	req.Addrs = slices.Clone(c.addrs)
+	starting, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if err := retry(starting, func() error { return c.choose(starting, false) }); err != nil {
+		return result, err
+	}
+	return result, c.caller.Call(ctx, c.addrs[0].HTTP(), initPath, req, &result)
+}
+
+// Status makes one attempt to get the cluster's status, with Details if asked.
+func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
+	path, status := statusPath, new(Status)
+	if details {
+		path += "?ensembles"
+	}
+	return status, c.call(ctx, path, nil, status)
+}
+
+// MarkLost tells the cluster that a node's disk is gone for good. It needs no root.
+func (c *Client) MarkLost(ctx context.Context, node string) error {
+	return retry(ctx, func() error { return c.call(ctx, lostPath, lostRequest{node}, nil) })
+}
+
+// Plan returns what remains of the plan. It keeps trying until ctx ends.
+func (c *Client) Plan(ctx context.Context) (*Plan, error) { return c.plan(ctx, planPath, nil) }
+
+// Do returns once the root has committed a command, with the plan that results. It keeps
+// trying until ctx ends.
+func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
+	// This learns the other nodes' addresses, in case the command removes the only known one.
+	if _, err := c.Plan(ctx); err != nil {
+		return nil, err
+	}
+	return c.plan(ctx, commandPath, command)
+}
+
+func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err error) {
+	err = retry(ctx, func() error {
+		plan = new(Plan)
+		if err := c.call(ctx, path, in, plan); err != nil {
+			return err
+		}
+		if plan.Revision < c.seen {
+			defer c.passOver()
+			return fmt.Errorf("the metadata of %s is behind", c.addrs[0])
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.seen = plan.Revision
+	for _, l := range plan.Nodes {
+		if !slices.Contains(c.addrs, l.Addr) {
+			c.addrs = append(c.addrs, l.Addr)
+		}
+	}
+	return plan, nil
+}
+
+func (c *Client) call(ctx context.Context, path string, in, out any) error {
+	if err := c.choose(ctx, true); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := c.caller.Call(ctx, c.addrs[0].HTTP(), path, in, out)
+	if err != nil {
+		c.passOver()
+	}
+	return err
+}
+
+// passOver sends the node in use to the back of the list.
+func (c *Client) passOver() { c.addrs = append(c.addrs[1:], c.addrs[0]) }
+
+// choose brings a node that answers to the front of the list.
+func (c *Client) choose(ctx context.Context, member bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		index int
+		err   error
+	}
+	answers := make(chan answer, len(c.addrs))
+	var failure error
+	for asked, failed := 0, 0; failed < len(c.addrs); {
+		var next <-chan time.Time
+		if asked < len(c.addrs) {
+			go func(i int, at address.Address) { answers <- answer{i, c.probe(ctx, at, member)} }(asked, c.addrs[asked])
+			asked, next = asked+1, time.After(probeStagger)
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				c.addrs[0], c.addrs[a.index] = c.addrs[a.index], c.addrs[0]
+				return nil
+			}
+			if failed++; failure == nil || errors.Is(a.err, errNoCluster) {
+				failure = a.err
+			}
+		case <-next:
+		}
+	}
+	return failure
+}
+
+func (c *Client) probe(ctx context.Context, at address.Address, member bool) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var h health
+	err := c.caller.Call(ctx, at.HTTP(), healthPath, nil, &h)
+	answer, answered := errors.AsType[*rpc.Error](err)
+	switch {
+	case answered && answer.Code == http.StatusBadRequest:
+		return fmt.Errorf("node %s uses TLS, so give --ca: %w", at, err)
+	case err != nil:
+		return fmt.Errorf("cannot reach node %s: %w", at, err)
+	case member && !h.Member:
+		return fmt.Errorf("%s is %w", at, errNoCluster)
+	}
+	return nil
+}
+
+// retry returns a success, a refusal or, when ctx ends, the last failure that is not its doing.
+func retry(ctx context.Context, try func() error) error {
+	var last error
+	for {
+		err := try()
+		if err == nil || rpc.Refused(err) {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !rpc.Pause(ctx, retryEvery) {
+			return last
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+// The settings of a cluster, unless init is told otherwise.
+const (
+	DefaultEnsembles = 4096
+	DefaultPeers     = 5
+	DefaultLease     = 500 * time.Millisecond
+	DefaultHealAfter = 10 * time.Minute
+)
+
+const (
+	minLease, maxLease = 50 * time.Millisecond, time.Minute
+	// A command has commandTimeout to find the root's leader, and each candidate decideTimeout.
+	commandTimeout = 8 * time.Second
+	decideTimeout  = 2 * time.Second
+)
+
+// InitRequest asks a node to create a cluster.
+type InitRequest struct {
+	// Addrs must all be founders. So are the nodes that they join, or are joined by.
+	Addrs []address.Address `json:"addrs"`
+	// Nodes is how many founders to wait for, at the least.
+	Nodes     int           `json:"nodes"`
+	Ensembles int           `json:"ensembles"`
+	Peers     int           `json:"peers"`
+	Lease     time.Duration `json:"lease_ns"`
+	HealAfter time.Duration `json:"heal_after_ns"`
+}
+
+// InitResult describes a new cluster.
+type InitResult struct {
+	Cluster string `json:"cluster"`
+	Nodes   int    `json:"nodes"`
+	// Absent lists the addresses, from --join lists, that did not answer and were left out.
+	Absent []address.Address `json:"absent"`
+}
+
+// Settings returns the record of the cluster that r asks for. root.Genesis checks the rest.
+func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
+	if r.Lease < minLease || r.Lease > maxLease {
+		return meta.Cluster{}, rpc.Refuse("the lease must be from %v to %v", minLease, maxLease)
+	}
+	return meta.Cluster{ID: id, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter}, nil
+}
+
+// Verb names one of the root's commands.
+type Verb string
+
+// The verbs. Each does what the function of the same name in package root says.
+const (
+	Drain        Verb = "drain"
+	Undrain      Verb = "undrain"
+	Remove       Verb = "remove"
+	Rebalance    Verb = "rebalance"
+	CancelMoves  Verb = "cancel-moves"
+	Prefer       Verb = "prefer"
+	AcceptLoss   Verb = "accept-loss"
+	SetHealAfter Verb = "set-heal-after"
+)
+
+// Command is an operator's request to the root. Every one is safe to repeat.
+type Command struct {
+	Verb Verb   `json:"verb"`
+	Node string `json:"node,omitzero"`
+	// Count is the moves at once for Rebalance, and the leaders for Prefer.
+	Count     int                 `json:"count,omitzero"`
+	Ensembles []quorum.EnsembleID `json:"ensembles,omitzero"`
+	HealAfter time.Duration       `json:"heal_after_ns,omitzero"`
+	// DryRun works out the plan from the answering node's metadata, and changes nothing.
+	DryRun bool `json:"dry_run,omitzero"`
+}
+
+func (c Command) forRoot() root.Command {
+	switch c.Verb {
+	case Drain:
+		return root.Drain(c.Node)
+	case Undrain:
+		return root.Undrain(c.Node)
+	case Remove:
+		return root.Remove(c.Node)
+	case Rebalance:
+		return root.Rebalance(c.Count)
+	case CancelMoves:
+		return root.CancelMoves()
+	case Prefer:
+		return root.Prefer(c.Node, c.Count)
+	case AcceptLoss:
+		return root.AcceptLoss(c.Ensembles)
+	case SetHealAfter:
+		return root.SetHealAfter(c.HealAfter)
+	}
+	return func(*meta.State) ([]meta.Record, error) { return nil, fmt.Errorf("there is no verb %q", c.Verb) }
+}
+
+// petition is what one node asks of the root's leader: a command, or else a join.
+type petition struct {
+	Command Command    `json:",omitzero"`
+	Join    *meta.Node `json:",omitzero"`
+	// Ousts is the former owner of the joining node's name, which the asker has found gone.
+	Ousts quorum.NodeID `json:",omitzero"`
+}
+
+func (p petition) forRoot() root.Command {
+	if p.Join == nil {
+		return p.Command.forRoot()
+	}
+	return func(s *meta.State) ([]meta.Record, error) {
+		if owner := Owner(s, p.Join.Name); owner != nil && owner.ID != p.Join.ID && owner.ID != p.Ousts {
+			return nil, fmt.Errorf("the name %s has just been taken: %w", owner.Name, root.ErrBusy)
+		}
+		return root.Join(*p.Join)(s)
+	}
+}
+
+// Owner returns the node that has a name and is neither lost nor removed, or nil.
+func Owner(s *meta.State, name string) *meta.Node {
+	for _, n := range s.Nodes() {
+		if n.Name == name && n.State < meta.Lost {
+			return n
+		}
+	}
+	return nil
+}
+
+// Join has the root record a node, in place of ousts if that is not zero. It returns when
+// this node's metadata shows it.
+func (s *Server) Join(ctx context.Context, joiner meta.Node, ousts quorum.NodeID) error {
+	_, err := s.petition(ctx, petition{Join: &joiner, Ousts: ousts})
+	return err
+}
+
+func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
+	if c.DryRun {
+		state := s.node.Load().Meta()
+		summary, err := root.DryRun(state, c.forRoot())
+		return planOf(state, summary), final(err)
+	}
+	state, err := s.petition(ctx, petition{Command: c})
+	if err != nil {
+		return nil, err
+	}
+	s.cfg.Log.Info("an operator's command was committed", "verb", c.Verb, "node", c.Node)
+	return planOf(state, root.Plan(state)), nil
+}
+
+// petition returns metadata that includes the root's decision.
+func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	n := s.node.Load()
+	var decided meta.Revision
+	var cause error
+	for attempt := 0; ; attempt++ {
+		try, cancel := context.WithTimeout(ctx, decideTimeout)
+		err := s.peers().Call(try, s.guessRoot(attempt).PeerAddr, peerCommandPath, p, &decided)
+		cancel()
+		if err == nil {
+			break
+		}
+		if rpc.Refused(err) {
+			return nil, err
+		}
+		if ctx.Err() == nil || cause == nil {
+			cause = err
+		}
+		if !rpc.Pause(ctx, 50*time.Millisecond) {
+			return nil, fmt.Errorf("the root did not confirm the request, which is safe to repeat; `tutti status` says whether the root is serving: %w", cause)
+		}
+	}
+	for n.Meta().Revision < decided {
+		if !rpc.Pause(ctx, 5*time.Millisecond) {
+			return nil, errors.New("the root has committed the request, but the news has not reached this node")
+		}
+	}
+	return n.Meta(), nil
+}
+
+// guessRoot alternates between the likeliest leader and any other of the root's peers.
+func (s *Server) guessRoot(attempt int) *meta.Node {
+	n := s.node.Load()
+	state := n.Meta()
+	members := state.Ensemble(quorum.Root).View.Members()
+	other := cmp.Or(state.Node(members[rand.N(len(members))]), s.cfg.Self)
+	if attempt%2 == 1 {
+		return other
+	}
+	return cmp.Or(state.Node(n.RootLeader()), other)
+}
+
+// decide runs on the root's leader, and returns a revision that includes the decision.
+func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) {
+	n, command := s.node.Load(), p.forRoot()
+	err := n.Command(ctx, func(state *meta.State) ([]meta.Record, error) {
+		records, err := command(state)
+		return records, final(err)
+	})
+	if errors.Is(err, core.ErrNotRoot) {
+		err = fmt.Errorf("%s does not lead the root", s.cfg.Self.Name)
+	}
+	return n.Meta().Revision, err
+}
+
+// final marks a command's own error as a refusal, unless it asks to be repeated.
+func final(err error) error {
+	if err == nil || errors.Is(err, root.ErrBusy) {
+		return err
+	}
+	return rpc.Refuse("%v", err)
+}
+
+// lostRequest names a node whose disk is gone for good.
+type lostRequest struct {
+	Node string `json:"node"`
+}
+
+func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error) {
+	n := s.node.Load()
+	state := n.Meta()
+	owner := Owner(state, req.Node)
+	if owner == nil {
+		// A name that is already lost or removed is as good as done.
+		_, err := root.Remove(req.Node)(state)
+		return struct{}{}, final(err)
+	}
+	if s.ask(ctx, owner, reportTimeout) != nil {
+		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)
+	}
+	s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
+	return struct{}{}, n.MarkLost(ctx, owner.ID)
+}

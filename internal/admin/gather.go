@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// A node has reportTimeout to answer for itself, and a little longer in a large cluster,
+	// where it is this node that is slow. One recorded as down gets less.
+	reportTimeout     = time.Second
+	reportTimePerNode = 2 * time.Millisecond
+	downReportTimeout = 300 * time.Millisecond
+	gatherFanOut      = 128
+)
+
+// report is what one node knows first-hand.
+type report struct {
+	ID                                            quorum.NodeID
+	Version                                       string
+	Revision                                      meta.Revision
+	Confirmed, Leaving, ClockTrusted, DiskStalled bool
+	Lost                                          quorum.List
+	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
+	// followers. Those are the great majority, and are left out.
+	Leads     []lead
+	Unsettled []unsettled
+	Elections []election
+}
+
+type lead struct {
+	ID            quorum.EnsembleID
+	Epoch         uint64
+	View          quorum.Version
+	Keys, Bytes   int         `json:",omitzero"`
+	Reads, Writes uint64      `json:",omitzero"`
+	Behind        quorum.List `json:",omitzero"`
+}
+
+type unsettled struct {
+	ID              quorum.EnsembleID
+	Unproven, Empty bool        `json:",omitzero"`
+	WaitingFor      quorum.List `json:",omitzero"`
+}
+
+type election struct {
+	ID       quorum.EnsembleID
+	Epoch    uint64
+	At       kv.Wall
+	Handover bool `json:",omitzero"`
+}
+
+func (s *Server) report() *report {
+	n := s.node.Load()
+	status := n.Status()
+	r := &report{
+		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
+		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Lost: status.Lost,
+	}
+	for _, p := range status.Peers {
+		switch {
+		case p.Serving:
+			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind})
+		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
+			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor})
+		}
+	}
+	for _, e := range status.Elections[max(0, len(status.Elections)-recentElections):] {
+		r.Elections = append(r.Elections, election{e.Ensemble, e.Epoch.Number, e.At, e.Handover})
+	}
+	return r
+}
+
+// status asks every node for its report. It needs no root, and no node but this one.
+func (s *Server) status(r *http.Request) (*Status, error) {
+	select {
+	case s.gathering <- struct{}{}:
+		defer func() { <-s.gathering }()
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+	reports := s.gather(r.Context())
+	status := assess(s.node.Load().Meta(), reports)
+	if !r.URL.Query().Has("ensembles") {
+		status.Details = nil
+	}
+	return status, nil
+}
+
+func (s *Server) gather(ctx context.Context) map[quorum.NodeID]*report {
+	var (
+		mu      sync.Mutex
+		reports = map[quorum.NodeID]*report{}
+		group   errgroup.Group
+		nodes   = s.node.Load().Meta().Nodes()
+	)
+	group.SetLimit(gatherFanOut)
+	for _, n := range nodes {
+		if n.State == meta.Removed || n.ID == s.cfg.Self.ID {
+			continue
+		}
+		timeout := reportTimeout + time.Duration(len(nodes))*reportTimePerNode
+		if n.Down {
+			timeout = downReportTimeout
+		}
+		group.Go(func() error {
+			if r := s.ask(ctx, n, timeout); r != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				reports[n.ID] = r
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // silence is an answer, not an error
+	reports[s.cfg.Self.ID] = s.report()
+	return reports
+}
+
+// ask returns a node's report, or nil if that node does not answer.
+func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) *report {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var r report
+	if err := s.peers().Call(ctx, n.PeerAddr, peerReportPath, nil, &r); err != nil || r.ID != n.ID {
+		return nil
+	}
+	return &r
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Reason is why an ensemble is not serving.
+type Reason string
+
+// The reasons, from the most passing to the most grave.
+const (
+	Electing   Reason = "electing"
+	Creating   Reason = "creating"
+	CutOff     Reason = "cut-off"
+	Restarted  Reason = "restarted"
+	NoMajority Reason = "no-majority"
+	DataLost   Reason = "data-lost"
+)
+
+// Outage is the ensembles that are unavailable for one reason, and wait for the same nodes.
+type Outage struct {
+	Reason    Reason              `json:"reason"`
+	Ensembles []quorum.EnsembleID `json:"ensembles"`
+	// WaitingFor names the nodes that are missed or, for DataLost, those whose data is gone.
+	WaitingFor []string `json:"waiting_for"`
+	Why        string   `json:"why"`
+	Remedy     string   `json:"remedy"`
+}
+
+// diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
+func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
+	var silent, unheard, gone, answering, proven quorum.List
+	for _, m := range e.View.Members() {
+		switch u := a.unsettled[peer{e.ID, m}]; {
+		case a.reports[m] == nil && a.lost[m]:
+			gone = append(gone, m)
+		case a.reports[m] == nil:
+			silent = append(silent, m)
+		default:
+			answering, unheard = append(answering, m), append(unheard, u.WaitingFor...)
+			if u.Empty {
+				gone = append(gone, m)
+			} else if !u.Unproven {
+				proven = append(proven, m)
+			}
+		}
+	}
+	unheard = only(answering, unheard.Has)
+	kept := only(e.View.Old, func(m quorum.NodeID) bool { return !gone.Has(m) })
+	switch {
+	case e.View.Founding():
+		return Creating, silent
+	case 2*len(kept) <= len(e.View.Old):
+		return DataLost, only(gone, e.View.Old.Has)
+	case len(silent) > 0 && !majorityOfEach(e.View, answering):
+		return NoMajority, silent
+	case len(silent) > 0 && !majorityOfEach(e.View, proven):
+		return Restarted, silent
+	case len(unheard) > 0:
+		return CutOff, unheard
+	}
+	return Electing, nil
+}
+
+func only(list quorum.List, keep func(quorum.NodeID) bool) quorum.List {
+	return slices.DeleteFunc(slices.Clone(list), func(m quorum.NodeID) bool { return !keep(m) })
+}
+
+func majorityOfEach(v quorum.View, nodes quorum.List) bool {
+	var set quorum.Set
+	for i, m := range v.Members() {
+		if nodes.Has(m) {
+			set = set.With(i)
+		}
+	}
+	return v.Rule().Met(set)
+}
+
+func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) {
+	waitingFor := names(a.state, nodes)
+	slices.Sort(waitingFor)
+	why, remedy := explain(reason, waitingFor, id == quorum.Root)
+	o := a.outages[why+remedy]
+	if o == nil {
+		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy}
+		a.outages[why+remedy] = o
+		a.Unavailable = append(a.Unavailable, o)
+	}
+	o.Ensembles = append(o.Ensembles, id)
+}
+
+func explain(reason Reason, nodes []string, root bool) (why, remedy string) {
+	who, which := strings.Join(nodes, ", "), "NODE"
+	if len(nodes) == 1 {
+		which = who
+	}
+	startOrRecover := "Start " + who + ". If a machine will never come back: tutti recover --lost " + which
+	switch {
+	case reason == Creating && len(nodes) > 0:
+		return "waiting for " + who + ": a new ensemble needs all its peers", startOrRecover
+	case reason == Creating:
+		return "being created by the root", "Wait a moment."
+	case reason == CutOff:
+		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
+	case reason == Restarted:
+		return "waiting for " + who + ": most peers have restarted, and none can tell whether its disk is old until all have answered", startOrRecover
+	case reason == NoMajority:
+		return "waiting for " + who + ": no majority of the peers is up", startOrRecover
+	case reason == DataLost && root:
+		return "the disks of " + who + " are lost, and with them a majority of the root", "Views can no longer change. Copy the data that is still served into a new cluster, or restore a backup."
+	case reason == DataLost:
+		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer", "To go on from what survives: tutti recover --accept-data-loss"
+	}
+	return "electing a leader", "Wait a moment."
+}

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// Plan is what remains of the root's plan; see root.Summary. It comes from one node's metadata.
+type Plan struct {
+	Revision  meta.Revision `json:"revision"`
+	Done      bool          `json:"done"`
+	Moves     int           `json:"moves"`
+	Ensembles int           `json:"ensembles"`
+	Joint     int           `json:"joint"`
+	Handovers int           `json:"handovers"`
+	Nodes     []Load        `json:"nodes"`
+}
+
+// Load is what a node holds now, and will hold when the plan is done.
+type Load struct {
+	Name           string          `json:"name"`
+	Addr           address.Address `json:"addr"`
+	State          string          `json:"state"`
+	Peers          int             `json:"peers"`
+	PlannedPeers   int             `json:"planned_peers"`
+	Leaders        int             `json:"leaders"`
+	PlannedLeaders int             `json:"planned_leaders"`
+	// InRoot says that the node is also a peer of the root.
+	InRoot bool `json:"in_root"`
+}
+
+func (s *Server) plan(*http.Request) (*Plan, error) {
+	state := s.node.Load().Meta()
+	return planOf(state, root.Plan(state)), nil
+}
+
+func planOf(state *meta.State, s root.Summary) *Plan {
+	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
+	for _, l := range s.Nodes {
+		p.Nodes = append(p.Nodes, Load{
+			Name: l.Node.Name, Addr: address.Of(l.Node), State: l.Node.State.String(),
+			Peers: l.Peers, PlannedPeers: l.PlannedPeers, Leaders: l.Leaders, PlannedLeaders: l.PlannedLeaders,
+			InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
+		})
+	}
+	return p
+}
+
+// Load returns the load of the node with a name, or nil if there is none or it is removed.
+// It prefers a node that is back with an empty disk to its lost former self.
+func (p *Plan) Load(name string) *Load {
+	var found *Load
+	for i, l := range p.Nodes {
+		if l.Name == name && (found == nil || l.State != meta.Lost.String()) {
+			found = &p.Nodes[i]
+		}
+	}
+	return found
+}

@@ -1,0 +1,195 @@
+// Package admin is what operators talk to: a node's HTTP interface, and a client for it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/resp"
+	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/store"
+)
+
+// The paths that the Client uses.
+const (
+	healthPath  = "/healthz"
+	statusPath  = "/v1/status"
+	planPath    = "/v1/plan"
+	initPath    = "/v1/init"
+	commandPath = "/v1/command"
+	lostPath    = "/v1/lost"
+)
+
+// The paths that members call on each other's peer ports.
+const (
+	peerReportPath  = "/member/v1/report"
+	peerCommandPath = "/member/v1/command"
+)
+
+// Config is what a Server needs from the process around it.
+type Config struct {
+	Self  *meta.Node
+	Store *store.Store
+	// MemoryLimit and DiskReserve are the node's, for its metrics.
+	MemoryLimit int64
+	DiskReserve uint64
+	// Peers calls other nodes' peer ports.
+	Peers       rpc.Caller
+	Credentials auth.Node
+	// Loopback says that the node listens on loopback only.
+	Loopback bool
+	Pprof    bool
+	Version  string
+	Init     func(context.Context, InitRequest) (InitResult, error)
+	Log      *slog.Logger
+}
+
+// Server answers operators, and other nodes that are answering operators.
+type Server struct {
+	cfg     Config
+	node    atomic.Pointer[node.Node]
+	front   *resp.Server // set before node
+	leaving atomic.Bool
+	// gathering bounds how many requests for status call every node at once.
+	gathering chan struct{}
+}
+
+// NewServer returns a Server for a node that may not be in a cluster yet.
+func NewServer(cfg Config) *Server { return &Server{cfg: cfg, gathering: make(chan struct{}, 4)} }
+
+// Attach gives the server its node, once that belongs to a cluster.
+func (s *Server) Attach(n *node.Node, front *resp.Server) {
+	s.front = front
+	s.node.Store(n)
+}
+
+var errNoCluster = errors.New("not in a cluster yet: the node is waiting for `tutti init`, or to join")
+
+// Handler serves the HTTP port.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, role auth.Role, h http.Handler) { mux.Handle(pattern, s.require(role, h)) }
+	handle("GET "+healthPath, auth.None, rpc.Get(s.health))
+	handle("GET /readyz", auth.None, s.asMember(rpc.Get(s.ready)))
+	handle("GET /metrics", auth.Read, s.metrics())
+	handle("GET /v1/views", auth.Read, s.asMember(rpc.Get(s.views)))
+	handle("GET "+statusPath, auth.Read, s.asMember(rpc.Get(s.status)))
+	handle("GET "+planPath, auth.Read, s.asMember(rpc.Get(s.plan)))
+	handle("POST "+initPath, auth.Admin, rpc.Post(s.cfg.Init))
+	handle("POST "+commandPath, auth.Admin, s.asMember(rpc.Post(s.command)))
+	handle("POST "+lostPath, auth.Admin, s.asMember(rpc.Post(s.markLost)))
+	if s.cfg.Pprof {
+		handle("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
+		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
+		handle("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
+	}
+	return s.guard(mux)
+}
+
+// PeerHandler serves other members. Its caller has checked that they, and this node, are members.
+func (s *Server) PeerHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+peerReportPath, rpc.Get(func(*http.Request) (*report, error) { return s.report(), nil }))
+	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
+	return s.asMember(mux)
+}
+
+// peers calls the members of this node's cluster, and nobody else.
+func (s *Server) peers() rpc.Caller {
+	c := s.cfg.Peers
+	c.Cluster = s.node.Load().Meta().Cluster.ID
+	return c
+}
+
+func (s *Server) asMember(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.node.Load() == nil {
+			rpc.Fail(w, errNoCluster)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// require takes a password as a bearer token or, for browsers, by basic authentication.
+func (s *Server) require(needed auth.Role, next http.Handler) http.Handler {
+	if needed == auth.None || !s.cfg.Credentials.HasPasswords() {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		user, password, basic := r.BasicAuth()
+		if !basic {
+			password = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		switch role := s.cfg.Credentials.Authenticate(user, password); {
+		case role == auth.None:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Tutti"`)
+			rpc.Fail(w, &rpc.Error{Code: http.StatusUnauthorized, Message: "the password is missing or wrong: give --password-file, or set TUTTI_PASSWORD"})
+		case role < needed:
+			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "this takes the " + needed.String() + " password"})
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// guard stops other sites' pages from using an operator's browser against the node.
+func (s *Server) guard(next http.Handler) http.Handler {
+	next = http.NewCrossOriginProtection().Handler(next)
+	// A page can point its own name at this machine, and is then no longer cross-origin. TLS
+	// and passwords defeat that; a node that relies on loopback alone must check the name.
+	checkHost := s.cfg.Loopback && !s.cfg.Credentials.HasPasswords()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if checkHost && !s.answersTo(r.Host) {
+			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "call this node by its IP address, as localhost, or by the name that it advertises"})
+			return
+		}
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("X-Frame-Options", "DENY")
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *Server) answersTo(hostPort string) bool {
+	host, _, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		host = hostPort
+	}
+	_, err = netip.ParseAddr(host)
+	return err == nil || address.Loopback(host) || host == address.Of(s.cfg.Self).Host
+}
+
+// health says that the process is alive. It is all that a stranger can learn.
+type health struct {
+	Member bool `json:"member"`
+}
+
+func (s *Server) health(*http.Request) (health, error) { return health{s.node.Load() != nil}, nil }
+
+var errUnconfirmed = errors.New("the root has not yet confirmed this node's metadata; `tutti status` works without it")
+
+func (s *Server) ready(r *http.Request) (health, error) {
+	switch n := s.node.Load(); {
+	case !n.Confirmed():
+		return health{}, errUnconfirmed
+	case len(n.Routes().Leaders) == 0:
+		return health{}, errors.New("the ensembles are being created")
+	case s.leaving.Load():
+		return health{}, errors.New("the node is stopping")
+	}
+	return s.health(r)
+}
+
+// Leave makes the node report that it is not ready.
+func (s *Server) Leave() { s.leaving.Store(true) }

@@ -1,0 +1,261 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const recentElections = 32
+
+// Status is the state of a whole cluster, as its nodes report it.
+type Status struct {
+	Cluster   string        `json:"cluster"`
+	Revision  meta.Revision `json:"revision"`
+	Peers     int           `json:"peers"`
+	Lease     string        `json:"lease"`
+	HealAfter string        `json:"heal_after"`
+	// Available means that every ensemble is serving, the root included. Healthy means,
+	// besides, that every peer is caught up and no view is pending.
+	Available bool `json:"available"`
+	Healthy   bool `json:"healthy"`
+	// RootLeader is empty while the root is not serving.
+	RootLeader  string        `json:"root_leader"`
+	Ensembles   Totals        `json:"ensembles"`
+	Nodes       []*NodeStatus `json:"nodes"`
+	Unavailable []*Outage     `json:"unavailable"`
+	// Elections are the most recent, newest first.
+	Elections []Election `json:"elections"`
+	// Details has every ensemble, root first, if the request had the parameter "ensembles".
+	Details []EnsembleStatus `json:"details,omitempty"`
+}
+
+// Totals counts the ensembles that hold clients' keys.
+type Totals struct {
+	Total   int `json:"total"`
+	Serving int `json:"serving"`
+	// Degraded ensembles are serving, with a peer that is down or catching up.
+	Degraded int `json:"degraded"`
+	// Moving ensembles are in a joint view, and Queued ones are waiting to be.
+	Moving int `json:"moving"`
+	Queued int `json:"queued"`
+	Keys   int `json:"keys"`
+	Bytes  int `json:"bytes"`
+}
+
+// NodeStatus describes a node that has not been removed.
+type NodeStatus struct {
+	Name  string          `json:"name"`
+	ID    string          `json:"id"`
+	Zone  string          `json:"zone"`
+	Addr  address.Address `json:"addr"`
+	State string          `json:"state"`
+	// Up means that the node answered this request.
+	Up      bool   `json:"up"`
+	Version string `json:"version,omitempty"`
+	// Peers and Leads leave out the root. Behind counts the peers that are not caught up.
+	Peers  int `json:"peers"`
+	Leads  int `json:"leads"`
+	Behind int `json:"behind"`
+	// Keys and Bytes are those of the ensembles that it leads.
+	Keys  int `json:"keys"`
+	Bytes int `json:"bytes"`
+	// Revision is how far gossip has brought its metadata.
+	Revision meta.Revision `json:"revision"`
+	Warnings []string      `json:"warnings,omitempty"`
+}
+
+// EnsembleStatus is an ensemble's record, with the leader and epoch that are serving now.
+type EnsembleStatus struct {
+	View
+	Serving bool     `json:"serving"`
+	Behind  []string `json:"behind,omitempty"`
+	Keys    int      `json:"keys"`
+	Bytes   int      `json:"bytes"`
+	Reads   uint64   `json:"reads"`
+	Writes  uint64   `json:"writes"`
+}
+
+// Election is one change of leader.
+type Election struct {
+	Ensemble quorum.EnsembleID `json:"ensemble"`
+	Leader   string            `json:"leader"`
+	Epoch    uint64            `json:"epoch"`
+	At       time.Time         `json:"at"`
+	Handover bool              `json:"handover"`
+}
+
+// assessment works out a Status from metadata and the reports of the nodes that answered.
+type assessment struct {
+	*Status
+	state   *meta.State
+	reports map[quorum.NodeID]*report
+
+	nodes     map[quorum.NodeID]*NodeStatus
+	lost      map[quorum.NodeID]bool
+	leads     map[quorum.EnsembleID]leadBy
+	unsettled map[peer]unsettled
+	outages   map[string]*Outage
+}
+
+type leadBy struct {
+	lead
+	node quorum.NodeID
+}
+
+type peer struct {
+	ensemble quorum.EnsembleID
+	node     quorum.NodeID
+}
+
+func assess(state *meta.State, reports map[quorum.NodeID]*report) *Status {
+	c := state.Cluster
+	a := assessment{
+		Status: &Status{
+			Cluster: c.ID.String(), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
+			Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
+		},
+		state: state, reports: reports,
+		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{},
+		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
+	}
+	for _, r := range reports {
+		a.index(r)
+	}
+	for _, n := range state.Nodes() {
+		a.addNode(n)
+	}
+	for id := quorum.Root; int(id) < c.Ensembles; id++ {
+		a.addEnsemble(id)
+	}
+	a.Available = len(a.Unavailable) == 0
+	a.Healthy = a.Healthy && a.Available
+	// Shorter names first, so that n2 comes before n10.
+	slices.SortFunc(a.Nodes, func(m, n *NodeStatus) int {
+		return cmp.Or(len(m.Name)-len(n.Name), strings.Compare(m.Name, n.Name))
+	})
+	slices.SortFunc(a.Elections, func(e, f Election) int { return f.At.Compare(e.At) })
+	a.Elections = a.Elections[:min(len(a.Elections), recentElections)]
+	return a.Status
+}
+
+func (a *assessment) index(r *report) {
+	for _, id := range r.Lost {
+		a.lost[id] = true
+	}
+	// Nodes answer at different moments, so two may have led the same ensemble.
+	for _, l := range r.Leads {
+		if l.Epoch >= a.leads[l.ID].Epoch {
+			a.leads[l.ID] = leadBy{l, r.ID}
+		}
+	}
+	for _, u := range r.Unsettled {
+		a.unsettled[peer{u.ID, r.ID}] = u
+	}
+	for _, e := range r.Elections {
+		a.Elections = append(a.Elections, Election{e.ID, name(a.state, r.ID), e.Epoch, time.UnixMicro(int64(e.At)).UTC(), e.Handover})
+	}
+}
+
+func (a *assessment) addNode(n *meta.Node) {
+	a.lost[n.ID] = a.lost[n.ID] || n.State >= meta.Lost
+	status := &NodeStatus{Name: n.Name, ID: n.ID.String(), Zone: n.Zone, Addr: address.Of(n), State: n.State.String()}
+	a.nodes[n.ID] = status
+	if n.State == meta.Removed {
+		return
+	}
+	a.Nodes = append(a.Nodes, status)
+	if a.lost[n.ID] {
+		status.State = meta.Lost.String()
+	}
+	r := a.reports[n.ID]
+	if r == nil {
+		return
+	}
+	status.Up, status.Version, status.Revision = true, r.Version, r.Revision
+	warn := func(when bool, what string) {
+		if when {
+			status.Warnings = append(status.Warnings, what)
+		}
+	}
+	warn(r.Leaving, "stopping")
+	warn(r.DiskStalled, "disk stalled")
+	warn(!r.ClockTrusted, "clock disagrees with its neighbours'")
+	warn(!r.Confirmed, "metadata not confirmed by the root")
+	warn(n.Down, "recorded as down")
+}
+
+func (a *assessment) addEnsemble(id quorum.EnsembleID) {
+	e := a.state.Ensemble(id)
+	if e == nil {
+		a.addOutage(id, Creating, nil)
+		return
+	}
+	l, serving := a.leads[id]
+	detail := EnsembleStatus{View: viewOf(a.state, e), Keys: l.Keys, Bytes: l.Bytes, Reads: l.Reads, Writes: l.Writes}
+	// A leader takes no client's request under a founding view, and may not have heard of a later one.
+	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
+	detail.Leader = ""
+	if detail.Serving {
+		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+	} else {
+		reason, waitingFor := a.diagnose(e)
+		a.addOutage(id, reason, waitingFor)
+	}
+	a.Details = append(a.Details, detail)
+	if e.View.Joint() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
+		a.Healthy = false
+	}
+	if id == quorum.Root {
+		a.RootLeader = detail.Leader
+	} else {
+		a.count(e, detail, l.node)
+	}
+}
+
+// behind names the members that the ensemble cannot count on.
+func (a *assessment) behind(e *meta.Ensemble, l leadBy) []string {
+	var behind []string
+	for _, m := range e.View.Members() {
+		r := a.reports[m]
+		if r != nil && !r.Confirmed {
+			a.Healthy = false
+		}
+		if r == nil || r.Leaving || a.lost[m] || l.Behind.Has(m) || a.unsettled[peer{e.ID, m}].Unproven {
+			behind = append(behind, name(a.state, m))
+			if n := a.nodes[m]; n != nil && e.ID != quorum.Root {
+				n.Behind++
+			}
+		}
+	}
+	return behind
+}
+
+func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quorum.NodeID) {
+	for _, m := range e.View.Members() {
+		if n := a.nodes[m]; n != nil {
+			n.Peers++
+		}
+	}
+	switch t := &a.Ensembles; {
+	case e.View.Founding():
+	case e.View.Joint():
+		t.Moving++
+	case len(e.Target) > 0:
+		t.Queued++
+	}
+	if !detail.Serving {
+		return
+	}
+	t, n := &a.Ensembles, a.nodes[leader]
+	t.Serving, t.Keys, t.Bytes = t.Serving+1, t.Keys+detail.Keys, t.Bytes+detail.Bytes
+	n.Leads, n.Keys, n.Bytes = n.Leads+1, n.Keys+detail.Keys, n.Bytes+detail.Bytes
+	if len(detail.Behind) > 0 {
+		t.Degraded++
+	}
+}

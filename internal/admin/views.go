@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// Views is one node's own metadata.
+type Views struct {
+	Revision  meta.Revision `json:"revision"`
+	Ensembles []View        `json:"ensembles"`
+}
+
+// View is the record of one ensemble, or of the root.
+type View struct {
+	ID quorum.EnsembleID `json:"id"`
+	// Slots is the first and the last. The root has none.
+	Slots   []int          `json:"slots,omitempty"`
+	Version quorum.Version `json:"version"`
+	// Lists has the old list and then, in a joint view, the new. The old is empty at founding.
+	Lists  [][]string `json:"lists"`
+	Leader string     `json:"leader"`
+	Epoch  uint64     `json:"epoch"`
+}
+
+func (s *Server) views(*http.Request) (Views, error) {
+	n := s.node.Load()
+	// In this order: metadata read before the confirmation could be from an old disk.
+	if !n.Confirmed() {
+		return Views{}, errUnconfirmed
+	}
+	state := n.Meta()
+	views := Views{Revision: state.Revision}
+	for e := range state.Ensembles() {
+		views.Ensembles = append(views.Ensembles, viewOf(state, e))
+	}
+	return views, nil
+}
+
+func viewOf(state *meta.State, e *meta.Ensemble) View {
+	v := View{
+		ID: e.ID, Version: e.View.Version, Lists: [][]string{names(state, e.View.Old)},
+		Leader: name(state, e.Leader.Node), Epoch: e.Leader.Number,
+	}
+	if e.View.Joint() {
+		v.Lists = append(v.Lists, names(state, e.View.New))
+	}
+	if e.ID != quorum.Root {
+		first, last := slot.Range(int(e.ID), state.Cluster.Ensembles)
+		v.Slots = []int{first, last}
+	}
+	return v
+}
+
+func name(state *meta.State, id quorum.NodeID) string {
+	if n := state.Node(id); n != nil {
+		return n.Name
+	}
+	if id == 0 {
+		return ""
+	}
+	return id.String()
+}
+
+func names(state *meta.State, list quorum.List) []string {
+	all := make([]string, len(list))
+	for i, id := range list {
+		all[i] = name(state, id)
+	}
+	return all
+}

@@ -1,0 +1,243 @@
+// Package operate is the operator's side of the command line: it makes a request, follows it
+// to its end, and says what happened.
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// patience is how long a request may find no node, or no root, before it fails.
+	patience = 20 * time.Second
+	// foundingTimeout is how long init waits for the new ensembles to serve.
+	foundingTimeout = 2 * time.Minute
+	// recoveryTimeout is how long recover waits to be able to report that it helped.
+	recoveryTimeout = 10 * time.Second
+)
+
+// Operator runs commands against one cluster.
+type Operator struct {
+	Client *admin.Client
+	Out    io.Writer
+}
+
+func (o Operator) say(format string, args ...any) { fmt.Fprintf(o.Out, format+"\n", args...) }
+
+func (o Operator) do(ctx context.Context, c admin.Command) (*admin.Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return o.Client.Do(ctx, c)
+}
+
+// Init creates a cluster, and returns when it is serving.
+func (o Operator) Init(ctx context.Context, req admin.InitRequest) error {
+	result, err := o.Client.Init(ctx, req)
+	if err != nil {
+		return err
+	}
+	o.say("Created cluster %s: %s, %s of %s.", result.Cluster, count(result.Nodes, "node"),
+		count(req.Ensembles, "ensemble"), count(min(req.Peers, result.Nodes), "peer"))
+	for _, at := range result.Absent {
+		o.say("Left out %s, which did not answer. It can join later; then run `tutti rebalance`.", at)
+	}
+	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout})
+	if err != nil {
+		if status != nil {
+			o.printOutages(status)
+		}
+		return fmt.Errorf("the cluster exists, so do not run init again, but: %w", err)
+	}
+	o.say("Every ensemble is serving.")
+	return nil
+}
+
+// Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.
+func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, wait bool) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: maxMoves, DryRun: dryRun})
+	if err != nil {
+		return err
+	}
+	if plan.Done && plan.Handovers == 0 {
+		o.say("The cluster is already even.")
+		return nil
+	}
+	o.printPlan(plan)
+	switch {
+	case dryRun:
+		o.say("This was a dry run: nothing has changed.")
+	case !wait:
+		o.say("Started. To follow it: tutti rebalance --wait")
+	default:
+		return o.finish(ctx, plan)
+	}
+	return nil
+}
+
+// CancelMoves abandons a rebalance.
+func (o Operator) CancelMoves(ctx context.Context, wait bool) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.CancelMoves})
+	if err != nil {
+		return err
+	}
+	o.say("Cancelled. Finished moves stay; those that a drain or a lost node needs go on.")
+	if !wait {
+		return nil
+	}
+	return o.finish(ctx, plan)
+}
+
+func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
+	plan, err := o.follow(ctx, plan, "moves", 0, func(p *admin.Plan) (int, error) {
+		if p.Done {
+			return 0, nil
+		}
+		return max(p.Moves, 1), nil
+	})
+	if err == nil {
+		_, err = o.followHandovers(ctx, plan)
+	}
+	if err == nil {
+		o.say("Done.")
+	}
+	return err
+}
+
+// followHandovers gives up when they stop, since a preferred leader may be down.
+func (o Operator) followHandovers(ctx context.Context, plan *admin.Plan) (*admin.Plan, error) {
+	plan, err := o.follow(ctx, plan, "handovers", 10*time.Second, func(p *admin.Plan) (int, error) { return p.Handovers, nil })
+	if err == nil && plan.Handovers > 0 {
+		o.say("%s will follow when the new leaders are up and caught up.", count(plan.Handovers, "handover"))
+	}
+	return plan, err
+}
+
+// Drain returns when a node holds nothing.
+func (o Operator) Drain(ctx context.Context, node string) error {
+	if err := o.empty(ctx, admin.Drain, node); err != nil {
+		return err
+	}
+	o.say("%s is drained. To take it out for good: tutti remove %[1]s. To use it again: tutti drain --undo %[1]s", node)
+	return nil
+}
+
+// Remove returns when a node is out of the cluster.
+func (o Operator) Remove(ctx context.Context, node string) error {
+	if err := o.empty(ctx, admin.Remove, node); err != nil {
+		return err
+	}
+	o.say("%s is removed. Its process stops by itself, and its data directory can be deleted.", node)
+	return nil
+}
+
+func (o Operator) empty(ctx context.Context, verb admin.Verb, node string) error {
+	plan, err := o.do(ctx, admin.Command{Verb: verb, Node: node})
+	if err != nil {
+		return err
+	}
+	_, err = o.follow(ctx, plan, "peers moved off "+node, 0, func(p *admin.Plan) (int, error) {
+		switch load := p.Load(node); {
+		case load == nil:
+			return 0, nil
+		case load.State == meta.Active.String():
+			return 0, fmt.Errorf("%s is active again: the %s has been called off", node, verb)
+		case load.InRoot || verb == admin.Remove:
+			return max(load.Peers, 1), nil
+		default:
+			return load.Peers, nil
+		}
+	})
+	return err
+}
+
+// Undrain lets a node be given peers again.
+func (o Operator) Undrain(ctx context.Context, node string) error {
+	_, err := o.do(ctx, admin.Command{Verb: admin.Undrain, Node: node})
+	if err == nil {
+		o.say("%s is active. To give it peers: tutti rebalance", node)
+	}
+	return err
+}
+
+// Prefer gathers leaders on a node.
+func (o Operator) Prefer(ctx context.Context, node string, leaders int) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Prefer, Node: node, Count: leaders})
+	if err == nil {
+		plan, err = o.followHandovers(ctx, plan)
+	}
+	if err == nil && plan.Load(node) != nil {
+		o.say("%s leads %s. To even them out again: tutti rebalance", node, count(plan.Load(node).Leaders, "ensemble"))
+	}
+	return err
+}
+
+// SetHealAfter sets how long a node may be down before its peers are replaced.
+func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
+	_, err := o.do(ctx, admin.Command{Verb: admin.SetHealAfter, HealAfter: d})
+	if err == nil {
+		o.say("Healing: %s.", healing(d.String()))
+	}
+	return err
+}
+
+// MarkLost goes on without the named nodes, and says whether that was enough.
+func (o Operator) MarkLost(ctx context.Context, nodes []string) error {
+	for _, node := range nodes {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		err := o.Client.MarkLost(ctx, node)
+		cancel()
+		if err != nil {
+			return err
+		}
+		o.say("%s is lost. Its data directory must not be used again.", node)
+	}
+	o.reportRecovery(ctx)
+	return nil
+}
+
+func (o Operator) reportRecovery(ctx context.Context) {
+	if status, err := o.await(ctx, StatusOptions{Wait: recoveryTimeout}); err == nil {
+		o.say("Every ensemble is serving.")
+	} else if status != nil {
+		o.printOutages(status)
+	}
+}
+
+// AcceptLoss says what restarting the ensembles that have lost most of their disks may cost,
+// and restarts them if that is confirmed.
+func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
+	status, err := o.Client.Status(ctx, true)
+	if err != nil {
+		return err
+	}
+	if status.RootLeader == "" {
+		o.printOutages(status)
+		return errors.New("only the root can give data up, and it is not serving")
+	}
+	var ids []quorum.EnsembleID
+	for _, outage := range status.Unavailable {
+		if outage.Reason == admin.DataLost {
+			ids = append(ids, outage.Ensembles...)
+		}
+	}
+	if len(ids) == 0 {
+		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; if more nodes are gone, name them first with `tutti recover --lost`")
+	}
+	o.printAtRisk(status, ids)
+	if !confirmed {
+		return errors.New("nothing has changed; to accept this, run the command again with --yes")
+	}
+	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids}); err != nil {
+		return err
+	}
+	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))
+	o.reportRecovery(ctx)
+	return nil
+}

@@ -1,0 +1,164 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	lockFile     = "lock"
+	identityFile = "identity"
+	storeDir     = "store"
+
+	identityFormat = 1
+)
+
+// identity is whose data directory this is. It is one line of JSON and then its checksum.
+type identity struct {
+	Format int           `json:"format"`
+	ID     quorum.NodeID `json:"id,string"`
+	Name   string        `json:"name"`
+	// Address is the advertised one. Only one process can answer there, so a copy of the
+	// directory cannot vote beside the original.
+	Address address.Address `json:"address"`
+	// Claim is set between the two phases of an init.
+	Claim claim `json:"claim,omitzero"`
+	// Cluster is set once the store holds that cluster's metadata. From then on, a store
+	// without it is damaged, not new.
+	Cluster meta.ClusterID `json:"cluster,omitzero,string"`
+}
+
+// dataDir is a data directory that this process has locked.
+type dataDir struct {
+	path string
+	lock io.Closer
+	identity
+}
+
+// openDataDir locks the directory, and makes it and its identity if it is new.
+func openDataDir(path, name string, at address.Address) (*dataDir, error) {
+	if err := makeDir(path); err != nil {
+		return nil, fmt.Errorf("making the data directory: %w", err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
+	if _, cannotOpen := errors.AsType[*os.PathError](err); cannotOpen {
+		return nil, fmt.Errorf("locking the data directory: %w", err)
+	} else if err != nil {
+		return nil, refusal("data directory %s is in use by another process: stop that one, or give this node its own --data", path)
+	}
+	d := &dataDir{path: path, lock: lock}
+	if err := d.load(name, at); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return d, nil
+}
+
+func (d *dataDir) load(name string, at address.Address) error {
+	text, err := os.ReadFile(filepath.Join(d.path, identityFile))
+	switch {
+	case errors.Is(err, os.ErrNotExist) && d.hasStore():
+		return d.damaged(errors.New("it has a store but no identity file"))
+	case errors.Is(err, os.ErrNotExist):
+		return d.save(identity{Format: identityFormat, ID: quorum.NodeID(randomID()), Name: name, Address: at})
+	case err != nil:
+		return err
+	}
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	if !bytes.Equal(text, withChecksum(line)) {
+		return d.damaged(errors.New("its identity file fails its checksum"))
+	}
+	switch err := json.Unmarshal(line, &d.identity); {
+	case d.Format != identityFormat:
+		return refusal("data directory %s has format %d, and this binary reads format %d: run the release that wrote it", d.path, d.Format, identityFormat)
+	case err != nil:
+		return d.damaged(err)
+	case d.Name != name:
+		return refusal("data directory %s belongs to node %s, not %s: start it with --name %[2]s, or give %[3]s its own --data", d.path, d.Name, name)
+	case d.Address != at:
+		return refusal("data directory %s belongs to the node at %s, and may not run at another address (%s), because a copy could vote beside the original: "+
+			"start it at %[2]s, or stop the original and start with an empty directory under the same name", d.path, d.Address, at)
+	case d.Cluster != 0 && !d.hasStore():
+		return d.damaged(errors.New("its store is missing"))
+	}
+	return nil
+}
+
+func (d *dataDir) storePath() string { return filepath.Join(d.path, storeDir) }
+
+func (d *dataDir) hasStore() bool {
+	entries, err := os.ReadDir(d.storePath())
+	return len(entries) > 0 || err != nil && !errors.Is(err, os.ErrNotExist)
+}
+
+func (d *dataDir) damaged(cause error) error {
+	return refusal("data directory %s is damaged: %v. To repair the node from its peers, move the directory aside and start again under the same name and address", d.path, cause)
+}
+
+func (d *dataDir) removed() error {
+	return refusal("node %s has been removed from its cluster, and data directory %s can never be used again: to add this machine as a new node, move the directory aside and start again", d.Name, d.path)
+}
+
+// save replaces the identity, atomically and durably.
+func (d *dataDir) save(id identity) error {
+	line, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	name := filepath.Join(d.path, identityFile)
+	f, err := os.OpenFile(name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		_, err = f.Write(withChecksum(line))
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	if err == nil {
+		err = errors.Join(os.Rename(f.Name(), name), syncDir(d.path))
+	}
+	if err != nil {
+		return fmt.Errorf("saving the node's identity: %w", err)
+	}
+	d.identity = id
+	return nil
+}
+
+func withChecksum(line []byte) []byte {
+	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
+}
+
+// makeDir is os.MkdirAll that a power cut cannot undo.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// randomID is never zero. The generator is ChaCha8, seeded by the operating system.
+func randomID() uint64 { return max(rand.Uint64(), 1) }

@@ -1,0 +1,261 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+// Init is a two-phase commit. The node that the operator called claims every founder, and
+// then commits by starting from the genesis itself. A claimed node that hears no more asks
+// it: if it is a member, the init stands; if it has stopped trying, the init never will.
+
+const (
+	initTimeout = time.Minute
+	initFanOut  = 64
+	// A node named to init may take startTimeout to answer. One that is only in some node's
+	// --join is left out after seedTimeout.
+	startTimeout = 10 * time.Second
+	seedTimeout  = 2 * time.Second
+)
+
+// claim reserves a node for one attempt at init.
+type claim struct {
+	Cluster meta.ClusterID `json:"cluster,string"`
+	// By is where the coordinating node is.
+	By address.Address `json:"by"`
+}
+
+type claimRequest struct {
+	Claim claim
+	Node  quorum.NodeID
+}
+
+func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.InitResult, error) {
+	settings, err := req.Settings(meta.ClusterID(randomID()))
+	if err != nil {
+		return admin.InitResult{}, err
+	}
+	if err := s.beginInit(settings.ID); err != nil {
+		return admin.InitResult{}, err
+	}
+	defer s.endInit()
+	ctx, cancel := context.WithTimeout(ctx, initTimeout)
+	defer cancel()
+	founders, absent, err := s.survey(ctx, req)
+	if err != nil {
+		return admin.InitResult{}, err
+	}
+	genesis, err := root.Genesis(settings, founders)
+	if err != nil {
+		return admin.InitResult{}, rpc.Refuse("%v", err)
+	}
+	if err := s.claimAll(ctx, claim{settings.ID, s.Advertise}, founders); err != nil {
+		return admin.InitResult{}, err
+	}
+	encoded := genesis.Append(nil)
+	if err := s.adopt(encoded); err != nil {
+		return admin.InitResult{}, err
+	}
+	s.Log.Info("created the cluster", "nodes", len(founders), "ensembles", settings.Ensembles)
+	s.handOut(encoded, founders)
+	return admin.InitResult{Cluster: settings.ID.String(), Nodes: len(founders), Absent: absent}, nil
+}
+
+func (s *server) beginInit(id meta.ClusterID) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.dir.Cluster != 0 {
+		return alreadyMember(s.Name, s.dir.Cluster)
+	}
+	if s.founding != 0 {
+		return rpc.Refuse("another init is under way on node %s", s.Name)
+	}
+	s.founding = id
+	return nil
+}
+
+func (s *server) endInit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.founding = 0
+}
+
+func alreadyMember(name string, id meta.ClusterID) error {
+	return rpc.Refuse("already initialised: node %s belongs to cluster %s. To add a node to it, use `tutti serve --join`", name, id)
+}
+
+// survey returns the founders, ordered by id, and the addresses that did not answer.
+func (s *server) survey(ctx context.Context, req admin.InitRequest) ([]*meta.Node, []address.Address, error) {
+	// Nodes that started before this one have all asked to join by now.
+	rpc.Pause(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
+	for {
+		v := survey{s: s, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
+		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
+		for err == nil && len(v.next) > 0 {
+			err = v.ask(ctx, v.next, false)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(v.found) >= req.Nodes {
+			byID := func(a, b *meta.Node) int { return cmp.Compare(a.ID, b.ID) }
+			return slices.SortedFunc(maps.Values(v.found), byID), v.absent, nil
+		}
+		if !rpc.Pause(ctx, askAnsweredEvery) {
+			return nil, nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
+		}
+	}
+}
+
+// A survey follows --join lists, in both directions, from the nodes that init was given.
+type survey struct {
+	s     *server
+	asked map[address.Address]bool
+
+	mu           sync.Mutex
+	found        map[quorum.NodeID]*meta.Node
+	next, absent []address.Address
+}
+
+func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool) error {
+	v.next = nil
+	patience := seedTimeout
+	if required {
+		patience = startTimeout
+	}
+	giveUp := time.Now().Add(patience)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(initFanOut)
+	for _, at := range addrs {
+		if v.asked[at] {
+			continue
+		}
+		v.asked[at] = true
+		group.Go(func() error {
+			g, err := v.s.hello(ctx, at, hello{Survey: true})
+			for err != nil && time.Now().Before(giveUp) && rpc.Pause(ctx, 100*time.Millisecond) {
+				g, err = v.s.hello(ctx, at, hello{Survey: true})
+			}
+			switch {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case err != nil && required:
+				return rpc.Refuse("node %s cannot be reached; start it, or leave it out of --addr: %v", at, err)
+			case g.Cluster != 0:
+				return alreadyMember(g.Node.Name, g.Cluster)
+			}
+			v.note(at, g)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (v *survey) note(at address.Address, g greeting) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if g.Node.ID == 0 {
+		v.absent = append(v.absent, at)
+		return
+	}
+	v.found[g.Node.ID] = &g.Node
+	v.next = append(append(v.next, g.Seeds...), g.Waiters...)
+}
+
+func (s *server) claimAll(ctx context.Context, c claim, founders []*meta.Node) error {
+	ask := func(ctx context.Context, n *meta.Node) error {
+		ctx, cancel := context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+		if err := s.caller.Call(ctx, n.PeerAddr, claimPath, claimRequest{c, n.ID}, nil); err != nil {
+			return fmt.Errorf("no cluster was created, because node %s could not be claimed: %w", n.Name, err)
+		}
+		return nil
+	}
+	// Rival inits of the same nodes meet at the lowest id, so one of them wins whole.
+	if err := ask(ctx, founders[0]); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(initFanOut)
+	for _, n := range founders[1:] {
+		group.Go(func() error { return ask(ctx, n) })
+	}
+	return group.Wait()
+}
+
+// handOut only saves time: a founder that misses the genesis asks to join.
+func (s *server) handOut(genesis []byte, founders []*meta.Node) {
+	body, _ := json.Marshal(genesis)
+	var group errgroup.Group
+	group.SetLimit(initFanOut)
+	for _, n := range founders {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, startTimeout)
+			defer cancel()
+			return s.caller.Call(ctx, n.PeerAddr, genesisPath, json.RawMessage(body), nil)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		s.Log.Warn("a founding node has not started yet; it will when it can", "err", err)
+	}
+}
+
+func (s *server) acceptGenesis(_ context.Context, genesis []byte) (struct{}, error) {
+	return struct{}{}, s.adopt(genesis)
+}
+
+func (s *server) acceptClaim(ctx context.Context, req claimRequest) (struct{}, error) {
+	s.reviewClaim(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := s.dir.identity
+	switch {
+	case s.ctx.Err() != nil:
+		return struct{}{}, errStopping
+	case req.Node != id.ID:
+		return struct{}{}, errors.New("another node answers at its address")
+	case id.Cluster != 0:
+		return struct{}{}, alreadyMember(id.Name, id.Cluster)
+	case id.Claim != claim{} && id.Claim != req.Claim:
+		return struct{}{}, rpc.Refuse("another init, run through %s, has claimed it. If that node is down, start it; if it is gone, empty this node's data directory", id.Claim.By)
+	}
+	id.Claim = req.Claim
+	return struct{}{}, s.dir.save(id)
+}
+
+// reviewClaim frees this node if the init that claimed it has been abandoned.
+func (s *server) reviewClaim(ctx context.Context) {
+	s.mu.Lock()
+	c := s.dir.Claim
+	s.mu.Unlock()
+	if c == (claim{}) {
+		return
+	}
+	if g, err := s.hello(ctx, c.By, hello{}); err != nil || g.Founding == c.Cluster || g.Cluster == c.Cluster {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if id := s.dir.identity; id.Claim == c && s.ctx.Err() == nil {
+		id.Claim = claim{}
+		if err := s.dir.save(id); err != nil {
+			s.fail(err)
+		}
+	}
+}

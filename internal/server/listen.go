@@ -1,0 +1,115 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/transport"
+)
+
+// listeners are a node's three ports. The peer port carries both peers and calls.
+type listeners struct {
+	clients, peers *gate
+	calls, http    net.Listener
+	ports          []net.Listener
+}
+
+func listen(at address.Address, credentials auth.Node) (*listeners, error) {
+	l := new(listeners)
+	for _, port := range []struct {
+		purpose, addr string
+		tls           *tls.Config
+	}{
+		{"clients", at.Client(), credentials.PublicTLS()},
+		{"peers", at.Peer(), credentials.PeerTLS()},
+		{"HTTP", at.HTTP(), credentials.PublicTLS()},
+	} {
+		socket, err := net.Listen("tcp", port.addr)
+		if err != nil {
+			l.close()
+			return nil, fmt.Errorf("opening the port for %s (a node uses PORT, PORT+1 and PORT+2): %w", port.purpose, err)
+		}
+		if port.tls != nil {
+			socket = tls.NewListener(socket, port.tls)
+		}
+		l.ports = append(l.ports, socket)
+	}
+	peers, calls := transport.Split(l.ports[1])
+	l.clients, l.peers = newGate(l.ports[0], refuseClient), newGate(peers, func(net.Conn) {})
+	l.calls, l.http = calls, l.ports[2]
+	return l, nil
+}
+
+func (l *listeners) close() {
+	for _, port := range l.ports {
+		port.Close()
+	}
+	if l.clients != nil {
+		l.clients.Close()
+		l.peers.Close()
+	}
+}
+
+// refuseClient answers a client's first command, and then waits for the client to hang up,
+// since closing a socket with input unread could discard the answer.
+func refuseClient(c net.Conn) {
+	_ = c.SetDeadline(time.Now().Add(time.Second))
+	if _, err := c.Read(make([]byte, 1)); err != nil {
+		return
+	}
+	_, _ = io.WriteString(c, "-CLUSTERDOWN this node is loading, joining its cluster, or waiting for `tutti init`\r\n")
+	if half, ok := c.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, c)
+	}
+}
+
+// A gate is a listener that turns connections away until it is opened.
+type gate struct {
+	net.Listener
+	opened atomic.Bool
+	// first carries the connection that the refusing loop accepted as the gate opened.
+	first chan net.Conn
+}
+
+func newGate(l net.Listener, refuse func(net.Conn)) *gate {
+	g := &gate{Listener: l, first: make(chan net.Conn, 1)}
+	go func() {
+		defer close(g.first)
+		for {
+			switch c, err := l.Accept(); {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				time.Sleep(100 * time.Millisecond) // out of descriptors, most likely
+			case g.opened.Load():
+				g.first <- c
+				return
+			default:
+				go func() {
+					defer c.Close()
+					refuse(c)
+				}()
+			}
+		}
+	}()
+	return g
+}
+
+func (g *gate) open() net.Listener {
+	g.opened.Store(true)
+	return g
+}
+
+func (g *gate) Accept() (net.Conn, error) {
+	if c, ok := <-g.first; ok {
+		return c, nil
+	}
+	return g.Listener.Accept()
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+// The calls by which nodes find and form a cluster. They come before membership, so each
+// carries the cluster's id where it matters.
+const (
+	helloPath   = "/cluster/v1/hello"
+	joinPath    = "/cluster/v1/join"
+	claimPath   = "/cluster/v1/claim"
+	genesisPath = "/cluster/v1/genesis"
+)
+
+const (
+	helloTimeout = 2 * time.Second
+	// waiterMemory is how long a node that has asked to join counts as still waiting.
+	waiterMemory = 10 * time.Second
+)
+
+// hello asks a node who it is.
+type hello struct {
+	// Survey also asks which nodes it knows of.
+	Survey bool `json:",omitzero"`
+	// Expect is the name of the member that the caller, which is at From, believes it is calling.
+	Expect string          `json:",omitzero"`
+	From   address.Address `json:",omitzero"`
+}
+
+// greeting answers a hello.
+type greeting struct {
+	Node meta.Node
+	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
+	Cluster, Founding meta.ClusterID
+	Seeds, Waiters    []address.Address
+}
+
+func (s *server) peerHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+helloPath, rpc.Post(s.greet))
+	mux.Handle("POST "+joinPath, rpc.Post(s.admit))
+	mux.Handle("POST "+claimPath, rpc.Post(s.acceptClaim))
+	mux.Handle("POST "+genesisPath, rpc.Post(s.acceptGenesis))
+	mux.Handle("/", rpc.Within(s.cluster, s.admin.PeerHandler()))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Without TLS, a web page open on this machine could reach the port. Its posts have an origin.
+		if r.Header.Get("Origin") != "" {
+			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "this port is for nodes"})
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) hello(ctx context.Context, to address.Address, h hello) (g greeting, err error) {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	err = s.caller.Call(ctx, to.Peer(), helloPath, h, &g)
+	return g, err
+}
+
+func (s *server) greet(_ context.Context, h hello) (greeting, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return greeting{}, errStopping
+	}
+	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding}
+	if g.Cluster == 0 && h.Expect == s.Name && h.From != s.inviter {
+		s.inviter = h.From
+		s.nudge()
+	}
+	if h.Survey {
+		s.forgetWaiters()
+		g.Seeds, g.Waiters = s.Join, slices.Collect(maps.Keys(s.waiters))
+	}
+	return g, nil
+}
+
+func (s *server) forgetWaiters() {
+	maps.DeleteFunc(s.waiters, func(_ address.Address, at time.Time) bool { return time.Since(at) > waiterMemory })
+}
+
+func (s *server) nudge() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+var errStopping = errors.New("the node is stopping")
+
+// adopt makes this node a member, given encoded metadata that lists it. A claimed node
+// adopts only the cluster that claimed it.
+func (s *server) adopt(encoded []byte) error {
+	r := codec.NewReader(encoded)
+	given := meta.ReadDelta(&r)
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	state, _ := new(meta.State).Merge(given)
+	if state.Cluster == nil || state.Node(s.self.ID) == nil {
+		return errors.New("the metadata does not list this node")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch id := state.Cluster.ID; {
+	case s.ctx.Err() != nil:
+		return errStopping
+	case s.dir.Cluster == id:
+		return nil
+	case s.dir.Cluster != 0 || s.dir.Claim.Cluster != 0 && s.dir.Claim.Cluster != id:
+		return errors.New("this node belongs to another cluster")
+	}
+	defer s.nudge()
+	// The store may now hold the metadata even if this fails, so the process must not go on.
+	err := s.start(given)
+	if err != nil && !errors.Is(err, node.ErrNoCluster) {
+		s.fail(s.explain(err))
+	}
+	return err
+}

@@ -1,0 +1,273 @@
+// Package server is one node's process: its data directory, its listeners, and how it comes
+// to belong to a cluster. journal/identity.md gives the reasons.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/resp"
+	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/store"
+)
+
+const (
+	// leaveTimeout bounds the handovers at shutdown, and then the last replies to clients.
+	leaveTimeout = 3 * time.Second
+	// redirectGrace is how long a node that has handed over stays to tell clients where to go.
+	redirectGrace = 300 * time.Millisecond
+)
+
+// Config describes a node.
+type Config struct {
+	Name, Zone, Data  string
+	Listen, Advertise address.Address
+	// Join lists nodes through which to find the cluster.
+	Join        []address.Address
+	Credentials auth.Node
+	// Insecure allows listening beyond loopback without credentials.
+	Insecure bool
+	// MemoryLimit and DiskReserve are as in node.Config.
+	MemoryLimit int64
+	DiskReserve uint64
+	Pprof       bool
+	Version     string
+	Log         *slog.Logger
+}
+
+// Refusal is an error that starting again will not cure. It says what will.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refusal(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func (c Config) check() error {
+	switch {
+	case !plainName.MatchString(c.Name) || c.Zone != "" && !plainName.MatchString(c.Zone):
+		return refusal("--name and --zone take up to 63 letters, digits, dots, dashes and underscores")
+	case !address.Loopback(c.Listen.Host) && !c.Credentials.HasTLS() && !c.Insecure:
+		return refusal("refusing to listen on %s, where anyone could read, write and join: make credentials with `tutti certs` and give --credentials, or give --insecure", c.Listen)
+	case c.Advertise.Wildcard():
+		return refusal("other nodes and clients cannot be sent to %s: give --advertise HOST:PORT", c.Advertise)
+	}
+	return nil
+}
+
+type server struct {
+	Config
+	self      meta.Node
+	store     *store.Store
+	listeners *listeners
+	caller    rpc.Caller
+	admin     *admin.Server
+	born      time.Time
+	// ctx ends when the process should; its cause, unless that is cancellation, is why.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// wake asks for another attempt to join.
+	wake chan struct{}
+
+	// member is nil until the node belongs to a cluster. It is set once, under mu.
+	member atomic.Pointer[member]
+
+	mu  sync.Mutex
+	dir *dataDir
+	// founding is the cluster that this node's own init is trying to create.
+	founding meta.ClusterID
+	// waiters are the nodes that have asked to join before there was a cluster, and when.
+	waiters map[address.Address]time.Time
+	// inviter is the last member that came looking for a node of this name.
+	inviter address.Address
+}
+
+// member is the part of a server that exists only within a cluster.
+type member struct {
+	*node.Node
+	front *resp.Server
+}
+
+// Run runs a node until ctx ends, and then hands its leaderships over; or until it fails.
+func Run(ctx context.Context, cfg Config) (err error) {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	defer s.fail(nil)
+	if s.dir, err = openDataDir(cfg.Data, cfg.Name, cfg.Advertise); err != nil {
+		return err
+	}
+	defer s.dir.lock.Close()
+	s.self = meta.Node{
+		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone,
+		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
+	}
+	if s.listeners, err = listen(cfg.Listen, cfg.Credentials); err != nil {
+		return err
+	}
+	defer s.listeners.close()
+	if s.store, err = store.Open(s.dir.storePath(), store.Options{Log: cfg.Log}); err != nil {
+		return s.explain(err)
+	}
+	defer func() { err = errors.Join(err, s.store.Close()) }()
+	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
+	defer s.caller.Close()
+	s.admin = admin.NewServer(admin.Config{
+		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Pprof: cfg.Pprof, Version: cfg.Version,
+		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
+		Store: s.store, MemoryLimit: cfg.MemoryLimit, DiskReserve: cfg.DiskReserve,
+	})
+	err = s.serve()
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		return nil
+	}
+	return err
+}
+
+func (s *server) serve() error {
+	defer s.stop()
+	// Nobody is answered before this. Otherwise a node that had committed an init, and then
+	// restarted, could seem to have abandoned it.
+	switch err := s.start(meta.Delta{}); {
+	case errors.Is(err, node.ErrNoCluster) && s.dir.Cluster == 0:
+		s.Log.Info("waiting for `tutti init`, or to join a cluster", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "join", s.Join)
+	case err != nil:
+		return s.explain(err)
+	}
+	peers, operators := newHTTPServer(s.peerHandler(), s.Log), newHTTPServer(s.admin.Handler(), s.Log)
+	defer peers.Close()
+	defer operators.Close()
+	go peers.Serve(s.listeners.calls)
+	go operators.Serve(s.listeners.http)
+
+	if s.findCluster() {
+		var tasks sync.WaitGroup
+		tasks.Go(s.checkSeeds)
+		tasks.Go(s.updateRecord)
+		tasks.Go(s.watchRing)
+		select {
+		case err := <-s.member.Load().Failed():
+			s.fail(s.explain(err))
+		case <-s.ctx.Done():
+		}
+		tasks.Wait()
+	}
+	if m := s.member.Load(); m != nil && errors.Is(context.Cause(s.ctx), context.Canceled) {
+		s.leave(m)
+	}
+	return context.Cause(s.ctx)
+}
+
+// start makes this node a member, from its store and the given metadata. The caller holds
+// mu, or is still alone.
+func (s *server) start(given meta.Delta) error {
+	n, err := node.Start(node.Config{
+		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
+		MemoryLimit: s.MemoryLimit, DiskReserve: s.DiskReserve,
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.recordMembership(n.Meta()); err != nil {
+		return errors.Join(err, n.Close())
+	}
+	m := &member{Node: n, front: s.newFront(n)}
+	s.member.Store(m)
+	s.admin.Attach(n, m.front)
+	go n.ServePeers(s.listeners.peers.open())
+	go m.front.Serve(s.listeners.clients.open())
+	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", s.dir.Cluster, "version", s.Version)
+	return nil
+}
+
+func (s *server) recordMembership(state *meta.State) error {
+	id := s.dir.identity
+	switch own := state.Node(id.ID); {
+	case own == nil || id.Cluster != 0 && id.Cluster != state.Cluster.ID:
+		return s.dir.damaged(fmt.Errorf("its store is another node's, of cluster %s", state.Cluster.ID))
+	case own.State == meta.Removed:
+		return s.dir.removed()
+	case id.Cluster != 0:
+		return nil
+	}
+	id.Cluster, id.Claim = state.Cluster.ID, claim{}
+	return s.dir.save(id)
+}
+
+func (s *server) newFront(n *node.Node) *resp.Server {
+	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version}
+	if s.Credentials.HasPasswords() {
+		cfg.Authenticate = s.Credentials.Authenticate
+	}
+	return resp.NewServer(cfg)
+}
+
+// explain turns what is wrong with the data directory into what to do about it.
+func (s *server) explain(err error) error {
+	switch {
+	case errors.Is(err, node.ErrNoCluster):
+		return s.dir.damaged(errors.New("its store has been emptied"))
+	case errors.Is(err, store.ErrCorrupt):
+		return s.dir.damaged(err)
+	}
+	return err
+}
+
+func (s *server) leave(m *member) {
+	s.Log.Info("handing leaderships over before stopping")
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	s.admin.Leave()
+	m.Leave(ctx)
+	time.Sleep(redirectGrace)
+}
+
+func (s *server) stop() {
+	s.fail(nil)
+	// Whoever takes mu from now on sees that ctx has ended, and starts nothing.
+	s.mu.Lock()
+	m := s.member.Load()
+	s.mu.Unlock()
+	if m == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if err := errors.Join(m.front.Shutdown(ctx), m.Close()); err != nil {
+		s.Log.Warn("the node did not close cleanly", "err", err)
+	}
+	s.Log.Info("stopped")
+}
+
+// cluster returns the cluster that this node belongs to, or zero.
+func (s *server) cluster() meta.ClusterID {
+	if m := s.member.Load(); m != nil {
+		return m.Meta().Cluster.ID
+	}
+	return 0
+}
+
+func newHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           h,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       30 * time.Second,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+}

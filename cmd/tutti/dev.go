@@ -29,6 +29,7 @@ command that starts it again. Nodes that die are not restarted. Ctrl-C stops the
 	f.IntVar(&cfg.Zones, "zones", 0, "deal the nodes out to this many zones")
 	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")
 	f.IntVar(&cfg.Port, "port", 7379, "client port of the first node; 0 picks free ports")
+	f.StringVar(&cfg.Credentials, "credentials", "", "use TLS and passwords, from this `directory` made by \"tutti certs\"")
 	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 )
 
@@ -27,6 +28,11 @@ func LoadClient(caFile, passwordFile string) (Client, error) {
 		return Client{}, err
 	}
 	return Client{TLS: &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}, Password: password}, nil
+}
+
+// ClientFiles returns LoadClient's arguments for a role, in a directory that Generate filled.
+func ClientFiles(dir string, role Role) (caFile, passwordFile string) {
+	return filepath.Join(dir, authorityFile), role.passwordFile(dir)
 }
 
 func loadPassword(file, variable string) (string, error) {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/auth"
 )
 
 // Config describes a local cluster. Only Dir is required.
@@ -38,6 +41,8 @@ type Config struct {
 	Port int
 	// Zones deals the nodes out to this many zones.
 	Zones int
+	// Credentials, if set, is a directory that tutti certs made. The cluster then uses TLS and passwords.
+	Credentials string
 	// ServeArgs are added to every node's command line.
 	ServeArgs []string
 	// Attach, if set, may change the command before every start of a node. The node inherits
@@ -49,6 +54,8 @@ type Config struct {
 type Cluster struct {
 	cfg     Config
 	resumed bool
+	admin   auth.Client
+	http    *http.Client
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -118,6 +125,15 @@ func open(cfg Config) (c *Cluster, err error) {
 	}
 	cfg.Nodes = cmp.Or(cfg.Nodes, defaultNodes)
 	c = &Cluster{cfg: cfg}
+	if cfg.Credentials != "" {
+		if c.cfg.Credentials, err = filepath.Abs(cfg.Credentials); err != nil {
+			return nil, err
+		}
+		if c.admin, err = auth.LoadClient(auth.ClientFiles(cfg.Credentials, auth.Admin)); err != nil {
+			return nil, err
+		}
+	}
+	c.http = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{IdleConnTimeout: 2 * time.Second, TLSClientConfig: c.admin.TLS}}
 	return c, c.load()
 }
 
@@ -234,6 +250,10 @@ func (c *Cluster) Exec(ctx context.Context, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, c.cfg.Binary, args...)
 	var stdout, stderr bytes.Buffer
 	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, childEnv()
+	if c.cfg.Credentials != "" {
+		ca, password := auth.ClientFiles(c.cfg.Credentials, auth.Admin)
+		cmd.Env = append(cmd.Env, "TUTTI_CA="+ca, "TUTTI_PASSWORD_FILE="+password)
+	}
 	err := spawn(cmd)
 	if err == nil {
 		err = cmd.Wait()

@@ -54,10 +54,13 @@ func (p *process) running() bool {
 }
 
 func (c *Cluster) newNode(index int, spec nodeSpec) *Node {
-	data := filepath.Join(c.cfg.Dir, spec.Name)
+	data, scheme := filepath.Join(c.cfg.Dir, spec.Name), "http://"
+	if c.admin.TLS != nil {
+		scheme = "https://"
+	}
 	return &Node{
 		Index: index, Name: spec.Name, Zone: spec.Zone,
-		Addr: loopback(spec.Port), URL: "http://" + loopback(spec.Port+2),
+		Addr: loopback(spec.Port), URL: scheme + loopback(spec.Port+2),
 		Data: data, Log: data + ".log",
 		cluster: c, spec: spec,
 	}
@@ -73,6 +76,9 @@ func (n *Node) Argv() []string {
 	}
 	if n.Zone != "" {
 		argv = append(argv, "--zone", n.Zone)
+	}
+	if dir := n.cluster.cfg.Credentials; dir != "" {
+		argv = append(argv, "--credentials", dir)
 	}
 	return append(argv, n.cluster.cfg.ServeArgs...)
 }

@@ -56,15 +56,14 @@ func (v View) Members() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.Lists...))))
 }
 
-var httpClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{IdleConnTimeout: 2 * time.Second}}
-
 // Get fetches a path of the node's HTTP interface.
 func (n *Node) Get(ctx context.Context, path string) (status int, body []byte, err error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+path, nil)
 	if err != nil {
 		return 0, nil, err
 	}
-	resp, err := httpClient.Do(req)
+	req.SetBasicAuth("", n.cluster.admin.Password)
+	resp, err := n.cluster.http.Do(req)
 	if err != nil {
 		return 0, nil, err
 	}

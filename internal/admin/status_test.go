@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// scene is a cluster of five nodes and one ensemble. At first n1 leads it, and all is well.
+type scene struct {
+	ensemble *meta.Ensemble
+	reports  map[quorum.NodeID]*report
+}
+
+func (s scene) silence(ids ...quorum.NodeID) {
+	for _, id := range ids {
+		delete(s.reports, id)
+	}
+}
+
+func (s scene) unsettle(u unsettled, ids ...quorum.NodeID) {
+	for _, id := range ids {
+		s.reports[id].Unsettled = []unsettled{u}
+	}
+}
+
+func assessAfter(change func(scene)) *Status {
+	view := quorum.View{Version: 2, Old: quorum.List{1, 2, 3, 4, 5}}
+	s := scene{&meta.Ensemble{View: view}, map[quorum.NodeID]*report{}}
+	records := []meta.Record{
+		&meta.Cluster{ID: 1, Ensembles: 1, Peers: 5, Lease: time.Second},
+		&meta.Ensemble{ID: quorum.Root, View: quorum.View{Version: 2, Old: quorum.List{2}}}, s.ensemble,
+	}
+	for _, id := range view.Old {
+		records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id))})
+		s.reports[id] = &report{ID: id, Confirmed: true, ClockTrusted: true}
+	}
+	s.reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}}
+	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
+	change(s)
+	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	return assess(state, s.reports)
+}
+
+func TestHealthyMeansCaughtUpAndSettled(t *testing.T) {
+	if s := assessAfter(func(scene) {}); !s.Healthy || s.RootLeader != "n2" || s.Nodes[0].Leads != 1 {
+		t.Fatalf("%+v", s)
+	}
+	for name, change := range map[string]func(scene){
+		"a follower has died, unnoticed": func(s scene) { s.silence(5) },
+		"a follower is behind":           func(s scene) { s.reports[1].Leads[0].Behind = quorum.List{5} },
+		"a follower has just restarted":  func(s scene) { s.unsettle(unsettled{Unproven: true}, 5) },
+		"a node is not confirmed":        func(s scene) { s.reports[5].Confirmed = false },
+		"a node is lost":                 func(s scene) { s.reports[3].Lost = quorum.List{5} },
+		"the view is joint":              func(s scene) { s.ensemble.View.New = quorum.List{1, 2, 3} },
+		"a move is queued":               func(s scene) { s.ensemble.Target = quorum.List{1, 2, 3} },
+		"the leader has a later view":    func(s scene) { s.reports[1].Leads[0].View++ },
+	} {
+		if s := assessAfter(change); !s.Available || s.Healthy {
+			t.Errorf("%s: available %v, healthy %v", name, s.Available, s.Healthy)
+		}
+	}
+}
+
+func TestOutagesNameWhoIsAwaited(t *testing.T) {
+	for _, c := range []struct {
+		change func(scene)
+		reason Reason
+		nodes  []string
+	}{
+		{func(s scene) { s.silence(1) }, Electing, nil},
+		{func(s scene) { s.silence(1, 4, 5) }, NoMajority, []string{"n1", "n4", "n5"}},
+		{func(s scene) { s.silence(1); s.unsettle(unsettled{Unproven: true}, 2, 3) }, Restarted, []string{"n1"}},
+		{func(s scene) { s.silence(1); s.unsettle(unsettled{WaitingFor: quorum.List{1, 3, 4}}, 2) }, CutOff, []string{"n3", "n4"}},
+		{func(s scene) { s.silence(1, 4, 5); s.reports[2].Lost = quorum.List{1, 4} }, NoMajority, []string{"n5"}},
+		{func(s scene) { s.silence(1, 4, 5); s.reports[2].Lost = quorum.List{1, 4, 5} }, DataLost, []string{"n1", "n4", "n5"}},
+		{func(s scene) { s.silence(5); s.ensemble.View = quorum.View{Version: 1, New: s.ensemble.View.Old} }, Creating, []string{"n5"}},
+	} {
+		s := assessAfter(c.change)
+		if s.Available || s.Healthy || len(s.Unavailable) != 1 {
+			t.Fatalf("want one outage for %s, got %+v", c.reason, s)
+		}
+		if o := s.Unavailable[0]; o.Reason != c.reason || !slices.Equal(o.WaitingFor, c.nodes) {
+			t.Errorf("want %s for %v, got %+v", c.reason, c.nodes, o)
+		}
+	}
+}

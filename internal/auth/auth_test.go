@@ -1,0 +1,86 @@
+package auth
+
+import (
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func generate(t *testing.T, dir string) Node {
+	t.Helper()
+	if err := Generate(dir, []string{"localhost"}, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	n, err := LoadNode(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func TestPasswordsGrantTheirOwnRoles(t *testing.T) {
+	dir := t.TempDir()
+	n := generate(t, dir)
+	for role := Read; role <= Admin; role++ {
+		c, err := LoadClient(ClientFiles(dir, role))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for user, want := range map[string]Role{"": role, "default": role, role.String(): role, "mallory": None} {
+			if got := n.Authenticate(user, c.Password); got != want {
+				t.Errorf("user %q with the %s password is %s", user, role, got)
+			}
+		}
+		if info, _ := os.Stat(role.passwordFile(dir)); info.Mode().Perm() != 0o600 {
+			t.Errorf("the %s password has mode %v", role, info.Mode())
+		}
+	}
+	if n.Authenticate("", "") != None || n.Authenticate("admin", "guess") != None {
+		t.Error("a stranger has a role")
+	}
+}
+
+func TestPasswordsFromTheEnvironment(t *testing.T) {
+	t.Setenv("TUTTI_READ_PASSWORD", "r")
+	if _, err := LoadNode(""); err == nil {
+		t.Error("nobody could administer this node")
+	}
+	t.Setenv("TUTTI_ADMIN_PASSWORD", "r")
+	if _, err := LoadNode(""); err == nil {
+		t.Error("readers would be admins")
+	}
+	t.Setenv("TUTTI_ADMIN_PASSWORD", "a")
+	n, err := LoadNode("")
+	if err != nil || n.Authenticate("", "r") != Read || n.Authenticate("", "a") != Admin || n.Authenticate("write", "") != None {
+		t.Errorf("wrong roles, or %v", err)
+	}
+}
+
+func TestRenewalKeepsTheAuthorityAndPasswords(t *testing.T) {
+	dir := t.TempDir()
+	before, after := generate(t, dir), generate(t, dir)
+	if !before.authority.Equal(after.authority) || before.digests[Admin] != after.digests[Admin] {
+		t.Error("renewal has locked the other nodes out")
+	}
+	if before.certificate.Leaf.Equal(after.certificate.Leaf) {
+		t.Error("the certificate was not renewed")
+	}
+}
+
+func TestNodeRefusesToStartWithACertificateThatIsNotANodes(t *testing.T) {
+	dir := t.TempDir()
+	authority, err := ensureAuthority(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	generate(t, dir)
+	if err := issue(new(x509.Certificate), time.Hour, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadNode(dir); err == nil || !strings.Contains(err.Error(), nodeUnit) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+func initArgs(addrs ...string) []string {
+	return []string{"init", "--ensembles", "8", "--addr", strings.Join(addrs, ",")}
+}
+
+func TestInitFindsNodesThroughJoinListsInBothDirections(t *testing.T) {
+	t.Parallel()
+	at := spareAddrs(t)
+	background(t, serveArgs("seed", newData(t), at[0])...)
+	background(t, serveArgs("named", newData(t), at[1], "--join", at[0]+","+at[9])...)
+	background(t, serveArgs("waiter", newData(t), at[2], "--join", at[0])...)
+
+	var conn net.Conn
+	eventually(t, func() (err error) { conn, err = net.Dial("tcp", at[0]); return err })
+	defer conn.Close()
+	fmt.Fprint(conn, "SET seat sold\r\n")
+	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+		t.Errorf("a waiting node answered %q, %v", reply, err)
+	}
+
+	must(t, tutti(t, append(initArgs(at[1]), "--expect", "3")...))
+	if s := waitForNodes(t, 3, at[2]); s.Nodes[2].Peers != 8 {
+		t.Errorf("%+v is not a founder", s.Nodes[2])
+	}
+	wantError(t, tutti(t, initArgs(at[0])...), "already initialised")
+
+	// Nor may a new node found a second cluster beside the one in its --addr.
+	background(t, serveArgs("late", newData(t), at[3])...)
+	wantError(t, tutti(t, initArgs(at[3], at[0])...), "already initialised")
+}
+
+func TestOneOfRivalInitsWins(t *testing.T) {
+	t.Parallel()
+	c := devtest.Launch(t, devcluster.Config{})
+	var rivals sync.WaitGroup
+	errs := make([]error, 5)
+	for i, addr := range c.Addrs() {
+		rivals.Go(func() { errs[i] = tutti(t, initArgs(addr)...) })
+	}
+	rivals.Wait()
+	won := 0
+	for _, err := range errs {
+		if err == nil {
+			won++
+		}
+	}
+	if won != 1 {
+		t.Fatalf("%d inits succeeded: %v", won, errors.Join(errs...))
+	}
+	waitForNodes(t, 5, c.Addrs()...)
+}
+
+// stallInit starts an init through n0 that has one more founder, played by the test. It
+// returns when the real nodes are claimed. The last claim is granted when finish is called.
+func stallInit(t *testing.T, c *devcluster.Cluster) (finish func()) {
+	at, err := address.Parse(spareAddrs(t)[0])
+	must(t, err)
+	self := meta.Node{ID: math.MaxUint64, Name: "slow", ClientAddr: at.Client(), PeerAddr: at.Peer(), HTTPAddr: at.HTTP()}
+	granted, finish := context.WithCancel(t.Context())
+	mux := http.NewServeMux()
+	mux.Handle(helloPath, rpc.Post(func(context.Context, hello) (greeting, error) { return greeting{Node: self}, nil }))
+	mux.Handle(claimPath, rpc.Post(func(context.Context, claimRequest) (any, error) { <-granted.Done(); return nil, nil }))
+	l, err := net.Listen("tcp", at.Peer())
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	go http.Serve(l, mux)
+
+	background(t, initArgs(append(c.Addrs(), at.String())...)...)
+	for _, n := range c.Nodes() {
+		waitForIdentity(t, n, `"claim"`)
+	}
+	return finish
+}
+
+func waitForIdentity(t *testing.T, n *devcluster.Node, field string) {
+	t.Helper()
+	eventually(t, func() error {
+		if text, _ := os.ReadFile(filepath.Join(n.Data, identityFile)); !bytes.Contains(text, []byte(field)) {
+			return fmt.Errorf("the identity of %s has no %s: %s", n, field, text)
+		}
+		return nil
+	})
+}
+
+func TestInitThatDiesBeforeItsCommitIsAbandoned(t *testing.T) {
+	t.Parallel()
+	c := devtest.Launch(t, devcluster.Config{Nodes: 3})
+	stallInit(t, c)
+	nodes := c.Nodes()
+	devcluster.Kill(nodes...)
+	must(t, devcluster.StartAll(devtest.Context(t), nodes[1:]...))
+	// For all that these two know, n0 has committed.
+	wantError(t, tutti(t, initArgs(c.Addrs()...)...), "has claimed it")
+
+	must(t, nodes[0].Start(devtest.Context(t)))
+	must(t, tutti(t, initArgs(nodes[1].Addr)...))
+	waitForNodes(t, 3, c.Addrs()...)
+}
+
+func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
+	t.Parallel()
+	c := devtest.Launch(t, devcluster.Config{Nodes: 3})
+	finish, nodes := stallInit(t, c), c.Nodes()
+	devcluster.Kill(nodes[1:]...)
+	finish()
+	eventually(t, func() error { _, err := statusAt(t, nodes[0].Addr); return err })
+	nodes[0].Kill()
+
+	must(t, devcluster.StartAll(devtest.Context(t), nodes...))
+	wantError(t, tutti(t, initArgs(nodes[1].Addr)...), "already initialised")
+	must(t, tutti(t, "recover", "--lost", "slow", "--addr", nodes[0].Addr))
+	must(t, c.WaitServing(devtest.Context(t)))
+	for _, n := range nodes {
+		eventually(t, func() error { _, err := n.Views(t.Context()); return err })
+	}
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+)
+
+// The wiped node is a peer of the root, which cannot be elected until that node is known to
+// be lost; and it is the seed, so its own command line leads nowhere.
+func TestPowerCutWithTheSeedWiped(t *testing.T) {
+	t.Parallel()
+	at := spareAddrs(t)[:5]
+	var args [][]string
+	for i, name := range []string{"n0", "n1", "n2", "n3", "n4"} {
+		args = append(args, serveArgs(name, newData(t), at[i], "--join", at[0]))
+	}
+	var kills []func()
+	for _, a := range args {
+		kills = append(kills, background(t, a...))
+	}
+	must(t, tutti(t, initArgs(at...)...))
+	before := waitForNodes(t, 5, at...)
+	sellSeats(t, at...)
+
+	for _, kill := range kills {
+		kill()
+	}
+	must(t, os.RemoveAll(args[0][4]))
+	for _, a := range args {
+		background(t, a...)
+	}
+	after := waitForNodes(t, 5, at[0])
+	if n := after.Nodes[0]; after.Cluster != before.Cluster || n.ID == before.Nodes[0].ID || n.Peers != 8 {
+		t.Errorf("n0 is now %+v, in cluster %s", n, after.Cluster)
+	}
+	wantSeatsSold(t, at[0])
+}
+
+func TestANameBelongsToItsOwnerWhileThatLives(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 3})
+	sellSeats(t, c.Addrs()...)
+	owner, seed, elsewhere := c.Node("n2"), c.Node("n0").Addr, spareAddrs(t)[0]
+	wantRefusal(t, "belongs to a live node", serveArgs(owner.Name, newData(t), elsewhere, "--join", seed)...)
+	wantError(t, tutti(t, "recover", "--lost", owner.Name, "--addr", seed), "is running")
+
+	owner.Kill()
+	wantRefusal(t, "is the address of node n2", serveArgs("n9", newData(t), owner.Addr, "--join", seed)...)
+	background(t, serveArgs(owner.Name, newData(t), elsewhere, "--join", seed)...)
+	if n := waitForNodes(t, 3, elsewhere).Nodes[2]; n.Addr.String() != elsewhere || n.Peers == 0 {
+		t.Errorf("n2 is now %+v", n)
+	}
+	wantSeatsSold(t, elsewhere)
+	wantRefusal(t, "has been removed", owner.Argv()[1:]...)
+}
+
+func TestJoiningWaitsForTheSeedAndTakesOtherPorts(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 1})
+	seed, at := c.Node("n0"), spareAddrs(t)
+	port := func(i int) string { return strings.TrimPrefix(at[i], "127.0.0.1:") }
+	seed.Kill()
+	args := serveArgs("n1", newData(t), at[0], "--join", seed.Addr, "--peer-port", port(1), "--http-port", port(2))
+	kill := background(t, args...)
+	must(t, seed.Start(devtest.Context(t)))
+	waitForNodes(t, 2, at[0]+"/"+port(1)+"/"+port(2))
+
+	kill()
+	background(t, append(args, "--zone", "east")...)
+	eventually(t, func() error {
+		if s, err := statusAt(t, seed.Addr); err != nil || s.Nodes[1].Zone == "east" {
+			return err
+		}
+		return os.ErrNotExist
+	})
+}

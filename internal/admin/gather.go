@@ -24,11 +24,11 @@ const (
 
 // report is what one node knows first-hand.
 type report struct {
-	ID                                            quorum.NodeID
-	Version                                       string
-	Revision                                      meta.Revision
-	Confirmed, Leaving, ClockTrusted, DiskStalled bool
-	Lost                                          quorum.List
+	ID                                                  quorum.NodeID
+	Version                                             string
+	Revision                                            meta.Revision
+	Confirmed, Leaving, ClockTrusted, DiskStalled, Full bool
+	Lost                                                quorum.List
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
 	// followers. Those are the great majority, and are left out.
 	Leads     []lead
@@ -63,7 +63,7 @@ func (s *Server) report() *report {
 	status := n.Status()
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
-		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Lost: status.Lost,
+		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 	}
 	for _, p := range status.Peers {
 		switch {

@@ -52,14 +52,15 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func (m sink) protocol(n *node.Node) {
 	s, t := n.Stats(), n.Traffic()
-	m.counter("elections_total", "Elections that this node has won, handovers included.", s.Elections)
-	m.counter("handovers_total", "Leaderships that this node has handed over.", s.Handovers)
+	m.counter("elections_total", "Elections that this node has won, not counting handovers.", s.Elections)
+	m.counter("handovers_total", "Leaderships that have been handed over to this node.", s.Handovers)
 	m.counter("gossip_sent_bytes_total", "Bytes of gossip sent.", s.GossipSentBytes)
 	m.counter("lease_sent_bytes_total", "Bytes of heartbeats sent.", s.LeaseSentBytes)
 	m.counter("data_sent_bytes_total", "Bytes of ensembles' messages sent.", s.DataSentBytes)
 	m.counter("repair_bytes_total", "Bytes sent to bring peers up to date.", s.RepairBytes)
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
+	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
 	m.gauge("key_bytes", "Size of the keys and values held in memory.", float64(s.KeyBytes))
 	m.counter("transport_sent_bytes_total", "Bytes sent to other nodes.", t.SentBytes)
 	m.counter("transport_received_bytes_total", "Bytes received from other nodes.", t.ReceivedBytes)
@@ -83,6 +84,7 @@ func (m sink) peers(n *node.Node) {
 	m.gauge("ensembles_degraded", "Ensembles led by this node that have a peer down or catching up.", degraded)
 	m.gauge("neighbours_silent", "Neighbours that this node cannot hear.", float64(len(s.Silent)))
 	m.gauge("clock_trusted", "Whether the wall clock agrees with the neighbours'.", truth(s.ClockTrusted))
+	m.gauge("full", "Whether growth is refused, for want of memory or of disk space.", truth(s.Full))
 	m.gauge("disk_stalled", "Whether a sync is overdue.", truth(s.DiskStalled))
 }
 

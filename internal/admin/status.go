@@ -184,6 +184,7 @@ func (a *assessment) addNode(n *meta.Node) {
 		}
 	}
 	warn(r.Leaving, "stopping")
+	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
 	warn(!r.ClockTrusted, "clock disagrees with its neighbours'")
 	warn(!r.Confirmed, "metadata not confirmed by the root")

@@ -39,6 +39,7 @@ type identity struct {
 	// Cluster is set once the store holds that cluster's metadata. From then on, a store
 	// without it is damaged, not new.
 	Cluster meta.ClusterID `json:"cluster,omitzero,string"`
+	Removed bool           `json:"removed,omitzero"`
 }
 
 // dataDir is a data directory that this process has locked.
@@ -85,6 +86,8 @@ func (d *dataDir) load(name string, at address.Address) error {
 		return refusal("data directory %s has format %d, and this binary reads format %d: run the release that wrote it", d.path, d.Format, identityFormat)
 	case err != nil:
 		return d.damaged(err)
+	case d.Removed:
+		return d.removed()
 	case d.Name != name:
 		return refusal("data directory %s belongs to node %s, not %s: start it with --name %[2]s, or give %[3]s its own --data", d.path, d.Name, name)
 	case d.Address != at:

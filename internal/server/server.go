@@ -162,7 +162,7 @@ func (s *server) serve() error {
 		tasks.Go(s.watchRing)
 		select {
 		case err := <-s.member.Load().Failed():
-			s.fail(s.explain(err))
+			s.retire(err)
 		case <-s.ctx.Done():
 		}
 		tasks.Wait()
@@ -222,10 +222,25 @@ func (s *server) explain(err error) error {
 	switch {
 	case errors.Is(err, node.ErrNoCluster):
 		return s.dir.damaged(errors.New("its store has been emptied"))
+	case errors.Is(err, node.ErrRemoved):
+		return s.dir.removed()
 	case errors.Is(err, store.ErrCorrupt):
 		return s.dir.damaged(err)
 	}
 	return err
+}
+
+// retire ends the process of a node that has failed. One that has been removed remembers
+// it, since its own metadata may never say so.
+func (s *server) retire(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.explain(cause)
+	if id := s.dir.identity; errors.Is(cause, node.ErrRemoved) {
+		id.Removed = true
+		err = errors.Join(err, s.dir.save(id))
+	}
+	s.fail(err)
 }
 
 func (s *server) leave(m *member) {

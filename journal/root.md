@@ -1,0 +1,44 @@
+# The root's decisions
+
+**Problem.** Any process can die in the middle of a rebalance, the root's leader included, and no view may stay pending.
+
+**The plan is a target list in each ensemble's record.** A log of steps, or a plan in the leader's memory, would need its own
+recovery. With targets, the next step is a function of the committed records, so a new leader needs no hand-off. Cancelling
+is clearing targets: a joint view that is not a step towards its target is aborted. Overlapping requests are ordered by
+planning each from where the last will end. Timers live in memory, so a new leader only waits longer.
+
+**One peer per joint view,** and only if the members that stay are a live majority of the new list. A new peer is proven by
+a quorum, so without that the ensemble would stop until every member of the new list answered an election. The same test
+aborts a view under way. Dead members are replaced first.
+
+**Leaders hand over before they retire.** A step that drops the preferred leader names another, and an installed view waits
+up to two leases for the handover. Leaders are evened out at each ensemble's last step, not in one burst at the end.
+
+**A dead incoming peer** has its views aborted as soon as it is down (two leases after its neighbours report it, if the root
+cannot hear it either). Its targets are kept for twenty leases more, so that a restart resumes the plan; then the fleet is
+planned again without it.
+
+**Founding views cannot be aborted, and need every member.** No client is served under one, so the root replaces it by another
+founding view without the missing node; the list grows back when there is a spare. After data has been given up, it waits for
+a member that is merely down, which may hold the last copy. The root's own founding view does hold data, so it is finished as it
+is: the stable view has the same quorums, and one of them commits that very decision.
+
+**Healing** starts on one node every ten leases, and not at all while three or more nodes that hold peers, and a fifth of
+the fleet, are down: that is more likely a switch than the machines. A healed node stays active, and a rebalance refills it.
+
+**Throttle.** 512 joint views, and 32 copies onto a node. In the model (`go test ./internal/root -v -run 'Throttles|WholeFleet'`),
+200 nodes gaining 40 is 3,386 moves in 10 rounds of decide, copy and report; 5 gaining 5 is 10,240 moves in 65 rounds.
+
+**Cost under the node's lock,** at 1,000 nodes (`go test ./internal/root -run xx -bench . -benchtime 20x`):
+
+| Decision | 4,096 ensembles | 16,384 |
+|---|---|---|
+| nothing to do | 1.5 µs | 1.5 µs |
+| record one leader | 14 µs | 26 µs |
+| next steps, amid a rebalance | 0.27 ms | 0.75 ms |
+| a new leader's first | 1.3 ms | 2.3 ms |
+| plan a drain | 3.6 ms | 6.8 ms |
+| plan a rebalance onto 40 nodes | 14 ms | 18 ms |
+
+**Found by the property test** (`TestAnyHistoryEndsWell`, 20,000 histories once fixed): a node that held nothing could be
+drained although it was the only spare for a lost one, which then stayed in its lists for ever. Such a drain is now refused.

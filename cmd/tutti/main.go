@@ -53,6 +53,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		recoverCommand(),
 		preferCommand(),
 		setCommand(),
+		benchCommand(),
 		certsCommand(),
 		devCommand(),
 		versionCommand(),

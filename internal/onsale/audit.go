@@ -1,0 +1,75 @@
+package onsale
+
+import (
+	"context"
+	"time"
+)
+
+// Audit is the state of every seat after the sale. The checker judges these reads like any
+// others, so an acknowledged write that they miss is a wrong answer.
+type Audit struct {
+	Sold int `json:"sold"`
+	Held int `json:"held"`
+	Free int `json:"free"`
+	// Unread counts seats that could not be read in time. A sale with any has not passed.
+	Unread int `json:"unread"`
+	// Obstacle is the last reason why.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// auditor is one worker's part of the audit.
+type auditor struct {
+	Audit
+	rows claims
+}
+
+func (a *auditor) count(e *event, err error) {
+	if e.outcome != Done {
+		if a.rows.push(claim{block: e.block}, e.ended+int64(think)); err != nil {
+			a.Obstacle = err.Error()
+		}
+		return
+	}
+	for _, s := range e.seen {
+		a.Unread--
+		switch {
+		case s.id == 0:
+			a.Free++
+		case s.sold:
+			a.Sold++
+		default:
+			a.Held++
+		}
+	}
+}
+
+// planAudit gives a worker its share of the rows.
+func (w *worker) planAudit() {
+	for row := w.fans.worker; row < w.sale.venue.rows; row += w.sale.config.Workers {
+		w.audit.rows.push(claim{block: block{row: int32(row), count: rowSeats}}, 0)
+		w.audit.Unread += rowSeats
+	}
+}
+
+// runAudit reads the worker's rows, again if need be, until all are read or the context ends.
+func (w *worker) runAudit(ctx context.Context) {
+	const concurrency = 32
+	for ctx.Err() == nil {
+		room := w.await(ctx, concurrency)
+		w.mu.Lock()
+		now, unread := w.sale.now(), w.audit.Unread
+		for ; room > 0; room-- {
+			if row, ok := w.audit.rows.pop(now); ok {
+				w.prepare(Read, errand{auditing, row}, now, now)
+			}
+		}
+		w.mu.Unlock()
+		if unread == 0 {
+			return
+		}
+		if len(w.ops) == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		w.start()
+	}
+}

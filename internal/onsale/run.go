@@ -1,0 +1,192 @@
+package onsale
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+)
+
+// sale is what the workers of one copy share.
+type sale struct {
+	config     Config
+	venue      *venue
+	checker    *checker
+	bystanders []bool // by row; nil without Config.Apart
+	workers    []*worker
+	record     *recordWriter
+	origin     time.Time
+	originUnix int64
+	began      int64
+	report     Report
+}
+
+// now is the time of day when the sale was set up, advanced by the monotonic clock.
+func (s *sale) now() int64 { return s.originUnix + int64(time.Since(s.origin)) }
+
+// Run holds a sale, audits every seat and returns the report, whose Err says whether it passed.
+// Run's own error means that the sale could not be held, or that the context ended first.
+func Run(ctx context.Context, c Config) (*Report, error) {
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	s := newSale(c)
+	err := s.connect(ctx)
+	if err == nil {
+		err = s.run(ctx)
+	}
+	for _, w := range s.workers {
+		w.store.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range s.workers {
+		w.await(context.WithoutCancel(ctx), 1) // reads of an audit that ran out of time
+	}
+	return s.conclude()
+}
+
+func newSale(c Config) *sale {
+	c.Sale = cmp.Or(c.Sale, strings.ToLower(rand.Text()[:8]))
+	c.Workers = cmp.Or(c.Workers, c.chooseWorkers())
+	if c.Concurrency > 0 {
+		c.Workers = min(c.Workers, c.Concurrency)
+	}
+	s := &sale{config: c, venue: newVenue(&c), checker: newChecker(&c, c.Copy), origin: time.Now()}
+	s.originUnix = s.origin.UnixNano()
+	if c.Copies == 1 {
+		s.checker.copy = everyCopy
+	}
+	if c.Apart != nil {
+		for row := range int32(s.venue.rows) {
+			s.bystanders = append(s.bystanders, !c.Apart(s.venue.appendKeys(nil, block{row: row, count: 1})[0]))
+		}
+	}
+	if c.Record != nil {
+		s.record = newRecordWriter(c.Record)
+	}
+	return s
+}
+
+func (s *sale) connect(ctx context.Context) error {
+	c := &s.config
+	for i := range c.Workers {
+		store, err := c.Connect(ctx)
+		if err != nil {
+			return err
+		}
+		w := &worker{sale: s, store: store, room: make(chan struct{}, 1), fans: fans{
+			config: c, venue: s.venue, worker: i,
+			random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64())),
+			quota:  int(c.Occupancy * float64(c.Seats) / float64(c.Copies*c.Workers)),
+		}}
+		if s.record != nil {
+			w.recorder = s.record.recorder(i)
+		}
+		w.planAudit()
+		s.workers = append(s.workers, w)
+	}
+	return nil
+}
+
+func (s *sale) run(ctx context.Context) error {
+	c := &s.config
+	select {
+	case <-time.After(time.Until(c.StartAt)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	s.began = s.now()
+	errs := make([]error, c.Workers)
+	var selling sync.WaitGroup
+	for i, w := range s.workers {
+		selling.Go(func() {
+			if c.Concurrency > 0 {
+				w.closedLoop(ctx, (c.Concurrency+i)/c.Workers)
+			} else {
+				errs[i] = w.openLoop(ctx, s.began+int64(c.Tick)*int64(i)/int64(c.Workers))
+			}
+		})
+	}
+	s.watch(&selling)
+	s.report.Began, s.report.Ended = time.Unix(0, s.began).UTC(), time.Unix(0, s.now()).UTC()
+
+	// The audit must follow every answer, or it would prove nothing about the last writes.
+	for _, w := range s.workers {
+		w.await(ctx, 1)
+	}
+	auditCtx, cancel := context.WithTimeout(ctx, c.AuditWithin)
+	defer cancel()
+	var auditing sync.WaitGroup
+	for _, w := range s.workers {
+		auditing.Go(func() { w.runAudit(auditCtx) })
+	}
+	auditing.Wait()
+	return errors.Join(append(errs, ctx.Err())...)
+}
+
+// watch gathers the workers' figures once a second until they have stopped sending.
+func (s *sale) watch(selling *sync.WaitGroup) {
+	over := make(chan struct{})
+	go func() {
+		selling.Wait()
+		close(over)
+	}()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for last := s.began; ; {
+		select {
+		case <-over:
+			return
+		case <-ticker.C:
+		}
+		now, fresh := s.now(), s.gather()
+		if s.config.Progress != nil {
+			s.config.Progress(time.Duration(now-s.began), fresh.summarize(time.Duration(now-last)))
+		}
+		last = now
+	}
+}
+
+// gather moves the workers' figures into the report, and returns their sum.
+func (s *sale) gather() *Second {
+	var sum Second
+	for _, w := range s.workers {
+		w.mu.Lock()
+		seconds, failures := w.tally.take()
+		w.mu.Unlock()
+		for _, second := range seconds {
+			s.report.Timeline.add(second)
+			sum.add(second)
+		}
+		s.report.Failures.addAll(failures)
+	}
+	return &sum
+}
+
+func (s *sale) conclude() (*Report, error) {
+	s.gather()
+	r := s.report
+	r.Config, r.Copies, r.Verdict = s.config, []int{s.config.Copy}, s.checker.verdict
+	r.CrossChecked = s.config.Copies == 1
+	r.Summary = r.Between(r.Began, r.Ended.Add(time.Second))
+	for _, w := range s.workers {
+		a := w.audit.Audit
+		r.Audit.Sold, r.Audit.Held, r.Audit.Free = r.Audit.Sold+a.Sold, r.Audit.Held+a.Held, r.Audit.Free+a.Free
+		if r.Audit.Unread += a.Unread; a.Unread > 0 {
+			r.Audit.Obstacle = a.Obstacle
+		}
+	}
+	if s.record != nil {
+		if err := s.record.close(&r); err != nil {
+			return nil, fmt.Errorf("saving the record: %w", err)
+		}
+	}
+	return &r, nil
+}

@@ -1,0 +1,129 @@
+package onsale
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+)
+
+// Store is what a sale needs from the system under test.
+type Store interface {
+	// Start begins the operations without waiting, and keeps no hold on the slice. It calls each
+	// one's Finish exactly once, on any goroutine, within a bounded time.
+	Start(ops []*Op)
+	Close() error
+}
+
+// Kind is a kind of operation. Each is atomic over its keys.
+type Kind uint8
+
+const (
+	// Read fills Found.
+	Read Kind = iota
+	// Hold sets the keys to Value for TTL, if all are absent.
+	Hold
+	// Confirm sets the keys to Value for good, if all have the version Expect.
+	Confirm
+	// Release deletes the keys, if all have the version Expect.
+	Release
+)
+
+// Outcome is how an operation ended.
+type Outcome uint8
+
+const (
+	// Done means that a read was answered, or a write applied.
+	Done Outcome = iota
+	// Refused means that a write's condition did not hold.
+	Refused
+	// NotApplied means that the operation failed, had no effect and never will.
+	NotApplied
+	// Unknown means that a write applied or did not, and that any later read tells which.
+	Unknown
+	// Unsettled means that a write may apply even later, as after a stock client's timeout.
+	Unsettled
+)
+
+// Op is one operation on the keys of one row.
+type Op struct {
+	Kind   Kind
+	Keys   []string
+	Value  []byte
+	Expect uint64
+	TTL    time.Duration
+
+	// Version is set by a Hold or Confirm that is Done. Within a row, versions must only grow.
+	Version uint64
+	// Found is set by a Read that is Done, with an item for each key. It is used until Finish returns.
+	Found []client.Item
+
+	worker *worker
+	errand errand
+	due    int64
+	sent   int64
+	call   client.Call
+}
+
+// Finish reports the outcome, and the reason for a failure. The store must not touch op again.
+func (op *Op) Finish(o Outcome, err error) { op.worker.finish(op, o, err) }
+
+// Tutti returns a Config.Connect that reaches a cluster through the Go client.
+func Tutti(o client.Options) func(context.Context) (Store, error) {
+	return func(ctx context.Context) (Store, error) {
+		c, err := client.Dial(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+		return &tutti{client: c}, nil
+	}
+}
+
+type tutti struct {
+	client *client.Client
+	calls  []*client.Call
+	items  []client.Item
+}
+
+func (t *tutti) Close() error { return t.client.Close() }
+
+func (t *tutti) Start(ops []*Op) {
+	t.calls = t.calls[:0]
+	for _, op := range ops {
+		if op.call.Done == nil {
+			op.call.Done = op.answered
+		}
+		t.calls = append(t.calls, &op.call)
+		if op.Kind == Read {
+			op.call.Get(op.Keys...)
+			continue
+		}
+		t.items = t.items[:0]
+		for _, key := range op.Keys {
+			t.items = append(t.items, client.Item{Key: key, Value: op.Value, Version: client.Version(op.Expect)})
+		}
+		if op.Kind == Release {
+			op.call.CompareAndDelete(t.items...)
+		} else {
+			op.call.CompareAndSet(op.TTL, t.items...)
+		}
+	}
+	t.client.Start(t.calls...)
+}
+
+func (op *Op) answered(call *client.Call) {
+	op.Version, op.Found = uint64(call.Version), call.Items
+	switch err := call.Err; {
+	case err == nil:
+		op.Finish(Done, nil)
+	case errors.Is(err, client.ErrRefused):
+		op.Finish(Refused, nil)
+	case errors.Is(err, client.ErrNotApplied):
+		op.Finish(NotApplied, err)
+	case errors.Is(err, client.ErrUnknown):
+		op.Finish(Unknown, err)
+	default:
+		op.Finish(Unsettled, err)
+	}
+}

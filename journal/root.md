@@ -11,8 +11,8 @@ planning each from where the last will end. Timers live in memory, so a new lead
 a quorum, so without that the ensemble would stop until every member of the new list answered an election. The same test
 aborts a view under way. Dead members are replaced first.
 
-**Leaders hand over before they retire.** A step that drops the preferred leader names another, and an installed view waits
-up to two leases for the handover. Leaders are evened out at each ensemble's last step, not in one burst at the end.
+**Leaders hand over before they retire.** A step that drops the preferred leader names another. The root at first also held an
+installed view back for the handover (a5f38cc); that went, since a retiring leader with an heir does not report the install. Leaders are evened out at each ensemble's last step, not in one burst at the end.
 
 **A dead incoming peer** has its views aborted as soon as it is down (two leases after its neighbours report it, if the root
 cannot hear it either). Its targets are kept for twenty leases more, so that a restart resumes the plan; then the fleet is

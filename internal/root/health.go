@@ -81,7 +81,7 @@ func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
 	d.put(changed...)
 	if h.watching = sortedKeys(h.watches); len(h.watching) > 0 {
 		r.heal(d.State)
-		r.wake(r.now.Add(leases(d.State, listenEvery)))
+		r.due = r.now.Add(leases(d.State, listenEvery))
 	}
 }
 

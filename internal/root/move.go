@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -15,23 +14,10 @@ const (
 	DefaultMaxMoves = 512
 	// maxIncoming is how many ensembles one node may be copying at once.
 	maxIncoming = 32
-	// handoverWait is how long, in leases, a retiring leader is given to hand over.
-	handoverWait = 2
 )
-
-// hold is a report that a joint view is installed, kept until the view can finish.
-type hold struct {
-	version quorum.Version
-	until   mono.Time
-}
 
 // recordLeads records new leaders, and finishes the joint views that they report installed.
 func (r *Root) recordLeads(d *draft) {
-	for id, h := range r.held {
-		l := r.leads[id]
-		l.Installed = max(l.Installed, h.version)
-		r.leads[id] = l
-	}
 	var changed []meta.Record
 	for _, id := range sortedKeys(r.leads) {
 		e, l := d.Ensemble(id), r.leads[id]
@@ -42,11 +28,7 @@ func (r *Root) recordLeads(d *draft) {
 		if e.Leader.Less(l.Epoch) && d.Node(l.Epoch.Node) != nil {
 			next.Leader = l.Epoch
 		}
-		installed := e.View.Joint() && l.Installed == e.View.Version
-		if !installed || !e.View.Founding() && !onCourse(e) {
-			delete(r.held, id)
-		} else if !r.awaitsHandover(d.State, &next) {
-			delete(r.held, id)
+		if e.View.Joint() && l.Installed == e.View.Version && (e.View.Founding() || onCourse(e)) {
 			finish(&next)
 			r.mustMove, r.mustEven = true, true
 			// A founding view cannot have a target, so it may be owed one now.
@@ -58,18 +40,6 @@ func (r *Root) recordLeads(d *draft) {
 	}
 	clear(r.leads)
 	d.put(changed...)
-}
-
-// awaitsHandover reports whether to put off finishing an installed view. Retiring a
-// leader costs an election, whereas its handing over first costs clients almost nothing.
-func (r *Root) awaitsHandover(s *meta.State, e *meta.Ensemble) bool {
-	if e.View.New.Has(e.Leader.Node) {
-		return false
-	}
-	if r.held[e.ID].version != e.View.Version {
-		r.held[e.ID] = hold{e.View.Version, r.now.Add(leases(s, handoverWait))}
-	}
-	return r.wake(r.held[e.ID].until)
 }
 
 func finish(e *meta.Ensemble) {

@@ -47,8 +47,6 @@ type Root struct {
 	leads  map[quorum.EnsembleID]meta.Lead
 	lost   map[quorum.NodeID]bool
 	health health
-	// held is the installed joint views that wait for a retiring leader to hand over.
-	held map[quorum.EnsembleID]hold
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
 	mustPlan, mustMove, mustEven bool
@@ -58,7 +56,7 @@ type Root struct {
 func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true,
-		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, held: map[quorum.EnsembleID]hold{},
+		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{},
 	}
 }
 
@@ -161,14 +159,6 @@ func (r *Root) answer(err error) {
 	for _, done := range waiting {
 		done(err)
 	}
-}
-
-// wake asks for a decision at the given time, and reports whether that is still to come.
-func (r *Root) wake(at mono.Time) bool {
-	if at > r.now {
-		r.due = min(r.due, at)
-	}
-	return at > r.now
 }
 
 // runCommands applies the queued commands in order, each to the result of the last.

@@ -121,18 +121,6 @@ func TestResumesWhenTheIncomingPeerRestarts(t *testing.T) {
 	m.checkEven()
 }
 
-func TestWaitsForARetiringLeaderButNotForEver(t *testing.T) {
-	m := settledModel(t, 6, 1, 12)
-	m.stubborn = true
-	m.must(Drain(name(0)))
-	if m.run(lease); m.load(0).Leaders == 0 || m.load(0).Peers != m.load(0).Leaders {
-		t.Fatalf("it should have left just the ensembles that it does not lead: %+v", m.load(0))
-	}
-	if m.run(2 * lease); m.load(0).Peers > 0 {
-		t.Fatal("a leader that does not hand over held up the drain")
-	}
-}
-
 func TestCancelAndUndrain(t *testing.T) {
 	m := settledModel(t, 5, 1, 512)
 	m.join(5, 10)

@@ -86,15 +86,21 @@ func (c *conn) commandKeys(args command.Args) *wire.Error {
 // info serves INFO, with the fields that stock clients look for.
 func (c *conn) info(args command.Args) *wire.Error {
 	s := c.server
-	s.mu.Lock()
-	connections, accepted, rejected := len(s.conns), s.past.Accepted, s.past.Rejected
-	s.mu.Unlock()
+	stats := s.recentStats()
+	var commands, errors uint64
+	for _, h := range stats.Commands {
+		commands += h.Count()
+	}
+	for _, n := range stats.Errors {
+		errors += n
+	}
 	sections := [][]any{
 		{"Server", "redis_version", redisVersion, "tutti_version", s.Version, "redis_mode", "cluster",
 			"process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.started).Seconds())},
-		{"Clients", "connected_clients", connections, "maxclients", s.MaxConnections},
+		{"Clients", "connected_clients", stats.Connections, "maxclients", s.MaxConnections},
 		{"Persistence", "loading", 0},
-		{"Stats", "total_connections_received", accepted, "rejected_connections", rejected},
+		{"Stats", "total_connections_received", stats.Accepted, "rejected_connections", stats.Rejected,
+			"total_commands_processed", commands, "total_error_replies", errors},
 		{"Replication", "role", "master", "connected_slaves", 0, "master_repl_offset", 0},
 		{"Cluster", "cluster_enabled", 1},
 	}

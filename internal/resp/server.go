@@ -68,10 +68,12 @@ type Server struct {
 	closing  atomic.Bool
 	running  sync.WaitGroup
 
-	mu        sync.Mutex
-	listeners []net.Listener
-	conns     map[*conn]struct{}
-	past      Stats // of everything but the open connections
+	mu          sync.Mutex
+	listeners   []net.Listener
+	conns       map[*conn]struct{}
+	past        Stats // of everything but the open connections
+	recent      Stats
+	recentUntil time.Time
 }
 
 // NewServer returns a server that is ready to Serve.

@@ -67,6 +67,22 @@ func (h Histogram) Count() (n uint64) {
 func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.sumStats()
+}
+
+// recentStats is Stats for INFO, which some clients send on every new connection. A sum is
+// reused for a hundred times as long as it took, so a storm of connections cannot make it costly.
+func (s *Server) recentStats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if began := time.Now(); began.After(s.recentUntil) {
+		s.recent = s.sumStats()
+		s.recentUntil = began.Add(min(100*time.Since(began), time.Second))
+	}
+	return s.recent
+}
+
+func (s *Server) sumStats() Stats {
 	stats := s.past
 	stats.Connections, stats.BufferBytes = len(s.conns), s.budget.lent.Load()
 	for c := range s.conns {

@@ -1,0 +1,217 @@
+//go:build clients
+
+package clients
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+var seeds = flag.Int("seeds", 20, "how many random sequences TestSameRepliesAsRedis sends")
+
+// TestSameRepliesAsRedis sends the same random pipelines to Tutti and to a real Redis cluster
+// of one node, and compares every reply, down to the text of errors.
+func TestSameRepliesAsRedis(t *testing.T) {
+	tuttiAddr := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0]
+	redisAddr := startRedis(t)
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			tutti, redis := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
+			for _, c := range []rawConn{tutti, redis} {
+				c.do(t, "HELLO", strconv.Itoa(2+seed%2))
+			}
+			g := newGenerator(seed)
+			var history [][]string
+			for len(history) < 2000 {
+				pipeline := g.pipeline()
+				history = append(history, pipeline...)
+				if i, problem := compare(t, tutti, redis, pipeline); i >= 0 {
+					end := len(history) - len(pipeline) + i + 1
+					t.Fatalf("%s\nafter %q", problem, history[max(end-25, 0):end])
+				}
+			}
+			for _, c := range []rawConn{tutti, redis} {
+				c.do(t, "RESET")
+				c.do(t, append([]string{"MGET"}, g.keys...)...) // Redis counts an expired key until it is read.
+			}
+			if a, b := contents(t, tutti), contents(t, redis); !slices.Equal(a, b) {
+				t.Errorf("Tutti has %v, and Redis %v", a, b)
+			}
+		})
+	}
+}
+
+func startRedis(t *testing.T) string {
+	ports, err := devcluster.ReservePorts()
+	devtest.Must(t, err)
+	t.Cleanup(ports.Release)
+	cmd := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(ports.First),
+		"--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(ports.First+1), "--save", "", "--dir", t.TempDir())
+	devtest.Must(t, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+	addr := fmt.Sprint("127.0.0.1:", ports.First)
+	devtest.Must(t, devcluster.Until(devtest.Context(t), 100*time.Millisecond, func() error {
+		cli := exec.Command("redis-cli", endpoint(addr)...)
+		cli.Stdin = strings.NewReader("CLUSTER ADDSLOTSRANGE 0 16383\nCLUSTER INFO\n")
+		if out, _ := cli.CombinedOutput(); !strings.Contains(string(out), "cluster_state:ok") {
+			return errors.New(string(out))
+		}
+		return nil
+	}))
+	return addr
+}
+
+// compare returns the first command of a pipeline whose replies differ, or -1.
+func compare(t *testing.T, tutti, redis rawConn, pipeline [][]string) (int, string) {
+	var requests []byte
+	for _, words := range pipeline {
+		requests = append(requests, encode(words...)...)
+	}
+	tutti.Write(requests)
+	redis.Write(requests)
+	for i, words := range pipeline {
+		if a, b := tutti.reply(t), redis.reply(t); !slices.EqualFunc(a, b, sameElement) {
+			return i, fmt.Sprintf("%q: Tutti says %v, and Redis %v", words, a, b)
+		}
+	}
+	return -1, ""
+}
+
+// sameElement lets two remaining lifetimes differ by the few seconds that a test may stall.
+// No other integer in the test comes near their range.
+func sameElement(a, b string) bool {
+	x, _ := strconv.ParseInt(strings.TrimPrefix(a, ":"), 10, 64)
+	y, _ := strconv.ParseInt(strings.TrimPrefix(b, ":"), 10, 64)
+	gap := max(x-y, y-x)
+	for _, second := range []int64{1, 1000} {
+		if shortestLife/2*second < min(x, y) && max(x, y) < 2*longestLife*second {
+			return gap <= 5*second
+		}
+	}
+	return a == b
+}
+
+// contents returns the replies to DBSIZE and to whole scans.
+func contents(t *testing.T, c rawConn) []string {
+	found := c.do(t, "DBSIZE")
+	for _, pattern := range []string{"*", "{?}:*[0-3]", "*[^1]}:*"} {
+		for cursor := "0"; ; {
+			reply := c.do(t, "SCAN", cursor, "MATCH", pattern, "COUNT", "5")
+			found = append(found, reply[3:]...)
+			if cursor, _ = strconv.Unquote(reply[1][1:]); cursor == "0" {
+				break
+			}
+		}
+		slices.Sort(found)
+	}
+	return found
+}
+
+// Lifetimes, in seconds, are far longer than the test, so the two clocks cannot matter.
+const shortestLife, longestLife = 100_000, 1_000_000
+
+// forms lists what Tutti and Redis 7 both have. K is a key, V a value, N a number, S and M a
+// lifetime in seconds and milliseconds, SA and MA the same as a time of day; O is any option of
+// SET and E any of EXPIRE.
+var forms = strings.Split(`GET K,MGET K K K,EXISTS K K,STRLEN K,TYPE K,TTL K,PTTL K,
+SET K V,SET K V O,SET K V O O,SET K V O O O,SETNX K V,SETEX K S V,PSETEX K M V,GETSET K V,
+MSET K V K V,MSETNX K V K V,DEL K K,UNLINK K,GETDEL K,PERSIST K,
+EXPIRE K S,EXPIRE K S E,PEXPIRE K M E,PEXPIRE K M E E,EXPIREAT K SA E,PEXPIREAT K MA,
+INCR K,DECR K,INCRBY K N,DECRBY K N,PING,ECHO V,
+WATCH K,WATCH K K,UNWATCH,MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD`, ",")
+
+type generator struct {
+	*rand.Rand
+	keys []string
+}
+
+func newGenerator(seed int) *generator {
+	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+	// Deleting a key spoils a WATCH on absent keys of its class, which Redis does not do. So
+	// the keys come from different classes.
+	var classes kv.Erasures
+	for i := 0; len(g.keys) < 4; i++ {
+		key := fmt.Sprintf("{%d}:%d", seed, i)
+		if used := classes.Of([]byte(key)); *used == 0 {
+			*used, g.keys = 1, append(g.keys, key)
+		}
+	}
+	return g
+}
+
+func (g *generator) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
+
+func (g *generator) pipeline() (commands [][]string) {
+	for range 1 + g.IntN(20) {
+		words := g.expand(g.pick(forms...))
+		switch last := len(words) - 1; g.IntN(40) {
+		case 0:
+			words[0] = strings.ToLower(words[0])
+		case 1:
+			words = words[:max(last, 1)]
+		case 2:
+			// Redis words an EXEC with arguments differently, and ends the transaction.
+			if words[0] != "EXEC" {
+				words = append(words, g.pick(g.keys...))
+			}
+		case 3:
+			words = []string{g.pick("MGET", "DEL"), g.pick(g.keys...), "elsewhere"}
+		}
+		commands = append(commands, words)
+	}
+	return commands
+}
+
+func (g *generator) expand(form string) (words []string) {
+	for _, word := range strings.Fields(form) {
+		switch word {
+		case "K":
+			word = g.pick(g.keys...)
+		case "V":
+			word = g.pick("", "ann", "a\r\nb", strings.Repeat("long", 100), g.number())
+		case "N":
+			word = g.number()
+		case "S", "M", "SA", "MA":
+			word = g.lifetime(word)
+		case "E":
+			word = g.pick("NX", "XX", "GT", "LT", "gt", "soon")
+		case "O":
+			words = append(words, g.expand(g.pick("NX", "XX", "GET", "get", "KEEPTTL", "EX S", "PX M", "EXAT SA", "PXAT MA"))...)
+			continue
+		}
+		words = append(words, word)
+	}
+	return words
+}
+
+func (g *generator) number() string {
+	return g.pick("0", "1", "-1", "7", "-20", "01", "+1", "1.5", " 1", "9223372036854775807", "-9223372036854775808", "9223372036854775808")
+}
+
+func (g *generator) lifetime(kind string) string {
+	if g.IntN(8) == 0 {
+		return g.pick("0", "-1", "x", "", "9223372036854775808")
+	}
+	// No two lifetimes are so close that GT and LT could depend on timing, except by a chance
+	// of about one in a million.
+	seconds := int64(shortestLife + g.IntN(longestLife-shortestLife))
+	if strings.HasSuffix(kind, "A") {
+		seconds += time.Now().Unix()
+	}
+	if kind[0] == 'M' {
+		seconds *= 1000
+	}
+	return strconv.FormatInt(seconds, 10)
+}

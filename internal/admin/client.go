@@ -75,6 +75,11 @@ func (c *Client) MarkLost(ctx context.Context, node string) error {
 	return retry(ctx, func() error { return c.call(ctx, lostPath, lostRequest{node}, nil) })
 }
 
+// RefoundRoot founds the root again from its survivors, if it has lost most of its disks.
+func (c *Client) RefoundRoot(ctx context.Context) error {
+	return retry(ctx, func() error { return c.call(ctx, refoundPath, struct{}{}, nil) })
+}
+
 // Plan returns what remains of the plan. It keeps trying until ctx ends.
 func (c *Client) Plan(ctx context.Context) (*Plan, error) { return c.plan(ctx, planPath, nil) }
 

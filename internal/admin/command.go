@@ -151,6 +151,11 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 		summary, err := root.DryRun(state, c.forRoot())
 		return planOf(state, summary), final(err)
 	}
+	if c.Verb == AcceptLoss {
+		if err := s.awaitLostRecorded(ctx); err != nil {
+			return nil, err
+		}
+	}
 	state, err := s.petition(ctx, petition{Command: c})
 	if err != nil {
 		return nil, err
@@ -222,25 +227,4 @@ func final(err error) error {
 		return err
 	}
 	return rpc.Refuse("%v", err)
-}
-
-// lostRequest names a node whose disk is gone for good.
-type lostRequest struct {
-	Node string `json:"node"`
-}
-
-func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error) {
-	n := s.node.Load()
-	state := n.Meta()
-	owner := Owner(state, req.Node)
-	if owner == nil {
-		// A name that is already lost or removed is as good as done.
-		_, err := root.Remove(req.Node)(state)
-		return struct{}{}, final(err)
-	}
-	if s.ask(ctx, owner, reportTimeout) != nil {
-		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)
-	}
-	s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
-	return struct{}{}, n.MarkLost(ctx, owner.ID)
 }

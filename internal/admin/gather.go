@@ -88,7 +88,7 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 		return nil, r.Context().Err()
 	}
 	reports := s.gather(r.Context())
-	status := assess(s.node.Load().Meta(), reports)
+	status := assess(s.node.Load().Meta(), reports).Status
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}

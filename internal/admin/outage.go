@@ -83,7 +83,7 @@ func majorityOfEach(v quorum.View, nodes quorum.List) bool {
 func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) {
 	waitingFor := names(a.state, nodes)
 	slices.Sort(waitingFor)
-	why, remedy := explain(reason, waitingFor, id == quorum.Root)
+	why, remedy := explain(reason, waitingFor)
 	o := a.outages[why+remedy]
 	if o == nil {
 		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy}
@@ -93,7 +93,7 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 	o.Ensembles = append(o.Ensembles, id)
 }
 
-func explain(reason Reason, nodes []string, root bool) (why, remedy string) {
+func explain(reason Reason, nodes []string) (why, remedy string) {
 	who, which := strings.Join(nodes, ", "), "NODE"
 	if len(nodes) == 1 {
 		which = who
@@ -110,8 +110,6 @@ func explain(reason Reason, nodes []string, root bool) (why, remedy string) {
 		return "waiting for " + who + ": most peers have restarted, and none can tell whether its disk is old until all have answered", startOrRecover
 	case reason == NoMajority:
 		return "waiting for " + who + ": no majority of the peers is up", startOrRecover
-	case reason == DataLost && root:
-		return "the disks of " + who + " are lost, and with them a majority of the root", "Views can no longer change. Copy the data that is still served into a new cluster, or restore a backup."
 	case reason == DataLost:
 		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer", "To go on from what survives: tutti recover --accept-data-loss"
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/address"
@@ -28,12 +29,14 @@ const (
 	planPath    = "/v1/plan"
 	initPath    = "/v1/init"
 	commandPath = "/v1/command"
+	refoundPath = "/v1/refound-root"
 	lostPath    = "/v1/lost"
 )
 
 // The paths that members call on each other's peer ports.
 const (
 	peerReportPath  = "/member/v1/report"
+	peerRefoundPath = "/member/v1/refound-root"
 	peerCommandPath = "/member/v1/command"
 )
 
@@ -62,7 +65,8 @@ type Server struct {
 	front   *resp.Server // set before node
 	leaving atomic.Bool
 	// gathering bounds how many requests for status call every node at once.
-	gathering chan struct{}
+	gathering  chan struct{}
+	refounding sync.Mutex
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
@@ -89,6 +93,7 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+initPath, auth.Admin, rpc.Post(s.cfg.Init))
 	handle("POST "+commandPath, auth.Admin, s.asMember(rpc.Post(s.command)))
 	handle("POST "+lostPath, auth.Admin, s.asMember(rpc.Post(s.markLost)))
+	handle("POST "+refoundPath, auth.Admin, s.asMember(rpc.Post(s.refoundRoot)))
 	if s.cfg.Pprof {
 		handle("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
@@ -102,6 +107,7 @@ func (s *Server) PeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+peerReportPath, rpc.Get(func(*http.Request) (*report, error) { return s.report(), nil }))
 	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
+	mux.Handle("POST "+peerRefoundPath, rpc.Post(s.refoundRoot))
 	return s.asMember(mux)
 }
 

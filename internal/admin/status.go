@@ -113,9 +113,9 @@ type peer struct {
 	node     quorum.NodeID
 }
 
-func assess(state *meta.State, reports map[quorum.NodeID]*report) *Status {
+func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	c := state.Cluster
-	a := assessment{
+	a := &assessment{
 		Status: &Status{
 			Cluster: c.ID.String(), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
 			Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
@@ -141,7 +141,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *Status {
 	})
 	slices.SortFunc(a.Elections, func(e, f Election) int { return f.At.Compare(e.At) })
 	a.Elections = a.Elections[:min(len(a.Elections), recentElections)]
-	return a.Status
+	return a
 }
 
 func (a *assessment) index(r *report) {

@@ -43,7 +43,7 @@ func assessAfter(change func(scene)) *Status {
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
 	change(s)
 	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
-	return assess(state, s.reports)
+	return assess(state, s.reports).Status
 }
 
 func TestHealthyMeansCaughtUpAndSettled(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
@@ -217,10 +218,6 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 	if err != nil {
 		return err
 	}
-	if status.RootLeader == "" {
-		o.printOutages(status)
-		return errors.New("only the root can give data up, and it is not serving")
-	}
 	var ids []quorum.EnsembleID
 	for _, outage := range status.Unavailable {
 		if outage.Reason == admin.DataLost {
@@ -234,6 +231,14 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 	if !confirmed {
 		return errors.New("nothing has changed; to accept this, run the command again with --yes")
 	}
+	if slices.Contains(ids, quorum.Root) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := o.Client.RefoundRoot(ctx); err != nil {
+			return err
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id quorum.EnsembleID) bool { return id == quorum.Root })
 	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids}); err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func (o Operator) printOutages(s *admin.Status) {
 func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
 	var ranges []string
 	for _, e := range s.Details {
-		if slices.Contains(ids, e.ID) {
+		if e.ID != quorum.Root && slices.Contains(ids, e.ID) {
 			ranges = append(ranges, slots(e.View))
 		}
 	}
@@ -156,7 +156,12 @@ if it has none. Any acknowledged write to these slots may be lost: a sold seat m
 and a released one as held. Versions handed out before are never used again.
 
 Slots: %s
-`, count(len(ids), "ensemble"), strings.Join(ranges, " "))
+`, count(len(ranges), "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
+	if slices.Contains(ids, quorum.Root) {
+		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
+hold. That is safe only if the lost nodes never run again from their old data directories.
+`)
+	}
 }
 
 func (o Operator) printPlan(p *admin.Plan) {

@@ -16,9 +16,9 @@ import (
 
 // listeners are a node's three ports. The peer port carries both peers and calls.
 type listeners struct {
-	clients, peers *gate
-	calls, http    net.Listener
-	ports          []net.Listener
+	clients            *gate
+	peers, calls, http net.Listener
+	ports              []net.Listener
 }
 
 func listen(at address.Address, credentials auth.Node) (*listeners, error) {
@@ -41,9 +41,8 @@ func listen(at address.Address, credentials auth.Node) (*listeners, error) {
 		}
 		l.ports = append(l.ports, socket)
 	}
-	peers, calls := transport.Split(l.ports[1])
-	l.clients, l.peers = newGate(l.ports[0], refuseClient), newGate(peers, func(net.Conn) {})
-	l.calls, l.http = calls, l.ports[2]
+	l.clients, l.http = newGate(l.ports[0]), l.ports[2]
+	l.peers, l.calls = transport.Split(l.ports[1])
 	return l, nil
 }
 
@@ -51,15 +50,12 @@ func (l *listeners) close() {
 	for _, port := range l.ports {
 		port.Close()
 	}
-	if l.clients != nil {
-		l.clients.Close()
-		l.peers.Close()
-	}
 }
 
 // refuseClient answers a client's first command, and then waits for the client to hang up,
 // since closing a socket with input unread could discard the answer.
 func refuseClient(c net.Conn) {
+	defer c.Close()
 	_ = c.SetDeadline(time.Now().Add(time.Second))
 	if _, err := c.Read(make([]byte, 1)); err != nil {
 		return
@@ -70,7 +66,7 @@ func refuseClient(c net.Conn) {
 	}
 }
 
-// A gate is a listener that turns connections away until it is opened.
+// A gate is a listener that turns clients away until it is opened.
 type gate struct {
 	net.Listener
 	opened atomic.Bool
@@ -78,7 +74,7 @@ type gate struct {
 	first chan net.Conn
 }
 
-func newGate(l net.Listener, refuse func(net.Conn)) *gate {
+func newGate(l net.Listener) *gate {
 	g := &gate{Listener: l, first: make(chan net.Conn, 1)}
 	go func() {
 		defer close(g.first)
@@ -92,10 +88,7 @@ func newGate(l net.Listener, refuse func(net.Conn)) *gate {
 				g.first <- c
 				return
 			default:
-				go func() {
-					defer c.Close()
-					refuse(c)
-				}()
+				go refuseClient(c)
 			}
 		}
 	}()

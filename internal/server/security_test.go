@@ -158,6 +158,7 @@ func (s secured) testHTTP(t *testing.T) {
 		{"/v1/plan", nil, auth.Read},
 		{"/debug/pprof/", nil, auth.Admin},
 		{"/v1/init", admin.InitRequest{}, auth.Admin},
+		{"/v1/refound-root", struct{}{}, auth.Admin},
 		{"/v1/lost", map[string]string{"node": "nobody"}, auth.Admin},
 		{"/v1/command", admin.Command{Verb: admin.Drain, Node: "nobody"}, auth.Admin},
 	} {

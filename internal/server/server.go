@@ -189,7 +189,7 @@ func (s *server) start(given meta.Delta) error {
 	m := &member{Node: n, front: s.newFront(n)}
 	s.member.Store(m)
 	s.admin.Attach(n, m.front)
-	go n.ServePeers(s.listeners.peers.open())
+	go n.ServePeers(s.listeners.peers)
 	go m.front.Serve(s.listeners.clients.open())
 	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", s.dir.Cluster, "version", s.Version)
 	return nil

@@ -1,0 +1,25 @@
+# UNTESTED: this image has never been built or run.
+#
+#   docker build -f deploy/Dockerfile -t tutti .
+#   docker run --network host -v tutti:/var/lib/tutti -v /etc/tutti/credentials:/credentials:ro \
+#       --env-file deploy/tutti.env tutti serve --credentials /credentials
+#
+# The credentials must be readable by user 65532.
+
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /tutti ./cmd/tutti && mkdir /state
+
+FROM scratch
+COPY --from=build /tutti /tutti
+COPY --from=build --chown=65532:65532 /state /var/lib/tutti
+USER 65532:65532
+ENV TUTTI_DATA=/var/lib/tutti/data
+VOLUME /var/lib/tutti
+# Clients, peers, HTTP.
+EXPOSE 7379 7380 7381
+ENTRYPOINT ["/tutti"]
+CMD ["serve"]

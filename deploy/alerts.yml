@@ -1,0 +1,91 @@
+# Prometheus alert rules. They assume that every node is scraped, under job="tutti".
+groups:
+  - name: tutti
+    rules:
+      - alert: TuttiEnsemblesUnavailable
+        expr: max(tutti_ensembles_leaderless) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Some ensembles have no leader, or a node is cut off from its leaders.
+          action: Run "tutti status". It says for whom they wait, and what to do.
+
+      - alert: TuttiRequestsFailing
+        expr: sum(rate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[1m])) > 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Clients are getting TIMEOUT or CLUSTERDOWN.
+          action: Run "tutti status", and look for a slow disk or a cut in the network.
+
+      - alert: TuttiRefusingGrowth
+        expr: tutti_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is out of memory or disk, and refuses new keys."
+          action: Delete keys, raise --memory-limit, free disk space, or add nodes and rebalance.
+
+      - alert: TuttiDiskStalled
+        expr: tutti_disk_stalled == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has stopped finishing syncs."
+          action: Its ensembles go on without it. Repair or replace the machine.
+
+      - alert: TuttiSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(tutti_command_duration_seconds_bucket{kind="write"}[1m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The slowest 1% of writes take over 50 ms.
+          action: Look for a slow disk, a saturated CPU, or a rebalance that needs --max-moves.
+
+      - alert: TuttiNodeDown
+        expr: up{job="tutti"} == 0 or tutti_member == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or has not joined its cluster."
+          action: Read its log and start it. If it is gone for good, run "tutti recover --lost NODE".
+
+      - alert: TuttiEnsemblesDegraded
+        expr: sum(tutti_ensembles_degraded) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ensembles have long been short of a peer."
+          action: Healing is off, or has no spare node to use. Run "tutti status".
+
+      - alert: TuttiElectionsRepeating
+        expr: sum(increase(tutti_elections_total[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Leaders keep losing their leases.
+          action: Look for a node that pauses, or a link that loses packets.
+
+      - alert: TuttiClockDisagrees
+        expr: tutti_clock_trusted == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} disagrees with its neighbours', so it leads nothing."
+          action: Repair its time synchronisation.
+
+      - alert: TuttiNearlyFull
+        expr: >
+          (tutti_key_bytes > 0.8 * tutti_memory_limit_bytes and tutti_memory_limit_bytes > 0)
+          or tutti_disk_free_bytes < tutti_disk_reserve_bytes + tutti_disk_used_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of memory or disk."
+          action: Add room, or add nodes and rebalance.
+
+      - alert: TuttiCertificateExpiring
+        expr: tutti_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+          action: Run "tutti certs" again where ca.key is kept, copy the result, and restart node by node.

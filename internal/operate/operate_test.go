@@ -1,0 +1,242 @@
+package operate_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+var must = devtest.Must
+
+// cluster is real processes, driven through the command line.
+type cluster struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func start(t *testing.T, cfg devcluster.Config) cluster {
+	t.Parallel()
+	return cluster{devtest.Start(t, cfg), t}
+}
+
+// succeeds runs a command line, which must print the phrase.
+func (c cluster) succeeds(line, phrase string) {
+	c.t.Helper()
+	if out, err := c.Admin(devtest.Context(c.t), strings.Fields(line)...); err != nil || !strings.Contains(out, phrase) {
+		c.t.Fatalf("tutti %s: want %q, got %v:\n%s", line, phrase, err, out)
+	}
+}
+
+// fails runs a command line until it fails with the phrase.
+func (c cluster) fails(line, phrase string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if out, err := c.Admin(devtest.Context(c.t), strings.Fields(line)...); err == nil || !strings.Contains(err.Error(), phrase) {
+			return fmt.Errorf("tutti %s: want a failure with %q, got %v:\n%s", line, phrase, err, out)
+		}
+		return nil
+	})
+}
+
+func (c cluster) eventually(try func() error) {
+	c.t.Helper()
+	must(c.t, devcluster.Until(devtest.Context(c.t), 50*time.Millisecond, try))
+}
+
+// load waits for health, and returns the peers and the leaders of each node.
+func (c cluster) load() (peers, leads []int) {
+	c.t.Helper()
+	out, err := c.Admin(devtest.Context(c.t), "status", "--json", "--healthy", "--wait", devtest.Patience.String())
+	must(c.t, err)
+	var s admin.Status
+	must(c.t, json.Unmarshal([]byte(out), &s))
+	for _, n := range s.Nodes {
+		peers, leads = append(peers, n.Peers), append(leads, n.Leads)
+	}
+	return peers, leads
+}
+
+func (c cluster) wantPeers(want ...int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if peers, _ := c.load(); !slices.Equal(peers, want) {
+			return fmt.Errorf("the nodes have %v peers, want %v", peers, want)
+		}
+		return nil
+	})
+}
+
+func (c cluster) dial() *client.Client {
+	cl, err := client.Dial(devtest.Context(c.t), client.Options{Addrs: c.Addrs()})
+	must(c.t, err)
+	c.t.Cleanup(func() { cl.Close() })
+	return cl
+}
+
+func (c cluster) sell(seat string) client.Version {
+	c.t.Helper()
+	version, err := c.dial().CompareAndSet(devtest.Context(c.t), 0, client.Item{Key: seat, Value: []byte("sold")})
+	must(c.t, err)
+	return version
+}
+
+func (c cluster) wantSold(seat string, version client.Version) {
+	c.t.Helper()
+	if item, err := c.dial().Get(devtest.Context(c.t), seat); err != nil || item.Version != version {
+		c.t.Fatalf("%s has version %d, want %d: %v", seat, item.Version, version, err)
+	}
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3})
+	sold := c.sell("seat")
+	c.fails("drain n0", "join another node first")
+	c.fails("remove n9", "no such node")
+	_, err := c.Add(devtest.Context(t), 1)
+	must(t, err)
+	c.wantPeers(32, 32, 32, 0)
+
+	c.succeeds("rebalance --dry-run", "0 -> 24")
+	c.succeeds("status --healthy", "to use them: tutti rebalance")
+	c.succeeds("rebalance --max-moves 1", "Started")
+	c.succeeds("rebalance --cancel --wait", "Done")
+	c.succeeds("rebalance --wait", "")
+	if peers, leads := c.load(); slices.Max(peers) != 24 || slices.Max(leads) != 8 {
+		t.Fatalf("peers %v and leaders %v after a rebalance", peers, leads)
+	}
+	c.succeeds("rebalance", "already even")
+	c.succeeds("prefer n1 --leaders 20", "n1 leads 20 ensembles")
+
+	c.succeeds("drain n0", "n0 is drained")
+	c.wantPeers(0, 32, 32, 32)
+	c.succeeds("drain --undo n0", "n0 is active")
+	c.succeeds("remove n1", "n1 is removed")
+	c.wantPeers(32, 32, 32)
+	c.wantSold("seat", sold)
+}
+
+func TestHealAfterReplacesADeadNodesPeers(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 6})
+	c.succeeds("set --heal-after 1s", "after 1s")
+	c.Node("n0").Kill()
+	c.wantPeers(0, 32, 32, 32, 32, 32)
+}
+
+func TestStatusWorksThroughAFrozenMajority(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	all := "status --addr " + strings.Join(c.Addrs(), ",")
+	for _, n := range c.Nodes()[:3] {
+		n.Freeze()
+	}
+	c.fails(all, "waiting for n0, n1, n2: no majority")
+	for _, n := range c.Nodes() {
+		n.Thaw()
+	}
+	c.load()
+}
+
+func TestPowerCutWithOneMachineGone(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	sold := c.sell("seat")
+	devcluster.Kill(c.Nodes()...)
+	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()[1:]...))
+	c.fails("status", "tutti recover --lost n0")
+	for _, path := range []string{"/v1/views", "/readyz"} {
+		if code, _, err := c.Node("n1").Get(t.Context(), path); code != http.StatusServiceUnavailable {
+			t.Errorf("%s is %d without a root: %v", path, code, err)
+		}
+	}
+	c.fails("recover --accept-data-loss --yes", "nothing to give up")
+	c.succeeds("recover --lost n0", "n0 is lost")
+	c.wantSold("seat", sold)
+	c.succeeds("recover --lost n0", "n0 is lost")
+}
+
+func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	sold := c.sell("seat")
+	c.load()
+	devcluster.Kill(c.Nodes()...)
+	for _, n := range c.Nodes()[:3] {
+		must(t, n.Wipe())
+	}
+	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
+	c.fails("status", "the disks of n0, n1, n2 are lost")
+	c.fails("recover --accept-data-loss", "Slots: 0-511 512-1023")
+	c.fails("status", "0 of 32 serving")
+
+	c.succeeds("recover --accept-data-loss --yes", "Restarted 32 ensembles")
+	c.wantPeers(32, 32, 32, 32, 32)
+	c.wantSold("seat", sold)
+	if next := c.sell("{seat}2"); next < 1<<43 {
+		t.Errorf("version %d may have been handed out before", next)
+	}
+}
+
+func wantFull(err error) error {
+	if err == nil || !strings.Contains(err.Error(), "OOM") {
+		return errors.Join(errors.New("growth is not refused"), err)
+	}
+	return nil
+}
+
+func TestMemoryLimitRefusesGrowthButNotReadsOrDeletes(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, ServeArgs: []string{"--memory-limit", "1MiB"}})
+	cl, keys := c.dial(), 0
+	c.eventually(func() error {
+		keys++
+		_, err := cl.Do(t.Context(), "SET", fmt.Sprint(keys), strings.Repeat("x", 100<<10))
+		return wantFull(err)
+	})
+	c.succeeds("status", "refusing growth")
+	if item, err := cl.Get(devtest.Context(t), "1"); len(item.Value) == 0 {
+		t.Errorf("a read failed: %v", err)
+	}
+	for key := range keys {
+		_, err := cl.Do(devtest.Context(t), "DEL", fmt.Sprint(key))
+		must(t, err)
+	}
+	c.eventually(func() error { _, err := cl.Do(t.Context(), "SET", "seat", "sold"); return err })
+}
+
+func TestDiskReserveRefusesGrowthButNotReadsOrDeletes(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3})
+	sold := c.sell("seat")
+	c.Stop()
+	c.Cluster = devtest.Start(t, devcluster.Config{Dir: c.Dir(), ServeArgs: []string{"--disk-reserve", "1EiB"}})
+	_, err := c.dial().Do(devtest.Context(t), "SET", "another", "sold")
+	must(t, wantFull(err))
+	c.wantSold("seat", sold)
+	must(t, c.dial().CompareAndDelete(devtest.Context(t), client.Item{Key: "seat", Version: sold}))
+}
+
+func TestAlertsUseMetricsThatExist(t *testing.T) {
+	credentials := t.TempDir()
+	must(t, auth.Generate(credentials, []string{"127.0.0.1"}, time.Hour))
+	c := start(t, devcluster.Config{Nodes: 1, Credentials: credentials})
+	_, metrics, err := c.Node("n0").Get(t.Context(), "/metrics")
+	must(t, err)
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	must(t, err)
+	promised := "tutti_gossip_sent_bytes_total tutti_elections_total "
+	for _, name := range regexp.MustCompile(`tutti_\w+`).FindAllString(promised+string(rules), -1) {
+		if !regexp.MustCompile(`\n` + name + `[ {]`).Match(metrics) {
+			t.Errorf("there is no metric %s", name)
+		}
+	}
+}

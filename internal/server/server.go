@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/resp"
@@ -72,6 +73,7 @@ type server struct {
 	Config
 	self      meta.Node
 	store     *store.Store
+	faults    node.Faults // nil in production
 	listeners *listeners
 	caller    rpc.Caller
 	admin     *admin.Server
@@ -121,7 +123,14 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.listeners.close()
-	if s.store, err = store.Open(s.dir.storePath(), store.Options{Log: cfg.Log}); err != nil {
+	disk := store.Options{Log: cfg.Log}
+	if hooks, err := fault.Inherit(); err != nil {
+		return err
+	} else if hooks != nil {
+		s.Log.Warn("the parent process may inject faults into this node")
+		disk.FS, s.faults = hooks.Disk(), hooks
+	}
+	if s.store, err = store.Open(s.dir.storePath(), disk); err != nil {
 		return s.explain(err)
 	}
 	defer func() { err = errors.Join(err, s.store.Close()) }()
@@ -178,7 +187,7 @@ func (s *server) serve() error {
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, DiskReserve: s.DiskReserve,
+		MemoryLimit: s.MemoryLimit, DiskReserve: s.DiskReserve, Faults: s.faults,
 	})
 	if err != nil {
 		return err

@@ -55,7 +55,9 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		setCommand(),
 		benchCommand(),
 		certsCommand(),
+		demoCommand(),
 		devCommand(),
+		chaosCommand(),
 		versionCommand(),
 	)
 	return cmd

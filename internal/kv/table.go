@@ -6,36 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
-
-// Hash places a key in its bucket. It is part of the wire format.
-func Hash(key []byte) uint64 { return xxh3.Hash(key) }
-
-// Digest summarises a set of entries: it is the sum of their hashes, so it can be kept up
-// to date write by write. Equal digests are taken to mean equal sets.
-type Digest uint64
-
-// Digest returns the digest of the set that holds only e.
-func (e Entry) Digest() Digest {
-	const odd = 0x9e3779b97f4a7c15
-	seed := (Hash(e.Key)^uint64(e.Version))*odd ^ bits.RotateLeft64(uint64(e.Expiry)*odd, 32)
-	return Digest(xxh3.HashSeed(e.Value, seed))
-}
-
-// Depth says how finely keys are split for comparison: into 2^Depth buckets, by the top
-// bits of their hashes.
-type Depth uint8
-
-// MaxDepth keeps a table's digests within 512 KiB.
-const MaxDepth Depth = 16
-
-// Buckets returns the number of buckets at this depth.
-func (d Depth) Buckets() int { return 1 << d }
-
-// Bucket returns the bucket of a key.
-func (d Depth) Bucket(key []byte) int { return int(Hash(key) >> (64 - d)) }
 
 // A bucket is the unit of repair, so it is kept to about this size.
 const (
@@ -43,20 +14,31 @@ const (
 	bucketBytes = 16 << 10
 )
 
+// A table gains a page when its pages hold more than splitKeys on average, and loses one
+// below mergeKeys. No call does more than rebuild a page or two.
+const (
+	splitKeys = 128
+	mergeKeys = 48
+	maxPages  = 1 << 24
+)
+
+const never Wall = math.MaxInt64
+
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
 // peers can find what differs without reading what does not. The zero Table is empty.
 // Methods that change nothing may run concurrently.
+//
+// It grows by linear hashing, on the hash's top bits so that every page and every bucket is
+// a range of tags. Page i holds the tags that begin with the bits of i, reversed.
 type Table struct {
-	buckets []bucket
-	depth   Depth
-	keys    int
-	bytes   int
-	digest  Digest
-}
-
-type bucket struct {
-	entries []Entry
-	digest  Digest
+	pages  []page // none if there are no keys
+	depth  Depth
+	keys   int
+	bytes  int
+	digest Digest
+	// soonest, here and in pages and parts, is a time before which none of their keys expires.
+	// Writes lower it, and Expired raises it.
+	soonest Wall
 }
 
 // Len returns the number of keys.
@@ -68,59 +50,58 @@ func (t *Table) Bytes() int { return t.bytes }
 // Digest returns the digest of the whole table.
 func (t *Table) Digest() Digest { return t.digest }
 
-// Depth returns the finest depth at which Digests may be called.
+// Depth returns the finest depth at which Digests may be called. It never falls.
 func (t *Table) Depth() Depth { return t.depth }
+
+// Deepen raises Depth at least to the given one.
+func (t *Table) Deepen(depth Depth) { t.depth = max(t.depth, depth) }
 
 // Get returns a key's entry, whose slices stay valid for ever.
 func (t *Table) Get(key []byte) (Entry, bool) {
 	if t.keys == 0 {
 		return Entry{}, false
 	}
-	b := &t.buckets[t.depth.Bucket(key)]
-	if i := b.find(key); i >= 0 {
-		return b.entries[i], true
-	}
-	return Entry{}, false
+	tag := tagOf(Hash(key))
+	_, e, ok := t.pageOf(tag).find(tag, key)
+	return e, ok
 }
 
 // Apply sets or deletes one key. It copies what it keeps.
 func (t *Table) Apply(change Entry) {
-	t.Deepen(0)
-	b := &t.buckets[t.depth.Bucket(change.Key)]
-	if i := b.find(change.Key); i >= 0 {
-		t.count(b, b.entries[i], -1)
-		b.entries = slices.Delete(b.entries, i, i+1)
+	if t.pages == nil {
+		t.pages, t.soonest = []page{newPage(0, 0, 0)}, never
+	}
+	hash := Hash(change.Key)
+	tag := tagOf(hash)
+	p := t.pageOf(tag)
+	i, old, found := p.find(tag, change.Key)
+	if found {
+		digest := p.digest(p.slots[i], old, hash)
+		p.vacate(i, digest)
+		t.count(old, digest, -1)
+	} else {
+		p.slots = slices.Insert(p.slots, i, slot{tag, vacant})
 	}
 	if change.Deletes() {
-		return
+		p.slots = slices.Delete(p.slots, i, i+1)
+	} else {
+		if change.isLarge() {
+			change.Key, change.Value = slices.Clip(bytes.Clone(change.Key)), slices.Clip(bytes.Clone(change.Value))
+		}
+		digest := change.digest(hash)
+		p.fill(i, change, digest)
+		t.count(change, digest, +1)
+		t.soonest = min(t.soonest, p.soonest)
 	}
-	change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
-	b.entries = append(b.entries, change)
-	t.count(b, change, +1)
-	if t.depth < MaxDepth && max(t.keys/bucketKeys, t.bytes/bucketBytes) > len(t.buckets) {
-		t.Deepen(t.depth + 1)
-	}
-}
-
-// Deepen splits the table at least to the given depth.
-func (t *Table) Deepen(depth Depth) {
-	if t.buckets != nil && depth <= t.depth {
-		return
-	}
-	split := make([]bucket, depth.Buckets())
-	for e := range t.All() {
-		b := &split[depth.Bucket(e.Key)]
-		b.entries = append(b.entries, e)
-		b.digest += e.Digest()
-	}
-	t.buckets, t.depth = split, depth
+	p.trim()
+	t.resize()
 }
 
 // Digests returns the digest of each bucket at a depth no finer than the table's.
 func (t *Table) Digests(depth Depth) []Digest {
 	digests := make([]Digest, depth.Buckets())
-	for i := range t.buckets {
-		digests[i>>(t.depth-depth)] += t.buckets[i].digest
+	for i := range t.pages {
+		t.pages[i].addDigests(digests, depth)
 	}
 	return digests
 }
@@ -129,14 +110,8 @@ func (t *Table) Digests(depth Depth) []Digest {
 // must not change meanwhile.
 func (t *Table) Bucket(depth Depth, index int) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		shift := t.depth - depth
-		for i := index << shift; i < min((index+1)<<shift, len(t.buckets)); i++ {
-			for _, e := range t.buckets[i].entries {
-				if !yield(e) {
-					return
-				}
-			}
-		}
+		first := tag(index) << (tagBits - depth)
+		t.walk(first, first.last(depth), func(_ tag, e Entry) bool { return yield(e) })
 	}
 }
 
@@ -146,51 +121,100 @@ func (t *Table) All() iter.Seq[Entry] { return t.Bucket(0, 0) }
 // Scan visits at least limit entries, if there are that many, starting at a cursor below
 // 2^MaxDepth. It returns the next cursor, or zero at the end. A key that stays in the table
 // is visited at least once by a scan from zero to zero, whatever else changes.
-func (t *Table) Scan(cursor, limit int, visit func(Entry)) int {
-	shift := MaxDepth - t.depth
-	for i := cursor >> shift; i < len(t.buckets); i++ {
-		for e := range t.Bucket(t.depth, i) {
-			visit(e)
-			limit--
-		}
-		if limit <= 0 {
-			return (i + 1) << shift % MaxDepth.Buckets()
-		}
+func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
+	if cursor >= MaxDepth.Buckets() {
+		return 0
 	}
-	return 0
+	t.walk(tag(cursor)<<(tagBits-MaxDepth), math.MaxUint32, func(at tag, e Entry) bool {
+		if limit <= 0 && at.bucket(MaxDepth) != cursor {
+			next = at.bucket(MaxDepth)
+			return false
+		}
+		visit(e)
+		cursor, limit = at.bucket(MaxDepth), limit-1
+		return true
+	})
+	return next
 }
 
-// NextExpiry returns a time before which no key expires.
+// NextExpiry returns a time before which no key expires. Keys that are gone may hold it back
+// until Expired has next run to its end.
 func (t *Table) NextExpiry() Wall {
-	next := Wall(math.MaxInt64)
-	for e := range t.All() {
-		if e.Expiry != 0 {
-			next = min(next, e.Expiry)
-		}
+	if t.keys == 0 {
+		return never
 	}
-	return next
+	return t.soonest
 }
 
 // Expired yields the entries whose expiry is at or before now. It counts as a change of the
 // table, which must not otherwise change meanwhile.
 func (t *Table) Expired(now Wall) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for e := range t.All() {
-			if e.Expiry != 0 && e.Expiry <= now && !yield(e) {
+		if now < t.NextExpiry() {
+			return
+		}
+		soonest := never
+		for i := range t.pages {
+			p := &t.pages[i]
+			if p.soonest <= now && !p.expired(now, yield) {
 				return
 			}
+			soonest = min(soonest, p.soonest)
 		}
+		t.soonest = soonest
 	}
 }
 
-func (t *Table) count(b *bucket, e Entry, sign int) {
-	d := e.Digest() * Digest(sign)
-	b.digest += d
-	t.digest += d
+func (t *Table) count(e Entry, digest Digest, sign int) {
+	t.digest += digest * Digest(sign)
 	t.keys += sign
 	t.bytes += sign * (len(e.Key) + len(e.Value))
 }
 
-func (b *bucket) find(key []byte) int {
-	return slices.IndexFunc(b.entries, func(e Entry) bool { return bytes.Equal(e.Key, key) })
+func (t *Table) pageOf(at tag) *page {
+	mask := 1<<bits.Len(uint(len(t.pages)-1)) - 1
+	i := int(bits.Reverse32(uint32(at))) & mask
+	if i >= len(t.pages) {
+		i = sibling(i)
+	}
+	return &t.pages[i]
+}
+
+// sibling returns the page from which page i is split.
+func sibling(i int) int { return i &^ (1 << (bits.Len(uint(i)) - 1)) }
+
+// walk visits the entries from one tag to another inclusive, in order, until visit says no.
+func (t *Table) walk(from, to tag, visit func(tag, Entry) bool) {
+	for t.keys > 0 {
+		p := t.pageOf(from)
+		for _, s := range p.between(from, to) {
+			if !visit(s.tag, p.entry(s)) {
+				return
+			}
+		}
+		if from = from.last(p.depth); from >= to {
+			return
+		}
+		from++
+	}
+}
+
+func (t *Table) resize() {
+	if t.depth < MaxDepth && max(t.keys/bucketKeys, t.bytes/bucketBytes) > t.depth.Buckets() {
+		t.depth++
+	}
+	switch n := len(t.pages); {
+	case t.keys == 0:
+		t.pages = nil
+	case t.keys > n*splitKeys && n < maxPages:
+		low, high := t.pages[sibling(n)].split()
+		t.pages[sibling(n)] = low
+		t.pages = append(t.pages, high)
+	case t.keys < n*mergeKeys && n > 1:
+		low := &t.pages[sibling(n-1)]
+		*low = merge(low, &t.pages[n-1])
+		if t.pages = slices.Delete(t.pages, n-1, n); 4*n < cap(t.pages) {
+			t.pages = slices.Clone(t.pages)
+		}
+	}
 }

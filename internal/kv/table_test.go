@@ -221,3 +221,39 @@ func FuzzReadEntry(f *testing.F) {
 		}
 	})
 }
+
+func TestKeysWithOneTagStayApart(t *testing.T) {
+	a, b, seen := 0, 0, map[tag]int{}
+	for ; a == 0; b++ {
+		at := tagOf(Hash(keyOf(b + 1)))
+		a, seen[at] = seen[at], b+1
+	}
+	m := newModel()
+	for _, n := range []int{a, b, a, b} {
+		m.set(n, 10, 0)
+		m.check(t)
+	}
+	m.delete(keyOf(a))
+	if m.check(t); m.Len() != 1 {
+		t.Errorf("%d keys", m.Len())
+	}
+}
+
+func TestMemoryFollowsTheKeys(t *testing.T) {
+	const keys = 50_000
+	var buf [100]byte
+	var table Table
+	empty := liveHeap()
+	for n := range 3 * keys {
+		table.Apply(seat(&buf, n%keys))
+	}
+	if perKey := (liveHeap() - empty) / keys; perKey > 180 {
+		t.Errorf("a key of 100 bytes takes %.0f", perKey)
+	}
+	for n := range keys - 100 {
+		table.Apply(Entry{Key: seat(&buf, n).Key})
+	}
+	if left := liveHeap() - empty; left > 200<<10 || table.Len() != 100 {
+		t.Errorf("%d keys still take %.0f bytes", table.Len(), left)
+	}
+}

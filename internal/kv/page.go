@@ -72,9 +72,9 @@ type part struct {
 const partBits = 4
 
 func newPage(first tag, depth Depth, recordBytes int) page {
-	p := page{first: first, depth: depth, soonest: never, parts: new([1 << partBits]part)}
+	p := page{first: first, depth: depth, soonest: NoExpiry, parts: new([1 << partBits]part)}
 	for i := range p.parts {
-		p.parts[i].soonest = never
+		p.parts[i].soonest = NoExpiry
 	}
 	p.compact(recordBytes)
 	return p
@@ -242,10 +242,10 @@ func (p *page) addDigests(digests []Digest, depth Depth) {
 // expired reads only the parts that may have something to yield. It reports whether it got
 // to the end.
 func (p *page) expired(now Wall, yield func(Entry) bool) bool {
-	soonest := never
+	soonest := NoExpiry
 	for i := range p.parts {
 		if part := &p.parts[i]; part.soonest <= now {
-			first, next := p.firstOfPart(i), never
+			first, next := p.firstOfPart(i), NoExpiry
 			for _, s := range p.between(first, first.last(p.depth+partBits)) {
 				e := p.entry(s)
 				if e.Expiry == 0 {

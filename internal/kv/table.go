@@ -22,8 +22,6 @@ const (
 	maxPages  = 1 << 24
 )
 
-const never Wall = math.MaxInt64
-
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
 // peers can find what differs without reading what does not. The zero Table is empty.
 // Methods that change nothing may run concurrently.
@@ -69,7 +67,7 @@ func (t *Table) Get(key []byte) (Entry, bool) {
 // Apply sets or deletes one key. It copies what it keeps.
 func (t *Table) Apply(change Entry) {
 	if t.pages == nil {
-		t.pages, t.soonest = []page{newPage(0, 0, 0)}, never
+		t.pages, t.soonest = []page{newPage(0, 0, 0)}, NoExpiry
 	}
 	hash := Hash(change.Key)
 	tag := tagOf(hash)
@@ -141,7 +139,7 @@ func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
 // until Expired has next run to its end.
 func (t *Table) NextExpiry() Wall {
 	if t.keys == 0 {
-		return never
+		return NoExpiry
 	}
 	return t.soonest
 }
@@ -153,7 +151,7 @@ func (t *Table) Expired(now Wall) iter.Seq[Entry] {
 		if now < t.NextExpiry() {
 			return
 		}
-		soonest := never
+		soonest := NoExpiry
 		for i := range t.pages {
 			p := &t.pages[i]
 			if p.soonest <= now && !p.expired(now, yield) {

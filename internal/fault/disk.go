@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -67,7 +68,10 @@ func (d *disk) cutPower(seed uint64) error {
 }
 
 // ready waits while the disk is stalled.
-func (d *disk) ready() State { return d.hooks.once(func(s State) bool { return s.Stalled }) }
+func (d *disk) ready() State {
+	s, _ := d.hooks.await(context.Background(), func(s State) bool { return !s.Stalled })
+	return s
+}
 
 // rebind runs a change to what a name refers to, and notes how to undo it.
 func (d *disk) rebind(name string, change func() error, undo func() error) error {

@@ -6,12 +6,13 @@
 package fault
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -59,10 +60,12 @@ type order struct {
 type Hooks struct {
 	disk    *disk
 	network network
+	state   atomic.Pointer[version]
+}
 
-	mu      sync.Mutex
-	changed sync.Cond
-	state   State
+type version struct {
+	State
+	replaced chan struct{}
 }
 
 // Inherit returns the hooks that this process was started with, or nil as in production.
@@ -90,7 +93,7 @@ func Inherit() (*Hooks, error) {
 // obey returns once the first order is in force, so that faults can outlast a restart.
 func obey(conn net.Conn, die func()) (*Hooks, error) {
 	h := &Hooks{network: network{delayed: make(map[string][]frame)}}
-	h.changed.L, h.disk = &h.mu, newDisk(h)
+	h.disk = newDisk(h)
 	orders, answers := json.NewDecoder(conn), json.NewEncoder(conn)
 	next := func() error {
 		var o order
@@ -118,23 +121,27 @@ func obey(conn net.Conn, die func()) (*Hooks, error) {
 }
 
 func (h *Hooks) set(s State) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.state = s
-	h.changed.Broadcast()
-}
-
-// once returns the state as soon as it is not blocked.
-func (h *Hooks) once(blocked func(State) bool) State {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for blocked(h.state) {
-		h.changed.Wait()
+	if old := h.state.Swap(&version{s, make(chan struct{})}); old != nil {
+		close(old.replaced)
 	}
-	return h.state
 }
 
-func (h *Hooks) now() State { return h.once(func(State) bool { return false }) }
+func (h *Hooks) now() State { return h.state.Load().State }
+
+// await returns the state as soon as it is ready, unless the context ends first.
+func (h *Hooks) await(ctx context.Context, ready func(State) bool) (State, bool) {
+	for {
+		v := h.state.Load()
+		if ready(v.State) {
+			return v.State, true
+		}
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			return v.State, false
+		}
+	}
+}
 
 // WallOffset returns how wrong the time of day should be.
 func (h *Hooks) WallOffset() time.Duration { return h.now().WallOffset }

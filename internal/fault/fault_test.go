@@ -121,7 +121,9 @@ func TestLinks(t *testing.T) {
 	})
 	hooks := connected(t, &s)
 	arrived := make(chan string, 16)
-	send := func(from, text string) { hooks.Arriving(from, []byte(text), func(b []byte) { arrived <- string(b) }) }
+	send := func(from, text string) {
+		hooks.Arriving(t.Context(), from, []byte(text), func(b []byte) { arrived <- string(b) })
+	}
 	go send("held", "late")
 	send("cut", "never")
 	send("fine", "now")

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,9 +29,10 @@ type frame struct {
 
 // Arriving delivers a frame now, later or never. Links fail where frames arrive, so each
 // direction of each pair of nodes has its own faults. The payload is not kept after the call.
-func (h *Hooks) Arriving(sender string, payload []byte, deliver func([]byte)) {
-	state := h.once(func(s State) bool { return s.From[sender].Held })
-	h.network.pass(sender, state.From[sender], payload, deliver)
+func (h *Hooks) Arriving(ctx context.Context, sender string, payload []byte, deliver func([]byte)) {
+	if s, ok := h.await(ctx, func(s State) bool { return !s.From[sender].Held }); ok {
+		h.network.pass(sender, s.From[sender], payload, deliver)
+	}
 }
 
 // Gossiping does the same for gossip that the node sends, and never blocks.

@@ -57,8 +57,9 @@ type Faults interface {
 	WallOffset() time.Duration
 	// NoPush, asked once, leaves news to periodic gossip.
 	NoPush() bool
-	// Arriving and Gossiping pass a payload on: at once, later or never. Only Arriving may block.
-	Arriving(sender string, payload []byte, deliver func([]byte))
+	// Arriving and Gossiping pass a payload on: at once, later or never. Only Arriving may block,
+	// and not beyond its context.
+	Arriving(ctx context.Context, sender string, payload []byte, deliver func([]byte))
 	Gossiping(payload []byte, send func([]byte))
 }
 
@@ -202,7 +203,7 @@ func (n *Node) receiveThroughFaults(from quorum.NodeID, payload []byte) {
 	if sender := n.Meta().Node(from); sender != nil {
 		name = sender.Name
 	}
-	n.cfg.Faults.Arriving(name, payload, func(payload []byte) { n.receive(from, payload) })
+	n.cfg.Faults.Arriving(n.closing, name, payload, func(payload []byte) { n.receive(from, payload) })
 }
 
 func (n *Node) tick() {

@@ -144,11 +144,11 @@ func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
 func (c *Core) Tick() {
 	c.begin()
 	env := &c.env
-	changed := c.checkHealth()
 	if c.regroup {
 		c.regroup = false
 		env.Leases.Want(env.Now, c.neighbours())
 	}
+	changed := c.checkHealth()
 	env.Leases.Tick(env.Now, c.cfg.Clock.Wall(), env.Health, c.sendBeat)
 	if env.Leases.Changed() || changed {
 		c.neighboursChanged()

@@ -36,13 +36,10 @@ func (c *Core) checkHealth() bool {
 	period := env.Leases.Period()
 
 	wasTrusted := env.Wall != 0
-	if jumped := c.wall.jumped(c.cfg.Clock); jumped || !env.Leases.ClockAgrees(env.Now) {
-		c.wall.distrustUntil = env.Now.Add(2 * period)
-	}
-	c.wall.publish(env.Now)
+	c.wall.publish(c.clockTrusted())
 	env.Wall = c.wall.at(env.Now)
 	trusted := env.Wall != 0
-	if wasTrusted && !trusted {
+	if wasTrusted && env.Now < c.wall.distrustUntil {
 		log.Warn("the wall clock has jumped or disagrees with its neighbours'; this node will not lead until it agrees: check NTP")
 	}
 
@@ -65,12 +62,30 @@ func (c *Core) checkHealth() bool {
 	return changed
 }
 
+// clockTrusted judges the wall clock. Agreeing with most of the nodes that can be heard is not
+// enough, since in a partition two wrong clocks may be most of them. So after a start, a step
+// or a disagreement, as many nodes as make a quorum must agree with it at once.
+func (c *Core) clockTrusted() bool {
+	env, w := &c.env, &c.wall
+	if jumped := w.jumped(c.cfg.Clock); jumped || !env.Leases.ClockAgrees(env.Now) {
+		w.distrustUntil, w.witnesses = env.Now.Add(2*env.Leases.Period()), 0
+	}
+	if env.Now < w.distrustUntil {
+		return false
+	}
+	agreeing, possible := env.Leases.ClockWitnesses(env.Now)
+	w.witnesses = max(w.witnesses, agreeing)
+	return 2*w.witnesses > min(possible, c.Meta().Cluster.Peers)
+}
+
 // wallClock tells the time of day as the monotonic clock plus an offset. So a step of the
 // system's clock cannot end a hold: it takes effect only once it has been noticed, and then
 // the clock is distrusted until the neighbours have had their say.
 type wallClock struct {
 	offset        kv.Wall
 	distrustUntil mono.Time
+	// witnesses is the most nodes that have agreed with the clock at once, since it was last in doubt.
+	witnesses int
 	// trusted is the offset, or zero while the clock is distrusted.
 	trusted atomic.Int64
 }
@@ -84,7 +99,6 @@ func (w *wallClock) start(clock Clock) {
 	// The second reading corrects the first, should that have been interrupted.
 	w.jumped(clock)
 	w.jumped(clock)
-	w.publish(0)
 }
 
 // jumped reads the system's clock, and adopts a new offset if it has been stepped.
@@ -98,11 +112,11 @@ func (w *wallClock) jumped(clock Clock) bool {
 	return true
 }
 
-func (w *wallClock) publish(now mono.Time) {
-	if now < w.distrustUntil {
-		w.trusted.Store(0)
-	} else {
+func (w *wallClock) publish(trusted bool) {
+	if trusted {
 		w.trusted.Store(int64(w.offset | 1))
+	} else {
+		w.trusted.Store(0)
 	}
 }
 

@@ -233,6 +233,22 @@ func (t *Table) ClockAgrees(now mono.Time) bool {
 	return votes > 0
 }
 
+// ClockWitnesses counts the nodes, this one included, that have lately compared clocks with it
+// and agree; and the nodes that might have. A grant shows that the comparison is recent, which
+// a heartbeat alone does not: it may have waited out a partition in a socket.
+func (t *Table) ClockWitnesses(now mono.Time) (agreeing, possible int) {
+	agreeing, possible = 1, 1
+	for _, l := range t.links {
+		if l.wanted {
+			possible++
+		}
+		if l.grants.current(now) != nil && !l.ahead && !l.last.Ahead {
+			agreeing++
+		}
+	}
+	return agreeing, possible
+}
+
 func (t *Table) link(now mono.Time, id quorum.NodeID) *link {
 	l := t.byID[id]
 	if l == nil {

@@ -17,7 +17,6 @@ from redis.exceptions import ClusterError, RedisClusterException, RedisError, Re
 
 HOLD_MS = 10 * 60 * 1000
 GIVE_UP_SECONDS = 30
-SETTINGS = {"socket_timeout": 0.5, "socket_connect_timeout": 0.5, "cluster_error_retry_attempts": 1}
 
 Hold = namedtuple("Hold", "order seats version")
 
@@ -25,11 +24,20 @@ Hold = namedtuple("Hold", "order seats version")
 logging.getLogger("redis.cluster").setLevel(logging.CRITICAL)
 
 
+class Tutti(RedisCluster):
+    """A RedisCluster that does not linger on a frozen node."""
+
+    RedisClusterRequestTTL = 2  # tries for each command: enough to follow one redirect
+
+    def __init__(self, **options):
+        super().__init__(socket_timeout=0.5, socket_connect_timeout=0.5, cluster_error_retry_attempts=1, **options)
+
+
 class BoxOffice:
     """Sells seats. The seats of one hold must share a {hash tag}."""
 
-    def __init__(self, addresses, settings=SETTINGS):
-        self.addresses, self.settings = addresses, settings
+    def __init__(self, addresses, client=Tutti):
+        self.addresses, self.client = addresses, client
         self.tutti = self._connect()
 
     def hold(self, order, seats):
@@ -69,7 +77,7 @@ class BoxOffice:
     def _connect(self):
         addresses = random.sample(self.addresses, len(self.addresses))
         nodes = [ClusterNode(host, int(port)) for host, port in (a.rsplit(":", 1) for a in addresses)]
-        return RedisCluster(startup_nodes=nodes, decode_responses=True, **self.settings)
+        return self.client(startup_nodes=nodes, decode_responses=True)
 
 
 def _is_passing(error):

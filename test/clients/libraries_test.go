@@ -41,7 +41,7 @@ func testGoRedis(t *testing.T, c *redis.ClusterClient) {
 	var scanned atomic.Int64
 	devtest.Must(t, c.ForEachMaster(ctx, func(ctx context.Context, node *redis.Client) error {
 		keys := node.Scan(ctx, 0, "seat:*", 7).Iterator()
-		for keys.Next(ctx) {
+		for range keys.Vals(ctx) {
 			scanned.Add(1)
 		}
 		return keys.Err()

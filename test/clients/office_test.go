@@ -48,7 +48,7 @@ func newGoRedis(t testing.TB, addrs []string, tuned bool) *redis.ClusterClient {
 	options := &redis.ClusterOptions{Addrs: addrs}
 	if tuned {
 		options.DialTimeout, options.ReadTimeout, options.WriteTimeout = clientTimeout, clientTimeout, clientTimeout
-		options.MaxRedirects, options.ClusterStateReloadInterval = 1, time.Second
+		options.MaxRedirects = 1
 	}
 	c := redis.NewClusterClient(options)
 	t.Cleanup(func() { c.Close() })
@@ -65,6 +65,9 @@ func openGoRedis(t testing.TB, addrs []string, tuned bool) office {
 		reply, err := c.Do(ctx, args...).Result()
 		if err == redis.Nil {
 			return nil, nil
+		}
+		if err != nil && tuned {
+			c.ReloadState(ctx)
 		}
 		return reply, err
 	}).step

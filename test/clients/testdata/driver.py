@@ -4,9 +4,9 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "examples" / "python"))
-from box_office import SETTINGS, BoxOffice, Hold
+from box_office import BoxOffice, Hold, RedisCluster, Tutti
 
-office = BoxOffice(sys.argv[1].split(","), SETTINGS if sys.argv[2] == "true" else {})
+office = BoxOffice(sys.argv[1].split(","), Tutti if sys.argv[2] == "true" else RedisCluster)
 for line in sys.stdin:
     verb, order, version, *seats = line.split()
     if verb == "hold":

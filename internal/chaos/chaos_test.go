@@ -1,0 +1,108 @@
+package chaos
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/history"
+	"github.com/brightgate/tutti/internal/workload"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// slice has every kind of fault, in two halves that can run side by side.
+var slice = map[string][]string{
+	"disks": {
+		"power-cut slow-disk", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
+		"blackout", "kill-majority", "overload restart",
+	},
+	"network": {
+		"partition clock-ahead", "deaf mute", "partial-cut clock-behind", "rebalance slow-gossip kill",
+		"bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
+	},
+}
+
+func TestSlice(t *testing.T) {
+	for name, episodes := range slice {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := Config{
+				Binary: devtest.Binary(t), Dir: filepath.Join(t.TempDir(), name), Nodes: 5, Ensembles: 8,
+				Lease: 500 * time.Millisecond, SaleRate: 100, Patience: devtest.Patience,
+				Progress: func(line string) { t.Log(line) },
+			}
+			for i, names := range episodes {
+				kinds, err := KindsNamed(strings.Fields(names)...)
+				devtest.Must(t, err)
+				e := Episode{Hold: 1300 * time.Millisecond}
+				for j, k := range kinds {
+					aim := []Aim{AtRoot, AtLeader}[j%2]
+					e.Faults = append(e.Faults, Fault{Kind: k, Aim: aim, Count: 1, After: 50 * time.Millisecond, Seed: uint64(i)})
+				}
+				cfg.Schedule = append(cfg.Schedule, e)
+			}
+			result, err := Run(t.Context(), cfg)
+			devtest.Must(t, err)
+			devtest.Must(t, result.Verdicts.Err())
+			for _, v := range result.Verdicts {
+				// Whether a write times out is luck, and a minority's outage is a measurement.
+				if v.Checked == 0 && v.Promise != history.TimeoutsFinal && v.Promise != MinorityCarried {
+					t.Errorf("nothing tested that %s", v.Promise)
+				}
+			}
+		})
+	}
+}
+
+func TestSliceHasEveryKind(t *testing.T) {
+	names := strings.Fields(strings.Join(slices.Concat(slice["disks"], slice["network"]), " "))
+	for _, k := range Kinds {
+		if !slices.Contains(names, k.Name) {
+			t.Errorf("the slice lacks %s", k.Name)
+		}
+	}
+}
+
+func TestSchedulesRepeatAndStayWithinTolerance(t *testing.T) {
+	for seed := range uint64(200) {
+		schedule := Mixed(seed, Kinds, 5*time.Minute)
+		if !reflect.DeepEqual(schedule, Mixed(seed, Kinds, 5*time.Minute)) || reflect.DeepEqual(schedule, Mixed(seed+1, Kinds, 5*time.Minute)) {
+			t.Fatalf("seed %d does not fix its schedule", seed)
+		}
+		seen := make(map[*Kind]bool)
+		for _, e := range schedule {
+			badDisks := 0
+			for _, f := range e.Faults {
+				seen[f.Kind], badDisks = true, badDisks+when(f.Kind.badDisk, f.Count)
+			}
+			if badDisks > 2 {
+				t.Fatalf("seed %d spoils %d disks at once", seed, badDisks)
+			}
+		}
+		if len(seen) != len(Kinds) {
+			t.Fatalf("seed %d has %d of %d kinds", seed, len(seen), len(Kinds))
+		}
+	}
+}
+
+func TestReportsShowAnOutageThatLastedAsLongAsItsFault(t *testing.T) {
+	plan := Each(1, Kinds)[0]
+	strike := &Strike{Fault: plan.Faults[0], Victims: []string{"n1"}, From: time.Second, To: 6 * time.Second}
+	r := &Result{Nodes: 5, Ensembles: 8, Length: 9 * time.Second, Episodes: []*Record{{Strikes: []*Strike{strike}, Recovered: 7 * time.Second, plan: plan}}}
+	r.measure(nil, []workload.Gap{{Ensemble: 3, From: time.Second, To: 6500 * time.Millisecond}})
+	r.Verdicts = history.Verdicts{r.checkMinorities(), {Promise: history.TimeoutsFinal}}
+	var text, page strings.Builder
+	summary := Summarize([]*Result{r})
+	devtest.Must(t, summary.WriteText(&text))
+	devtest.Must(t, summary.WriteHTML(&page))
+	for _, want := range []string{"BROKEN", "untested", "5.50 s, over the target"} {
+		if summary.Passed() || !strings.Contains(text.String(), want) || !strings.Contains(page.String(), want) {
+			t.Errorf("a report lacks %q:\n%s", want, &text)
+		}
+	}
+}

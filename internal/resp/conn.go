@@ -31,6 +31,7 @@ var (
 
 	errNoBuffer = wire.Errorf(wire.TryAgain, "this node has too many large requests under way")
 	errSlow     = wire.Errorf(wire.Err, "the request took too long to arrive")
+	errGoodbye  = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 	errSilent   = wire.Errorf(wire.NoAuth, "Authentication took too long.")
 )
 
@@ -104,6 +105,12 @@ func (c *conn) serve() {
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
 		c.beginBatch()
 		c.fail(fatal)
+		c.endBatch()
+	} else if c.hasClock && c.server.closing.Load() {
+		// A closed socket looks like a crash. This tells the Go client that the writes which
+		// crossed the close were never read, so that it may send them elsewhere.
+		c.beginBatch()
+		c.out.Error(errGoodbye)
 		c.endBatch()
 	}
 	c.replies.settle()

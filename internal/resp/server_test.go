@@ -285,6 +285,18 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 	c.expect("OK", "PONG", "closed")
 }
 
+func TestShutdownSaysGoodbyeToTheGoClient(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	f.node.stall(true)
+	c.send("TUTTI.CLOCK", "SET a 1")
+	f.await("the write has been submitted", func() bool { return f.node.pending() == 1 })
+	go f.Shutdown(context.Background())
+	f.await("the shutdown has begun", f.closing.Load)
+	f.node.stall(false)
+	c.expect("1000", "OK", "GOODBYE...", "closed")
+}
+
 // discard is a socket whose client is infinitely quick.
 type discard struct{ net.Conn }
 

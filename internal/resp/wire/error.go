@@ -20,13 +20,15 @@ const (
 	NoProto
 	ExecAbort
 	Timeout
+	// Goodbye is the last reply on a connection, and stands for every request not yet answered.
+	Goodbye
 	// Codes is the number of codes.
 	Codes
 )
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE",
 }
 
 func (c Code) String() string { return codeNames[c] }

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/onsale"
+)
+
+var systemNames = []string{"tutti", "tutti-rueidis", "baseline", "etcd", "redis", "floor"}
+
+// connector opens a store for one worker.
+type connector = func(context.Context) (onsale.Store, error)
+
+// cluster is a system that is running.
+type cluster struct {
+	pids []int
+	// connect pipelines its requests, unless given a number of connections to spread them over.
+	connect func(connections int) connector
+}
+
+// trial is one scenario on one system, from a cold start.
+type trial struct {
+	*options
+	scenario, system string
+	run              int
+
+	data    string
+	ports   *devcluster.PortBlock
+	cluster cluster
+	cleanUp []func()
+
+	mu      sync.Mutex
+	results results
+}
+
+func (t *trial) hold(ctx context.Context, s scenario) (err error) {
+	if t.data, err = os.MkdirTemp(t.dir, t.system); err != nil {
+		return err
+	}
+	defer os.RemoveAll(t.data)
+	if t.ports, err = devcluster.ReservePorts(); err != nil {
+		return err
+	}
+	defer t.ports.Release()
+	defer func() {
+		for _, stop := range t.cleanUp {
+			stop()
+		}
+	}()
+
+	starting, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	switch t.system {
+	case "tutti":
+		err = t.startTutti(starting, t.tutti, goClient)
+	case "tutti-rueidis":
+		err = t.startTutti(starting, t.tutti, stockClient)
+	case "baseline":
+		err = t.startTutti(starting, t.baseline, goClient)
+	case "etcd":
+		err = t.startEtcd(starting)
+	case "redis":
+		err = t.startRedis(starting)
+	case "floor":
+		return t.measureFloor(ctx)
+	default:
+		err = fmt.Errorf("there is no such system: choose from %s", strings.Join(systemNames, ", "))
+	}
+	if err != nil {
+		return err
+	}
+	return s.run(ctx, t)
+}
+
+func (t *trial) addr(offset int) string { return fmt.Sprint("127.0.0.1:", t.ports.First+offset) }
+
+// measure holds one sale. CPU time is counted between the first second's end and the last's, so
+// that neither the generator's set-up nor the audit is in it.
+func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error {
+	r := &result{Step: step}
+	var requests int64
+	var first, last struct{ servers, load time.Duration }
+	seconds := 0
+	c.Progress = func(elapsed time.Duration, s onsale.Summary) {
+		var rss int64
+		last.servers, rss = usage(t.cluster.pids...)
+		last.load, _ = usage(os.Getpid())
+		if seconds++; seconds == 1 {
+			first = last
+		} else {
+			requests += answered(s)
+		}
+		if r.MemoryMB = max(r.MemoryMB, rss>>20); seconds%10 == 0 {
+			r.Footprint = append(r.Footprint, footprint{seconds, rss >> 20, diskBytes(t.data) >> 20})
+		}
+		if t.verbose {
+			fmt.Fprintf(os.Stderr, "%4.0fs %s\n", elapsed.Seconds(), s.Line())
+		}
+	}
+	report, err := onsale.Run(ctx, c)
+	if err != nil {
+		return err
+	}
+	r.Report, r.PerSecond = report, float64(answered(report.Summary))/report.Summary.Seconds
+	if requests > 0 {
+		r.ServerMicros = float64((last.servers - first.servers).Microseconds()) / float64(requests)
+		r.LoadMicros = float64((last.load - first.load).Microseconds()) / float64(requests)
+	}
+	if err := report.Err(); err != nil {
+		r.Problem = err.Error()
+	}
+	t.add(r)
+	return nil
+}
+
+func answered(s onsale.Summary) int64 {
+	return s.Reads.Count + s.Holds.Count + s.FollowUps.Count + s.Refusals.Count
+}
+
+func (t *trial) add(r *result) {
+	r.Scenario, r.System, r.Run = t.scenario, t.system, t.run
+	r.ServerCPUs, r.LoadCPUs = len(t.serverCPUs), len(t.loadCPUs)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.results = append(t.results, r)
+	fmt.Fprintf(os.Stderr, "%s, %s, run %d: %s %s\n", r.name(), r.System, r.Run, r.Summary.Line(), r.Problem)
+}
+
+func (t *trial) last() *result { return t.results[len(t.results)-1] }
+
+func diskBytes(dir string) (total int64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil // files come and go
+	})
+	return total
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/redis/rueidis"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/onsale"
+)
+
+// buildTutti builds in Tutti's own module, so that etcd's dependencies do not change Tutti's.
+func buildTutti(ctx context.Context, dir string) (string, error) {
+	source, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/brightgate/tutti").Output()
+	if err != nil {
+		return "", fmt.Errorf("run this in the bench directory, or give -tutti: %w", err)
+	}
+	binary, err := filepath.Abs(filepath.Join(dir, "tutti"))
+	if err != nil {
+		return "", err
+	}
+	build := exec.CommandContext(ctx, "go", "build", "-C", strings.TrimSpace(string(source)), "-o", binary, "./cmd/tutti")
+	if out, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building tutti: %w: %s", err, out)
+	}
+	return binary, nil
+}
+
+// startTutti runs five nodes with 4,096 ensembles, at default settings.
+func (t *trial) startTutti(ctx context.Context, binary string, connect func(addrs []string, connections int) connector) error {
+	if binary == "" {
+		return errors.New("-baseline must name a binary")
+	}
+	c, err := devcluster.Start(ctx, devcluster.Config{
+		Binary: binary, Dir: t.data, Nodes: 5, Ensembles: 4096, Port: t.ports.First,
+		Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error { return t.serverCPUs.pin(cmd) },
+	})
+	if err != nil {
+		return err
+	}
+	t.cleanUp = append(t.cleanUp, c.Kill)
+	for _, n := range c.Nodes() {
+		t.cluster.pids = append(t.cluster.pids, n.PID())
+	}
+	t.cluster.connect = func(connections int) connector { return connect(c.Addrs(), connections) }
+	return c.WaitHealthy(ctx)
+}
+
+func goClient(addrs []string, connections int) connector {
+	return onsale.Tutti(client.Options{Addrs: addrs, Connections: connections})
+}
+
+func stockClient(addrs []string, connections int) connector {
+	return connectRueidis(addrs, connections, casCommand)
+}
+
+// casCommand runs an operation with Tutti's CAS commands.
+func casCommand(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Outcome, error) {
+	if op.Kind == onsale.Read {
+		pairs, err := c.Do(ctx, c.B().Arbitrary("CAS.GET").Keys(op.Keys...).ReadOnly()).ToArray()
+		for i := 0; i < len(pairs) && err == nil; i++ {
+			var pair []rueidis.RedisMessage
+			if pair, err = pairs[i].ToArray(); len(pair) == 2 {
+				value, _ := pair[0].AsBytes() // nil for a free seat
+				version, _ := pair[1].ToInt64()
+				op.Found = append(op.Found, client.Item{Value: value, Version: client.Version(version)})
+			}
+		}
+		return onsale.Done, err
+	}
+	name, each := "CAS.SET", []string{strconv.FormatUint(op.Expect, 10), string(op.Value)}
+	if op.Kind == onsale.Release {
+		name, each = "CAS.DEL", each[:1]
+	}
+	command := c.B().Arbitrary(name)
+	for _, key := range op.Keys {
+		command = command.Keys(key).Args(each...)
+	}
+	if op.TTL > 0 {
+		command = command.Args("PX", strconv.FormatInt(op.TTL.Milliseconds(), 10))
+	}
+	return written(op, c.Do(ctx, command.Build()))
+}

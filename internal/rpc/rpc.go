@@ -74,14 +74,17 @@ func NewCaller(config *tls.Config) Caller {
 func (c Caller) Close() { c.client.CloseIdleConnections() }
 
 // Call posts in, or gets if in is nil, and decodes the answer into out unless that is nil.
+// A json.RawMessage is sent as it is, so many calls can share one.
 func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) error {
-	method, body := http.MethodGet, []byte(nil)
-	if in != nil {
+	method := http.MethodPost
+	body, encoded := in.(json.RawMessage)
+	if in == nil {
+		method = http.MethodGet
+	} else if !encoded {
 		var err error
 		if body, err = json.Marshal(in); err != nil {
 			return err
 		}
-		method = http.MethodPost
 	}
 	req, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+hostPort+path, bytes.NewReader(body))
 	if err != nil {

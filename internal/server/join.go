@@ -48,7 +48,7 @@ func (s *server) findCluster() bool {
 		if rpc.Refused(err) {
 			s.fail(refusal("the cluster refuses this node: %v", err))
 		} else if err != nil && time.Now().After(remind) && s.ctx.Err() == nil {
-			s.Log.Warn("still waiting to join a cluster", "err", err)
+			s.Log.Info("still waiting to join a cluster", "why", err)
 			remind = time.Now().Add(remindEvery)
 		}
 		pause := askUnansweredEvery

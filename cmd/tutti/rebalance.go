@@ -30,7 +30,7 @@ shows the progress, or changes --max-moves.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&dryRun, "dry-run", false, "show the plan, and change nothing")
 	flags.BoolVar(&wait, "wait", false, "show progress, and return when it is done")
-	flags.IntVar(&maxMoves, "max-moves", 0, "throttle: the most ensembles to move at once (default: the root's own limit)")
+	flags.IntVar(&maxMoves, "max-moves", 0, "throttle: the most ensembles to move at once (default: that of the rebalance under way, else the root's own)")
 	flags.BoolVar(&cancel, "cancel", false, "abandon the moves that have not finished")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "dry-run")
 	return cmd

@@ -95,7 +95,13 @@ func (c Command) forRoot() root.Command {
 	case Remove:
 		return root.Remove(c.Node)
 	case Rebalance:
-		return root.Rebalance(c.Count)
+		return func(s *meta.State) ([]meta.Record, error) {
+			// Whoever only wants to follow a rebalance must not lift its throttle.
+			if c.Count == 0 && !root.Plan(s).Done() {
+				return root.Rebalance(s.Cluster.MaxMoves)(s)
+			}
+			return root.Rebalance(c.Count)(s)
+		}
 	case CancelMoves:
 		return root.CancelMoves()
 	case Prefer:

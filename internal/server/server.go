@@ -78,7 +78,7 @@ type server struct {
 	caller    rpc.Caller
 	admin     *admin.Server
 	born      time.Time
-	// ctx ends when the process should; its cause, unless that is cancellation, is why.
+	// ctx ends when the process should; its cause is why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	// wake asks for another attempt to join.
@@ -141,14 +141,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
 		Store: s.store, MemoryLimit: cfg.MemoryLimit, DiskReserve: cfg.DiskReserve,
 	})
-	err = s.serve()
-	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
-		return nil
-	}
-	return err
+	return s.serve(ctx)
 }
 
-func (s *server) serve() error {
+// serve returns nil if it was the end of ctx that stopped it.
+func (s *server) serve(ctx context.Context) error {
 	defer s.stop()
 	// Nobody is answered before this. Otherwise a node that had committed an init, and then
 	// restarted, could seem to have abandoned it.
@@ -176,10 +173,13 @@ func (s *server) serve() error {
 		}
 		tasks.Wait()
 	}
-	if m := s.member.Load(); m != nil && errors.Is(context.Cause(s.ctx), context.Canceled) {
+	if err := context.Cause(s.ctx); err != context.Cause(ctx) {
+		return err
+	}
+	if m := s.member.Load(); m != nil {
 		s.leave(m)
 	}
-	return context.Cause(s.ctx)
+	return nil
 }
 
 // start makes this node a member, from its store and the given metadata. The caller holds
@@ -290,6 +290,7 @@ func newHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       30 * time.Second,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),

@@ -166,6 +166,7 @@ func (s *server) serve(ctx context.Context) error {
 		tasks.Go(s.checkSeeds)
 		tasks.Go(s.updateRecord)
 		tasks.Go(s.watchRing)
+		tasks.Go(s.narrate)
 		select {
 		case err := <-s.member.Load().Failed():
 			s.retire(err)

@@ -113,7 +113,7 @@ func (c *conn) serve() {
 		c.out.Error(errGoodbye)
 		c.endBatch()
 	}
-	c.replies.close()
+	c.replies.settle()
 	c.endTransaction()
 	c.input = nil
 	c.server.budget.cover(&c.inputLoan, 0)

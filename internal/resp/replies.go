@@ -30,9 +30,8 @@ func freeOutput(out *wire.Output) {
 // socket with mu held.
 type replies struct {
 	conn *conn
-	// wake gives the job of sending to the sender. Only a connection that has submitted a
-	// request has one.
-	wake chan struct{}
+	// sendLater is send as a value, so that starting it allocates nothing.
+	sendLater func()
 
 	mu          sync.Mutex
 	drained     sync.Cond
@@ -48,14 +47,10 @@ type replies struct {
 
 func (r *replies) init(c *conn) {
 	r.conn, r.drained.L = c, &r.mu
-}
-
-// sender sends the replies of submitted requests, until wake is closed.
-func (r *replies) sender() {
-	for range r.wake {
+	r.sendLater = func() {
 		r.mu.Lock()
+		defer r.mu.Unlock()
 		r.send()
-		r.mu.Unlock()
 	}
 }
 
@@ -64,10 +59,6 @@ func (r *replies) sender() {
 func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.wake == nil {
-		r.wake = make(chan struct{}, 1)
-		go r.sender()
-	}
 	r.add(out)
 	if r.last == nil {
 		r.first = s
@@ -86,7 +77,7 @@ func (r *replies) finished(s *submitted) {
 	s.done = true
 	if s == r.first && !r.sending {
 		r.sending = true
-		r.wake <- struct{}{} // empty, since nobody was sending
+		go r.sendLater()
 	}
 }
 
@@ -118,13 +109,6 @@ func (r *replies) settle() {
 	defer r.mu.Unlock()
 	for r.backlog > 0 {
 		r.drained.Wait()
-	}
-}
-
-// close settles, and then ends the sender.
-func (r *replies) close() {
-	if r.settle(); r.wake != nil {
-		close(r.wake)
 	}
 }
 

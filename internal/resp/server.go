@@ -1,8 +1,8 @@
 // Package resp serves clients in the protocol of Redis Cluster.
 //
-// A connection's first goroutine reads a batch of requests, answers on the spot all
-// that need no waiting, submits the rest, and sends the replies in one write. A second
-// goroutine sends the reply to each submitted request, and those that waited behind it.
+// A connection has one goroutine, which reads a batch of requests, answers on the spot all
+// that need no waiting, submits the rest, and sends the replies in one write. When a submitted
+// request finishes, a short-lived goroutine sends its reply and those that waited behind it.
 // Each connection has a small allowance of memory, and borrows the rest from one budget.
 package resp
 

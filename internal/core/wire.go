@@ -88,3 +88,14 @@ func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
 	c.buf = b.Append(c.start(tagBeat))
 	c.transmit(to, LeaseTraffic, c.buf)
 }
+
+// Peek decodes the ensemble's message that a payload starts with, if it does, for checkers and
+// traces to look at.
+func Peek(payload []byte, m *ensemble.Message) bool {
+	r := codec.NewReader(payload)
+	if r.Byte() != tagEnsemble {
+		return false
+	}
+	m.Read(&r)
+	return r.Err() == nil
+}

@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+type action uint8
+
+const (
+	get action = iota
+	set
+	// compareAndSet sets its keys if they all have the versions that a client last saw.
+	compareAndSet
+	// hold sets its keys, with an expiry, if they are all absent.
+	hold
+	erase
+	// readBack sets its keys and also collects every receipt.
+	readBack
+)
+
+// request is one client's call, and the kv.Op that carries it out.
+//
+// Whatever writes also sets a key of its own, its receipt, which nothing ever removes. So the
+// last read tells exactly which writes took effect and in what order, and checking a history
+// needs no search (outside.go).
+type request struct {
+	id       int
+	ensemble quorum.EnsembleID
+	action   action
+	keys     []int
+	expect   []kv.Seq
+	value    []byte
+	ttl      time.Duration
+
+	// What the last run saw and did. seen and left have one entry for each key: the versions
+	// before and after, zero for absent.
+	seen, left []kv.Seq
+	seenValues []int
+	version    kv.Seq
+	wrote      bool
+	receipts   map[int]kv.Seq
+
+	node *node
+	// began and ended are moments of clients.moment; ended is zero until the client has an answer.
+	began, ended     int
+	beganAt, endedAt time.Duration
+	outcome          kv.Outcome
+}
+
+type clients struct {
+	// moment orders the starts and ends of requests, also within one instant.
+	moment  int
+	pending []*request
+	// lastSeen is the version of each key of each ensemble that a client was last shown.
+	lastSeen map[[2]int]kv.Seq
+}
+
+func keyName(key int) []byte { return []byte{'k', byte(key)} }
+
+func receiptName(id int) []byte { return binary.BigEndian.AppendUint32([]byte{'r'}, uint32(id)) }
+
+// Run implements kv.Op.
+func (r *request) Run(tx *kv.Txn) {
+	r.seen, r.left, r.seenValues, r.version = r.seen[:0], r.left[:0], r.seenValues[:0], tx.Version()
+	for _, key := range r.keys {
+		writer := 0
+		e, ok := tx.Get(keyName(key))
+		if ok {
+			writer = int(binary.BigEndian.Uint32(e.Value))
+		}
+		r.seen, r.seenValues = append(r.seen, e.Version), append(r.seenValues, writer)
+	}
+	for i, key := range r.keys {
+		switch {
+		case r.action == erase:
+			tx.Delete(keyName(key))
+			r.left = append(r.left, 0)
+		case r.action == get || r.expect != nil && !slices.Equal(r.seen, r.expect):
+			r.left = append(r.left, r.seen[i])
+		default:
+			var expiry kv.Wall
+			if r.ttl != 0 {
+				expiry = tx.Now() + kv.Wall(r.ttl.Microseconds())
+			}
+			tx.Set(keyName(key), r.value, expiry)
+			r.left = append(r.left, r.version)
+		}
+	}
+	if r.action == readBack {
+		r.collectReceipts(tx)
+	}
+	if r.wrote = len(tx.Changes()) > 0; r.wrote {
+		tx.Set(receiptName(r.id), nil, 0)
+	}
+}
+
+func (r *request) collectReceipts(tx *kv.Txn) {
+	r.receipts = map[int]kv.Seq{r.id: r.version}
+	for _, o := range r.node.w.ledger(r.ensemble).requests {
+		if e, ok := tx.Get(receiptName(o.id)); ok {
+			r.receipts[o.id] = e.Version
+		}
+	}
+}
+
+func (r *request) String() string {
+	name := [...]string{"get", "set", "compare-and-set", "hold", "erase", "read back"}[r.action]
+	return fmt.Sprintf("request %d (%s %v ensemble=%d at %v)", r.id, name, r.keys, r.ensemble, r.node)
+}
+
+func (w *world) newRequest(n *node, id quorum.EnsembleID, a action, keys ...int) *request {
+	w.moment++
+	r := &request{id: w.moment, ensemble: id, action: a, keys: keys, node: n, began: w.moment, beganAt: w.now}
+	r.value = make([]byte, 4+w.rand.IntN(w.valueBytes))
+	binary.BigEndian.PutUint32(r.value, uint32(r.id))
+	switch a {
+	case hold:
+		r.expect, r.ttl = make([]kv.Seq, len(keys)), w.leases(0.2)+w.upTo(w.leases(4))
+	case compareAndSet:
+		for _, key := range keys {
+			r.expect = append(r.expect, w.lastSeen[[2]int{int(id), key}])
+		}
+	}
+	return r
+}
+
+// shop makes one random request. It goes to any node that thinks it leads, deposed or not.
+func (w *world) shop() {
+	id := quorum.EnsembleID(w.rand.IntN(w.ensembles))
+	n := w.anyNode(func(n *node) bool { return n.peer(id) != nil && !n.peer(id).Committed().IsZero() })
+	if n == nil || w.chance(0.1) {
+		n = w.anyNode((*node).up)
+	}
+	if n == nil {
+		return
+	}
+	for range pick(w.rand, 1, 1, 1, 2, 4) {
+		a := pick(w.rand, get, get, get, set, set, compareAndSet, compareAndSet, erase)
+		if w.holds && w.chance(0.3) {
+			a = hold
+		}
+		r := w.newRequest(n, id, a, w.rand.Perm(w.keys)[:1+w.rand.IntN(min(w.keys, 3))]...)
+		var timeout time.Duration
+		if w.chance(0.4) {
+			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))
+		}
+		delay := w.upTo(w.latency)
+		if w.chance(w.straggling) {
+			delay = w.upTo(w.lease)
+		}
+		w.send(r, delay, timeout)
+	}
+}
+
+// send starts a request on its way. With a timeout, it is what the Go client would send: the
+// client stops waiting when the node's clock has passed the deadline, and takes that as final.
+func (w *world) send(r *request, delay, timeout time.Duration) {
+	n, l := r.node, w.ledger(r.ensemble)
+	l.requests, w.pending = append(l.requests, r), append(w.pending, r)
+	w.say(nil, "%v starts", r)
+	req := &kv.Request{Op: r, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {
+		if outcome == kv.Done {
+			w.checkCommit(n, l)
+		}
+		w.finish(r, outcome)
+	}}
+	if timeout != 0 {
+		req.StartBy = n.clock.Now().Add(timeout)
+		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
+	}
+	n.later(delay, func() {
+		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
+			w.reach("read on the fast path")
+			w.finish(r, kv.Done)
+		} else {
+			n.core.Submit(r.ensemble, req)
+		}
+	})
+}
+
+var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
+	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large", kv.Unknown: "unknown"}
+
+// finish gives a client its answer, unless it has stopped waiting.
+func (w *world) finish(r *request, outcome kv.Outcome) {
+	if outcome == kv.Done && r.wrote {
+		w.witness(w.ledger(r.ensemble), kv.Entry{Key: receiptName(r.id), Version: r.version})
+	}
+	if r.ended != 0 {
+		return
+	}
+	w.moment++
+	r.outcome, r.ended, r.endedAt = outcome, w.moment, w.now
+	w.pending = slices.DeleteFunc(w.pending, func(o *request) bool { return o == r })
+	w.reach(outcomeNames[outcome])
+	if w.trace != nil {
+		w.say(nil, "%v is %s: saw %v, left %v", r, outcomeNames[outcome], r.seen, r.left)
+	}
+	if outcome != kv.Done {
+		return
+	}
+	if w.lastSeen == nil {
+		w.lastSeen = map[[2]int]kv.Seq{}
+	}
+	for i, key := range r.keys {
+		w.lastSeen[[2]int{int(r.ensemble), key}] = r.left[i]
+	}
+}
+
+// dropRequests breaks the connections to a node that has crashed.
+func (w *world) dropRequests(n *node) {
+	for _, r := range slices.Clone(w.pending) {
+		if r.node == n {
+			w.finish(r, kv.Unknown)
+		}
+	}
+}

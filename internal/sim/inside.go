@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// This file checks what no client can see. These checks fail at the step that goes wrong, and
+// whether or not the run has the bad luck that would turn it into a wrong answer.
+
+// checkStep follows every step of a node.
+func (w *world) checkStep(n *node) {
+	w.checkMeta(n)
+	for _, l := range w.ledgers {
+		p, known := n.peer(l.id), &n.peers[l.id+1]
+		if p == nil {
+			continue
+		}
+		if n.reached[l.id+1].Less(p.Mark) {
+			n.reached[l.id+1] = p.Mark
+		}
+		if known.rolledBack && n.syncing == nil && !n.core.NeedsSync() && p.Status().Proven {
+			w.note(n, "old disk is proven", l.id)
+			known.rolledBack = false
+		}
+		w.checkCommit(n, l)
+		if n.serves(l.id) {
+			w.checkLease(n, l)
+		}
+	}
+}
+
+func (w *world) checkLease(holder *node, l *ledger) {
+	for _, n := range w.nodes {
+		if n != holder && n.serves(l.id) {
+			w.fail("two leases overlap: %v and %v both serve ensemble %d", holder, n, l.id)
+		}
+	}
+}
+
+// checkCommit checks that whatever a leader has newly committed has been on the disks of a
+// majority of each of its lists.
+func (w *world) checkCommit(leader *node, l *ledger) {
+	p, known := leader.peer(l.id), &leader.peers[l.id+1]
+	committed := p.Committed()
+	if committed.IsZero() || committed == known.committed {
+		return
+	}
+	known.committed = committed
+	held := func(n *node) bool { return !n.peers[l.id+1].held.Less(committed) }
+	if !w.most(p.View.Old, held) || !w.most(p.View.New, held) {
+		w.fail("not durable: %v commits %v of ensemble %d without a majority of each list of %d", leader, committed, l.id, p.View)
+	}
+	if p.View.Joint() && !p.View.Founding() {
+		w.reach("commit under a joint view")
+	}
+	if l.id == quorum.Root {
+		for e := range p.Keys.All() {
+			if e.Version <= committed.Seq {
+				w.witness(l, e)
+			}
+		}
+	}
+}
+
+// witness notes that the write which set a key is committed.
+func (w *world) witness(l *ledger, e kv.Entry) {
+	if e.Version > l.witness.Version {
+		l.witness = e
+		w.checkElectable(l)
+	}
+}
+
+// checkElectable checks that no quorum, under any view that a peer still holds, could elect a
+// state that lacks a committed write. Nodes that are down are looked at when they return.
+func (w *world) checkElectable(l *ledger) {
+	if l.forgiven {
+		return
+	}
+	for _, source := range w.nodes {
+		if !source.up() || l.witnessedBy(source.peer(l.id)) {
+			continue
+		}
+		for _, v := range l.views {
+			held := func(n *node) bool { return n.peer(l.id) != nil && n.peer(l.id).View.Version == v.Version }
+			if v.Has(source.id) && (l.id == quorum.Root || !v.Founding()) && slices.ContainsFunc(w.nodes, held) && w.couldElect(l.id, v, source) {
+				w.fail("a quorum of %d could elect the state of %v, which lacks write %d of ensemble %d", v, source, l.witness.Version, l.id)
+			}
+		}
+	}
+}
+
+// couldElect reports whether there is a quorum of a view in which source has the highest mark.
+func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bool {
+	best := standingOf(source.peer(id)).mark
+	votes := func(n *node) bool {
+		s := standingOf(n.peer(id))
+		return n.up() && s.view <= v.Version && !best.Less(s.mark)
+	}
+	proven := func(n *node) bool { return votes(n) && n.peer(id) != nil && n.peer(id).Status().Proven }
+	marked := func(n *node) bool { return votes(n) && !standingOf(n.peer(id)).mark.IsZero() }
+	unanimous := func(list quorum.List) bool {
+		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
+	}
+	return votes(source) && (w.most(v.Old, proven) || unanimous(v.Old) && w.most(v.Old, marked)) &&
+		(w.most(v.New, proven) || unanimous(v.New))
+}
+
+// checkMessage checks that an answer reports nothing that has not been on its sender's disk.
+func (w *world) checkMessage(n *node, m *ensemble.Message) {
+	known := &n.peers[m.Ensemble+1]
+	switch m.Kind {
+	case ensemble.Promise, ensemble.Confirmed:
+		if known.promised.Less(m.Epoch) || known.held.Less(m.Mark) {
+			w.fail("not durable: %v sends %v before its sync", n, m)
+		}
+	case ensemble.Ack:
+		if known.held.Less(ensemble.Mark{Epoch: m.Epoch, Seq: m.Seq}) {
+			w.fail("not durable: %v sends %v before its sync", n, m)
+		}
+	case ensemble.Seal, ensemble.State:
+		if m.Part.Left > 0 {
+			w.reach("repair in several parts")
+		}
+	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch:
+		w.reach(m.Kind.String())
+	}
+}
+
+// noteSync follows every batch that reaches a disk.
+func (w *world) noteSync(n *node, b *batch) {
+	for _, l := range w.ledgers {
+		known, s, reached := &n.peers[l.id+1], b.peers[l.id+1], b.reached[l.id+1]
+		if known.promised.Less(s.promised) {
+			known.promised = s.promised
+		}
+		resealed := known.held.Epoch != s.mark.Epoch
+		if known.held.Less(reached) {
+			known.held = reached
+		}
+		if resealed {
+			w.checkElectable(l)
+		}
+	}
+}
+
+// checkBoot checks that a node has read back what it had in memory when its last batch was cut.
+func (w *world) checkBoot(n *node) {
+	w.checkMeta(n)
+	for _, l := range w.ledgers {
+		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
+		if got.view > want.view && !n.peer(l.id).View.Has(n.id) {
+			continue // Its metadata had a view that retires it.
+		}
+		if got.promised != want.promised || got.view < want.view || got.mark != want.mark || got.digest != want.digest {
+			w.fail("not durable: %v saved %+v of ensemble %d and read back %+v", n, want, l.id, got)
+		}
+		w.checkElectable(l)
+	}
+}
+
+type recordID struct {
+	key      string
+	revision meta.Revision
+}
+
+// checkMeta checks the metadata that a node shows: it is on disk, it never goes backwards, and
+// every node has the same record at the same revision.
+func (w *world) checkMeta(n *node) {
+	state, before := n.core.Meta(), n.meta
+	if state != before {
+		n.meta = state
+		_, news := before.Merge(state.Since(0))
+		var shown batch
+		if core.Seed(&shown, meta.Delta{To: state.Revision, Records: news}); !n.disk.has(shown) {
+			w.fail("not durable: %v shows revision %d of the metadata before its sync", n, state.Revision)
+		}
+		w.checkViews(n, before, state)
+		for _, rec := range news {
+			w.noteRecord(n, rec)
+		}
+		w.latest, _ = w.latest.Merge(state.Since(0))
+		if self := state.Node(n.id); self != nil && self.State == meta.Removed {
+			w.note(n, "removed node stops")
+			n.gone = true
+		}
+	}
+	if n.core.Confirmed() && n.shown != state {
+		w.checkViews(n, n.shown, state)
+		n.shown = state
+	}
+}
+
+func (w *world) checkViews(n *node, before, now *meta.State) {
+	for old := range before.Ensembles() {
+		rec := now.Ensemble(old.ID)
+		if (rec == nil || rec.View.Version < old.View.Version) && now.Ensemble(quorum.Root).View.Generation == before.Ensemble(quorum.Root).View.Generation {
+			w.fail("view goes backwards: %v showed version %d of ensemble %d, and now shows %+v", n, old.View.Version, old.ID, rec)
+		}
+	}
+}
+
+func (w *world) noteRecord(n *node, rec meta.Record) {
+	id, body := recordID{string(rec.Key()), meta.RevisionOf(rec)}, string(meta.AppendRecord(nil, rec, 0))
+	if known, ok := w.records[id]; ok {
+		w.require(known == body, "metadata diverges: %v has %+v, and another node had something else at that revision", n, rec)
+		return
+	}
+	w.records[id] = body
+	switch rec := rec.(type) {
+	case *meta.Node:
+		w.say(n, "root decided %d: node %d is %v, down=%t", rec.Revision, rec.ID, rec.State, rec.Down)
+	case *meta.Ensemble:
+		w.say(n, "root decided %d: ensemble=%d view %d leader %v preferred %d target %d",
+			rec.Revision, rec.ID, rec.View, rec.Leader, rec.Preferred, rec.Target)
+		if old := w.latest.Ensemble(rec.ID); old != nil && old.View.Version+1 == rec.View.Version {
+			w.countChange(rec.ID, old.View, rec.View)
+		}
+		w.ledger(rec.ID).noteView(rec.View)
+	}
+}
+
+func (w *world) countChange(id quorum.EnsembleID, from, to quorum.View) {
+	switch {
+	case from.Founding() || to.Joint():
+	case to.Old.Same(from.Old):
+		w.reach("view change aborted")
+	case id == quorum.Root:
+		w.reach("view change of the root")
+	case len(from.Old.Without(to.Old...)) == len(from.Old):
+		w.reach("view change to a disjoint list")
+	default:
+		w.reach("view change")
+	}
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// ledger is what the checkers know of one ensemble.
+type ledger struct {
+	id quorum.EnsembleID
+	// views is those that the root has decided in the current generation, in the order seen.
+	views []quorum.View
+	// witness is a key that no write removes, as the latest committed write that set one left
+	// it. A state holds every committed write if it has that key at that version or a later one.
+	witness kv.Entry
+	// forgiven is set from the loss of a majority of disks until the ensemble is founded again.
+	forgiven bool
+	requests []*request
+}
+
+// peerLedger is what the checkers know of one node's peer of one ensemble.
+type peerLedger struct {
+	// promised and held are the highest that have ever been on its disk.
+	promised quorum.Epoch
+	held     ensemble.Mark
+	// committed is the last commit of its own that was checked.
+	committed ensemble.Mark
+	// rolledBack is set from the time that it is given an old disk until it is proven.
+	rolledBack bool
+}
+
+func (w *world) ledger(id quorum.EnsembleID) *ledger { return w.ledgers[id+1] }
+
+func (l *ledger) witnessedBy(p *ensemble.Peer) bool {
+	if l.witness.Version == 0 {
+		return true
+	}
+	if p == nil {
+		return false
+	}
+	e, _ := p.Keys.Get(l.witness.Key)
+	return e.Version >= l.witness.Version
+}
+
+func (l *ledger) noteView(v quorum.View) {
+	if len(l.views) > 0 && v.Generation > l.views[0].Generation {
+		l.views, l.witness, l.forgiven = nil, kv.Entry{}, false
+	}
+	if len(l.views) == 0 || v.Generation == l.views[0].Generation &&
+		!slices.ContainsFunc(l.views, func(o quorum.View) bool { return o.Version == v.Version }) {
+		l.views = append(l.views, v)
+	}
+}
+
+// tolerable reports whether the disks that are old or lost are few enough for the protocol's
+// claims to hold: a minority of every list, where an old disk counts against a past list until
+// it has a later view (A1).
+func (w *world) tolerable() bool {
+	for _, l := range w.ledgers {
+		for _, v := range l.views {
+			bad := func(n *node) bool { return n.lost || n.peers[l.id+1].rolledBack && n.disk.peer(l.id).view <= v.Version }
+			for _, list := range [...]quorum.List{v.Old, v.New} {
+				if len(list) > 0 && 2*w.count(list, bad) >= len(list) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (w *world) count(list quorum.List, test func(*node) bool) (count int) {
+	for _, id := range list {
+		if test(w.node(id)) {
+			count++
+		}
+	}
+	return count
+}
+
+// most reports whether test holds for a majority of a list, or there is no list. The checkers
+// count for themselves, since package quorum is among the things being checked.
+func (w *world) most(list quorum.List, test func(*node) bool) bool {
+	return len(list) == 0 || 2*w.count(list, test) > len(list)
+}

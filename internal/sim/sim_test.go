@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"bufio"
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed   = flag.Uint64("from", 1, "the first seed")
+	seedCount   = flag.Uint64("seeds", 0, "how many seeds to run, instead of the fixed slice")
+	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
+	replaySeed  = flag.Uint64("seed", 0, "a seed for TestReplay to trace")
+	traceScript = flag.Bool("story", false, "trace the scripts")
+)
+
+// fixedSlice is how many seeds an ordinary go test runs.
+const fixedSlice = 1500
+
+func TestSeeds(t *testing.T) {
+	count := *seedCount
+	if count == 0 {
+		count = fixedSlice
+	}
+	// Runs are small and short-lived, so memory is better spent than collected.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var (
+		mu               sync.Mutex
+		workers          sync.WaitGroup
+		next             atomic.Uint64
+		reached          = map[string]int{}
+		ran, failed, all int
+	)
+	start := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i, enough := next.Add(1)-1, false; i < count && !enough; i = next.Add(1) - 1 {
+				seed := *firstSeed + i
+				result := Run(seed, nil)
+				mu.Lock()
+				ran, all = ran+1, all+result.Events
+				for what, n := range result.Reached {
+					reached[what] += n
+				}
+				if result.Err != nil {
+					failed++
+					t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Replay -seed %[1]d", seed, result.Err)
+				}
+				enough = failed >= *maxFailures
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, what := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%12d  %s", reached[what], what)
+	}
+	t.Logf("%d seeds, %d failed, %d events, %v on %d cores", ran, failed, all, time.Since(start).Round(time.Millisecond), runtime.GOMAXPROCS(0))
+}
+
+func TestReplay(t *testing.T) {
+	if *replaySeed == 0 {
+		t.Skip("give -seed to trace one")
+	}
+	out := bufio.NewWriter(os.Stdout)
+	defer out.Flush()
+	if err := Run(*replaySeed, out).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	for seed := uint64(1); seed <= 20; seed++ {
+		var first, second bytes.Buffer
+		quiet, a, b := Run(seed, nil), Run(seed, &first), Run(seed, &second)
+		if quiet.Fingerprint != a.Fingerprint || a.Fingerprint != b.Fingerprint || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}

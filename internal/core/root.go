@@ -28,7 +28,7 @@ type term struct {
 	epoch    quorum.Epoch
 	due      mono.Time
 	decideAt mono.Time
-	// adopted is set once the root's keys are known to hold all of this node's metadata.
+	// adopted is set once the root's keys and this node's metadata are known to agree.
 	adopted, deciding bool
 	watching          quorum.List
 	toConfirm         []booted
@@ -74,6 +74,8 @@ func (c *Core) tickRoot() {
 	if c.term == nil && !committed.IsZero() {
 		c.cfg.Log.Info("leading the root", "epoch", committed.Epoch.Number)
 		c.term, c.repeatAt = &term{Root: root.New(now), epoch: committed.Epoch}, 0
+		// Its very first decision must not count on a node that is known to be lost.
+		c.term.Report(now, c.cfg.Self, meta.Report{Lost: c.env.Lost})
 	}
 	t := c.term
 	if t == nil {
@@ -81,7 +83,8 @@ func (c *Core) tickRoot() {
 	}
 	t.due = mono.Never
 	basis, settled, serving := h.Inspect(now, 0)
-	if !serving || !settled {
+	// After a refounding, gossip must first bring what the refounding node knew.
+	if !serving || !settled || c.Meta().Ensemble(quorum.Root).View.Generation < h.View.Generation {
 		return
 	}
 	revision := meta.Revision(committed.Seq)
@@ -96,8 +99,8 @@ func (c *Core) tickRoot() {
 		t.Committed()
 	}
 	if !t.adopted {
-		if missing := missingFrom(basis.Keys, c.Meta()); len(missing) > 0 {
-			c.commit(h, missing)
+		if records := disputed(basis.Keys, c.Meta()); len(records) > 0 {
+			c.commit(h, records)
 			return
 		}
 		t.adopted = true
@@ -160,13 +163,16 @@ func recordsSince(keys *kv.Table, from meta.Revision) (records []meta.Record) {
 	return records
 }
 
-// missingFrom returns the records that this node knows and the root's keys lack: those of
-// init, and any that were lost before the root was refounded.
-func missingFrom(keys *kv.Table, state *meta.State) []meta.Record {
-	return slices.DeleteFunc(state.Since(0).Records, func(rec meta.Record) bool {
-		e, ok := keys.Get(rec.Key())
-		return ok && meta.Revision(e.Version) >= meta.RevisionOf(rec)
-	})
+// disputed returns the newer of each record on which the root's keys and this node's metadata
+// differ. The keys lack those of init, and after a refounding either side may be ahead.
+func disputed(keys *kv.Table, state *meta.State) []meta.Record {
+	newest, records := state.Merge(meta.Delta{Records: recordsSince(keys, 0)})
+	for _, rec := range newest.Since(0).Records {
+		if e, ok := keys.Get(rec.Key()); !ok || meta.Revision(e.Version) < meta.RevisionOf(rec) {
+			records = append(records, rec)
+		}
+	}
+	return records
 }
 
 // RefoundRoot gives up on a root that has lost too many disks, and founds it again on the
@@ -187,7 +193,7 @@ func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
 	const unheardViews = 1000
 	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: rec.View.Generation + 1}
 	rec.Revision, rec.Preferred, rec.Target = meta.Revision(kv.FirstSeq(rec.View.Generation)), c.cfg.Self, nil
-	c.gossip.Publish(meta.Delta{Records: []meta.Record{&rec}})
+	c.gossip.Publish(meta.Delta{To: rec.Revision, Records: []meta.Record{&rec}})
 	c.afterSync(saved)
 	return nil
 }

@@ -132,7 +132,8 @@ func (g *Gossip) Merged() meta.Revision { return g.merged.Revision }
 func (g *Gossip) MarkLost(ids quorum.List) {
 	lost := slices.Clip(g.lost)
 	for _, id := range ids {
-		if n := g.state.Node(id); n != nil && n.State != meta.Removed && !lost.Has(id) {
+		// A view may have named a node whose record has not come yet, and now cannot without it.
+		if n := g.state.Node(id); (n == nil || n.State != meta.Removed) && !lost.Has(id) && len(lost) < meta.MaxNodes {
 			lost = append(lost, id)
 		}
 	}

@@ -160,9 +160,10 @@ func (m *mover) count(v quorum.View) {
 
 // rescueRoot finishes the root's founding view when a member will never acknowledge it.
 // The stable view has the same list and so the same quorums, one of which is committing
-// this very decision. The missing member is then replaced like any other.
+// this very decision. The missing member is then replaced like any other. Even a lost one is
+// waited for, so that the rest have time to be sealed (F11).
 func (m *mover) rescueRoot(e *meta.Ensemble, h *health) bool {
-	missing := func(id quorum.NodeID) bool { return m.Node(id).State == meta.Lost || h.verdict(id) >= absent }
+	missing := func(id quorum.NodeID) bool { return h.verdict(id) >= absent }
 	if e.ID != quorum.Root || !slices.ContainsFunc(e.View.New, missing) {
 		return false
 	}

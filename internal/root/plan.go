@@ -127,6 +127,9 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		if e.ID != quorum.Root {
 			list = lists[e.ID]
 		}
+		if !e.View.Founding() {
+			list = replaceBeforeGrowing(s, e, list)
+		}
 		switch {
 		case len(list) == 0 || list.Same(destination(e)):
 		case !e.View.Founding():
@@ -136,6 +139,13 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		}
 	}
 	return records
+}
+
+// replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a
+// short list. Adding to a list with a dead member would leave those that stay without a majority.
+func replaceBeforeGrowing(s *meta.State, e *meta.Ensemble, list quorum.List) quorum.List {
+	lost := list.Without(survivors(s, list)...)
+	return list.Without(lost[:max(0, min(len(lost), len(list)-len(e.View.Old)))]...)
 }
 
 // refound gives an ensemble a new founding view. Between two founding views nothing has
@@ -210,6 +220,11 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 			}
 		case !e.View.Old.Has(id):
 			list = fix.callOff(e, list, id)
+		case n.State == meta.Lost && fix.open < len(list):
+			// There are too few nodes to replace everyone, so a member that works stays instead.
+			if working := survivors(fix.s, e.View.Old.Without(list...)); len(working) > 0 {
+				list = append(list.Without(id), working[0])
+			}
 		}
 	}
 	fix.repairable = fix.repairable || len(list) < fix.s.Cluster.Peers && fix.open > 0

@@ -9,30 +9,21 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// fault is something that can happen to a running node.
-type fault struct {
-	name   string
-	strike func(*node)
-}
-
-func (f fault) String() string { return f.name }
-
-func allFaults() []fault {
-	return []fault{
-		{"crash", (*node).restart},
-		{"old disk", (*node).restartFromBackup},
-		{"empty disk", (*node).wipe},
-		{"power cut", (*node).cutPower},
-		{"graceful restart", (*node).leave},
-		{"pause", func(n *node) { n.pause(n.w.while()) }},
-		{"stalled disk", func(n *node) { n.stalledUntil = n.w.now + n.w.while() }},
-		{"full disk", (*node).fillDisk},
-		{"wall clock step", (*node).stepClock},
-		{"partition", func(n *node) { n.cutOff(true, true) }},
-		{"one-way cut", func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) }},
-		{"partial cut", (*node).cutSomeLinks},
-		{"data lane cut", (*node).cutData},
-	}
+// faults is what can happen to a running node.
+var faults = map[string]func(*node){
+	"crash":            (*node).restart,
+	"old disk":         (*node).restartFromBackup,
+	"empty disk":       (*node).wipe,
+	"power cut":        (*node).cutPower,
+	"graceful restart": (*node).leave,
+	"pause":            func(n *node) { n.pause(n.w.while()) },
+	"stalled disk":     func(n *node) { n.stalledUntil = n.w.now + n.w.while() },
+	"full disk":        (*node).fillDisk,
+	"wall clock step":  (*node).stepClock,
+	"partition":        func(n *node) { n.cutOff(true, true) },
+	"one-way cut":      func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
+	"partial cut":      (*node).cutSomeLinks,
+	"data lane cut":    (*node).cutData,
 }
 
 // suffer runs clients and operators while faults strike.
@@ -60,9 +51,9 @@ func (w *world) suffer() {
 
 func (w *world) strike(n *node) {
 	if n != nil && n.up() && w.stormy {
-		f := pick(w.rand, w.faults...)
-		w.note(n, f.name)
-		f.strike(n)
+		fault := pick(w.rand, w.faults...)
+		w.note(n, fault)
+		faults[fault](n)
 	}
 }
 

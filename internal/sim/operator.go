@@ -3,49 +3,39 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
 
-// task is something that an operator may ask of the root, perhaps about a given node.
-type task struct {
-	name    string
-	command func(*node) root.Command
-}
-
-func (t task) String() string { return t.name }
-
-func allTasks() []task {
-	return []task{
-		{"join", func(n *node) root.Command {
-			if w := n.w; len(w.nodes) < 9 {
-				w.join(w.newNode(fmt.Sprint("n", len(w.nodes)+1)))
-			}
-			return root.Rebalance(0)
-		}},
-		{"drain", func(n *node) root.Command { return root.Drain(n.name) }},
-		{"undrain", func(n *node) root.Command { return root.Undrain(n.name) }},
-		{"remove", func(n *node) root.Command { return root.Remove(n.name) }},
-		{"rebalance", func(n *node) root.Command { return root.Rebalance(n.w.rand.IntN(3)) }},
-		{"cancel moves", func(*node) root.Command { return root.CancelMoves() }},
-		{"prefer", func(n *node) root.Command { return root.Prefer(n.name, n.w.ensembles) }},
-		{"swap a peer", func(n *node) root.Command { return n.w.reshuffle(pick(n.w.rand, n.w.ledgers...).id, 1) }},
-		{"swap any peers", func(n *node) root.Command {
-			return n.w.reshuffle(pick(n.w.rand, n.w.ledgers[1:]...).id, pick(n.w.rand, 1, 2, n.w.peers))
-		}},
-	}
+// tasks is what an operator may ask of the root, perhaps about the given node.
+var tasks = map[string]func(*node) root.Command{
+	"join": func(n *node) root.Command {
+		if w := n.w; len(w.nodes) < 9 {
+			w.join(w.newNode(fmt.Sprint("n", len(w.nodes)+1)))
+		}
+		return root.Rebalance(0)
+	},
+	"drain":        func(n *node) root.Command { return root.Drain(n.name) },
+	"undrain":      func(n *node) root.Command { return root.Undrain(n.name) },
+	"remove":       func(n *node) root.Command { return root.Remove(n.name) },
+	"rebalance":    func(n *node) root.Command { return root.Rebalance(n.w.rand.IntN(3)) },
+	"cancel moves": func(*node) root.Command { return root.CancelMoves() },
+	"prefer":       func(n *node) root.Command { return root.Prefer(n.name, n.w.ensembles) },
+	"swap a peer":  func(n *node) root.Command { return n.w.reshuffle(pick(n.w.rand, n.w.ledgers...).id, 1) },
+	"swap any peers": func(n *node) root.Command {
+		return n.w.reshuffle(pick(n.w.rand, n.w.ledgers[1:]...).id, pick(n.w.rand, 1, 2, n.w.peers))
+	},
 }
 
 func (w *world) operate() {
 	if n := w.anyNode(func(n *node) bool { return !n.gone }); n != nil {
-		t := pick(w.rand, w.tasks...)
-		w.say(n, "operator asks: %s", t.name)
-		w.command(t.command(n), func(err error) {
+		task := pick(w.rand, w.tasks...)
+		w.say(n, "operator asks: %s", task)
+		w.command(tasks[task](n), func(err error) {
 			if err == nil {
-				w.note(n, t.name)
+				w.note(n, task)
 			}
 		})
 	}
@@ -72,14 +62,14 @@ func (w *world) persist(done func() bool, attempt func()) {
 	})
 }
 
-// join has the root admit a node, which then starts from the metadata of one that knows of it.
+// join has the root admit a node, which then starts from any member's metadata.
 func (w *world) join(n *node) {
 	w.persist(func() bool { return n.gone || len(n.disk.synced) > 0 }, func() {
-		if seed := w.anyNode(func(o *node) bool { return o.up() && o.meta.Node(n.id) != nil }); seed != nil {
+		if w.latest.Node(n.id) == nil {
+			w.command(root.Join(*n.record()), func(error) {})
+		} else if seed := w.anyNode((*node).member); seed != nil {
 			n.install(seed.meta.Since(0))
 			n.boot()
-		} else {
-			w.command(root.Join(*n.record()), func(error) {})
 		}
 	})
 }
@@ -87,16 +77,25 @@ func (w *world) join(n *node) {
 // replace tells any one node that another is lost, as tutti recover --lost does, and joins a
 // successor: the same machine with an empty disk, or a new one.
 func (w *world) replace(lost *node) {
-	w.persist(func() bool { return w.latest.Node(lost.id) == nil || w.latest.Node(lost.id).State >= meta.Lost }, func() {
-		// One that has the news on its disk passes it on.
-		member := func(n *node) bool { return n.awake() && !n.lost && !w.removed(n) }
-		knows := func(n *node) bool { return member(n) && n.core.Status().Lost.Has(lost.id) }
-		if n := w.anyNode(member); n != nil && !slices.ContainsFunc(w.nodes, knows) {
+	// It takes only one that has the news to pass it on; but that one may be lost in turn.
+	w.persist(func() bool { return w.latest.Node(lost.id) == nil || w.allKnowLost(lost) }, func() {
+		if n := w.anyNode((*node).member); n != nil && w.anyNode(lost.knownLostTo) == nil {
 			n.step(func() { n.core.MarkLost(lost.id, func() { w.note(n, "recover --lost", lost) }) })
 		}
 	})
 	w.join(w.newNode(pick(w.rand, lost.name, lost.name, fmt.Sprint("n", len(w.nodes)+1))))
 }
+
+func (w *world) allKnowLost(lost *node) bool {
+	return !w.stormy && w.anyNode(func(n *node) bool { return n.member() && !lost.knownLostTo(n) }) == nil
+}
+
+func (n *node) knownLostTo(o *node) bool {
+	return o.member() && (o.core.Status().Lost.Has(n.id) || o.meta.Node(n.id) != nil && o.meta.Node(n.id).State == meta.Removed)
+}
+
+// member reports whether an operator could turn to the node.
+func (n *node) member() bool { return n.awake() && !n.lost && !n.w.removed(n) }
 
 func (w *world) removed(n *node) bool {
 	rec := w.latest.Node(n.id)

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -25,8 +27,8 @@ type params struct {
 	loss, duplication, straggling float64
 	drift                         bool
 
-	faults []fault
-	tasks  []task
+	// faults and tasks name the kinds that are turned on.
+	faults, tasks []string
 	// ambushOdds is the chance that a message of the kinds in ambushKinds sets off a fault.
 	ambushOdds  float64
 	ambushKinds uint32
@@ -53,12 +55,13 @@ func drawParams(r *rand.Rand) params {
 	if r.IntN(50) == 0 {
 		p.valueBytes, p.keys, p.ensembles, p.requestGap = 48<<10, 24, 1, p.storm/50
 	}
-	p.faults, p.tasks = some(r, allFaults()), some(r, allTasks())
+	p.faults, p.tasks = some(r, faults), some(r, tasks)
 	return p
 }
 
-// some returns a few of the items, or about half; never none.
-func some[T any](r *rand.Rand, all []T) []T {
+// some returns a few of the names, about half or all; never none.
+func some[T any](r *rand.Rand, kinds map[string]T) []string {
+	all := slices.Sorted(maps.Keys(kinds))
 	r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	return all[:pick(r, 1, 2, 3, len(all)/2, len(all)/2, len(all))]
 }

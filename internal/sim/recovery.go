@@ -164,6 +164,9 @@ func (w *world) loseMajority() {
 		w.replace(n)
 	}
 	w.pass(w.leases(4))
+	for start := w.now; slices.ContainsFunc(doomed, func(n *node) bool { return !w.allKnowLost(n) }); w.pass(w.lease) {
+		w.require(w.now-start < 10*time.Minute, "no recovery: word of the lost nodes does not spread")
+	}
 	for _, id := range ruined {
 		w.require(w.leader(id) == nil, "ensemble %d is served without a majority of its disks", id)
 	}

@@ -14,6 +14,9 @@ const (
 	downAfter = 2
 	// replanAfter is how long a plan waits for a down node: long enough for a restart.
 	replanAfter = 20
+	// heirWait is how long a lost node's peers are kept for an heir. A node that comes back
+	// empty has its old id declared lost first, because the root may need that to admit it.
+	heirWait = 6
 	// healEvery is the least time between starting to heal one node and the next.
 	healEvery = 10
 )
@@ -40,15 +43,14 @@ type health struct {
 	watches  map[quorum.NodeID]watch
 	resumed  bool
 	nextHeal mono.Time
+	// bequests has the nodes lost just now, and until when their peers wait for an heir.
+	bequests map[quorum.NodeID]mono.Time
 }
 
 // suspect starts to watch a node, and reports whether that is new.
 func (h *health) suspect(now mono.Time, id quorum.NodeID) bool {
 	if _, ok := h.watches[id]; ok || len(h.watches) >= meta.MaxNodes {
 		return false
-	}
-	if h.watches == nil {
-		h.watches = map[quorum.NodeID]watch{}
 	}
 	h.watches[id] = watch{since: now}
 	return true
@@ -81,7 +83,26 @@ func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
 	d.put(changed...)
 	if h.watching = sortedKeys(h.watches); len(h.watching) > 0 {
 		r.heal(d.State)
-		r.due = r.now.Add(leases(d.State, listenEvery))
+		r.due = min(r.due, r.now.Add(leases(d.State, listenEvery)))
+	}
+}
+
+// recordLost records the nodes reported lost, and ends the waits for heirs that are over.
+func (r *Root) recordLost(d *draft) {
+	for _, id := range sortedKeys(r.lost) {
+		if n := d.Node(id); n != nil && n.State < meta.Lost {
+			d.put(withState(n, meta.Lost))
+			r.health.bequests[id], r.mustPlan = r.now.Add(leases(d.State, heirWait)), true
+		}
+	}
+	clear(r.lost)
+	for id, until := range r.health.bequests {
+		if r.now < until {
+			r.due = min(r.due, until)
+		} else {
+			delete(r.health.bequests, id)
+			r.mustPlan = true
+		}
 	}
 }
 

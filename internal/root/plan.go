@@ -61,6 +61,8 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 		switch {
 		case n.State == meta.Removed:
 			continue
+		case h != nil && h.bequests[n.ID] != 0:
+			role = placement.Fixed
 		case n.State == meta.Lost || h != nil && h.verdict(n.ID) == healed:
 			role = placement.Gone
 		case n.State != meta.Active:

@@ -57,6 +57,7 @@ func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true,
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{},
+		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{}},
 	}
 }
 
@@ -175,16 +176,6 @@ func (r *Root) runCommands(d *draft) {
 		r.mustPlan = r.mustPlan || len(records) > 0
 		d.put(records...)
 	}
-}
-
-func (r *Root) recordLost(d *draft) {
-	for _, id := range sortedKeys(r.lost) {
-		if n := d.Node(id); n != nil && n.State < meta.Lost {
-			d.put(withState(n, meta.Lost))
-			r.mustPlan = true
-		}
-	}
-	clear(r.lost)
 }
 
 // sortedKeys returns a map's keys in order, so that no decision depends on the order of a map.

@@ -42,6 +42,7 @@ func TestDecisionsAreDeterministic(t *testing.T) {
 		m.join(30, 36)
 		m.must(Rebalance(0))
 		m.lose(1, 31)
+		m.run(heirWait * lease)
 		m.settle()
 		return m.s.Since(0)
 	}
@@ -270,7 +271,9 @@ func TestWaitsForASpare(t *testing.T) {
 func TestAnEmptyNodeInheritsItsOldPeers(t *testing.T) {
 	m := settledModel(t, 12, 1, 120)
 	old, before := m.node(3), m.s
-	m.kill(3)
+	// As on real nodes, the loss is reported before the heir is admitted.
+	m.lose(3)
+	m.run(2 * lease)
 	m.join(3, 4)
 	m.settle()
 	for e := range before.Ensembles() {

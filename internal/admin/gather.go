@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/rpc"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	reportTimePerNode = 2 * time.Millisecond
 	downReportTimeout = 300 * time.Millisecond
 	gatherFanOut      = 128
+
+	secondLooks    = 3
+	lookAgainAfter = 50 * time.Millisecond
 )
 
 // report is what one node knows first-hand.
@@ -87,20 +92,38 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
-	reports := s.gather(r.Context())
-	status := assess(s.node.Load().Meta(), reports).Status
+	n := s.node.Load()
+	reports := s.gather(r.Context(), n.Meta().Nodes())
+	status := assess(n.Meta(), reports).Status
+	// Nodes answer at different moments, so during a handover neither may be seen to lead.
+	// A vote that is on its way looks like a cut.
+	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
+	for look := 0; look < secondLooks && slices.ContainsFunc(status.Unavailable, electing) && rpc.Pause(r.Context(), lookAgainAfter); look++ {
+		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
+		reports = combine(reports, s.gather(r.Context(), answered))
+		status = assess(n.Meta(), reports).Status
+	}
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}
 	return status, nil
 }
 
-func (s *Server) gather(ctx context.Context) map[quorum.NodeID]*report {
+// combine returns the later reports, in which an ensemble counts as led if it was in either round.
+func combine(earlier, later map[quorum.NodeID]*report) map[quorum.NodeID]*report {
+	for id, r := range later {
+		if was := earlier[id]; was != nil {
+			r.Leads = append(was.Leads, r.Leads...)
+		}
+	}
+	return later
+}
+
+func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.NodeID]*report {
 	var (
 		mu      sync.Mutex
 		reports = map[quorum.NodeID]*report{}
 		group   errgroup.Group
-		nodes   = s.node.Load().Meta().Nodes()
 	)
 	group.SetLimit(gatherFanOut)
 	for _, n := range nodes {

@@ -55,7 +55,7 @@ func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, er
 	s.refounding.Lock()
 	defer s.refounding.Unlock()
 	n := s.node.Load()
-	reports := s.gather(ctx)
+	reports := s.gather(ctx, n.Meta().Nodes())
 	members, err := assess(n.Meta(), reports).refounders()
 	switch {
 	case len(members) == 0:

@@ -89,3 +89,14 @@ func TestOutagesNameWhoIsAwaited(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandoverBetweenTwoAnswersIsNoOutage(t *testing.T) {
+	s := assessAfter(func(s scene) {
+		earlier := map[quorum.NodeID]*report{1: {Leads: s.reports[1].Leads}}
+		s.reports[1].Leads = nil
+		combine(earlier, s.reports)
+	})
+	if !s.Available {
+		t.Errorf("%+v", s.Unavailable[0])
+	}
+}

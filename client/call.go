@@ -57,12 +57,16 @@ type Call struct {
 type attempt struct {
 	deadline instant
 	route    route   // of the slot when the call was last dispatched
-	startBy  instant // a write, as last sent, cannot start after this; never beyond deadline
+	sent     instant // a write, most recently
+	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
-	late     uint8 // times that it reached a node after startBy
+	late     uint8 // refusals so slow that it may have missed startBy
 	obstacle error // why the last attempt failed
 }
+
+// window is how long a node has to start the write.
+func (a *attempt) window(o *Options) time.Duration { return o.StartWithin << min(a.late, 8) }
 
 type kind uint8
 

@@ -175,7 +175,10 @@ func TestIdleClientIsSilent(t *testing.T) {
 		if c.sweeper.awake.Load() || f.count("TUTTI.MAP", 0, 1, 2) != polls {
 			t.Fatal("an idle client ticks or polls")
 		}
-		expect(t, hold(t.Context(), c, "b")) // its bound on the clock is now 36 s behind
+		expect(t, hold(t.Context(), c, "b"))
+		if n := f.count("CAS.SET", 0); n != 2 {
+			t.Fatalf("two writes were sent %d times: the old reading of the clock was used", n)
+		}
 	})
 }
 

@@ -3,10 +3,11 @@ package client
 import "time"
 
 const (
-	// driftDivisor bounds how much slower a node's clock may run than the client's: by 1%.
-	driftDivisor = 100
-	// clockRefresh keeps what drift takes out of a write's time to start near 10 ms.
-	clockRefresh = time.Second
+	// driftDivisor lets a node's clock run a tenth slower than the client's, as leases do. Quartz
+	// is far better than that, but a time daemon that is correcting a clock may slew it by 8%.
+	driftDivisor = 10
+	// clockRefresh is how often a reading travels along with writes.
+	clockRefresh = 100 * time.Millisecond
 )
 
 // nodeClock is a lower bound on a node's monotonic clock. It belongs to one connection, and so
@@ -29,3 +30,7 @@ func (k *nodeClock) observe(reading int64, now instant) {
 		*k = nodeClock{reading, now}
 	}
 }
+
+// doubt returns how much longer than an exact clock the bound takes to pass a deadline, when the
+// clock was last read that long ago.
+func doubt(age time.Duration) time.Duration { return age / (driftDivisor - 1) }

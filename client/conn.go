@@ -34,16 +34,17 @@ type conn struct {
 	wakeOwed   atomic.Bool
 	nextAsleep *conn
 
-	mu       sync.Mutex
-	queue    []*Call // not sent
-	sent     []*Call // in the order of their replies; nil if the sweeper took the call away
-	running  bool
-	socket   net.Conn
-	trouble  error   // why there is no socket
-	heard    instant // the last bytes arrived, or the conn ceased to be idle
-	stalled  instant // since when it has been too quiet, or zero
-	clock    nodeClock
-	clockDue instant
+	mu      sync.Mutex
+	queue   []*Call // not sent
+	sent    []*Call // in the order of their replies; nil if the sweeper took the call away
+	running bool
+	socket  net.Conn
+	trouble error   // why there is no socket
+	heard   instant // the last bytes arrived, or the conn ceased to be idle
+	stalled instant // since when it has been too quiet, or zero
+	clock   nodeClock
+	probed  instant // when the node last told the time
+	probing bool
 	// The sweeper need not look at the calls before reviewAt, unless the routes change.
 	reviewAt instant
 	reviewed *routes
@@ -83,12 +84,6 @@ func (cn *conn) wake() {
 	case cn.work <- struct{}{}:
 	default:
 	}
-}
-
-func (cn *conn) refreshClock() {
-	cn.mu.Lock()
-	defer cn.mu.Unlock()
-	cn.clockDue = 0
 }
 
 // run opens one socket after another, for as long as there is work.
@@ -148,7 +143,7 @@ func (cn *conn) open() (net.Conn, *replyReader, error) {
 	defer cn.mu.Unlock()
 	now := cn.client.now()
 	cn.socket, cn.trouble, cn.heard, cn.stalled = raw, nil, now, 0
-	cn.clock, cn.clockDue = nodeClock{reading, now}, now+clockRefresh
+	cn.clock, cn.probed, cn.probing = nodeClock{reading, now}, now, false
 	return socket, replies, nil
 }
 
@@ -241,29 +236,38 @@ func (cn *conn) take(out []byte) []byte {
 		}
 		if call.deadline <= now || call.cancelled.Load() {
 			cn.client.sweeper.expire(call)
-		} else {
-			out = cn.encode(out, call, now)
+			taken++
+			continue
 		}
+		if call.write {
+			var ready bool
+			if out, ready = cn.beginWrite(out, call, now); !ready {
+				break
+			}
+		} else {
+			out = appendHeader(out, '*', call.argc)
+		}
+		out, cn.sent = append(out, call.request...), append(cn.sent, call)
 		taken++
 	}
 	cn.queue = dropFront(cn.queue, taken)
 	return out
 }
 
-func (cn *conn) encode(out []byte, call *Call, now instant) []byte {
-	if call.write {
-		if now >= cn.clockDue {
-			cn.clockDue = now + clockRefresh
-			out, cn.sent = appendCommand(out, "TUTTI.CLOCK"), append(cn.sent, clockProbe)
-		}
-		call.startBy = min(now+cn.client.options.StartWithin<<min(call.late, 8), call.deadline)
+// beginWrite gives a write its start deadline. Doubt about the node's clock postpones the moment
+// when that has certainly passed; if by too much, the write waits for a fresh reading instead.
+func (cn *conn) beginWrite(out []byte, call *Call, now instant) (_ []byte, ready bool) {
+	window, margin := call.window(&cn.client.options), doubt(now-cn.probed)
+	ready = margin <= min(window, (call.deadline-now)/2)
+	if !cn.probing && (!ready || now-cn.probed >= clockRefresh) {
+		out, cn.sent, cn.probing = appendCommand(out, "TUTTI.CLOCK"), append(cn.sent, clockProbe), true
+	}
+	if ready {
+		call.sent, call.startBy = now, min(now+window+margin, call.deadline)
 		out = appendBulk(appendHeader(out, '*', call.argc+2), "TUTTI.BY")
 		out = appendBulkNumber(out, cn.clock.atLeast(call.startBy))
-	} else {
-		out = appendHeader(out, '*', call.argc)
 	}
-	cn.sent = append(cn.sent, call)
-	return append(out, call.request...)
+	return out, ready
 }
 
 // dropFront removes the first n calls, keeping the array when that is cheap.
@@ -293,7 +297,7 @@ func (cn *conn) receive(from *replyReader) error {
 		}
 		for i, call := range calls {
 			if call != nil && call != clockProbe {
-				b.answer(call, cn, replies[i])
+				b.answer(call, cn.node, replies[i])
 			}
 		}
 		clear(calls)
@@ -318,6 +322,8 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 			if reading, err := parseClock(replies[i]); err == nil {
 				cn.clock.observe(reading, now)
 			}
+			cn.probed, cn.probing = now, false
+			cn.wake()
 		}
 	}
 	if cn.stalled != 0 {

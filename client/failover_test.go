@@ -89,11 +89,11 @@ func TestUnknownIsFinal(t *testing.T) {
 		for _, limit := range []time.Duration{20 * ms, time.Second, time.Minute} {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
 				inCluster(t, func(t *testing.T, f *fakeCluster) {
-					f.nodes[0].rate = 0.991
+					f.nodes[0].rate = 0.901
 					c := f.dial(Options{})
 					expect(t, hold(t.Context(), c, "warm"))
 					f.with(func() { f.nodes[0].startBy = 0 })
-					time.Sleep(20 * time.Second)
+					time.Sleep(min(limit, 2*time.Second)) // the reading of the clock grows old
 					fault(f)
 					ctx, cancel := context.WithTimeout(t.Context(), limit)
 					defer cancel()

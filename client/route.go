@@ -167,7 +167,7 @@ func (b *batch) flush() {
 const maxHops = 3
 
 // answer acts on a node's reply to a call.
-func (b *batch) answer(call *Call, from *conn, reply []byte) {
+func (b *batch) answer(call *Call, from *node, reply []byte) {
 	refusal, isError := replyError(reply)
 	if !isError {
 		call.finish(call.decode(reply))
@@ -181,15 +181,12 @@ func (b *batch) answer(call *Call, from *conn, reply []byte) {
 	case call.pinned != nil:
 		call.finish(failure(ErrNotApplied, refusal))
 	case code == "MOVED":
-		b.redirect(call, from.node, c.node(refusal.movedTo()))
+		b.redirect(call, from, c.node(refusal.movedTo()))
 	case refusal.passing() || code == "TIMEOUT":
-		if call.write {
-			from.refreshClock()
-			if b.now >= call.startBy {
-				call.late++
-			}
+		if call.write && b.now-call.sent >= call.window(&c.options)/2 {
+			call.late++
 		}
-		c.poller.search(call.slot, from.node)
+		c.poller.search(call.slot, from)
 		c.sweeper.pause(call, b.now)
 	default:
 		call.finish(failure(ErrNotApplied, refusal))

@@ -1,7 +1,6 @@
 package onsale
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -50,9 +49,8 @@ func newFakeStore(f flaw) *fakeStore {
 	return &fakeStore{flaw: f, entries: map[string]fakeEntry{}, previous: map[string]fakeEntry{}}
 }
 
-func (s *fakeStore) connect(context.Context) (Store, error) { return s, nil }
-func (s *fakeStore) Close() error                           { return nil }
-func (s *fakeStore) slips(f flaw) bool                      { return s.flaw == f && rand.IntN(4) == 0 }
+func (s *fakeStore) Close() error      { return nil }
+func (s *fakeStore) slips(f flaw) bool { return s.flaw == f && rand.IntN(4) == 0 }
 
 func (s *fakeStore) Start(ops []*Op) {
 	for _, op := range ops {

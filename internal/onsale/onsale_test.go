@@ -16,9 +16,11 @@ import (
 // exact rate, whatever the machine, so that a sale of many seconds takes a moment.
 type paced struct{ Store }
 
-func (p paced) Start(ops []*Op) {
+func (p paced) Start(ops []*Op) { startAfter(2*time.Millisecond, p.Store, ops) }
+
+func startAfter(delay time.Duration, s Store, ops []*Op) {
 	ops = append([]*Op(nil), ops...)
-	time.AfterFunc(2*time.Millisecond, func() { p.Store.Start(ops) })
+	time.AfterFunc(delay, func() { s.Start(ops) })
 }
 
 func smallSale(s *fakeStore) Config {
@@ -41,7 +43,7 @@ func run(t *testing.T, c Config) *Report {
 func TestCorrectStorePasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := smallSale(newFakeStore(flawless))
-		c.Duration = 25 * time.Second // longer than the checker's memory
+		c.Duration = memory + 5*time.Second
 		r := run(t, c)
 		if err := r.Err(); err != nil {
 			t.Fatal(err)
@@ -49,7 +51,7 @@ func TestCorrectStorePasses(t *testing.T) {
 		if a := r.Audit; a.Sold == 0 || a.Sold+a.Held+a.Free != c.Seats {
 			t.Errorf("audit: %+v", a)
 		}
-		s := r.Between(r.Ended.Add(-time.Second), r.Ended)
+		s := r.Between(r.Began.Add(c.Duration-time.Second), r.Ended.Add(time.Second))
 		if s.Holds.Count < 50 || s.Refusals.Count == 0 || s.FollowUps.Count == 0 || s.Unknown.Count == 0 {
 			t.Errorf("the sale dried up: %+v", s)
 		}
@@ -169,6 +171,22 @@ func TestSplitBrainShowsOnlyAcrossCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogDoesNotCountAsThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFakeStore(flawless)
+		c := smallSale(store)
+		c.Connect = func(context.Context) (Store, error) { return sluggish{store}, nil }
+		c.Duration, c.AuditWithin = time.Second, time.Hour
+		if s := run(t, c).Summary; s.Seconds < 5 {
+			t.Errorf("answers that took 5 s were counted over %v s", s.Seconds)
+		}
+	})
+}
+
+type sluggish struct{ Store }
+
+func (s sluggish) Start(ops []*Op) { startAfter(5*time.Second, s.Store, ops) }
 
 // stalling blocks the generator itself, once.
 type stalling struct {

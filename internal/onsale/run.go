@@ -115,12 +115,14 @@ func (s *sale) run(ctx context.Context) error {
 		})
 	}
 	s.watch(&selling)
-	s.report.Began, s.report.Ended = time.Unix(0, s.began).UTC(), time.Unix(0, s.now()).UTC()
 
-	// The audit must follow every answer, or it would prove nothing about the last writes.
+	// The sale lasts until its last answer. Otherwise a store that fell behind would be credited
+	// with the rate that it was offered, and the audit would prove nothing about the last writes.
 	for _, w := range s.workers {
 		w.await(ctx, 1)
 	}
+	s.report.Began, s.report.Ended = time.Unix(0, s.began).UTC(), time.Unix(0, s.now()).UTC()
+
 	auditCtx, cancel := context.WithTimeout(ctx, c.AuditWithin)
 	defer cancel()
 	var auditing sync.WaitGroup

@@ -54,9 +54,10 @@ In the first four runs the standing goroutine started with the connection, and i
 four persuaded us that it was 7% cheaper; the next four reversed that, so it was noise. On demand stays: it is smaller and simpler.
 
 **Bounded memory.** A limit for each connection is not enough when there are 10,000. So each has small allowances that fit
-ordinary requests, and borrows the rest from one budget of 256 MiB. In `TestAbuse`, 10,000 connections with half-sent requests
-cost 74 MB. Adding 250 that each half-send 8 MiB, and 100 that each ask for 10 GB and never read, took the peak to between 687 and
-816 MB over four runs: the budget, doubled by Go's collector, and the connections.
+ordinary requests, and borrows the rest from one budget. In `TestAbuse`, 10,000 connections with half-sent requests cost 74 MB.
+Then 250 more each half-send 8 MiB, and 100 each ask for 10 GB and never read. With a budget of 256 MiB the peak grew by 687 to
+952 MB over six runs, more than we had guessed: a dropped client's loan is lent again before the collector has freed its buffers,
+and the heap may be twice what is live. We halved the budget to 128 MiB, which gave 488 to 612 MB over six runs.
 
 ## Checking it
 

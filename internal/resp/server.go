@@ -52,7 +52,7 @@ type Config struct {
 	// MaxConnections defaults to 20,000.
 	MaxConnections int
 	// BufferBytes is the memory that all connections share for large requests, transactions
-	// and deep pipelines. It defaults to 256 MiB.
+	// and deep pipelines. It defaults to 128 MiB.
 	BufferBytes int64
 	// Patience is how long a client may take to authenticate, to finish sending a large
 	// request, or to accept a reply. It defaults to 15 s.
@@ -81,7 +81,7 @@ func NewServer(c Config) *Server {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Version = cmp.Or(c.Version, "unknown")
 	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
-	c.BufferBytes = cmp.Or(c.BufferBytes, 256<<20)
+	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{})}
 	s.budget.limit = c.BufferBytes

@@ -74,7 +74,7 @@ func TestAbuse(t *testing.T) {
 			t.Fatalf("a slow request was answered with %v", reply)
 		}
 	}
-	// The budget for buffers is 256 MB, and Go's collector lets the heap grow to twice what is live.
+	// The budget for buffers is 128 MiB, and Go's collector lets the heap grow to twice what is live.
 	checkGrowth(t, node, base, 1000, "all the abuse")
 }
 

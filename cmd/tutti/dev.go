@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ command that starts it again. Nodes that die are not restarted. Ctrl-C stops the
 	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")
 	f.IntVar(&cfg.Port, "port", 7379, "client port of the first node; 0 picks free ports")
 	f.StringVar(&cfg.Credentials, "credentials", "", "use TLS and passwords, from this `directory` made by \"tutti certs\"")
+	f.StringVar(&cfg.Backup, "restore", "", "create the cluster from the backup in this `directory`")
 	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")
 	return cmd
 }
@@ -38,6 +40,9 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
 	ctx := cmd.Context()
 	if cfg.Nodes < 1 {
 		return fmt.Errorf("--nodes is %d: a cluster needs at least one", cfg.Nodes)
+	}
+	if held, _ := os.ReadDir(cfg.Dir); cfg.Backup != "" && len(held) > 0 {
+		return fmt.Errorf("%s is not empty: --restore needs a new --dir", cfg.Dir)
 	}
 	c, err := devcluster.Start(ctx, cfg)
 	if ctx.Err() != nil && err != nil {

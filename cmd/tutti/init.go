@@ -4,13 +4,14 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/operate"
 )
 
 func initCommand() *cobra.Command {
-	var req admin.InitRequest
+	req := admin.InitRequest{Ensembles: admin.DefaultEnsembles, Peers: admin.DefaultPeers}
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster, once, from nodes that are waiting",
@@ -20,11 +21,14 @@ The founders are the nodes in --addr, the nodes in their --join lists, and the n
 are waiting to join any of those. If init is interrupted, it is safe to run it again.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error { return o.Init(ctx, req) })
-	flags := cmd.Flags()
-	flags.IntVar(&req.Ensembles, "ensembles", admin.DefaultEnsembles, "how many ensembles share the keys; fixed for the cluster's life")
-	flags.IntVar(&req.Peers, "peers", admin.DefaultPeers, "peers in each ensemble; fixed for the cluster's life")
+	addInitFlags(cmd.Flags(), &req)
+	return cmd
+}
+
+func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {
+	flags.IntVar(&req.Ensembles, "ensembles", req.Ensembles, "how many ensembles share the keys; fixed for the cluster's life")
+	flags.IntVar(&req.Peers, "peers", req.Peers, "peers in each ensemble; fixed for the cluster's life")
 	flags.DurationVar(&req.Lease, "lease", admin.DefaultLease, "length of a leader's lease, and so about that of a failover; fixed for the cluster's life")
 	flags.DurationVar(&req.HealAfter, "heal-after", admin.DefaultHealAfter, "replace the peers of a node that has been down this long; 0 is never")
 	flags.IntVar(&req.Nodes, "expect", 0, "wait until this many nodes have been found")
-	return cmd
 }

@@ -53,6 +53,8 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		recoverCommand(),
 		preferCommand(),
 		setCommand(),
+		backupCommand(),
+		restoreCommand(),
 		benchCommand(),
 		certsCommand(),
 		demoCommand(),

@@ -41,6 +41,9 @@ type InitRequest struct {
 	Peers     int           `json:"peers"`
 	Lease     time.Duration `json:"lease_ns"`
 	HealAfter time.Duration `json:"heal_after_ns"`
+	// Generation and Restoring are set by a restore; see meta.Cluster.
+	Generation uint32 `json:"generation,omitzero"`
+	Restoring  uint64 `json:"restoring,string,omitzero"`
 }
 
 // InitResult describes a new cluster.
@@ -56,7 +59,10 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	if r.Lease < minLease || r.Lease > maxLease {
 		return meta.Cluster{}, rpc.Refuse("the lease must be from %v to %v", minLease, maxLease)
 	}
-	return meta.Cluster{ID: id, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter}, nil
+	return meta.Cluster{
+		ID: id, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
+		Generation: r.Generation, Restoring: r.Restoring,
+	}, nil
 }
 
 // Verb names one of the root's commands.
@@ -64,14 +70,15 @@ type Verb string
 
 // The verbs. Each does what the function of the same name in package root says.
 const (
-	Drain        Verb = "drain"
-	Undrain      Verb = "undrain"
-	Remove       Verb = "remove"
-	Rebalance    Verb = "rebalance"
-	CancelMoves  Verb = "cancel-moves"
-	Prefer       Verb = "prefer"
-	AcceptLoss   Verb = "accept-loss"
-	SetHealAfter Verb = "set-heal-after"
+	Drain         Verb = "drain"
+	Undrain       Verb = "undrain"
+	Remove        Verb = "remove"
+	Rebalance     Verb = "rebalance"
+	CancelMoves   Verb = "cancel-moves"
+	Prefer        Verb = "prefer"
+	AcceptLoss    Verb = "accept-loss"
+	SetHealAfter  Verb = "set-heal-after"
+	FinishRestore Verb = "finish-restore"
 )
 
 // Command is an operator's request to the root. Every one is safe to repeat.
@@ -82,6 +89,7 @@ type Command struct {
 	Count     int                 `json:"count,omitzero"`
 	Ensembles []quorum.EnsembleID `json:"ensembles,omitzero"`
 	HealAfter time.Duration       `json:"heal_after_ns,omitzero"`
+	Backup    uint64              `json:"backup,string,omitzero"`
 	// DryRun works out the plan from the answering node's metadata, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
 }
@@ -107,7 +115,9 @@ func (c Command) forRoot() root.Command {
 	case Prefer:
 		return root.Prefer(c.Node, c.Count)
 	case AcceptLoss:
-		return root.AcceptLoss(c.Ensembles)
+		return root.AcceptLoss(c.Ensembles, uint32(time.Now().Unix()))
+	case FinishRestore:
+		return root.FinishRestore(c.Backup)
 	case SetHealAfter:
 		return root.SetHealAfter(c.HealAfter)
 	}

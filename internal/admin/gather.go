@@ -34,6 +34,7 @@ type report struct {
 	Revision                                            meta.Revision
 	Confirmed, Leaving, ClockTrusted, DiskStalled, Full bool
 	Lost                                                quorum.List
+	Restoring                                           bool `json:",omitzero"`
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
 	// followers. Those are the great majority, and are left out.
 	Leads     []lead
@@ -70,6 +71,7 @@ func (s *Server) report() *report {
 		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
 		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 	}
+	r.Restoring = n.Meta().Cluster.Restoring != 0
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:

@@ -15,6 +15,7 @@ type Reason string
 const (
 	Electing   Reason = "electing"
 	Creating   Reason = "creating"
+	Restoring  Reason = "restoring"
 	CutOff     Reason = "cut-off"
 	Restarted  Reason = "restarted"
 	NoMajority Reason = "no-majority"
@@ -104,6 +105,8 @@ func explain(reason Reason, nodes []string) (why, remedy string) {
 		return "waiting for " + who + ": a new ensemble needs all its peers", startOrRecover
 	case reason == Creating:
 		return "being created by the root", "Wait a moment."
+	case reason == Restoring:
+		return "closed to clients until a backup has been loaded in full", "If tutti restore has stopped, run it again with the same backup."
 	case reason == CutOff:
 		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
 	case reason == Restarted:

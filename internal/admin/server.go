@@ -67,10 +67,14 @@ type Server struct {
 	// gathering bounds how many requests for status call every node at once.
 	gathering  chan struct{}
 	refounding sync.Mutex
+	// exporting bounds how many snapshots are held for backups.
+	exporting chan struct{}
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
-func NewServer(cfg Config) *Server { return &Server{cfg: cfg, gathering: make(chan struct{}, 4)} }
+func NewServer(cfg Config) *Server {
+	return &Server{cfg: cfg, gathering: make(chan struct{}, 4), exporting: make(chan struct{}, maxExports)}
+}
 
 // Attach gives the server its node, once that belongs to a cluster.
 func (s *Server) Attach(n *node.Node, front *resp.Server) {
@@ -94,6 +98,9 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+commandPath, auth.Admin, s.asMember(rpc.Post(s.command)))
 	handle("POST "+lostPath, auth.Admin, s.asMember(rpc.Post(s.markLost)))
 	handle("POST "+refoundPath, auth.Admin, s.asMember(rpc.Post(s.refoundRoot)))
+	handle("GET "+leadersPath, auth.Read, s.asMember(rpc.Get(s.leaders)))
+	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.export)))
+	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.load)))
 	if s.cfg.Pprof {
 		handle("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
@@ -114,8 +121,15 @@ func (s *Server) PeerHandler() http.Handler {
 // peers calls the members of this node's cluster, and nobody else.
 func (s *Server) peers() rpc.Caller {
 	c := s.cfg.Peers
-	c.Cluster = s.node.Load().Meta().Cluster.ID
+	c.Cluster = s.cluster()
 	return c
+}
+
+func (s *Server) cluster() meta.ClusterID {
+	if n := s.node.Load(); n != nil {
+		return n.Meta().Cluster.ID
+	}
+	return 0
 }
 
 func (s *Server) asMember(next http.Handler) http.Handler {
@@ -191,6 +205,8 @@ func (s *Server) ready(r *http.Request) (health, error) {
 		return health{}, errUnconfirmed
 	case len(n.Routes().Leaders) == 0:
 		return health{}, errors.New("the ensembles are being created")
+	case n.Meta().Cluster.Restoring != 0:
+		return health{}, errors.New("the cluster is being restored from a backup")
 	case s.leaving.Load():
 		return health{}, errors.New("the node is stopping")
 	}

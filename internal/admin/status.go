@@ -202,7 +202,10 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	// A leader takes no client's request under a founding view, and may not have heard of a later one.
 	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
 	detail.Leader = ""
-	if detail.Serving {
+	if id != quorum.Root && detail.Serving && a.reports[l.node].Restoring {
+		detail.Serving = false
+		a.addOutage(id, Restoring, nil)
+	} else if detail.Serving {
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
 	} else {
 		reason, waitingFor := a.diagnose(e)

@@ -186,12 +186,16 @@ func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
 	if h := c.peer(quorum.Root); h != nil && h.View.Version > rec.View.Version {
 		rec.View = h.View
 	}
-	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers || rec.View.Generation == quorum.MaxGeneration {
+	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers {
 		return fmt.Errorf("cannot refound the root on %v from node %v", members, c.cfg.Self)
+	}
+	generation := uint32(c.cfg.Clock.Wall() / 1e6)
+	if generation <= rec.View.Generation {
+		return errors.New("this node's clock is not yet past the root's last founding")
 	}
 	// The old root may have decided a few views that no survivor heard of.
 	const unheardViews = 1000
-	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: rec.View.Generation + 1}
+	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: generation}
 	rec.Revision, rec.Preferred, rec.Target = meta.Revision(kv.FirstSeq(rec.View.Generation)), c.cfg.Self, nil
 	c.gossip.Publish(meta.Delta{To: rec.Revision, Records: []meta.Record{&rec}})
 	c.afterSync(saved)

@@ -37,6 +37,8 @@ type Config struct {
 	// Ensembles, Peers and Lease are passed to init, unless zero.
 	Ensembles, Peers int
 	Lease            time.Duration
+	// Backup, if set, is a directory from which a new cluster is restored.
+	Backup string
 	// Port is the first node's, and node i gets Port+3i. Zero reserves free ports.
 	Port int
 	// Zones deals the nodes out to this many zones.
@@ -140,6 +142,9 @@ func open(cfg Config) (c *Cluster, err error) {
 // Init creates the cluster from all its nodes.
 func (c *Cluster) Init(ctx context.Context) error {
 	args := []string{"init", "--addr", strings.Join(c.Addrs(), ",")}
+	if c.cfg.Backup != "" {
+		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
+	}
 	if c.cfg.Ensembles != 0 {
 		args = append(args, "--ensembles", strconv.Itoa(c.cfg.Ensembles))
 	}

@@ -18,8 +18,11 @@ const (
 // Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.
 type Seq uint64
 
-// FirstSeq returns the seq just before the first write of a generation.
-func FirstSeq(generation uint32) Seq { return Seq(generation) << 43 }
+// FirstSeq returns the seq just before the first write of a generation, which is zero or the
+// Unix second in which it began. No ensemble makes 2^21 writes a second, so a new generation's
+// seqs are above all that any cluster has used, even one of which nothing is left; and they
+// stay below 2^53.
+func FirstSeq(generation uint32) Seq { return Seq(generation) << 21 }
 
 // Wall is a time of day, in microseconds since 1970. It decides when holds end, and
 // nothing else.

@@ -34,6 +34,8 @@ type page struct {
 	soonest Wall
 	parts   *[1 << partBits]part
 	large   []largeEntry
+	// shared is set while a Snapshot may be reading slots and large.
+	shared bool
 }
 
 // A slot locates an entry: in records or, if at is negative, in large[^at].

@@ -72,6 +72,7 @@ func (t *Table) Apply(change Entry) {
 	hash := Hash(change.Key)
 	tag := tagOf(hash)
 	p := t.pageOf(tag)
+	p.unshare()
 	i, old, found := p.find(tag, change.Key)
 	if found {
 		digest := p.digest(p.slots[i], old, hash)

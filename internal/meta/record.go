@@ -41,6 +41,9 @@ type Cluster struct {
 	Lease            time.Duration
 	// Generation is the one in which ensembles are founded: above zero after a restore.
 	Generation uint32
+	// Restoring names the backup that is being loaded, and is zero once that is complete.
+	// Until then clients are refused.
+	Restoring uint64
 	// HealAfter is how long a node may be down before its peers are replaced; zero is for ever.
 	HealAfter time.Duration
 	// MaxMoves is how many ensembles may be in a joint view at once; zero picks a default.
@@ -143,14 +146,15 @@ func (c *Cluster) appendBody(b []byte) []byte {
 	b = codec.AppendFixed(append(b, clusterTag), c.ID)
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
-	return codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
+	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
+	return codec.AppendUint(b, c.Restoring)
 }
 
 func (c *Cluster) readBody(r *codec.Reader) {
 	c.ID = ClusterID(r.Fixed())
 	c.Ensembles, c.Peers = r.UintUpTo(slot.Count), r.UintUpTo(quorum.MaxPeers)
-	c.Lease, c.Generation = time.Duration(r.Int()), uint32(r.UintUpTo(quorum.MaxGeneration))
-	c.HealAfter, c.MaxMoves = time.Duration(r.Int()), r.UintUpTo(slot.Count)
+	c.Lease, c.Generation = time.Duration(r.Int()), quorum.ReadGeneration(r)
+	c.HealAfter, c.MaxMoves, c.Restoring = time.Duration(r.Int()), r.UintUpTo(slot.Count), r.Uint()
 	r.Require(c.ID != 0 && c.Ensembles > 0 && c.Peers > 0 && c.Lease > 0 && c.HealAfter >= 0)
 }
 

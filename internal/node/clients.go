@@ -10,11 +10,17 @@ import (
 
 // Read runs an op from memory, without the node's lock, and reports whether that settled it.
 // If not, nothing has happened, and the op must be submitted.
-func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool { return n.core.Read(n.owner(slot), tx, op) }
+func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
+	return !n.restoring() && n.core.Read(n.owner(slot), tx, op)
+}
 
 // Submit starts a request. Any later Read or Submit of its keys takes effect after it. The
 // caller must call Flush before it waits.
 func (n *Node) Submit(slot int, req *kv.Request) {
+	if n.restoring() {
+		req.Finish(kv.Restoring, 0)
+		return
+	}
 	n.mu.Lock()
 	n.core.Submit(n.owner(slot), req)
 	n.unlockQuietly()
@@ -24,7 +30,9 @@ func (n *Node) Submit(slot int, req *kv.Request) {
 func (n *Node) Flush() { n.transport.Flush() }
 
 // Inspect shows f an ensemble's keys, if this node is serving it. f must not change them.
-func (n *Node) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool { return n.core.Inspect(id, f) }
+func (n *Node) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
+	return !n.restoring() && n.core.Inspect(id, f)
+}
 
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }
@@ -39,6 +47,8 @@ func (n *Node) Routes() *meta.Routes {
 	}
 	return locked(n, n.core.Routes)
 }
+
+func (n *Node) restoring() bool { return n.core.Meta().Cluster.Restoring != 0 }
 
 func (n *Node) owner(s int) quorum.EnsembleID {
 	return quorum.EnsembleID(slot.Ensemble(s, n.ensembles))

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -49,6 +50,20 @@ func (n *Node) RefoundRoot(ctx context.Context, members quorum.List) error {
 			done(err)
 		}
 	})
+}
+
+// Run submits an op to an ensemble, even during a restore, and waits for its outcome.
+func (n *Node) Run(ctx context.Context, id quorum.EnsembleID, op kv.Op) (kv.Outcome, error) {
+	var outcome kv.Outcome
+	if err := n.await(ctx, func(done func(error)) {
+		n.core.Submit(id, &kv.Request{Op: op, Finish: func(o kv.Outcome, _ quorum.NodeID) {
+			outcome = o
+			done(nil)
+		}})
+	}); err != nil {
+		return kv.Unknown, err
+	}
+	return outcome, nil
 }
 
 // await starts something under the node's lock, and waits for it to be done.

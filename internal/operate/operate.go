@@ -40,6 +40,13 @@ func (o Operator) do(ctx context.Context, c admin.Command) (*admin.Plan, error) 
 
 // Init creates a cluster, and returns when it is serving.
 func (o Operator) Init(ctx context.Context, req admin.InitRequest) error {
+	if err := o.create(ctx, req); err != nil {
+		return err
+	}
+	return o.awaitFounding(ctx)
+}
+
+func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 	result, err := o.Client.Init(ctx, req)
 	if err != nil {
 		return err
@@ -49,12 +56,16 @@ func (o Operator) Init(ctx context.Context, req admin.InitRequest) error {
 	for _, at := range result.Absent {
 		o.say("Left out %s, which did not answer. It can join later; then run `tutti rebalance`.", at)
 	}
+	return nil
+}
+
+func (o Operator) awaitFounding(ctx context.Context) error {
 	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout})
 	if err != nil {
 		if status != nil {
 			o.printOutages(status)
 		}
-		return fmt.Errorf("the cluster exists, so do not run init again, but: %w", err)
+		return fmt.Errorf("the cluster exists, so do not create it again, but: %w", err)
 	}
 	o.say("Every ensemble is serving.")
 	return nil

@@ -18,7 +18,7 @@ func drawList(t *rapid.T) List {
 
 // drawView returns a founding, stable or joint view.
 func drawView(t *rapid.T) View {
-	v := View{Generation: rapid.Uint32Range(0, MaxGeneration).Draw(t, "generation")}.Begin(drawList(t))
+	v := View{Generation: rapid.Uint32().Draw(t, "generation")}.Begin(drawList(t))
 	steps := rapid.IntRange(0, 2).Draw(t, "steps")
 	if steps > 0 {
 		v = v.Finish()
@@ -194,7 +194,7 @@ func TestCodecs(t *testing.T) {
 	})
 	for _, bad := range []View{
 		{Version: 1}, {Old: List{1}}, {Version: 1, Old: List{0}}, {Version: 1, New: List{1, 1}},
-		{Version: 1, Old: List{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}}, {Version: 1, Old: List{1}, Generation: MaxGeneration + 1},
+		{Version: 1, Old: List{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}},
 	} {
 		r := codec.NewReader(bad.Append(nil))
 		if ReadView(&r); r.Err() == nil {

@@ -13,9 +13,6 @@ import (
 // MaxPeers is the longest member list.
 const MaxPeers = 9
 
-// MaxGeneration keeps versions below 2^53; see View.Generation.
-const MaxGeneration = 1<<10 - 1
-
 // List is a member list. Its order carries no meaning for safety. Lists are shared
 // between goroutines and never modified.
 type List []NodeID
@@ -74,8 +71,8 @@ type View struct {
 	Old List
 	// New is the incoming list of a joint view, and empty in a stable one.
 	New List
-	// Generation is the high bits of every seq written under this view. It rises when data
-	// is restored or given up, so that versions handed out before are never used again.
+	// Generation is the Unix second in which the data was last restored or given up, or zero.
+	// Seqs start from it (kv.FirstSeq), so versions handed out before are never used again.
 	Generation uint32
 }
 
@@ -120,8 +117,15 @@ func (v View) Append(b []byte) []byte {
 
 // ReadView decodes what View.Append wrote.
 func ReadView(r *codec.Reader) View {
-	v := View{Version: Version(r.Uint()), Generation: uint32(r.UintUpTo(MaxGeneration))}
+	v := View{Version: Version(r.Uint()), Generation: ReadGeneration(r)}
 	v.Old, v.New = ReadList(r, MaxPeers), ReadList(r, MaxPeers)
 	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0)
 	return v
+}
+
+// ReadGeneration decodes a View.Generation that codec.AppendUint wrote.
+func ReadGeneration(r *codec.Reader) uint32 {
+	generation := r.Uint()
+	r.Require(generation>>32 == 0)
+	return uint32(generation)
 }

@@ -17,9 +17,8 @@ var (
 	// ErrNoSuchNode refuses a command that names a node which the cluster has never had.
 	ErrNoSuchNode = errors.New("no such node; tutti status lists them")
 
-	errAnonymous   = errors.New("a node needs an id and a name")
-	errFounding    = fmt.Errorf("the ensembles are still being founded: %w", ErrBusy)
-	errGenerations = fmt.Errorf("data can be restored or given up at most %d times; copy the keys into a new cluster", quorum.MaxGeneration)
+	errAnonymous = errors.New("a node needs an id and a name")
+	errFounding  = fmt.Errorf("the ensembles are still being founded: %w", ErrBusy)
 )
 
 // named returns the latest holder of a name, or nil. At most one is neither lost nor removed.
@@ -217,6 +216,21 @@ func SetHealAfter(d time.Duration) Command {
 	}
 }
 
+// FinishRestore lets clients in, now that a backup has been loaded in full.
+func FinishRestore(backup uint64) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		switch s.Cluster.Restoring {
+		case 0:
+			return nil, nil
+		case backup:
+			c := clone(s.Cluster)
+			c.Restoring = 0
+			return []meta.Record{c}, nil
+		}
+		return nil, errors.New("the cluster is restoring another backup")
+	}
+}
+
 // BeyondRepair reports whether an ensemble has lost so many disks that it will never elect
 // a leader, and only AcceptLoss can bring it back.
 func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
@@ -229,7 +243,8 @@ func survivors(s *meta.State, list quorum.List) quorum.List {
 
 // AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
 // their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
-func AcceptLoss(ids []quorum.EnsembleID) Command {
+// The generation is the present Unix second.
+func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	return func(s *meta.State) ([]meta.Record, error) {
 		var lost []*meta.Ensemble
@@ -244,8 +259,8 @@ func AcceptLoss(ids []quorum.EnsembleID) Command {
 			case e.View.Founding():
 			case !BeyondRepair(s, e):
 				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
-			case e.View.Generation >= quorum.MaxGeneration:
-				return nil, errGenerations
+			case generation <= e.View.Generation:
+				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss of ensemble %d: %w", id, ErrBusy)
 			default:
 				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.Old)))
 			}
@@ -255,7 +270,7 @@ func AcceptLoss(ids []quorum.EnsembleID) Command {
 			if len(list) == 0 {
 				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
 			}
-			records = append(records, refound(lost[i], list, lost[i].View.Generation+1))
+			records = append(records, refound(lost[i], list, generation))
 		}
 		return records, nil
 	}

@@ -167,7 +167,7 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 		return "the version went backwards"
 	case is.Founding():
 		return unless(e.ID != quorum.Root && (was.Founding() && is.Generation == was.Generation ||
-			BeyondRepair(m.s, old) && is.Generation == was.Generation+1), "data was given up without cause")
+			BeyondRepair(m.s, old) && is.Generation > was.Generation), "data was given up without cause")
 	case is.Version != was.Version+1 || is.Generation != was.Generation:
 		return "a view was skipped"
 	case !was.Joint():

@@ -23,8 +23,6 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 		return meta.Delta{}, fmt.Errorf("the number of peers must be from 1 to %d", quorum.MaxPeers)
 	case c.Lease <= 0 || c.HealAfter < 0:
 		return meta.Delta{}, errors.New("the lease must be positive, and the time before healing not negative")
-	case c.Generation > quorum.MaxGeneration:
-		return meta.Delta{}, errGenerations
 	case len(nodes) < 1 || len(nodes) > meta.MaxNodes:
 		return meta.Delta{}, fmt.Errorf("a cluster needs from 1 to %d nodes", meta.MaxNodes)
 	}
@@ -45,7 +43,7 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 	}
 	s, _ := new(meta.State).Merge(meta.Delta{Records: records})
 	first := fleet(s, nil).Spread(nil)
-	s, _ = s.Merge(meta.Delta{Records: []meta.Record{founded(quorum.Root, first, first[0], c.Generation)}})
+	s, _ = s.Merge(meta.Delta{Records: []meta.Record{founded(quorum.Root, first, first[0], 0)}})
 	return s.Since(0), nil
 }
 

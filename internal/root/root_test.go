@@ -154,9 +154,9 @@ func TestRefusals(t *testing.T) {
 		"never return":            Join(*m.node(6)),
 		"a copy of it":            Join(copied),
 		"is removed":              Undrain(name(6)),
-		"still has a majority":    AcceptLoss([]quorum.EnsembleID{3}),
-		"restore a backup":        AcceptLoss([]quorum.EnsembleID{quorum.Root}),
-		"no ensemble 16":          AcceptLoss([]quorum.EnsembleID{16}),
+		"still has a majority":    AcceptLoss([]quorum.EnsembleID{3}, 1),
+		"restore a backup":        AcceptLoss([]quorum.EnsembleID{quorum.Root}, 1),
+		"no ensemble 16":          AcceptLoss([]quorum.EnsembleID{16}, 1),
 		"only an active node":     Prefer(name(5), 1),
 		"negative":                SetHealAfter(-1),
 	} {
@@ -334,8 +334,8 @@ func TestGivesUpDataOnlyWhenTold(t *testing.T) {
 	if !slices.Contains(ids, victim.ID) || m.s.Ensemble(victim.ID).View.Version != victim.View.Version {
 		t.Fatalf("the view changed without a quorum: %+v", m.s.Ensemble(victim.ID))
 	}
-	m.must(AcceptLoss(ids))
-	m.must(AcceptLoss(ids))
+	m.must(AcceptLoss(ids, 1))
+	m.must(AcceptLoss(ids, 1))
 	m.settle()
 	v := m.s.Ensemble(victim.ID).View
 	if v.Generation != 1 || len(v.Old) != 5 || !victim.View.Old.Without(v.Old...).Same(gone) || m.s.Node(gone[0]).State != meta.Removed {

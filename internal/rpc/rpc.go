@@ -60,6 +60,7 @@ func NewCaller(config *tls.Config) Caller {
 		TLSClientConfig: config,
 		// A node that has called a thousand others must not keep a thousand connections.
 		MaxIdleConns:        32,
+		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     10 * time.Second,
 		TLSHandshakeTimeout: 5 * time.Second,
 		DisableCompression:  true,
@@ -76,6 +77,19 @@ func (c Caller) Close() { c.client.CloseIdleConnections() }
 // Call posts in, or gets if in is nil, and decodes the answer into out unless that is nil.
 // A json.RawMessage is sent as it is, so many calls can share one.
 func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) error {
+	answer, err := c.Open(ctx, hostPort, path, in)
+	if err != nil {
+		return err
+	}
+	body, err := readAll(hostPort, answer)
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(body, out)
+}
+
+// Open is Call for an answer of any length, which the caller must close.
+func (c Caller) Open(ctx context.Context, hostPort, path string, in any) (io.ReadCloser, error) {
 	method := http.MethodPost
 	body, encoded := in.(json.RawMessage)
 	if in == nil {
@@ -83,12 +97,12 @@ func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) er
 	} else if !encoded {
 		var err error
 		if body, err = json.Marshal(in); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	req, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+hostPort+path, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
 	if c.Cluster != 0 {
@@ -99,23 +113,28 @@ func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) er
 	}
 	res, err := c.client.Do(req)
 	if e, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("no answer from %s: %w", hostPort, e.Err)
+		return nil, fmt.Errorf("no answer from %s: %w", hostPort, e.Err)
 	}
-	defer res.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(res.Body, maxBody)); err != nil {
-		return fmt.Errorf("reading the answer of %s: %w", hostPort, err)
+	if res.StatusCode == http.StatusOK {
+		return res.Body, nil
 	}
-	if res.StatusCode != http.StatusOK {
-		e := &Error{Code: res.StatusCode}
-		if json.Unmarshal(body, e) != nil {
-			e.Message = fmt.Sprintf("%s answered %s: %.200s", hostPort, res.Status, strings.TrimSpace(string(body)))
-		}
-		return e
+	if body, err = readAll(hostPort, res.Body); err != nil {
+		return nil, err
 	}
-	if out == nil {
-		return nil
+	e := &Error{Code: res.StatusCode}
+	if json.Unmarshal(body, e) != nil {
+		e.Message = fmt.Sprintf("%s answered %s: %.200s", hostPort, res.Status, strings.TrimSpace(string(body)))
 	}
-	return json.Unmarshal(body, out)
+	return nil, e
+}
+
+func readAll(hostPort string, answer io.ReadCloser) ([]byte, error) {
+	defer answer.Close()
+	body, err := io.ReadAll(io.LimitReader(answer, maxBody))
+	if err != nil {
+		return nil, fmt.Errorf("reading the answer of %s: %w", hostPort, err)
+	}
+	return body, nil
 }
 
 // Post serves a call that has an argument.

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func restoreCommand() *cobra.Command {
+	var (
+		req   admin.InitRequest
+		check bool
+	)
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "restore DIR",
+		Short: "Create a cluster from a backup, in place of init",
+		Long: `Create a cluster from a backup. Start new nodes, and run this in place of "tutti init".
+
+The whole backup is checked first. The cluster may have any number of nodes and ensembles; the
+ensembles and peers default to those of the backup. It answers clients CLUSTERDOWN until every
+key is in. If the restore is interrupted, run it again.
+
+Keys keep their values and expiries. They get new versions, which start from the time of day
+and so are above all that the old cluster used, even after the backup.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operate.Operator, args []string) error {
+		return o.Restore(ctx, args[0], req, check)
+	})
+	addInitFlags(cmd.Flags(), &req)
+	cmd.Flags().BoolVar(&check, "check", false, "only check the backup; this needs no cluster")
+	return cmd
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/backup"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+const (
+	leadersPath = "/v1/leaders"
+	exportPath  = "/v1/export"
+	importPath  = "/v1/import"
+)
+
+const (
+	// A snapshot keeps alive whatever is overwritten while it is being read. So a node holds
+	// only a few, and drops one whose reader stops.
+	maxExports         = backup.Parallel
+	exportWriteTimeout = 30 * time.Second
+)
+
+// Leaders is where one node would send a request for each ensemble.
+type Leaders struct {
+	Cluster   meta.ClusterID `json:"cluster,string"`
+	Ensembles int            `json:"ensembles"`
+	Peers     int            `json:"peers"`
+	// Restoring is as in meta.Cluster.
+	Restoring uint64            `json:"restoring,string"`
+	Nodes     []address.Address `json:"nodes"`
+	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
+	Leaders []int `json:"leaders"`
+}
+
+func (s *Server) leaders(*http.Request) (*Leaders, error) {
+	routes := s.node.Load().Routes()
+	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
+	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring}
+	for _, n := range routes.State.Nodes() {
+		if n.State != meta.Removed {
+			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))
+		}
+	}
+	for _, route := range routes.Leaders {
+		l.Leaders = append(l.Leaders, index[route.Node])
+	}
+	return l, nil
+}
+
+type snapshotOp struct{ kv.Snapshot }
+
+func (op *snapshotOp) Run(tx *kv.Txn) { op.Snapshot = tx.Snapshot() }
+
+// export streams an ensemble's keys. The snapshot is a read like any other: it is taken under
+// the lease, and sent only once everything in it is committed.
+func (s *Server) export(w http.ResponseWriter, r *http.Request) {
+	select {
+	case s.exporting <- struct{}{}:
+		defer func() { <-s.exporting }()
+	case <-r.Context().Done():
+		return
+	}
+	var op snapshotOp
+	ensemble, err := strconv.Atoi(r.URL.Query().Get("ensemble"))
+	switch {
+	case err != nil:
+		err = rpc.Refuse("the parameter ensemble must be a number")
+	case s.node.Load().Meta().Cluster.Restoring != 0:
+		err = errors.New("the cluster is being restored from a backup")
+	default:
+		err = s.run(r.Context(), ensemble, &op)
+	}
+	if err != nil {
+		rpc.Fail(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_ = backup.Write(impatientWriter{w}, op.Snapshot) // the reader can tell a stream that is cut short
+}
+
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(b []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(b)
+}
+
+// importRequest is a run of one ensemble's encoded entries. It is safe to repeat.
+type importRequest struct {
+	Backup   uint64 `json:"backup,string"`
+	Ensemble int    `json:"ensemble"`
+	Entries  []byte `json:"entries"`
+}
+
+type importOp struct {
+	importRequest
+	meta func() *meta.State
+	err  error
+}
+
+// Run checks that the restore is still under way at the moment of the write, and not before,
+// so that a delayed batch cannot follow a client's write.
+func (op *importOp) Run(tx *kv.Txn) {
+	if restoring := op.meta().Cluster.Restoring; restoring == 0 || restoring != op.Backup {
+		op.err = rpc.Refuse("the cluster is not restoring this backup")
+		return
+	}
+	op.err = backup.Entries(op.Entries, func(e kv.Entry) error {
+		if _, present := tx.Get(e.Key); !present {
+			tx.Set(e.Key, e.Value, e.Expiry)
+		}
+		return nil
+	})
+}
+
+func (s *Server) load(ctx context.Context, req importRequest) (done struct{}, err error) {
+	op := &importOp{importRequest: req, meta: s.node.Load().Meta}
+	if err := s.run(ctx, req.Ensemble, op); err != nil {
+		return done, err
+	}
+	return done, final(op.err)
+}
+
+// run returns nil once op is committed.
+func (s *Server) run(ctx context.Context, ensemble int, op kv.Op) error {
+	n := s.node.Load()
+	if ensemble < 0 || ensemble >= n.Ensembles() {
+		return rpc.Refuse("there is no ensemble %d", ensemble)
+	}
+	switch outcome, err := n.Run(ctx, quorum.EnsembleID(ensemble), op); {
+	case err != nil || outcome == kv.Done:
+		return err
+	case outcome == kv.Full:
+		return rpc.Refuse("the peers of ensemble %d are out of memory or disk space: raise --memory-limit, or add nodes and rebalance", ensemble)
+	}
+	return fmt.Errorf("node %s is not serving it; `tutti status` says why", s.cfg.Self.Name)
+}

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/backup"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+const (
+	// A leader that makes no progress for stallTimeout is taken to be frozen. It doubles with
+	// each try, in case the leader is only slow.
+	stallTimeout = 3 * time.Second
+	// transferPatience is how long an ensemble may go without a leader that answers.
+	transferPatience = time.Minute
+)
+
+// Transfer moves keys to and from ensembles' leaders, and follows them as they change. It is
+// safe for concurrent use, and has its Client to itself meanwhile.
+type Transfer struct {
+	// Leaders is the cluster as it was at the start.
+	*Leaders
+	client *Client
+	caller rpc.Caller
+
+	mu     sync.Mutex
+	latest *Leaders
+}
+
+// Transfer makes one attempt to reach the cluster.
+func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
+	t := &Transfer{Leaders: new(Leaders), client: c, caller: c.caller}
+	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
+		return nil, err
+	}
+	t.latest, t.caller.Cluster = t.Leaders, t.Cluster
+	for _, at := range t.Nodes {
+		if !slices.Contains(c.addrs, at) {
+			c.addrs = append(c.addrs, at)
+		}
+	}
+	return t, nil
+}
+
+// Export is a backup.Source.
+func (t *Transfer) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
+	return t.withLeader(ctx, ensemble, func(ctx context.Context, leader string, progress func()) error {
+		stream, err := t.caller.Open(ctx, leader, fmt.Sprint(exportPath, "?ensemble=", ensemble), nil)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return keep(watchedReader{stream, progress})
+	})
+}
+
+type watchedReader struct {
+	io.Reader
+	progress func()
+}
+
+func (r watchedReader) Read(b []byte) (int, error) {
+	r.progress()
+	return r.Reader.Read(b)
+}
+
+// Import is a backup.Target, for the backup that the cluster is restoring.
+func (t *Transfer) Import(ctx context.Context, ensemble int, entries []byte) error {
+	return t.withLeader(ctx, ensemble, func(ctx context.Context, leader string, _ func()) error {
+		return t.caller.Call(ctx, leader, importPath, importRequest{t.Restoring, ensemble, entries}, nil)
+	})
+}
+
+// withLeader repeats a call until it succeeds. The call is cancelled if it reports no progress.
+func (t *Transfer) withLeader(ctx context.Context, ensemble int, call func(ctx context.Context, leader string, progress func()) error) error {
+	var (
+		known  *Leaders
+		giveUp time.Time
+		stall  = stallTimeout
+	)
+	for ctx.Err() == nil {
+		err := errors.New("it has not been created yet")
+		if known = t.newerThan(ctx, known); ensemble < len(known.Leaders) {
+			try, cancel := context.WithCancel(ctx)
+			watchdog := time.AfterFunc(stall, cancel)
+			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP(), func() { watchdog.Reset(stall) })
+			if !watchdog.Stop() {
+				stall *= 2
+			}
+			cancel()
+		}
+		switch {
+		case err == nil:
+			return nil
+		case giveUp.IsZero():
+			giveUp = time.Now().Add(transferPatience)
+		}
+		if rpc.Refused(err) || backup.Local(err) || time.Now().After(giveUp) {
+			return fmt.Errorf("ensemble %d: %w", ensemble, err)
+		}
+		rpc.Pause(ctx, retryEvery)
+	}
+	return ctx.Err()
+}
+
+// newerThan returns the latest map, after asking for another if that is the one that failed.
+func (t *Transfer) newerThan(ctx context.Context, failed *Leaders) *Leaders {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.latest == failed {
+		// Nodes take turns, since with the root down only an ensemble's peers know its leader.
+		t.client.passOver()
+		if fresh := new(Leaders); t.client.call(ctx, leadersPath, nil, fresh) == nil && fresh.Cluster == t.Cluster {
+			t.latest = fresh
+		}
+	}
+	return t.latest
+}

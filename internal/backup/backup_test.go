@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func describe(e kv.Entry) string { return fmt.Sprint(len(e.Value), e.Digest()) }
+
+// save backs up four ensembles, each of whose first stream breaks off, and returns their keys.
+func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]string) {
+	tables, want := make([]kv.Table, 4), map[string]string{}
+	for i := range keys {
+		e := kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, valueBytes>>(i%21)), Version: kv.Seq(i + 1), Expiry: kv.Wall(i % 2 * i)}
+		tables[slot.Ensemble(slot.Of(e.Key), len(tables))].Apply(e)
+		want[string(e.Key)] = describe(e)
+	}
+	source := func(_ context.Context, ensemble int, keep func(io.Reader) error) error {
+		var stream bytes.Buffer
+		if err := Write(&stream, tables[ensemble].Snapshot()); err != nil {
+			return err
+		}
+		if keep(bytes.NewReader(stream.Bytes()[:stream.Len()-1])) == nil {
+			return errors.New("a stream that was cut short was kept")
+		}
+		return keep(&stream)
+	}
+	dir = t.TempDir()
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, source, func() {}))
+	return dir, want
+}
+
+func TestEveryKeyReachesItsNewEnsembleOnce(t *testing.T) {
+	dir, want := save(t, 200, kv.MaxValueBytes)
+	b, err := Open(t.Context(), dir)
+	must(t, err)
+	for _, ensembles := range []int{1, 7, slot.Count} {
+		var mu sync.Mutex
+		got := map[string]string{}
+		must(t, b.Load(t.Context(), ensembles, func(_ context.Context, ensemble int, entries []byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			return Entries(entries, func(e kv.Entry) error {
+				if slot.Ensemble(slot.Of(e.Key), ensembles) != ensemble || len(entries) > kv.MaxWriteBytes {
+					return fmt.Errorf("%s was sent to ensemble %d, in %d bytes", e.Key, ensemble, len(entries))
+				}
+				got[string(e.Key)] += describe(e)
+				return nil
+			})
+		}, func(int) {}))
+		if !maps.Equal(got, want) {
+			t.Errorf("%d ensembles got %d keys, which are not the %d saved", ensembles, len(got), len(want))
+		}
+	}
+}
+
+func TestAnyDamageIsRefused(t *testing.T) {
+	dir, _ := save(t, 3, 4)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, path := range paths {
+		whole, err := os.ReadFile(path)
+		must(t, err)
+		refused := func(what string, err error) {
+			must(t, err)
+			if _, err := Open(t.Context(), dir); err == nil {
+				t.Errorf("%s was accepted %s", filepath.Base(path), what)
+			}
+		}
+		for i := range len(bytes.TrimSuffix(whole, []byte("}\n"))) {
+			flipped := bytes.Clone(whole)
+			flipped[i] ^= 0x80
+			// A name is all that there is of a field whose value is zero.
+			if !strings.HasSuffix(path, ".json") || whole[i] < 'a' && whole[i] != '_' {
+				refused(fmt.Sprint("with byte ", i, " changed"), os.WriteFile(path, flipped, 0o600))
+			}
+			refused(fmt.Sprint("cut to ", i, " bytes"), os.WriteFile(path, whole[:i], 0o600))
+		}
+		refused("with a byte added", os.WriteFile(path, append(bytes.Clone(whole), 0), 0o600))
+		for _, other := range paths {
+			if text, _ := os.ReadFile(other); other != path {
+				refused("in place of another", os.WriteFile(path, text, 0o600))
+			}
+		}
+		refused("though missing", os.Remove(path))
+		must(t, os.WriteFile(path, whole, 0o600))
+	}
+	_, err := Open(t.Context(), dir)
+	must(t, err)
+}
+
+func TestGenerationsFollowTheClock(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	b := &Backup{Manifest: &Manifest{Finished: now, Files: []File{{Newest: 57}}}}
+	first, begins, err := b.Generation(now)
+	must(t, err)
+	if second, _, _ := b.Generation(begins); second <= first {
+		t.Errorf("two restores have generations %d and %d", first, second)
+	}
+	if _, _, err := b.Generation(now.Add(-time.Minute)); err == nil {
+		t.Error("a clock before the backup was accepted")
+	}
+	b.Files[0].Newest = kv.FirstSeq(first) + 1
+	if _, _, err := b.Generation(now); err == nil {
+		t.Error("a clock before the backup's versions was accepted")
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	var table kv.Table
+	table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte("sold"), Version: 1})
+	var stream bytes.Buffer
+	must(f, Write(&stream, table.Snapshot()))
+	f.Add(stream.Bytes())
+	f.Fuzz(func(_ *testing.T, b []byte) { _ = read(bytes.NewReader(b), func(kv.Entry) error { return nil }) })
+}

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// A load keeps a batch for each ensemble, and sends them all when they hold pendingBytes.
+const (
+	batchBytes   = 256 << 10
+	pendingBytes = 8 << 20
+	// ParallelBatches is how many batches are on their way at once.
+	ParallelBatches = 32
+)
+
+// Backup is a directory that has been read in full and found whole.
+type Backup struct {
+	*Manifest
+	dir string
+}
+
+// Open checks every byte of a backup.
+func Open(ctx context.Context, dir string) (*Backup, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{m, dir}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(Parallel)
+	for _, f := range m.Files {
+		group.Go(func() error { return b.scan(ctx, f, func(kv.Entry) {}) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+func (b *Backup) scan(ctx context.Context, want File, visit func(kv.Entry)) error {
+	path := want.path(b.dir)
+	f, err := os.Open(path)
+	if err != nil {
+		return damaged(path, err)
+	}
+	defer f.Close()
+	got := File{Ensemble: want.Ensemble}
+	switch err := got.describe(f, func(e kv.Entry) error { visit(e); return ctx.Err() }); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		return damaged(path, err)
+	case got != want:
+		return damaged(path, errChecksum)
+	}
+	return nil
+}
+
+// Generation returns the generation of a cluster that is restored at the given time, and when
+// it begins. The cluster must not be created sooner, or the next restore could pick the same.
+func (b *Backup) Generation(now time.Time) (generation uint32, begins time.Time, err error) {
+	begins = now.Truncate(time.Second).Add(time.Second)
+	generation = uint32(begins.Unix())
+	if begins.Before(b.Finished) || kv.FirstSeq(generation) < b.Total().Newest {
+		return 0, begins, fmt.Errorf("this machine's clock says %s, which is before the backup was made; new versions start from the time of day, so correct it first", now.Format(time.RFC3339))
+	}
+	return generation, begins, nil
+}
+
+// Target writes a run of encoded entries to the ensemble that owns them.
+type Target func(ctx context.Context, ensemble int, entries []byte) error
+
+// Load writes the backup to a cluster with any number of ensembles. It calls progress as it
+// goes, with the number of keys that it has yet to read.
+func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progress func(left int)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(ParallelBatches)
+	batches, pending, left := map[int][]byte{}, 0, b.Total().Keys
+	send := func(ensemble int) {
+		batch := batches[ensemble]
+		delete(batches, ensemble)
+		pending -= len(batch)
+		progress(left)
+		group.Go(func() error { return target(ctx, ensemble, batch) })
+	}
+	sendAll := func() {
+		for ensemble := range batches {
+			send(ensemble)
+		}
+	}
+	add := func(e kv.Entry) {
+		ensemble := slot.Ensemble(slot.Of(e.Key), ensembles)
+		batch := e.Append(batches[ensemble])
+		pending, left = pending+len(batch)-len(batches[ensemble]), left-1
+		if batches[ensemble] = batch; len(batch) >= batchBytes {
+			send(ensemble)
+		} else if pending >= pendingBytes {
+			sendAll()
+		}
+	}
+	for _, f := range b.Files {
+		if err := b.scan(ctx, f, add); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+	}
+	sendAll()
+	return group.Wait()
+}

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+const (
+	manifestName = "manifest.json"
+	format       = 1
+)
+
+// Manifest describes a backup. It is written last, so a directory without one is incomplete.
+type Manifest struct {
+	Format int `json:"format"`
+	// Cluster, Ensembles and Peers are those of the cluster that was copied.
+	Cluster   string `json:"cluster"`
+	Ensembles int    `json:"ensembles"`
+	Peers     int    `json:"peers"`
+	// Each ensemble was captured at some instant from Started to Finished.
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	// Files has one for each ensemble that had keys.
+	Files []File `json:"files"`
+	// SHA256 covers the rest of the manifest.
+	SHA256 string `json:"sha256"`
+}
+
+// File describes the keys of one ensemble.
+type File struct {
+	Ensemble int `json:"ensemble"`
+	Keys     int `json:"keys"`
+	// Bytes is the size of the keys and values, and Newest their highest version.
+	Bytes  int    `json:"bytes"`
+	Newest kv.Seq `json:"newest_version"`
+	SHA256 string `json:"sha256"`
+}
+
+func (f *File) path(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("%05d.keys", f.Ensemble))
+}
+
+func (f *File) count(e kv.Entry) {
+	f.Keys, f.Bytes, f.Newest = f.Keys+1, f.Bytes+len(e.Key)+len(e.Value), max(f.Newest, e.Version)
+}
+
+// Total adds up the files.
+func (m *Manifest) Total() (total File) {
+	for _, f := range m.Files {
+		total.Keys, total.Bytes, total.Newest = total.Keys+f.Keys, total.Bytes+f.Bytes, max(total.Newest, f.Newest)
+	}
+	return total
+}
+
+// ID tells backups apart. It is never zero.
+func (m *Manifest) ID() uint64 { return binary.BigEndian.Uint64(m.checksum()) | 1 }
+
+func (m *Manifest) checksum() []byte {
+	rest := *m
+	rest.SHA256 = ""
+	encoded, _ := json.Marshal(rest)
+	sum := sha256.Sum256(encoded)
+	return sum[:]
+}
+
+// write completes a backup whose files are all synced.
+func (m *Manifest) write(dir string) error {
+	m.Format = format
+	m.SHA256 = hex.EncodeToString(m.checksum())
+	if err := syncDir(dir); err != nil {
+		return err
+	}
+	err := create(filepath.Join(dir, manifestName), func(f *os.File) error {
+		out := json.NewEncoder(f)
+		out.SetIndent("", " ")
+		return errors.Join(out.Encode(m), f.Sync())
+	})
+	return errors.Join(err, syncDir(dir), syncDir(filepath.Join(dir, "..")))
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: it is not a backup, or one that never finished", dir, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	switch err := json.Unmarshal(encoded, m); {
+	case err != nil:
+		return nil, damaged(manifestName, err)
+	case m.Format > format:
+		return nil, fmt.Errorf("the backup has format %d, which needs a newer tutti", m.Format)
+	case m.SHA256 != hex.EncodeToString(m.checksum()):
+		return nil, damaged(manifestName, errChecksum)
+	}
+	return m, nil
+}
+
+var errChecksum = errors.New("its checksum is wrong")
+
+func damaged(file string, cause error) error {
+	return fmt.Errorf("the backup is damaged, so use another copy: %s: %w", filepath.Base(file), cause)
+}
+
+func create(path string, fill func(*os.File) error) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fill(f), f.Close())
+}
+
+func syncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

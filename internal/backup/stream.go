@@ -1,0 +1,106 @@
+// Package backup copies a live cluster's keys to a directory, and from there into a new
+// cluster. journal/backup.md gives the reasons.
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+// An ensemble's keys are one stream, on the wire and in its file: chunks of entries, each after
+// its length; an empty chunk; and the digest that the leader had for them. So the digest checks
+// the whole way from the leader's memory, and shows that a stream was not cut short.
+const (
+	lengthBytes   = 4
+	chunkBytes    = 64 << 10
+	maxChunkBytes = chunkBytes + 2*kv.MaxValueBytes
+)
+
+// Write sends a snapshot to w, a chunk at a time.
+func Write(w io.Writer, s kv.Snapshot) error {
+	chunk := make([]byte, lengthBytes)
+	flush := func() error {
+		binary.LittleEndian.PutUint32(chunk, uint32(len(chunk)-lengthBytes))
+		_, err := w.Write(chunk)
+		chunk = chunk[:lengthBytes]
+		return err
+	}
+	for e := range s.All() {
+		if len(chunk) >= chunkBytes {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+		chunk = e.Append(chunk)
+	}
+	if len(chunk) > lengthBytes {
+		if err := flush(); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(codec.AppendFixed(make([]byte, lengthBytes), s.Digest()))
+	return err
+}
+
+// read visits the entries of a stream, which are valid during the visit. They can be trusted
+// only once it has returned nil.
+func read(r io.Reader, visit func(kv.Entry) error) error {
+	var (
+		buffer []byte
+		digest kv.Digest
+	)
+	next := func(n int) error {
+		buffer = slices.Grow(buffer[:0], n)[:n]
+		if _, err := io.ReadFull(r, buffer); err != nil {
+			return fmt.Errorf("it ends too soon: %w", err)
+		}
+		return nil
+	}
+	for {
+		if err := next(lengthBytes); err != nil {
+			return err
+		}
+		length := binary.LittleEndian.Uint32(buffer)
+		if length == 0 {
+			break
+		} else if length > maxChunkBytes {
+			return codec.ErrMalformed
+		}
+		if err := next(int(length)); err != nil {
+			return err
+		}
+		if err := Entries(buffer, func(e kv.Entry) error { digest += e.Digest(); return visit(e) }); err != nil {
+			return err
+		}
+	}
+	if err := next(8); err != nil {
+		return err
+	}
+	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != digest {
+		return errors.New("its keys do not match their digest")
+	}
+	if next(1) == nil {
+		return errors.New("it goes on after its end")
+	}
+	return nil
+}
+
+// Entries visits a run of encoded entries, which alias it.
+func Entries(encoded []byte, visit func(kv.Entry) error) error {
+	for r := codec.NewReader(encoded); r.More(); {
+		e := kv.ReadEntry(&r)
+		if r.Require(!e.Deletes() && len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes); r.Err() != nil {
+			return r.Err()
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/backup"
+	"github.com/brightgate/tutti/internal/rpc"
+)
+
+// Backup copies a live cluster's keys to a new directory.
+func (o Operator) Backup(ctx context.Context, dir string) error {
+	cluster, err := o.Client.Transfer(ctx)
+	if err != nil {
+		return err
+	}
+	if cluster.Restoring != 0 {
+		return errors.New("the cluster is being restored, so a backup of it would be incomplete")
+	}
+	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
+	var mu sync.Mutex
+	bar, left := newBar(o, "ensembles"), m.Ensembles
+	bar.total = left
+	err = backup.Save(ctx, dir, m, cluster.Export, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		left--
+		bar.show(left)
+	})
+	if bar.end(); err == nil {
+		o.say("Saved %s to %s in %v.", contents(m), dir, m.Finished.Sub(m.Started).Round(time.Millisecond))
+	}
+	return err
+}
+
+func contents(m *backup.Manifest) string {
+	total := m.Total()
+	return fmt.Sprintf("%s (%s) of cluster %s", count(total.Keys, "key"), humanize.IBytes(uint64(total.Bytes)), m.Cluster)
+}
+
+// Restore checks a backup and, unless that is all, creates a cluster from it. Ensembles and
+// Peers default to those of the backup. Run again, it finishes a restore that was interrupted.
+func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest, checkOnly bool) error {
+	b, err := backup.Open(ctx, dir)
+	if err != nil {
+		return err
+	}
+	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), b.Started.Format(time.RFC3339))
+	if checkOnly {
+		return nil
+	}
+	cluster, err := o.Client.Transfer(ctx)
+	if err != nil && !rpc.Refused(err) {
+		cluster, err = o.createClosed(ctx, b, req)
+	}
+	switch {
+	case err != nil:
+		return err
+	case cluster.Restoring == 0:
+		return fmt.Errorf("these nodes already belong to cluster %s, and a restore creates a new one: start nodes with empty data directories, and run restore in place of init", cluster.Cluster)
+	case cluster.Restoring != b.ID():
+		return errors.New("the cluster is part-way through restoring another backup: finish that, or start again with empty data directories")
+	}
+	bar := newBar(o, "keys")
+	bar.total = b.Total().Keys
+	err = b.Load(ctx, cluster.Ensembles, cluster.Import, bar.show)
+	if bar.end(); err == nil {
+		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
+	}
+	if err != nil {
+		return fmt.Errorf("the restore has not finished, and clients are refused until it does; run the same command again: %w", err)
+	}
+	o.say("Restored. Every key has a new version, above all that the old cluster used.")
+	return o.awaitFounding(ctx)
+}
+
+// createClosed creates a cluster that refuses clients from its first moment.
+func (o Operator) createClosed(ctx context.Context, b *backup.Backup, req admin.InitRequest) (*admin.Transfer, error) {
+	generation, begins, err := b.Generation(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	rpc.Pause(ctx, time.Until(begins))
+	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
+	req.Generation, req.Restoring = generation, b.ID()
+	if err := o.create(ctx, req); err != nil {
+		return nil, err
+	}
+	return o.Client.Transfer(ctx)
+}

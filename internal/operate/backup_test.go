@@ -1,0 +1,195 @@
+package operate_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+)
+
+// launch starts nodes that wait for a restore.
+func launch(t *testing.T, cfg devcluster.Config) cluster { return cluster{devtest.Launch(t, cfg), t} }
+
+func (c cluster) backup() string {
+	c.t.Helper()
+	dir := filepath.Join(c.t.TempDir(), "backup")
+	c.succeeds("backup "+dir, "Saved")
+	return dir
+}
+
+func (c cluster) get(key string) client.Item {
+	c.t.Helper()
+	item, err := c.dial().Get(devtest.Context(c.t), key)
+	must(c.t, err)
+	return item
+}
+
+const rowSeats = 200
+
+// row returns keys of one slot, which are only ever written together.
+func row(r int) (keys []string) {
+	for seat := range rowSeats {
+		keys = append(keys, fmt.Sprintf("{row%d}:%d", r, seat))
+	}
+	return keys
+}
+
+func setRow(ctx context.Context, cl *client.Client, r int, value string) error {
+	args := []string{"MSET"}
+	for _, key := range row(r) {
+		args = append(args, key, value)
+	}
+	_, err := cl.Do(ctx, args...)
+	return err
+}
+
+func TestABackupIsConsistentThroughWritesAndFailovers(t *testing.T) {
+	old := start(t, devcluster.Config{Ensembles: 256})
+	var (
+		cl           = old.dial()
+		acknowledged [8]atomic.Int64
+		before       [len(acknowledged)]int64
+		writers      sync.WaitGroup
+	)
+	writing, stop := context.WithCancel(t.Context())
+	defer stop()
+	for r := range acknowledged {
+		writers.Go(func() {
+			for n := int64(1); writing.Err() == nil; n++ {
+				if setRow(writing, cl, r, fmt.Sprint(n)) == nil {
+					acknowledged[r].Store(n)
+				}
+			}
+		})
+		old.eventually(func() error {
+			if before[r] = acknowledged[r].Load(); before[r] == 0 {
+				return errors.New("no write yet")
+			}
+			return nil
+		})
+	}
+	// One leader in five freezes, and another dies, once the backup has begun.
+	dir := t.TempDir()
+	writers.Go(func() {
+		for files := []os.DirEntry(nil); len(files) == 0 && writing.Err() == nil; files, _ = os.ReadDir(dir) {
+		}
+		old.Node("n1").Freeze()
+		old.Node("n2").Kill()
+	})
+	old.succeeds("backup "+dir, "Saved 1,600 keys")
+	stop()
+	writers.Wait()
+	old.Kill()
+
+	cl = cluster{devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 7, Backup: dir}), t}.dial()
+	for r := range acknowledged {
+		items, err := cl.MGet(devtest.Context(t), row(r)...)
+		must(t, err)
+		for _, item := range items {
+			if n, _ := strconv.ParseInt(string(item.Value), 10, 64); n < before[r] || string(item.Value) != string(items[0].Value) {
+				t.Fatalf("%s is %q and its neighbour %q; %d was acknowledged before the backup", item.Key, item.Value, items[0].Value, before[r])
+			}
+		}
+	}
+}
+
+func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3})
+	c.sell("seat")
+	ends := time.Now().Add(time.Hour)
+	for key, at := range map[string]time.Time{"hold": ends, "lapsed": time.Now().Add(time.Second)} {
+		_, err := c.dial().Do(devtest.Context(t), "SET", key, "ann", "PXAT", fmt.Sprint(at.UnixMilli()))
+		must(t, err)
+	}
+	dir := c.backup()
+	// After the backup, the old cluster gives up data and so begins a new generation.
+	c.load()
+	devcluster.Kill(c.Nodes()...)
+	must(t, errors.Join(c.Node("n0").Wipe(), c.Node("n1").Wipe(), devcluster.StartAll(devtest.Context(t), c.Nodes()...)))
+	c.fails("status", "the disks of n0, n1 are lost")
+	c.succeeds("recover --accept-data-loss --yes", "Restarted")
+	used := c.sell("{seat}later")
+	c.fails("restore "+dir, "already belong")
+
+	for _, nodes := range []int{1, 6} {
+		c.Kill()
+		c = launch(t, devcluster.Config{Nodes: nodes})
+		c.succeeds("restore "+dir, "32 ensembles")
+		if seat := c.get("seat"); len(seat.Value) == 0 || seat.Version <= used || seat.Version >= 1<<53 {
+			t.Errorf("the seat is %q at version %d; %d has been used", seat.Value, seat.Version, used)
+		}
+		used = c.sell("{seat}later")
+		most := time.Until(ends).Milliseconds() + 1000
+		ttl, err := c.dial().Do(devtest.Context(t), "PTTL", "hold")
+		if must(t, err); ttl.(int64) > most || ttl.(int64) < time.Until(ends).Milliseconds()-1 {
+			t.Errorf("the hold has %d ms left, want %v", ttl, time.Until(ends))
+		}
+	}
+	if c.get("lapsed").Version != 0 {
+		t.Error("a hold that has ended is back")
+	}
+}
+
+func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1})
+	other, cl := old.backup(), old.dial()
+	const rows = 100
+	value := strings.Repeat("x", 1000)
+	for r := range rows {
+		must(t, setRow(devtest.Context(t), cl, r, value))
+	}
+	dir := old.backup()
+	old.fails("backup "+dir, "not empty")
+
+	// A disk with no room stops the restore, as an interruption would.
+	reserve := "1EiB"
+	c := launch(t, devcluster.Config{Nodes: 3, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		cmd.Args = append(cmd.Args, "--disk-reserve", reserve)
+		return nil
+	}})
+	damaged := t.TempDir()
+	must(t, os.CopyFS(damaged, os.DirFS(dir)))
+	files, _ := filepath.Glob(filepath.Join(damaged, "*.keys"))
+	must(t, os.Truncate(files[len(files)-1], 1000))
+	c.fails("restore "+damaged, "the backup is damaged")
+	c.fails("status", "not in a cluster yet")
+
+	c.fails("restore "+dir, "out of memory or disk space")
+	wantClosed := func() {
+		c.fails("status", "closed to clients")
+		c.fails("backup "+t.TempDir(), "being restored")
+		c.fails("restore "+other, "another backup")
+		for _, addr := range c.Addrs() {
+			for _, command := range []string{"GET {row0}:0", "SET {row0}:0 mine", "MGET {row0}:0"} {
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				if reply, err := c.dial().DoAt(ctx, addr, strings.Fields(command)...); err == nil {
+					t.Errorf("%s was answered %v during a restore", command, reply)
+				}
+				cancel()
+			}
+		}
+	}
+	wantClosed()
+	devcluster.Kill(c.Nodes()...)
+	reserve = "0"
+	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
+	wantClosed()
+
+	c.succeeds("restore "+dir, "Every ensemble is serving")
+	c.succeeds("status", "20,000 in")
+	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
+		t.Errorf("%s is %.10q", got.Key, got.Value)
+	}
+}

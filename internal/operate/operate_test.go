@@ -183,7 +183,7 @@ func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	c.succeeds("recover --accept-data-loss --yes", "Restarted 32 ensembles")
 	c.wantPeers(32, 32, 32, 32, 32)
 	c.wantSold("seat", sold)
-	if next := c.sell("{seat}2"); next < 1<<43 {
+	if next := c.sell("{seat}2"); next < 1<<50 {
 		t.Errorf("version %d may have been handed out before", next)
 	}
 }

@@ -178,7 +178,7 @@ func (w *world) loseMajority() {
 		generation := w.latest.Ensemble(id).View.Generation
 		w.reach("accept loss")
 		w.persist(func() bool { return w.latest.Ensemble(id).View.Generation > generation }, func() {
-			w.command(root.AcceptLoss([]quorum.EnsembleID{id}), func(error) {})
+			w.command(root.AcceptLoss([]quorum.EnsembleID{id}, uint32(dawn/1e6)+uint32(w.now/time.Second)), func(error) {})
 		})
 	}
 }

@@ -19,11 +19,11 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 var slice = map[string][]string{
 	"disks": {
 		"power-cut slow-disk", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
-		"blackout", "kill-majority", "overload restart",
+		"amnesia", "blackout", "kill-majority", "overload restart",
 	},
 	"network": {
-		"partition clock-ahead", "deaf mute", "partial-cut clock-behind", "rebalance slow-gossip kill",
-		"bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
+		"partition clock-ahead", "deaf mute", "random-cuts stutter", "partial-cut clock-behind",
+		"rebalance slow-gossip kill", "bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
 	},
 }
 

@@ -23,8 +23,10 @@ type episode struct {
 	record *Record
 	// views is the metadata as the episode began.
 	views devcluster.Views
-	// taken has the victims so far, whom other faults pass over, and doomed those that may die.
-	taken, doomed map[*node]bool
+	// taken counts the faults that have singled a node out; those of a minority pass it over.
+	taken map[*node]int
+	// doomed has the nodes that may die.
+	doomed map[*node]bool
 	// mover is the node being added or removed; leaver is the same, if it is being removed.
 	mover, leaver *node
 	chores        errgroup.Group
@@ -43,7 +45,7 @@ type blow struct {
 
 func (r *run) play(ctx context.Context, plan Episode, record *Record) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, plan.Hold+r.cfg.Patience)
-	e := &episode{run: r, ctx: ctx, record: record, taken: make(map[*node]bool), doomed: make(map[*node]bool)}
+	e := &episode{run: r, ctx: ctx, record: record, taken: make(map[*node]int), doomed: make(map[*node]bool)}
 	defer func() {
 		cancel()
 		_ = e.chores.Wait()
@@ -108,7 +110,7 @@ func (e *episode) inflict(f Fault) (*blow, error) {
 	switch f.Kind.reach {
 	case minority:
 		// A node that is emptied while it is being removed would join again under its old name.
-		free := slices.DeleteFunc(b.aim(f.Aim), func(n *node) bool { return e.taken[n] || f.Kind.badDisk && n == e.leaver })
+		free := slices.DeleteFunc(b.aim(f.Aim), func(n *node) bool { return e.taken[n] > 0 || f.Kind.badDisk && n == e.leaver })
 		b.victims = free[:min(f.Count, len(free))]
 	case majority:
 		b.victims = b.majority()
@@ -116,7 +118,7 @@ func (e *episode) inflict(f Fault) (*blow, error) {
 		b.victims = e.members()
 	}
 	for _, n := range b.victims {
-		e.taken[n] = e.taken[n] || f.Kind.reach != everyone
+		e.taken[n] += when(f.Kind.reach != everyone, 1)
 		b.strike.Victims = append(b.strike.Victims, n.Name)
 	}
 	e.record.Strikes = append(e.record.Strikes, b.strike)
@@ -282,7 +284,8 @@ func (e *episode) noteLostMajorities(blows []*blow) error {
 	if err != nil || !last.Kind.silences {
 		return err
 	}
-	before, silent := e.views, last.strike.Victims
+	before := e.views
+	silent := slices.DeleteFunc(slices.Clone(last.strike.Victims), func(name string) bool { return e.taken[e.cluster.Node(name)] > 1 })
 	e.outages = append(e.outages, history.Outage{
 		From: last.strike.inForce, To: blows[0].strike.To, Lease: e.cfg.Lease,
 		Covers: func(key string) bool {

@@ -15,7 +15,9 @@ import (
 // overload sends writes that nobody checks, as fast as a thousand callers can.
 func overload(b *blow) error {
 	const callers, valueBytes = 1000, 8 << 10
-	flood, err := client.Dial(b.ctx, client.Options{Addrs: b.addrs(), Timeout: time.Second})
+	dialling, cancel := context.WithTimeout(b.ctx, time.Second)
+	defer cancel()
+	flood, err := client.Dial(dialling, client.Options{Addrs: b.addrs(), Timeout: time.Second})
 	if err != nil {
 		b.note("no node answers")
 		return nil

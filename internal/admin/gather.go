@@ -40,6 +40,7 @@ type report struct {
 	Leads     []lead
 	Unsettled []unsettled
 	Elections []election
+	Counters  counters
 }
 
 type lead struct {
@@ -71,7 +72,8 @@ func (s *Server) report() *report {
 		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
 		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 	}
-	r.Restoring = n.Meta().Cluster.Restoring != 0
+	clients := s.front.Stats()
+	r.Restoring, r.Counters = n.Meta().Cluster.Restoring != 0, counters{n.Now(), clients.Commands, clients.Errors}
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:
@@ -94,21 +96,26 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
-	n := s.node.Load()
-	reports := s.gather(r.Context(), n.Meta().Nodes())
-	status := assess(n.Meta(), reports).Status
-	// Nodes answer at different moments, so during a handover neither may be seen to lead.
-	// A vote that is on its way looks like a cut.
-	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
-	for look := 0; look < secondLooks && slices.ContainsFunc(status.Unavailable, electing) && rpc.Pause(r.Context(), lookAgainAfter); look++ {
-		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
-		reports = combine(reports, s.gather(r.Context(), answered))
-		status = assess(n.Meta(), reports).Status
-	}
+	status := s.survey(r.Context()).Status
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}
 	return status, nil
+}
+
+func (s *Server) survey(ctx context.Context) *assessment {
+	n := s.node.Load()
+	reports := s.gather(ctx, n.Meta().Nodes())
+	a := assess(n.Meta(), reports)
+	// Nodes answer at different moments, so during a handover neither may be seen to lead.
+	// A vote that is on its way looks like a cut.
+	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
+	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && rpc.Pause(ctx, lookAgainAfter); look++ {
+		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
+		reports = combine(reports, s.gather(ctx, answered))
+		a = assess(n.Meta(), reports)
+	}
+	return a
 }
 
 // combine returns the later reports, in which an ensemble counts as led if it was in either round.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/console"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/resp"
@@ -69,6 +70,7 @@ type Server struct {
 	refounding sync.Mutex
 	// exporting bounds how many snapshots are held for backups.
 	exporting chan struct{}
+	gallery   gallery
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
@@ -101,6 +103,10 @@ func (s *Server) Handler() http.Handler {
 	handle("GET "+leadersPath, auth.Read, s.asMember(rpc.Get(s.leaders)))
 	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.export)))
 	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.load)))
+	handle("GET /{$}", auth.Read, console.Handler())
+	handle("GET /console/", auth.Read, console.Handler())
+	handle("GET "+overviewPath, auth.Read, s.asMember(http.HandlerFunc(s.overview)))
+	handle("GET "+ensemblePath, auth.Read, s.asMember(rpc.Get(s.inspect)))
 	if s.cfg.Pprof {
 		handle("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))

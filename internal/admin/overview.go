@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+const listedMoves = 6
+
+// Overview is all that the console draws.
+type Overview struct {
+	*Status
+	// Self is the node that answered, At when it asked the others, and Every how often it will.
+	Self  string    `json:"self"`
+	At    time.Time `json:"at"`
+	Every int64     `json:"every_ms"`
+	// Traffic is since the last overview, and is missing if there was none lately.
+	Traffic *Traffic `json:"traffic"`
+	Map     Map      `json:"map"`
+	// Moves are the first few that are under way.
+	Moves []Move `json:"moves"`
+}
+
+// Map has a column for each fact about the ensembles, which keeps 16,384 of them small.
+type Map struct {
+	// States has a letter for each: s serving, d degraded, q queued to move, m moving,
+	// e electing or being created, u unavailable.
+	States string `json:"states"`
+	// Leaders has indexes into Nodes, or -1. Load is in requests a second.
+	Leaders []int `json:"leaders"`
+	Load    []int `json:"load"`
+	Keys    []int `json:"keys"`
+}
+
+// Move is one ensemble's joint view.
+type Move struct {
+	Ensemble quorum.EnsembleID `json:"ensemble"`
+	From     []string          `json:"from"`
+	To       []string          `json:"to"`
+}
+
+// Traffic is clients' requests to the whole cluster.
+type Traffic struct {
+	// Commands is by resp.Kind, and Errors by first word, in replies a second.
+	Commands map[string]Flow    `json:"commands"`
+	Errors   map[string]float64 `json:"errors"`
+}
+
+// Flow is a rate, with latencies as the nodes measure them.
+type Flow struct {
+	PerSecond float64 `json:"per_second"`
+	P50       float64 `json:"p50_ms"`
+	P99       float64 `json:"p99_ms"`
+}
+
+// counters is the part of a report that only rates are made from.
+type counters struct {
+	At       mono.Time
+	Commands [resp.Kinds]resp.Histogram
+	Errors   [wire.Codes]uint64
+}
+
+// overview draws a. Rates come from its differences with an earlier assessment, or nil.
+func (a *assessment) overview(earlier *assessment) *Overview {
+	status := *a.Status
+	status.Details = nil
+	total := a.Ensembles.Total
+	o := &Overview{Status: &status, Moves: []Move{}, Map: Map{Leaders: make([]int, total), Load: make([]int, total), Keys: make([]int, total)}}
+	states, index := make([]byte, total), map[*NodeStatus]int{}
+	for i, n := range a.Nodes {
+		index[n] = i
+	}
+	for _, detail := range a.Details {
+		e := a.state.Ensemble(detail.ID)
+		if e.View.Joint() && !e.View.Founding() && len(o.Moves) < listedMoves {
+			o.Moves = append(o.Moves, Move{e.ID, names(a.state, e.View.Old.Without(e.View.New...)), names(a.state, e.View.New.Without(e.View.Old...))})
+		}
+		if e.ID != quorum.Root && detail.Serving {
+			states[e.ID], o.Map.Keys[e.ID] = servingState(e, detail), detail.Keys
+			o.Map.Leaders[e.ID], o.Map.Load[e.ID] = index[a.nodes[a.leads[e.ID].node]], a.load(earlier, e.ID)
+		}
+	}
+	for _, outage := range a.Unavailable {
+		for _, id := range outage.Ensembles {
+			if id == quorum.Root {
+				continue
+			}
+			states[id], o.Map.Leaders[id] = 'u', -1
+			if outage.Reason == Electing || outage.Reason == Creating {
+				states[id] = 'e'
+			}
+		}
+	}
+	o.Map.States = string(states)
+	if earlier != nil {
+		o.Traffic = a.traffic(earlier)
+	}
+	return o
+}
+
+func servingState(e *meta.Ensemble, detail EnsembleStatus) byte {
+	switch {
+	case e.View.Joint():
+		return 'm'
+	case len(detail.Behind) > 0:
+		return 'd'
+	case len(e.Target) > 0:
+		return 'q'
+	}
+	return 's'
+}
+
+// rate is how fast one of a node's counters has risen, by that node's own clock. It is zero
+// unless the node gave both reports, and did not restart between them.
+func rate(then, now *report, before, after uint64) float64 {
+	if then == nil || now.Counters.At <= then.Counters.At || after < before {
+		return 0
+	}
+	return float64(after-before) / now.Counters.At.Sub(then.Counters.At).Seconds()
+}
+
+func (a *assessment) load(earlier *assessment, id quorum.EnsembleID) int {
+	now := a.leads[id]
+	if earlier == nil || earlier.leads[id].node != now.node {
+		return 0
+	}
+	then := earlier.leads[id]
+	return int(rate(earlier.reports[now.node], a.reports[now.node], then.Reads+then.Writes, now.Reads+now.Writes) + 0.5)
+}
+
+func (a *assessment) traffic(earlier *assessment) *Traffic {
+	t := &Traffic{Commands: map[string]Flow{}, Errors: map[string]float64{}}
+	var rates [resp.Kinds][resp.Buckets]float64
+	for id, now := range a.reports {
+		then := earlier.reports[id]
+		if then == nil {
+			continue
+		}
+		for kind, h := range now.Counters.Commands {
+			for i, count := range h.Counts {
+				rates[kind][i] += rate(then, now, then.Counters.Commands[kind].Counts[i], count)
+			}
+		}
+		for code, count := range now.Counters.Errors {
+			if r := rate(then, now, then.Counters.Errors[code], count); r > 0 {
+				t.Errors[wire.Code(code).String()] += r
+			}
+		}
+	}
+	for kind, buckets := range rates {
+		var f Flow
+		for _, r := range buckets {
+			f.PerSecond += r
+		}
+		f.P50, f.P99 = quantile(buckets[:], 0.5*f.PerSecond), quantile(buckets[:], 0.99*f.PerSecond)
+		t.Commands[resp.Kind(kind).String()] = f
+	}
+	return t
+}
+
+// quantile returns the milliseconds below which a histogram holds the given amount.
+func quantile(buckets []float64, amount float64) float64 {
+	low := 0.0
+	for i, held := range buckets {
+		high := resp.Bound(i).Seconds() * 1000
+		if held > 0 && amount <= held {
+			return low + (high-low)*amount/held
+		}
+		low, amount = high, amount-held
+	}
+	return 0
+}

@@ -57,6 +57,9 @@ func (r *Reader) Require(ok bool) {
 // More reports whether there is input left and all has been well so far.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Len returns how much input is left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Err reports whether any read has failed.
 func (r *Reader) Err() error {
 	if r.bad {

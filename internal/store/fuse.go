@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,12 +40,19 @@ func (f *fuse) halt(err error) {
 	}
 }
 
-// run calls work, unless the fuse has blown. If work fails, it blows.
-func (f *fuse) run(work func() error) error {
+func (f *fuse) check() error {
 	select {
 	case <-f.blown:
 		return f.err
 	default:
+		return nil
+	}
+}
+
+// run calls work, unless the fuse has blown. If work fails, it blows.
+func (f *fuse) run(work func() error) error {
+	if err := f.check(); err != nil {
+		return err
 	}
 	done := make(chan struct{})
 	go func() {
@@ -73,9 +81,6 @@ func (f *fuse) listener() *pebble.EventListener {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			f.blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
 		},
-		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-			f.log.Warn("writes are waiting for the disk to catch up", "reason", info.Reason)
-		},
 	}
 }
 
@@ -95,11 +100,12 @@ type fusedFS struct {
 }
 
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble creates a manifest and then the marker that names it, with no sync of the directory
+	// between. A crash that kept only the marker would leave a store that looks corrupt.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		fs.fuse.halt(syncDir(fs.FS, fs.PathDir(name)))
+	}
 	return fs.wrap(fs.FS.Create(name, category))
-}
-
-func (fs fusedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.wrap(fs.FS.ReuseForWrite(old, name, category))
 }
 
 func (fs fusedFS) OpenDir(name string) (vfs.File, error) { return fs.wrap(fs.FS.OpenDir(name)) }
@@ -136,5 +142,5 @@ func (f fusedFile) SyncTo(length int64) (bool, error) {
 	return full, nil
 }
 
-// Preallocate does nothing, or an empty store would take 18 MB of disk for its log.
+// Preallocate does nothing, so that an empty store takes next to no disk.
 func (fusedFile) Preallocate(_, _ int64) error { return nil }

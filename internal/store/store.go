@@ -1,5 +1,8 @@
-// Package store is a node's disk: an ordered map of bytes on Pebble, read once at start and
-// from then on only written, in atomic, synced batches.
+// Package store is a node's disk: an ordered map of bytes, read once at start and from then
+// on only written, in atomic, synced batches.
+//
+// A commit is one write to a log and one sync. There are two logs: while one fills, the other
+// is checkpointed into Pebble, which keeps the data in the long run and reclaims its space.
 package store
 
 import (
@@ -7,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,8 +23,12 @@ var (
 	ErrCorrupt = errors.New("data directory is corrupt")
 )
 
-// The caller's keys are stored after this byte, which keeps them apart from the tally.
-const dataPrefix = 'd'
+// logBytes is how full a log gets before the other takes over. If that one's checkpoint is
+// late, it goes on to maxLogBytes, and then commits wait.
+const (
+	logBytes    = 8 << 20
+	maxLogBytes = 8 * logBytes
+)
 
 // Options are the surroundings of a Store. The zero value means the real disk and no log.
 type Options struct {
@@ -36,9 +42,17 @@ type Store struct {
 	fs      vfs.FS
 	fuse    *fuse
 	lock    *pebble.Lock
+	options *pebble.Options
 	db      *pebble.DB
-	witness vfs.File
+
+	logs    [2]*logFile // the one being written, then the other
+	salt    uint32
 	commits uint64
+	// spare holds a token unless the other log is being checkpointed.
+	spare chan struct{}
+
+	witness   vfs.File
+	testimony [16]byte
 }
 
 // Open opens the store in dir, or creates one if there has never been one.
@@ -49,7 +63,8 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{dir: dir, fs: o.FS, fuse: newFuse(o.Log)}
+	s := &Store{dir: dir, fs: o.FS, fuse: newFuse(o.Log), spare: make(chan struct{}, 1)}
+	s.spare <- struct{}{}
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -90,41 +105,22 @@ func syncDir(disk vfs.FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-func (s *Store) load() error {
-	names, err := s.fs.List(s.dir)
-	if err != nil {
-		return err
-	}
-	o := s.tuning()
-	for _, name := range names {
-		o.ErrorIfNotExists = o.ErrorIfNotExists || name == witnessName || strings.HasSuffix(name, ".sst")
-	}
-	if s.db, err = pebble.Open(s.dir, o); err != nil {
-		return err
-	}
-	if err := s.audit(); err != nil {
-		return errors.Join(err, s.db.Close())
-	}
-	return nil
-}
-
 // tuning suits a store that is never read while it runs: no filters, next to no cache, and
 // a deep level 0, which slows only reads and saves rewriting.
 func (s *Store) tuning() *pebble.Options {
 	o := &pebble.Options{
 		// Naming a filesystem also turns off Pebble's disk-health tickers.
-		FS:                          fusedFS{s.fs, s.fuse},
-		Lock:                        s.lock,
-		Logger:                      s.fuse,
-		EventListener:               s.fuse.listener(),
-		Merger:                      tallyMerger,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   1 << 20,
-		MemTableSize:                16 << 20,
-		MemTableStopWritesThreshold: 6,
-		L0CompactionThreshold:       16,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               512 << 20,
+		FS:                    fusedFS{s.fs, s.fuse},
+		Lock:                  s.lock,
+		Logger:                s.fuse,
+		EventListener:         s.fuse.listener(),
+		DisableWAL:            true,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             1 << 20,
+		MemTableSize:          64 << 10, // nothing is ever put in one
+		L0CompactionThreshold: 48,
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         512 << 20,
 	}
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].BlockSize = 32 << 10
@@ -138,7 +134,7 @@ func (s *Store) tuning() *pebble.Options {
 // unreadable explains a failure to read the store. Pebble does not mark every kind of damage
 // as such, so whatever the operating system is not to blame for counts.
 func (s *Store) unreadable(err error) error {
-	if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, errFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("open data directory %s: %w", s.dir, err)
 	}
 	return fmt.Errorf("%w: %s: %v; move it aside and start the node with an empty one, which its peers will refill",
@@ -146,7 +142,17 @@ func (s *Store) unreadable(err error) error {
 }
 
 // Scan visits everything in key order, until visit fails. The slices are valid during the call.
+// It must not overlap with a Commit.
 func (s *Store) Scan(visit func(key, value []byte) error) error {
+	if len(s.logs[0].image) > 0 {
+		if err := s.switchLogs(); err != nil {
+			return err
+		}
+	}
+	if err := s.awaitSpare(); err != nil {
+		return err
+	}
+	s.spare <- struct{}{}
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{dataPrefix}, UpperBound: []byte{dataPrefix + 1}})
 	if err != nil {
 		return s.unreadable(err)
@@ -167,62 +173,57 @@ func (s *Store) Scan(visit func(key, value []byte) error) error {
 	return stopped
 }
 
-// Batch is a list of changes, which take effect in order and all together. Its methods
-// copy their arguments and do no I/O.
-type Batch struct {
-	changes *pebble.Batch
-}
-
-// NewBatch returns an empty batch.
-func (s *Store) NewBatch() *Batch { return &Batch{s.db.NewBatch()} }
-
-// Set gives a key a value.
-func (b *Batch) Set(key, value []byte) {
-	op := b.changes.SetDeferred(1+len(key), len(value))
-	putKey(op.Key, key)
-	copy(op.Value, value)
-}
-
-// Delete removes a key.
-func (b *Batch) Delete(key []byte) { putKey(b.changes.DeleteDeferred(1+len(key)).Key, key) }
-
-// DeleteRange removes every key at or after from and before to.
-func (b *Batch) DeleteRange(from, to []byte) {
-	op := b.changes.DeleteRangeDeferred(1+len(from), 1+len(to))
-	putKey(op.Key, from)
-	putKey(op.Value, to)
-}
-
-// Len returns the size of the batch in bytes, which is zero if it has no changes.
-func (b *Batch) Len() int {
-	if b.changes.Empty() {
-		return 0
-	}
-	return b.changes.Len()
-}
-
-func putKey(stored, key []byte) {
-	stored[0] = dataPrefix
-	copy(stored[1:], key)
-}
-
 // Commit makes a batch durable, and uses it up. Only one call may run at a time. After an
 // error the batch may or may not be on disk, and every later call fails too.
 func (s *Store) Commit(b *Batch) error {
-	err := s.fuse.run(func() error {
-		s.commits++
-		if err := b.changes.Merge(tallyKey, tally{count: 1, last: s.commits}.encode(), nil); err != nil {
-			return err
-		}
-		if err := b.changes.Commit(pebble.Sync); err != nil {
-			return err
-		}
-		return errors.Join(s.testify(), b.changes.Close())
-	})
-	if err != nil {
+	defer b.recycle()
+	if err := s.commit(b.bytes); err != nil {
+		s.fuse.blow(err)
 		return fmt.Errorf("write to %s: %w; check the disk and its free space, then restart the node", s.dir, err)
 	}
 	return nil
+}
+
+func (s *Store) commit(batch []byte) error {
+	if err := s.fuse.check(); err != nil {
+		return err
+	}
+	if n := len(s.logs[0].image); n >= maxLogBytes || n >= logBytes && len(s.spare) > 0 {
+		if err := s.switchLogs(); err != nil {
+			return err
+		}
+	}
+	s.commits++
+	if err := s.logs[0].append(s.commits, batch); err != nil {
+		return err
+	}
+	return s.testify()
+}
+
+// switchLogs goes on in the other log, and starts a checkpoint of this one.
+func (s *Store) switchLogs() error {
+	if err := s.awaitSpare(); err != nil {
+		return err
+	}
+	full, commits := s.logs[0], s.commits
+	s.logs[0], s.logs[1] = s.logs[1], full
+	go func() {
+		if s.fuse.run(func() error { return s.checkpoint(full.image, commits) }) == nil {
+			full.rewind()
+			s.spare <- struct{}{}
+		}
+	}()
+	return nil
+}
+
+// awaitSpare takes the token.
+func (s *Store) awaitSpare() error {
+	select {
+	case <-s.spare:
+		return nil
+	case <-s.fuse.blown:
+		return s.fuse.err
+	}
 }
 
 // FreeBytes returns the room left on the store's filesystem.
@@ -248,8 +249,24 @@ func (s *Store) DiskBytes() uint64 {
 // keeps the directory locked until the process ends.
 func (s *Store) Close() error {
 	err := s.fuse.run(func() error {
-		return errors.Join(s.db.Close(), s.witness.Sync(), s.witness.Close(), s.lock.Close())
+		if err := s.awaitSpare(); err != nil {
+			return err
+		}
+		return errors.Join(s.witness.Sync(), s.closeFiles(), s.lock.Close())
 	})
 	s.fuse.blow(fs.ErrClosed)
+	return err
+}
+
+func (s *Store) closeFiles() error {
+	err := s.db.Close()
+	for _, l := range s.logs {
+		if l != nil {
+			err = errors.Join(err, l.file.Close())
+		}
+	}
+	if s.witness != nil {
+		err = errors.Join(err, s.witness.Close())
+	}
 	return err
 }

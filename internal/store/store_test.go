@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 				}
 				must(t, s.Commit(b))
 			},
+			"checkpoint": func(t *rapid.T) { must(t, s.switchLogs()) },
 			"crash": func(t *rapid.T) {
 				disk = crash(disk, rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed"))
 				must(t, s.Close())
@@ -100,6 +102,18 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 	})
 }
 
+// exclusiveLinks lets a test keep MemFS.CrashClone from overlapping MemFS.Link, with which it deadlocks.
+type exclusiveLinks struct {
+	vfs.FS
+	mu sync.Mutex
+}
+
+func (fs *exclusiveLinks) Link(from, to string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.FS.Link(from, to)
+}
+
 // A crash before any one disk operation, from creation through flushes to a restart, leaves
 // every acknowledged commit, and nothing that passes for corruption.
 func TestCrashAtEveryOperation(t *testing.T) {
@@ -110,8 +124,11 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	var acknowledged atomic.Int64
 	images := make(chan image, 10_000)
 	disk := vfs.NewCrashableMem()
-	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	linking := &exclusiveLinks{FS: disk}
+	watched := errorfs.Wrap(linking, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			linking.mu.Lock()
+			defer linking.mu.Unlock()
 			n := int(acknowledged.Load())
 			images <- image{crash(disk, len(images)%3*50, uint64(len(images))), n}
 		}
@@ -121,7 +138,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		s := mustOpen(t, watched)
 		for range 12 {
 			must(t, put(s, fmt.Sprint(acknowledged.Load()), strings.Repeat("v", 30_000)))
-			acknowledged.Add(1)
+			if acknowledged.Add(1)%4 == 3 {
+				must(t, s.switchLogs())
+			}
 		}
 		must(t, s.Close())
 	}
@@ -185,7 +204,7 @@ func killed(t *testing.T) (*vfs.MemFS, contents) {
 		want[key] = fmt.Sprint(rand.New(rand.NewPCG(uint64(i), 0)).Perm(20))
 		must(t, put(s, key, want[key]))
 		if i%10 == 9 && i < 30 {
-			must(t, s.db.Flush())
+			must(t, s.Scan(func(_, _ []byte) error { return nil })) // which checkpoints
 		}
 	}
 	return crash(disk, 100, 0), want
@@ -230,7 +249,7 @@ func TestDamageIsHarmlessOrReported(t *testing.T) {
 			})
 		}
 	}
-	for _, kind := range []string{".log", ".sst", "MANIFEST"} {
+	for _, kind := range []string{logNames[1], ".sst", "MANIFEST"} {
 		if reported[kind] == 0 {
 			t.Errorf("no damage to %s mattered: %v", kind, reported)
 		}

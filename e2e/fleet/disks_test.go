@@ -145,17 +145,28 @@ func TestPowerCutWithOneDiskWipedNeedsNoOperator(t *testing.T) {
 }
 
 func TestTooManyLostDisksNeedAnOperator(t *testing.T) {
-	f := start(t, 8, 16)
+	t.Run("of one ensemble", func(t *testing.T) {
+		f := start(t, 8, 16)
+		f.loseTooMany(f.majorityOutsideRoot())
+	})
+	t.Run("of the root too", func(t *testing.T) {
+		f := start(t, 5, 16)
+		f.loseTooMany("sold0", f.rootPeers()[:3])
+	})
+}
+
+func (f *fleet) loseTooMany(key string, wiped []*node) {
 	// The survivors must have every write, or giving up the rest would rightly fail the audit.
 	f.Load.Stop()
 	f.must(f.WaitHealthy(f.ctx()))
-	key, wiped := f.majorityOutsideRoot()
 	devcluster.Kill(wiped...)
 	for _, n := range wiped {
 		f.must(n.Wipe())
 	}
 	f.startAll(wiped...)
 	f.awaitOutage(admin.DataLost, wiped...)
+	// A surviving leader may go on reading until its lease has run out.
+	time.Sleep(lease)
 	f.expectRefusals(key, f.Nodes())
 	_, err := f.Admin(f.ctx(), "recover", "--accept-data-loss")
 	f.refused(err, "slots", "--yes")
@@ -166,7 +177,7 @@ func TestTooManyLostDisksNeedAnOperator(t *testing.T) {
 		f.awaitMembers(f.Nodes()...)
 		// A lost peer may have handed out any version near the survivors' last.
 		if version := f.write("{"+key+"}next", "after"); version < f.sold[key]+1<<32 {
-			t.Errorf("version %d is in the same generation as %d", version, f.sold[key])
+			f.t.Errorf("version %d is in the same generation as %d", version, f.sold[key])
 		}
 	})
 }

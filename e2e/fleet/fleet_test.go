@@ -158,6 +158,16 @@ func (f *fleet) tutti(args ...string) {
 	f.t.Logf("%v took %v", args, time.Since(began).Round(time.Millisecond))
 }
 
+// background starts an operator's command, and returns where its outcome will be.
+func (f *fleet) background(args ...string) <-chan error {
+	ctx, done := f.ctx(), make(chan error, 1)
+	go func() {
+		_, err := f.Admin(ctx, args...)
+		done <- err
+	}()
+	return done
+}
+
 // refused asserts that an error says all the given things.
 func (f *fleet) refused(err error, says ...string) {
 	f.t.Helper()
@@ -227,6 +237,15 @@ func (f *fleet) afflict(nodes []*node, edit func(*node, *fault.State)) {
 	}
 }
 
+// links returns the same condition for messages from every node.
+func (f *fleet) links(l fault.Link) map[string]fault.Link {
+	from := map[string]fault.Link{}
+	for _, n := range f.Nodes() {
+		from[n.Name] = l
+	}
+	return from
+}
+
 func (f *fleet) cure() {
 	f.afflict(f.Nodes(), func(_ *node, s *fault.State) { *s = fault.State{} })
 }
@@ -267,6 +286,13 @@ func (f *fleet) rootPeers() []*node {
 	root, err := f.LocateRoot(f.ctx())
 	f.must(err)
 	return root.Peers()
+}
+
+func (f *fleet) leaderOf(key string) *node {
+	f.t.Helper()
+	home, err := f.Locate(f.ctx(), key)
+	f.must(err)
+	return home.Leader
 }
 
 func except(nodes []*node, these ...*node) []*node {

@@ -1,12 +1,15 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/fault"
 )
@@ -156,12 +159,7 @@ func (f *fleet) strikeDuring(s strike, incoming []*node, command ...string) int 
 	f.must(f.WaitHealthy(f.ctx()))
 	before, rootLeader := f.status().Details, f.rootPeers()[0]
 	f.afflict(f.Live(), func(n *node, state *fault.State) { s.stage.slow(slices.Contains(incoming, n), n == rootLeader, state) })
-	done := make(chan error, 1)
-	ctx := f.ctx()
-	go func() {
-		_, err := f.Admin(ctx, command...)
-		done <- err
-	}()
+	done := f.background(command...)
 	var victim *node
 	for victim == nil && len(done) == 0 {
 		victim = f.findVictim(s, before)
@@ -182,7 +180,7 @@ func (f *fleet) strikeDuring(s strike, incoming []*node, command ...string) int 
 	// Long enough for elections, and for the root to abort what waits on the victim.
 	time.Sleep(5 * lease)
 	victim.Thaw()
-	if err := victim.Start(ctx); err != nil && victim.Name != command[1] {
+	if err := victim.Start(f.ctx()); err != nil && victim.Name != command[1] {
 		f.t.Fatal(err)
 	}
 	f.must(<-done)
@@ -252,5 +250,78 @@ func TestADeadNodesPeersAreReplaced(t *testing.T) {
 			return nil
 		})
 		f.awaitEven()
+	})
+}
+
+// The incoming node's heartbeats arrive, so nobody reports it silent, but it can copy nothing.
+func TestNoViewWaitsForADeafIncomingPeer(t *testing.T) {
+	f := start(t, 5, 16)
+	f.play(func() {
+		deaf := f.add(1)
+		f.afflict(deaf, func(_ *node, s *fault.State) { s.SyncDelay = slowSync })
+		f.tutti("rebalance", "--max-moves", "1")
+		f.until(func() error {
+			if f.status().Nodes[5].Peers < 2 {
+				return errors.New("it is not a neighbour yet")
+			}
+			return nil
+		})
+		f.afflict(deaf, func(_ *node, s *fault.State) { *s = fault.State{From: f.links(fault.Link{Loss: 1})} })
+		f.until(func() error {
+			if totals := f.status().Ensembles; totals.Moving+totals.Queued > 0 {
+				return fmt.Errorf("%+v", totals)
+			}
+			return nil
+		})
+		f.cure()
+	})
+}
+
+func TestALargeCopySurvivesInterruptions(t *testing.T) {
+	f := start(t, 5, 2)
+	c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Addrs()})
+	f.must(err)
+	defer c.Close()
+	const posters = 200
+	key := func(i int) string { return fmt.Sprint("{poster}", i) }
+	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%8d", i), 16<<10) }
+	for i := range posters {
+		f.until(func() error {
+			_, err := c.Do(f.ctx(), "SET", key(i), value(i))
+			return err
+		})
+	}
+	f.play(func() {
+		incoming, leaving := f.add(1)[0], f.Nodes()[0]
+		// A round trip for each part makes the copy last seconds.
+		f.afflict([]*node{incoming}, func(_ *node, s *fault.State) {
+			s.From = f.links(fault.Link{Delay: lease / 10})
+		})
+		drained := f.background("drain", leaving.Name)
+		for _, victim := range []func() *node{func() *node { return incoming }, func() *node { return f.leaderOf(key(0)) }} {
+			time.Sleep(2 * lease)
+			n := victim()
+			if len(drained) > 0 {
+				t.Fatal("the copy ended before it could be interrupted: ", <-drained)
+			}
+			n.Kill()
+			f.startAll(n)
+		}
+		f.cure()
+		f.must(<-drained)
+		// Only the copy can answer now.
+		f.tutti("prefer", incoming.Name)
+		if leader := f.leaderOf(key(0)); leader != incoming {
+			t.Fatalf("%s leads instead of %s", leader, incoming)
+		}
+		for i := range posters {
+			f.until(func() error {
+				item, err := c.Get(f.ctx(), key(i))
+				if err == nil && string(item.Value) != value(i) {
+					t.Fatalf("%s is damaged", key(i))
+				}
+				return err
+			})
+		}
 	})
 }

@@ -96,7 +96,12 @@ func (g *Gossip) Tick(now mono.Time) {
 	if now < g.due {
 		return
 	}
-	g.due = now.Add(Interval/2 + time.Duration(g.Rand.Int64N(int64(Interval))))
+	interval := Interval
+	// Nobody tells a node of its removal: it finds out by being refused, so it must keep asking.
+	if self := g.state.Node(g.Self); self != nil && self.State == meta.Leaving {
+		interval /= 8
+	}
+	g.due = now.Add(interval/2 + time.Duration(g.Rand.Int64N(int64(interval))))
 	partners := g.neighbours
 	if len(partners) == 0 || g.Rand.IntN(strangerOdds) == 0 {
 		partners = g.nodes(func(n *meta.Node) bool { return n.ID != g.Self })
@@ -170,6 +175,8 @@ func (g *Gossip) followRecords(news []meta.Record) {
 	for _, rec := range news {
 		switch n, _ := rec.(*meta.Node); {
 		case n == nil:
+		case n.State == meta.Leaving && n.ID == g.Self:
+			g.due = 0
 		case n.State == meta.Lost && !g.lost.Has(n.ID):
 			g.lost = append(slices.Clip(g.lost), n.ID)
 			g.SaveLost(g.lost)

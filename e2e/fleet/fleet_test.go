@@ -36,7 +36,7 @@ const lease = admin.DefaultLease
 type fleet struct {
 	*devcluster.Cluster
 	*workload.Load
-	t *testing.T
+	t testing.TB
 	// sold is the versions of keys that were written at the start and never touched again.
 	sold map[string]uint64
 
@@ -46,6 +46,10 @@ type fleet struct {
 
 func start(t *testing.T, nodes, ensembles int) *fleet {
 	t.Parallel()
+	return launch(t, nodes, ensembles)
+}
+
+func launch(t testing.TB, nodes, ensembles int) *fleet {
 	f := &fleet{t: t, sold: map[string]uint64{}, switches: map[*node]*fault.Switch{}}
 	f.Cluster = devtest.Start(t, devcluster.Config{
 		Nodes: nodes, Ensembles: ensembles,
@@ -64,12 +68,16 @@ func start(t *testing.T, nodes, ensembles int) *fleet {
 }
 
 // play runs a scenario during an on-sale, and then checks that nothing was lost.
-func (f *fleet) play(scenario func()) {
+func (f *fleet) play(scenario func()) (sale *onsale.Report) {
 	closing, audited := make(chan struct{}), make(chan error, 1)
 	stopSale := sync.OnceFunc(func() { close(closing) })
 	defer stopSale()
 	selling := make(chan struct{})
-	go func() { audited <- f.sell(sync.OnceFunc(func() { close(selling) }), closing) }()
+	go func() {
+		var err error
+		sale, err = f.sell(sync.OnceFunc(func() { close(selling) }), closing)
+		audited <- err
+	}()
 	select {
 	case <-selling:
 	case err := <-audited:
@@ -84,10 +92,12 @@ func (f *fleet) play(scenario func()) {
 	}
 	f.must(f.Audit(f.ctx()).Err())
 	f.must(<-audited)
+	f.must(sale.Err())
+	return sale
 }
 
 // sell runs the on-sale, and calls selling once seats are being won.
-func (f *fleet) sell(selling func(), closing <-chan struct{}) error {
+func (f *fleet) sell(selling func(), closing <-chan struct{}) (*onsale.Report, error) {
 	cfg := onsale.Defaults()
 	cfg.Connect, cfg.Stop = onsale.Tutti(client.Options{Addrs: f.Addrs()}), closing
 	cfg.Fans, cfg.Hold = 0, 2*time.Second
@@ -96,15 +106,10 @@ func (f *fleet) sell(selling func(), closing <-chan struct{}) error {
 			selling()
 		}
 	}
-	if !*long {
+	if cfg.Writes, cfg.Reads = 3000, 30_000; !*long {
 		cfg.Seats, cfg.Writes, cfg.Reads, cfg.Tick = 20_000, 100, 1000, 5*time.Millisecond
 	}
-	report, err := onsale.Run(f.t.Context(), cfg)
-	if err != nil {
-		return err
-	}
-	f.t.Log("the sale: ", report.Summary.Line())
-	return report.Err()
+	return onsale.Run(f.t.Context(), cfg)
 }
 
 func (f *fleet) ctx() context.Context { return devtest.Context(f.t) }

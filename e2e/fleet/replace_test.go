@@ -295,14 +295,14 @@ func TestALargeCopySurvivesInterruptions(t *testing.T) {
 		incoming, leaving := f.add(1)[0], f.Nodes()[0]
 		// A round trip for each part makes the copy last seconds.
 		f.afflict([]*node{incoming}, func(_ *node, s *fault.State) {
-			s.From = f.links(fault.Link{Delay: lease / 10})
+			s.From = f.links(fault.Link{Delay: lease / 4})
 		})
 		drained := f.background("drain", leaving.Name)
 		for _, victim := range []func() *node{func() *node { return incoming }, func() *node { return f.leaderOf(key(0)) }} {
 			time.Sleep(2 * lease)
 			n := victim()
 			if len(drained) > 0 {
-				t.Fatal("the copy ended before it could be interrupted: ", <-drained)
+				t.Fatalf("the copy ended before %s could be killed: %v", n, <-drained)
 			}
 			n.Kill()
 			f.startAll(n)

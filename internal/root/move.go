@@ -3,6 +3,7 @@ package root
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -14,6 +15,13 @@ const (
 	DefaultMaxMoves = 512
 	// maxIncoming is how many ensembles one node may be copying at once.
 	maxIncoming = 32
+
+	// Each step makes an ensemble's clients wait for a moment. At one step for each ensemble in
+	// sweepTime, those moments stay out of the 99th percentile. Steps are begun every paceTick.
+	sweepTime = 4 * time.Second
+	paceTick  = 50 * time.Millisecond
+	// slowestPace is the time per step in a cluster with few ensembles.
+	slowestPace = 5 * time.Millisecond
 )
 
 // recordLeads records new leaders, and finishes the joint views that they report installed.
@@ -81,14 +89,7 @@ func (r *Root) move(d *draft, committed *meta.State) {
 			waiting = append(waiting, e)
 		}
 	}
-	// Ensembles that are short of a live peer go first.
-	for _, urgent := range []bool{true, false} {
-		for _, e := range waiting {
-			if (m.room > 0 || e.ID == quorum.Root) && (m.live(e.View.Old) < len(e.View.Old)) == urgent {
-				m.begin(e)
-			}
-		}
-	}
+	paced := r.beginSteps(m, waiting)
 	d.put(m.changed...)
 	if r.mustEven && !busy && d.Ensemble(0) != nil {
 		r.mustEven = false
@@ -97,7 +98,36 @@ func (r *Root) move(d *draft, committed *meta.State) {
 	// A decision may leave a node empty or an ensemble free to go on; look again after it.
 	if r.mustMove = len(d.written) > 0; r.mustMove {
 		r.due = r.now
+	} else if paced {
+		r.mustMove, r.due = true, min(r.due, r.pacedUntil)
 	}
+}
+
+// beginSteps begins steps in ensembles that are waiting, and reports whether the pace held
+// any back. Those that are short of a live peer go first, and are not paced.
+func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
+	var routine []*meta.Ensemble
+	for _, e := range waiting {
+		if e.ID != quorum.Root && m.live(e.View.Old) == len(e.View.Old) {
+			routine = append(routine, e)
+		} else if m.room > 0 || e.ID == quorum.Root {
+			m.begin(e)
+		}
+	}
+	if r.now < r.pacedUntil {
+		return len(routine) > 0
+	}
+	before := m.room
+	steps := int(paceTick / min(slowestPace, sweepTime/time.Duration(m.Cluster.Ensembles)))
+	for _, e := range routine {
+		if m.room > max(0, before-steps) {
+			m.begin(e)
+		}
+	}
+	if m.room < before {
+		r.pacedUntil = r.now.Add(paceTick)
+	}
+	return false
 }
 
 func newMover(s *meta.State) *mover {

@@ -47,6 +47,8 @@ type Root struct {
 	leads  map[quorum.EnsembleID]meta.Lead
 	lost   map[quorum.NodeID]bool
 	health health
+	// pacedUntil is when more routine steps may begin.
+	pacedUntil mono.Time
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
 	mustPlan, mustMove, mustEven bool

@@ -57,7 +57,7 @@ func TestReplacesTheWholeFleet(t *testing.T) {
 	planned, err := DryRun(m.s, Rebalance(0))
 	m.must(Rebalance(0))
 	took := m.settle()
-	if m.checkEven(); err != nil || m.moves != planned.Moves || m.moves != 10240 || took > 100*tick {
+	if m.checkEven(); err != nil || m.moves != planned.Moves || m.moves != 10240 || took > 25*time.Second {
 		t.Fatalf("%d moves in %v; the dry run said %d, %v", m.moves, took, planned.Moves, err)
 	}
 	for i := range 5 {

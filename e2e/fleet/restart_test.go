@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/onsale"
 )
 
@@ -55,6 +57,39 @@ func BenchmarkChange(b *testing.B) {
 				b.ReportMetric(s.Holds.P99, "hold-p99-ms-"+phase)
 				b.ReportMetric(max(s.Holds.Max, s.Reads.Max), "max-ms-"+phase)
 			}
+		})
+	}
+}
+
+// BenchmarkFailover measures how long an ensemble answers nothing after its leader freezes,
+// lease included. Sealing costs what differs, so the number of keys should not matter.
+func BenchmarkFailover(b *testing.B) {
+	for _, keys := range []int{200, 1_000_000} {
+		b.Run(fmt.Sprint("keys=", keys), func(b *testing.B) {
+			f := launch(b, 5, 1)
+			c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Addrs()})
+			f.must(err)
+			defer c.Close()
+			for first := 0; first < keys; first += 200 {
+				args := []string{"MSET"}
+				for i := first; i < first+200; i++ {
+					args = append(args, fmt.Sprintf("{%d}%d", first, i), "sold")
+				}
+				_, err := c.Do(f.ctx(), args...)
+				f.must(err)
+			}
+			for b.Loop() {
+				b.StopTimer()
+				f.must(f.WaitHealthy(f.ctx()))
+				f.tutti("rebalance", "--wait")
+				leader := f.leaderOf("seat")
+				leader.Freeze()
+				b.StartTimer()
+				_, err := c.Do(f.ctx(), "GET", "seat")
+				f.must(err)
+				leader.Thaw()
+			}
+			f.must(f.Audit(f.ctx()).Err())
 		})
 	}
 }

@@ -131,7 +131,7 @@ func combine(earlier, later map[quorum.NodeID]*report) map[quorum.NodeID]*report
 func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.NodeID]*report {
 	var (
 		mu      sync.Mutex
-		reports = map[quorum.NodeID]*report{}
+		reports = map[quorum.NodeID]*report{s.cfg.Self.ID: s.report()}
 		group   errgroup.Group
 	)
 	group.SetLimit(gatherFanOut)
@@ -153,7 +153,6 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 		})
 	}
 	_ = group.Wait() // silence is an answer, not an error
-	reports[s.cfg.Self.ID] = s.report()
 	return reports
 }
 

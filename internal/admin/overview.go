@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
@@ -10,7 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
-const listedMoves = 6
+const listedMoves, listedNodes = 6, 8
 
 // Overview is all that the console draws.
 type Overview struct {
@@ -28,7 +30,7 @@ type Overview struct {
 
 // Map has a column for each fact about the ensembles, which keeps 16,384 of them small.
 type Map struct {
-	// States has a letter for each: s serving, d degraded, q queued to move, m moving,
+	// States has a letter for each: s healthy, d degraded, q queued to move, m moving,
 	// e electing or being created, u unavailable.
 	States string `json:"states"`
 	// Leaders has indexes into Nodes, or -1. Load is in requests a second.
@@ -68,7 +70,7 @@ type counters struct {
 // overview draws a. Rates come from its differences with an earlier assessment, or nil.
 func (a *assessment) overview(earlier *assessment) *Overview {
 	status := *a.Status
-	status.Details = nil
+	status.Details, status.Unavailable = nil, byReason(a.Unavailable)
 	total := a.Ensembles.Total
 	o := &Overview{Status: &status, Moves: []Move{}, Map: Map{Leaders: make([]int, total), Load: make([]int, total), Keys: make([]int, total)}}
 	states, index := make([]byte, total), map[*NodeStatus]int{}
@@ -101,6 +103,29 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 		o.Traffic = a.traffic(earlier)
 	}
 	return o
+}
+
+// byReason merges outages, of which a few failed nodes can cause hundreds.
+func byReason(outages []*Outage) []*Outage {
+	merged := []*Outage{}
+	for _, o := range outages {
+		i := slices.IndexFunc(merged, func(m *Outage) bool { return m.Reason == o.Reason })
+		if i < 0 {
+			i, merged = len(merged), append(merged, &Outage{Reason: o.Reason})
+		}
+		m := merged[i]
+		m.Ensembles, m.WaitingFor = append(m.Ensembles, o.Ensembles...), append(m.WaitingFor, o.WaitingFor...)
+	}
+	for _, m := range merged {
+		slices.Sort(m.WaitingFor)
+		m.WaitingFor = slices.Compact(m.WaitingFor)
+		who := m.WaitingFor
+		if more := len(who) - listedNodes; more > 0 {
+			who = append(who[:listedNodes:listedNodes], fmt.Sprint("and ", more, " more"))
+		}
+		m.Why, m.Remedy = explain(m.Reason, who)
+	}
+	return merged
 }
 
 func servingState(e *meta.Ensemble, detail EnsembleStatus) byte {

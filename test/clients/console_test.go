@@ -30,7 +30,10 @@ import (
 	"github.com/brightgate/tutti/internal/slot"
 )
 
-var screenshots = flag.String("screenshots", "", "keep pictures of the console in this `directory`")
+var (
+	screenshots = flag.String("screenshots", "", "keep pictures of the console in this `directory`")
+	linger      = flag.Duration("linger", 0, "wait this long before each picture, to let its charts fill")
+)
 
 // page is a tab of headless Chromium. An exception, or anything that the page's security policy
 // blocks, fails the test.
@@ -96,6 +99,7 @@ func (p page) click(selector string) {
 
 func (p page) picture(name string) {
 	if *screenshots != "" {
+		time.Sleep(*linger)
 		png, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		devtest.Must(p.t, err)
 		devtest.Must(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), png, 0o644))
@@ -112,7 +116,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 
 	p := openPage(t, c.Node("n0").URL)
 	p.shows("#verdict", "^Healthy")
-	p.shows("#legend", "4,096 serving")
+	p.shows("#legend", "4,096 healthy")
 	p.shows("#zones", `3 of 3 up.*n0\s+leads \d+.*gossip lag`)
 	p.shows("#figures", `Reads\s+[1-9].*p99.*Writes\s+[1-9]`)
 	p.shows("#hot", `#\d+\s+n\d\s+[1-9]`)
@@ -144,6 +148,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	_, err = c.Admin(devtest.Context(t), "rebalance", "--max-moves", "24")
 	devtest.Must(t, err)
 	p.shows("#moves", `queued.*n\d → n\d+`)
+	p.shows("#verdict", "while peers move")
 	p.picture("rebalancing")
 	_, err = c.Admin(devtest.Context(t), "rebalance", "--cancel", "--wait")
 	devtest.Must(t, err)
@@ -207,7 +212,7 @@ func TestConsoleDrawsTheLargestCluster(t *testing.T) {
 	t.Cleanup(server.Close)
 
 	p := openPage(t, server.URL)
-	p.shows("#legend", "16,139 serving.*245 degraded")
+	p.shows("#legend", "16,139 healthy.*245 degraded")
 	p.shows("#alerts", "n7, n407, n807 not answering")
 	p.picture("largest")
 	p.click("[data-node='0']")

@@ -81,6 +81,11 @@ function choose(id) {
   inspect(id === undefined ? undefined : {id});
 }
 
+function press({target}) {
+  const id = target.closest('[data-ensemble]')?.dataset.ensemble;
+  if (id !== undefined || target.id === 'close') choose(id);
+}
+
 function point(pointed) {
   view.pointed = pointed;
   if (overview) $('caption').textContent = caption();
@@ -95,10 +100,9 @@ $('modes').onclick = ({target}) => {
   for (const button of $('modes').children) button.ariaPressed = button.value === view.mode;
   drawEnsembles();
 };
-addEventListener('click', ({target}) => {
-  const id = target.closest('[data-ensemble]')?.dataset.ensemble;
-  if (id !== undefined || target.id === 'close') choose(id);
-});
+// Buttons are redrawn too often to wait for the pointer to come up. A key's click has no detail.
+addEventListener('pointerdown', press);
+addEventListener('click', event => event.detail || press(event));
 addEventListener('mouseover', ({target}) => {
   const index = target.closest('[data-node]')?.dataset.node, node = index && Number(index);
   if (node === view.node) return;

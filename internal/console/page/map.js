@@ -3,9 +3,9 @@
 import {$, h, fill, whole, short, largest} from './dom.js';
 
 export const states = {
-  s: {name: 'serving', colour: '#3ddbb0'},
+  s: {name: 'healthy', colour: '#3ddbb0'},
   d: {name: 'degraded', colour: '#f5b942'},
-  q: {name: 'queued', colour: '#544a8f'},
+  q: {name: 'queued', colour: '#453d78'},
   m: {name: 'moving', colour: '#c9b8ff'},
   e: {name: 'electing', colour: '#fff4d6'},
   u: {name: 'unavailable', colour: '#ff5d6c'},
@@ -22,7 +22,7 @@ function ramp(...stops) {
 }
 
 // By state, a cell that is serving is brighter the busier it is.
-const busy = {s: ramp('#175247', '#1f8a72', '#3ddbb0', '#c8fff0'), d: ramp('#6b5220', '#a87d2a', '#f5b942', '#ffe9b8')};
+const busy = {s: ramp('#17594c', '#24997e', '#3ddbb0', '#c8fff0'), d: ramp('#80601f', '#c08f2e', '#f5b942', '#ffd98a')};
 const heat = ramp('#1b2330', '#274b8f', '#3f9be0', '#9be3f0', '#ffffff');
 
 const canvas = $('map');
@@ -56,7 +56,7 @@ export function drawMap({map}, {mode, selected, node}) {
   const context = canvas.getContext('2d'), size = grid.pitch - Math.max(1, Math.round(grid.pitch / 7));
   for (let id = 0; id < grid.total; id++) {
     const state = map.states[id], serving = map.leaders[id] >= 0;
-    const shade = Math.round((values[id] / top) ** 0.4 * (shades - 1));
+    const shade = Math.round(Math.log1p(values[id]) / Math.log1p(top) * (shades - 1));
     context.fillStyle = (mode === 'state' ? busy[state]?.[shade] : serving && heat[shade]) || states[state].colour;
     context.globalAlpha = node === undefined || map.leaders[id] === node ? 1 : 0.15;
     context.fillRect(...corner(id), size, size);
@@ -84,4 +84,4 @@ function stateLegend(map) {
     h(counts[state] ? 'span' : 'span.dim', swatch('i', colour), counts[state] && `${whole(counts[state])} `, name));
 }
 
-const scaleLegend = (most, unit) => h('span', '0', swatch('i.ramp', `linear-gradient(to right, ${heat})`), `${short(most)} ${unit}`);
+const scaleLegend = (most, unit) => h('span', '0', swatch('i.ramp', `linear-gradient(to right, ${heat})`), `${short(most)} ${unit}`, h('span.dim', ' (log scale)'));

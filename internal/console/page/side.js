@@ -28,7 +28,7 @@ function moves(o) {
 
 function elections(o) {
   if (!o.elections.length) return h('p.dim', 'None yet.');
-  return o.elections.slice(0, listed).map(e => row(e.ensemble,
+  return o.elections.slice(0, 2 * listed - o.moves.length).map(e => row(e.ensemble,
     h('span', e.leader, h('span.dim', e.handover ? ' took over' : ' elected', `, epoch ${e.epoch}`)),
     h('span.dim', ago(Date.parse(o.at) - Date.parse(e.at)))));
 }

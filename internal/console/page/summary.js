@@ -2,7 +2,7 @@
 
 import {$, h, fill, pointing, advice, whole, short, count, latency, bytes, sentence, largest, some} from './dom.js';
 
-const passing = outage => outage.reason === 'electing' || outage.reason === 'creating';
+const passing = outage => outage.reason === 'electing' || outage.reason === 'creating' && !outage.waiting_for;
 // An outage of the root alone keeps no client waiting.
 const affectsClients = outage => outage.ensembles.some(id => id >= 0);
 
@@ -26,18 +26,16 @@ export function showVerdict(tone, text) {
 function outageAlert(outage) {
   const ids = outage.ensembles.filter(id => id >= 0), root = ids.length < outage.ensembles.length;
   const what = [ids.length && count(ids.length, 'ensemble'), root && (ids.length ? 'the root' : 'The root')].filter(Boolean);
-  return h(`div.alert.${passing(outage) || !ids.length ? 'warn' : 'bad'}`,
+  return h(`div.alert.${ids.length ? 'bad' : 'warn'}`,
     pointing(h('button', what.join(' and ')), {ensemble: ids[0] ?? -1}),
     h('span', sentence(outage.why), !ids.length && ' Clients are served, but no peer can move.'), advice(outage.remedy));
 }
 
 function alerts(o) {
-  const listed = 3, outages = o.unavailable.toSorted((a, b) => passing(a) - passing(b) || b.ensembles.length - a.ensembles.length);
-  const all = outages.slice(0, listed).map(outageAlert), rest = outages.slice(listed).flatMap(outage => outage.ensembles);
-  if (rest.length) all.push(h('div.alert.bad', h('span', `${whole(rest.length)} more`), 'Click a red cell to see what it is waiting for.'));
-
+  // An election is over before a banner could be read, and the verdict has it.
+  const all = o.unavailable.filter(outage => !passing(outage)).map(outageAlert);
   const down = o.nodes.filter(n => !n.up && n.state !== 'lost').map(n => n.name);
-  if (down.length && outages.every(passing)) {
+  if (down.length && !all.some(alert => alert.matches('.bad'))) {
     const remedy = `If a machine is gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`;
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'The other peers carry on.'), advice(remedy)));
   }
@@ -51,16 +49,16 @@ function alerts(o) {
 const remembered = 60, trends = {};
 
 function trend(name, value) {
-  const values = trends[name] = [...trends[name] ?? [], value].slice(-remembered);
-  const top = largest(values), step = 100 / Math.max(values.length - 1, 20), left = 100 - step * (values.length - 1);
-  const points = values.map((v, i) => `${left + i * step},${31 - 28 * v / top}`).join(' ');
+  const values = trends[name] = [...trends[name] ?? [value], value].slice(-remembered);
+  const top = largest(values), step = 100 / (values.length - 1);
+  const points = values.map((v, i) => `${i * step},${31 - 28 * v / top}`).join(' ');
   const svg = (tag, attributes, ...children) => {
     const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
     for (const [key, text] of Object.entries(attributes)) element.setAttribute(key, text);
     return fill(element, children);
   };
   return svg('svg', {viewBox: '0 0 100 34', preserveAspectRatio: 'none'},
-    svg('polygon', {points: `${left},34 ${points} 100,34`}), svg('polyline', {points}));
+    svg('polygon', {points: `0,34 ${points} 100,34`}), svg('polyline', {points}));
 }
 
 function figure(name, tone, value, unit, note) {
@@ -79,7 +77,7 @@ function figures(o) {
   // A redirection is how clients find leaders, and no error.
   const errors = Object.entries(o.traffic?.errors ?? {}).filter(([code]) => code !== 'MOVED').sort((a, b) => b[1] - a[1]);
   return [
-    figure('Serving', serving < total ? 'bad' : 'good', serving, `of ${whole(total)}`, `${count(keys, 'key')} · ${bytes(size)}`),
+    figure('Serving', serving === total ? 'good' : o.unavailable.every(passing) ? 'warn' : 'bad', serving, `of ${whole(total)}`, `${count(keys, 'key')} · ${bytes(size)}`),
     figure('Nodes up', up < o.nodes.length ? 'warn' : 'good', up, `of ${whole(o.nodes.length)}`, `${count(o.peers, 'peer')} · lease ${o.lease}`),
     flow('Reads', 'read'), flow('Writes', 'write'), flow('Refused writes', 'refusal'),
     figure('Errors', errors.length ? 'bad' : 'calm', o.traffic ? errors.reduce((sum, [, n]) => sum + n, 0) : undefined, '/s',

@@ -215,9 +215,14 @@ func (n *Node) showViews(ctx context.Context, log *history.ViewLog) {
 	if err != nil {
 		return
 	}
-	shown := make([]history.View, len(views.Ensembles))
-	for i, e := range views.Ensembles {
+	log.Observe(n.Name, views.Shown())
+}
+
+// Shown returns the views as a history.ViewLog takes them.
+func (v Views) Shown() []history.View {
+	shown := make([]history.View, len(v.Ensembles))
+	for i, e := range v.Ensembles {
 		shown[i] = history.View{Ensemble: e.ID, Version: e.Version, Lists: fmt.Sprint(e.Lists)}
 	}
-	log.Observe(n.Name, shown)
+	return shown
 }

@@ -42,7 +42,8 @@ func (h *Histogram) addMicros(micros, n int64) {
 	h.longest = max(h.longest, micros)
 }
 
-func (h *Histogram) merge(other *Histogram) {
+// Merge adds the waits of another histogram.
+func (h *Histogram) Merge(other *Histogram) {
 	for bucket := len(other.counts) - 1; bucket >= 0; bucket-- {
 		if n := other.counts[bucket]; n > 0 {
 			h.addMicros(other.top(bucket), n)

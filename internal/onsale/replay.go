@@ -10,7 +10,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/codec"
 )
@@ -79,8 +82,10 @@ func (c chunk) read(file io.ReaderAt, buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
-// cursor walks one stream.
+// cursor walks one stream, and stops at the events whose row is part, modulo parts.
 type cursor struct {
+	part, parts int32
+
 	file    io.ReaderAt
 	answers bool
 	chunks  []chunk
@@ -93,6 +98,15 @@ type cursor struct {
 // next moves to the next event, and dates its sending earlier by skew. That is all it takes to
 // compare two machines' times safely, since every rule sets a sending against an answer.
 func (c *cursor) next(rows int, skew time.Duration) (ok bool, err error) {
+	for {
+		if ok, err = c.decode(rows); !ok || c.event.block.row%c.parts == c.part {
+			c.event.sent -= int64(skew)
+			return ok, err
+		}
+	}
+}
+
+func (c *cursor) decode(rows int) (ok bool, err error) {
 	for !c.reader.More() {
 		if len(c.chunks) == 0 {
 			return false, nil
@@ -107,7 +121,6 @@ func (c *cursor) next(rows int, skew time.Duration) (ok bool, err error) {
 		return false, errDamaged
 	}
 	c.latest = e.time()
-	e.sent -= int64(skew)
 	return true, nil
 }
 
@@ -141,8 +154,14 @@ func Replay(ctx context.Context, skew time.Duration, saved ...*Saved) (*Report, 
 		return nil, fmt.Errorf("checking across copies needs all %d records, but %d were given", merged.Config.Copies, records)
 	}
 	checker := newChecker(&merged.Config, everyCopy)
-	// The extra nanosecond puts a write's sending before its answer even if their times are equal.
-	if err := replay(ctx, checker, streams, skew+1); err != nil {
+	// Rows are judged apart, so each core takes some.
+	var replays errgroup.Group
+	parts := int32(min(runtime.GOMAXPROCS(0), 8))
+	for part := range parts {
+		// The extra nanosecond puts a write's sending before its answer even if their times are equal.
+		replays.Go(func() error { return replay(ctx, checker, streams, skew+1, part, parts) })
+	}
+	if err := replays.Wait(); err != nil {
 		return nil, err
 	}
 	// What a copy found by itself has been found again, except for what the skew excuses.
@@ -153,10 +172,11 @@ func Replay(ctx context.Context, skew time.Duration, saved ...*Saved) (*Report, 
 	return merged, nil
 }
 
-func replay(ctx context.Context, checker *checker, streams []*cursor, skew time.Duration) error {
+func replay(ctx context.Context, checker *checker, streams []*cursor, skew time.Duration, part, parts int32) error {
 	var open cursors
 	for _, stream := range streams {
 		c := *stream
+		c.part, c.parts = part, parts
 		if ok, err := c.next(len(checker.rows), skew); err != nil {
 			return err
 		} else if ok {

@@ -35,7 +35,7 @@ func (s *Second) histograms() [8]*Histogram {
 func (s *Second) add(other *Second) {
 	theirs := other.histograms()
 	for i, h := range s.histograms() {
-		h.merge(theirs[i])
+		h.Merge(theirs[i])
 	}
 	s.Dropped, s.Outage = s.Dropped+other.Dropped, max(s.Outage, other.Outage)
 }

@@ -1,0 +1,69 @@
+#!/bin/bash
+# One machine's part in a sale on many machines; docs/rehearsal.md says what to run where.
+# It needs tutti and fleet on the PATH, and the same settings everywhere:
+#   SERVERS, GENERATORS   host names, separated by spaces
+#   STORE, RESULTS        directories for a node's data, and for logs and results
+#   READS, WRITES, TICK   the load over all generators, and the grain of its schedule
+# Nothing is encrypted or authenticated, so use a private network.
+set -eu
+: "${READS:=1500000}" "${WRITES:=60000}" "${TICK:=20ms}" "${WORKERS:=1}" "${RECORDS:=/var/tmp/records}"
+read -ra servers <<<"$SERVERS"
+read -ra generators <<<"$GENERATORS"
+seeds=${servers[0]}:7379,${servers[1]}:7379,${servers[2]}:7379
+
+at() { local port=$1; shift; printf "%s:$port " "$@"; }
+
+case $1 in
+serve) # HOST ZONE: start a node, or start it again
+	tutti serve --name "$2" --zone "$3" --data "$STORE" --listen 0.0.0.0:7379 --advertise "$2:7379" \
+		--join "$seeds" --insecure --pprof >>"$RESULTS/serve.log" 2>&1 &
+	;;
+tutti) # COMMAND...: any operator's command
+	shift
+	tutti "$@" --addr "$seeds"
+	;;
+sell) # COPY SALE UNIX-SECOND DURATION [FLAG...]: one generator's share of a sale
+	copy=$2 sale=$3 start=$4 duration=$5 copies=${#generators[@]}
+	shift 5
+	mkdir -p "$RECORDS"
+	tutti bench --addr "$seeds" --sale "$sale" --copies "$copies" --copy "$copy" --start-at "$start" --duration "$duration" \
+		--reads $((READS / copies)) --writes $((WRITES / copies)) --tick "$TICK" --workers "$WORKERS" \
+		--record "$RECORDS/$sale.$copy.rec" "$@" >"$RESULTS/$sale.log" 2>&1
+	;;
+share) # let collect read this generator's records
+	mkdir -p "$RECORDS"
+	python3 -m http.server --directory "$RECORDS" 7391 >/dev/null 2>&1 &
+	;;
+collect) # SALE: copy every generator's record here
+	mkdir -p "$RECORDS/all"
+	for copy in "${!generators[@]}"; do
+		curl -sSf -o "$RECORDS/all/$2.$copy.rec" "http://${generators[copy]}:7391/$2.$copy.rec" &
+	done
+	wait
+	;;
+check) # SALE [FLAG...]: check every answer against every generator's writes
+	sale=$2
+	shift 2
+	tutti bench merge --json "$@" "$RECORDS/all/$sale".*.rec >"$RESULTS/$sale.json" || true
+	fleet report --plot "$RESULTS/$sale.png" "$RESULTS/$sale.json"
+	;;
+watch) # until SIGTERM
+	exec fleet watch $(at 7381 "${servers[@]}")
+	;;
+clocks) # needs "fleet answer" on the generators
+	fleet clocks $(at 7390 "${generators[@]}")
+	;;
+echo) # RATE TICK HOST...: needs "fleet answer" on those hosts
+	fleet echo --rate "$2" --tick "$3" $(at 7390 "${@:4}")
+	;;
+packets) # TCP segments that this machine sends in a second
+	sent() { awk '$1 == "Tcp:" && $12 + 0 { print $12 }' /proc/net/snmp; }
+	before=$(sent)
+	sleep 2
+	echo $((($(sent) - before) / 2))
+	;;
+*)
+	echo "unknown part $1: read $0" >&2
+	exit 2
+	;;
+esac

@@ -131,6 +131,10 @@ func (f *chaosFlags) runSeed(ctx context.Context, seed uint64, kinds []*chaos.Ki
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
-	cfg.Progress(map[bool]string{true: "passed", false: "FAILED"}[result.Passed()])
+	if broken := result.Verdicts.Err(); broken != nil {
+		cfg.Progress(fmt.Sprintf("FAILED; see %s\n%v", cfg.Dir, broken))
+	} else {
+		cfg.Progress("passed")
+	}
 	return result, nil
 }

@@ -57,6 +57,9 @@ func newSale(c Config) *sale {
 	c.Workers = cmp.Or(c.Workers, c.chooseWorkers())
 	if c.Concurrency > 0 {
 		c.Workers = min(c.Workers, c.Concurrency)
+	} else {
+		// No worker wakes for a tick in which nothing falls due.
+		c.Tick = max(c.Tick, time.Duration(c.Workers)*time.Second/time.Duration(c.Reads+c.Writes))
 	}
 	s := &sale{config: c, venue: newVenue(&c), checker: newChecker(&c, c.Copy), origin: time.Now()}
 	s.originUnix = s.origin.UnixNano()

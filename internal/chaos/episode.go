@@ -277,23 +277,31 @@ func (e *episode) awaitHealth(ctx context.Context) error {
 }
 
 // noteLostMajorities records when, and for which keys, nothing may have been answered. That is
-// known for ensembles whose view has not changed, from a fault that no other one undid.
+// known for ensembles whose view has not changed, until another fault may have undone the first.
 func (e *episode) noteLostMajorities(blows []*blow) error {
 	after, err := e.cluster.Views(e.ctx)
-	last := blows[len(blows)-1]
-	if err != nil || !last.Kind.silences {
+	if err != nil {
 		return err
 	}
 	before := e.views
-	silent := slices.DeleteFunc(slices.Clone(last.strike.Victims), func(name string) bool { return e.taken[e.cluster.Node(name)] > 1 })
-	e.outages = append(e.outages, history.Outage{
-		From: last.strike.inForce, To: blows[0].strike.To, Lease: e.cfg.Lease,
-		Covers: func(key string) bool {
+	for i, b := range blows {
+		if !b.Kind.silences {
+			continue
+		}
+		outage := history.Outage{From: b.strike.inForce, To: blows[0].strike.To, Lease: e.cfg.Lease}
+		for _, later := range blows[i+1:] {
+			if k := later.Kind; k.reach == majority || k.reach == everyone || k.family == "network" && b.Kind.family == "network" {
+				outage.To = min(outage.To, later.strike.From)
+			}
+		}
+		silent := slices.DeleteFunc(slices.Clone(b.strike.Victims), func(name string) bool { return e.taken[e.cluster.Node(name)] > 1 })
+		outage.Covers = func(key string) bool {
 			view := before.OfKey(key)
 			left := slices.DeleteFunc(view.Members(), func(name string) bool { return slices.Contains(silent, name) })
 			return view.Version == after.OfKey(key).Version && 2*len(left) <= len(view.Members())
-		},
-	})
+		}
+		e.outages = append(e.outages, outage)
+	}
 	return nil
 }
 

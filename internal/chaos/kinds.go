@@ -11,7 +11,7 @@ import (
 // Kind is one way to hurt a cluster.
 type Kind struct {
 	Name, About string
-	// family picks its colour in the report.
+	// family is what it attacks, and its colour in the report.
 	family string
 	reach  reach
 	// badDisk marks faults that leave a victim without data that it once had. The protocol

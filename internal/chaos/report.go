@@ -163,26 +163,35 @@ func (c *chart) rule(y float64, text string) {
 
 func (c *chart) faults(r *Result) {
 	c.panel("Faults (point at one for details)")
-	lanes := []string{"cluster"}
+	// Faults of the whole cluster take the first lanes, one each.
+	const wide = 4
+	lanes := make([]string, wide)
+	lanes[wide-1] = "cluster"
 	for i := range r.Nodes {
 		lanes = append(lanes, fmt.Sprint("n", i))
 	}
 	for _, e := range r.Episodes {
-		for _, s := range e.Strikes {
-			victims := s.Victims
-			if s.Kind.reach == everyone || s.Kind.reach == nobody {
-				victims = lanes[:1]
+		used, free := make(map[int]bool), wide
+		draw := func(s *Strike, lane int) {
+			b := c.span(s.From, s.To, c.Height+laneHeight*float64(lane)+1, laneHeight-2, "fault "+s.Kind.family, s.String())
+			if used[lane] {
+				b.Y, b.Height = b.Y+b.Height-4, 4
+			} else if b.Width > 6*float64(len(s.Kind.Name)) {
+				c.Labels = append(c.Labels, label{b.X + 2, b.Y + 11, "inside", s.Kind.Name})
 			}
-			for _, name := range victims {
+			c.Boxes, used[lane] = append(c.Boxes, b), true
+		}
+		for _, s := range e.Strikes {
+			if s.Kind.reach == everyone || s.Kind.reach == nobody {
+				free = max(0, free-1)
+				draw(s, free)
+				continue
+			}
+			for _, name := range s.Victims {
 				if !slices.Contains(lanes, name) {
 					lanes = append(lanes, name)
 				}
-				y := c.Height + laneHeight*float64(slices.Index(lanes, name))
-				b := c.span(s.From, s.To, y+1, laneHeight-2, "fault "+s.Kind.family, s.String())
-				c.Boxes = append(c.Boxes, b)
-				if b.Width > 5.5*float64(len(s.Kind.Name)) {
-					c.Labels = append(c.Labels, label{b.X + 2, y + 12.5, "inside", s.Kind.Name})
-				}
+				draw(s, slices.Index(lanes, name))
 			}
 		}
 	}

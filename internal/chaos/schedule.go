@@ -80,6 +80,9 @@ func Mixed(seed uint64, kinds []*Kind, length time.Duration) (schedule []Episode
 				length -= f.After
 			}
 		}
+		if e.sparesMajority() && e.Hold > 2*time.Second {
+			e.Hold = longHold
+		}
 		length -= e.Hold + recovery
 		schedule = append(schedule, e)
 	}

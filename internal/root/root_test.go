@@ -74,7 +74,7 @@ func TestReplacesTheWholeFleet(t *testing.T) {
 }
 
 func TestThrottles(t *testing.T) {
-	for _, maxMoves := range []int{0, 100} {
+	for _, maxMoves := range []int{0, 20} {
 		m := settledModel(t, 200, 5, 4096)
 		m.join(200, 240)
 		m.must(Rebalance(maxMoves))

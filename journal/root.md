@@ -26,8 +26,21 @@ is: the stable view has the same quorums, and one of them commits that very deci
 **Healing** starts on one node every ten leases, and not at all while three or more nodes that hold peers, and a fifth of
 the fleet, are down: that is more likely a switch than the machines. A healed node stays active, and a rebalance refills it.
 
-**Throttle.** 512 joint views, and 32 copies onto a node. In the model (`go test ./internal/root -v -run 'Throttles|WholeFleet'`),
-200 nodes gaining 40 is 3,386 moves in 10 rounds of decide, copy and report; 5 gaining 5 is 10,240 moves in 65 rounds.
+**A lost node's peers wait six leases for an heir** before they go elsewhere; see bugs.md.
+
+**Throttle and pace.** At first the only limits were 512 joint views and 32 copies onto a node. That was quick, but every step
+makes an ensemble's clients wait for a moment, and too many met one. So routine steps are now paced, at one for each ensemble in
+4 s; replacing a dead peer is not. Five nodes gaining five (4,096 ensembles, 10,240 moves; 30,000 reads and 3,000 writes a second),
+`go test ./e2e/fleet -run xx -bench Change/rebalance -benchtime 1x -long`, six runs of each in turn, the pace lifted by its two constants:
+
+| | Time | Hold p99 in ms, before → during | Median ratio |
+|---|---|---|---|
+| unpaced | 3.1 to 4.4 s | 7→38, 12→33, 11→25, 11→34, 7→14, 11→17 | 2.6 |
+| paced (chosen) | 10.5 to 11.1 s | 26→23, 18→26, 18→39, 15→24, 14→12, 11→13 | 1.3 |
+
+No request failed. The 32-core machine had a load average near 100 from other work, and the paced runs happened to get the worse
+quiet figures, which flatters their ratio: this is weak evidence, to be repeated on a quiet machine. In the model
+(`go test ./internal/root -v -run Throttles`), 200 nodes gaining 40 is 3,386 moves in 71 rounds of decisions, against 10 unpaced.
 
 **Cost under the node's lock,** at 1,000 nodes (`go test ./internal/root -run xx -bench . -benchtime 20x`):
 

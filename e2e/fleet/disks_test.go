@@ -18,6 +18,7 @@ import (
 // A, B and C acknowledge a write. Some of them forget it, and the others are cut off. What
 // remains looks like a majority, and must not act as one.
 func TestForgetfulPeersMakeNoMajority(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		for _, forgetful := range []int{1, 2} {
 			t.Run(fmt.Sprint(forgetful, " ", disk), func(t *testing.T) {
@@ -100,6 +101,7 @@ func (f *fleet) awaitOutage(reason admin.Reason, nodes ...*node) (found *admin.O
 }
 
 func TestPowerCutWithTheRootsLeaderGoneForGood(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{5, 7} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			f := start(t, nodes, 16)
@@ -145,6 +147,7 @@ func TestPowerCutWithOneDiskWipedNeedsNoOperator(t *testing.T) {
 }
 
 func TestTooManyLostDisksNeedAnOperator(t *testing.T) {
+	t.Parallel()
 	t.Run("of one ensemble", func(t *testing.T) {
 		f := start(t, 8, 16)
 		f.loseTooMany(f.majorityOutsideRoot())

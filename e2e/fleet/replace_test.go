@@ -127,6 +127,7 @@ func strikeNumber(i int) strike {
 
 // The fleet is replaced one node at a time, and each of the ten changes is struck once.
 func TestReplacementSurvivesFaultsAtEveryStage(t *testing.T) {
+	t.Parallel()
 	generations := 1
 	if *long {
 		generations = 4

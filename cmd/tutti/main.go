@@ -60,6 +60,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		demoCommand(),
 		devCommand(),
 		chaosCommand(),
+		scenarioCommand(),
 		versionCommand(),
 	)
 	return cmd

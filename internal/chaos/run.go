@@ -22,6 +22,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/fault"
+	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/history"
 	"github.com/brightgate/tutti/internal/onsale"
 	"github.com/brightgate/tutti/internal/workload"
@@ -179,7 +180,9 @@ func (r *run) switchOf(n *node) *fault.Switch {
 	defer r.mu.Unlock()
 	if r.switches[n] == nil {
 		r.switches[n] = new(fault.Switch)
-		r.switches[n].Change(func(s *fault.State) { s.NoPush = r.cfg.NoPush })
+		if r.cfg.NoPush {
+			r.switches[n].Change(func(s *fault.State) { s.GossipMode = gossip.Periodic })
+		}
 	}
 	return r.switches[n]
 }

@@ -43,8 +43,8 @@ type Config struct {
 	Log   *slog.Logger
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
 	MemoryLimit int64
-	// NoPush is gossip.Config.NoPush.
-	NoPush bool
+	// GossipMode is gossip.Config.Mode.
+	GossipMode func() gossip.Mode
 }
 
 const (
@@ -113,7 +113,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
 	}
-	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, NoPush: cfg.NoPush}, state, image.lost)
+	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
 	c.wall.start(cfg.Clock)
 	for _, p := range image.peers {

@@ -76,6 +76,7 @@ func (e *effects) Learned(news []meta.Record) {
 	c := e.core()
 	c.state.Store(c.gossip.State())
 	c.routes.Store(nil)
+	c.cfg.Log.Debug("learned", "revision", c.Meta().Revision, "records", len(news))
 	for _, rec := range news {
 		if rec, ok := rec.(*meta.Ensemble); ok {
 			c.learn(rec)

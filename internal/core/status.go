@@ -1,6 +1,8 @@
 package core
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/ensemble"
@@ -95,6 +97,9 @@ func (c *Core) countElection(h *hosted, handover bool) {
 		c.stats.Handovers++
 	} else {
 		c.stats.Elections++
+	}
+	if rec := c.Meta().Ensemble(h.id); rec != nil && c.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
+		c.cfg.Log.Debug("elected", "ensemble", h.id, "handover", handover, "after_lease", c.env.Leases.Unsupported(rec.Leader.Node, c.env.Now))
 	}
 	if len(c.elections) == 2*recentElections {
 		c.elections = slices.Delete(c.elections, 0, recentElections)

@@ -199,7 +199,7 @@ func (c *Cluster) WatchViews(pause time.Duration) (stop func() history.Verdict) 
 	watched := 0
 	repeat(func() {
 		for _, n := range c.Nodes()[watched:] {
-			repeat(func() { n.showViews(ctx, &log) })
+			repeat(func() { n.ShowViews(ctx, &log) })
 			watched++
 		}
 	})
@@ -210,7 +210,8 @@ func (c *Cluster) WatchViews(pause time.Duration) (stop func() history.Verdict) 
 	}
 }
 
-func (n *Node) showViews(ctx context.Context, log *history.ViewLog) {
+// ShowViews gives a log the node's views, if it answers.
+func (n *Node) ShowViews(ctx context.Context, log *history.ViewLog) {
 	views, err := n.Views(ctx)
 	if err != nil {
 		return

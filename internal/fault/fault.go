@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/gossip"
 )
 
 // descriptorVariable names the inherited descriptor.
@@ -31,8 +33,8 @@ type State struct {
 	From map[string]Link
 	// Gossip is what happens to the gossip that the node sends, besides. It cannot be Held.
 	Gossip Link
-	// NoPush leaves news to periodic gossip, from the node's next start.
-	NoPush bool
+	// GossipMode swaps the node's way of gossiping for a worse one.
+	GossipMode gossip.Mode
 	// WallOffset is added to the time of day.
 	WallOffset time.Duration
 }
@@ -146,5 +148,5 @@ func (h *Hooks) await(ctx context.Context, ready func(State) bool) (State, bool)
 // WallOffset returns how wrong the time of day should be.
 func (h *Hooks) WallOffset() time.Duration { return h.now().WallOffset }
 
-// NoPush reports whether news should be left to periodic gossip.
-func (h *Hooks) NoPush() bool { return h.now().NoPush }
+// GossipMode returns how the node should gossip.
+func (h *Hooks) GossipMode() gossip.Mode { return h.now().GossipMode }

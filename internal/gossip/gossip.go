@@ -60,8 +60,31 @@ type Config struct {
 	Effects
 	Self quorum.NodeID
 	Rand *rand.Rand
-	// NoPush leaves news to the periodic exchanges, to show that they are enough.
-	NoPush bool
+	// Mode is nil, except in experiments.
+	Mode func() Mode
+}
+
+// Mode is a way to gossip. Only the simulator and the fault hooks can choose one.
+type Mode uint8
+
+const (
+	// Eager is the design: periodic exchanges, and news pushed at once.
+	Eager Mode = iota
+	// Periodic leaves news to the exchanges, to show that they are enough.
+	Periodic
+	// Naive is what the design is measured against: all the records, to naivePeers nodes,
+	// every naiveInterval.
+	Naive
+
+	naivePeers    = 10
+	naiveInterval = 2 * time.Second
+)
+
+func (c Config) mode() Mode {
+	if c.Mode == nil {
+		return Eager
+	}
+	return c.Mode()
 }
 
 // Gossip is one node's metadata and its side of the exchanges.
@@ -96,6 +119,13 @@ func (g *Gossip) Tick(now mono.Time) {
 	if now < g.due {
 		return
 	}
+	if g.mode() == Naive {
+		g.due = now.Add(naiveInterval)
+		all := g.others()
+		g.Rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		g.Gossip(all[:min(len(all), naivePeers)], &Message{Delta: g.state.Since(0), Lost: g.lost})
+		return
+	}
 	interval := Interval
 	// Nobody tells a node of its removal: it finds out by being refused, so it must keep asking.
 	if self := g.state.Node(g.Self); self != nil && self.State == meta.Leaving {
@@ -104,7 +134,7 @@ func (g *Gossip) Tick(now mono.Time) {
 	g.due = now.Add(interval/2 + time.Duration(g.Rand.Int64N(int64(interval))))
 	partners := g.neighbours
 	if len(partners) == 0 || g.Rand.IntN(strangerOdds) == 0 {
-		partners = g.nodes(func(n *meta.Node) bool { return n.ID != g.Self })
+		partners = g.others()
 	}
 	if len(partners) > 0 {
 		g.Ask(partners[g.Rand.IntN(len(partners))])
@@ -164,7 +194,7 @@ func (g *Gossip) merge(d meta.Delta, origin bool) {
 		g.state = next
 		g.followRecords(news)
 		g.Learned(news)
-		if next.Revision > before && !g.NoPush {
+		if next.Revision > before && g.mode() == Eager {
 			g.push(before, origin)
 		}
 	})
@@ -220,6 +250,10 @@ func (g *Gossip) push(since meta.Revision, origin bool) {
 	} else {
 		g.Gossip(children, g.digest())
 	}
+}
+
+func (g *Gossip) others() quorum.List {
+	return g.nodes(func(n *meta.Node) bool { return n.ID != g.Self })
 }
 
 func (g *Gossip) nodes(keep func(*meta.Node) bool) quorum.List {

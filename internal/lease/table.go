@@ -169,6 +169,15 @@ func (t *Table) Supports(id quorum.NodeID, now mono.Time) bool {
 	return l != nil && now < l.supportUntil
 }
 
+// Unsupported returns how long ago this node's support for another ran out, or zero if it has
+// not, or there never was any.
+func (t *Table) Unsupported(id quorum.NodeID, now mono.Time) time.Duration {
+	if l := t.byID[id]; l != nil && l.supportUntil != 0 {
+		return max(0, now.Sub(l.supportUntil))
+	}
+	return 0
+}
+
 // Count returns the count of this node's generation for another, to go in acknowledgements.
 // It may have lapsed; then the other node's Grant has too, and is never renewed.
 func (t *Table) Count(id quorum.NodeID) uint64 {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -55,8 +56,7 @@ type Config struct {
 type Faults interface {
 	// WallOffset is added to the wall clock.
 	WallOffset() time.Duration
-	// NoPush, asked once, leaves news to periodic gossip.
-	NoPush() bool
+	GossipMode() gossip.Mode
 	// Arriving and Gossiping pass a payload on: at once, later or never. Only Arriving may block,
 	// and not beyond its context.
 	Arriving(ctx context.Context, sender string, payload []byte, deliver func([]byte))
@@ -94,13 +94,14 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, clock: newClock(), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
-	receive, noPush := n.receive, false
+	receive := n.receive
+	var gossipMode func() gossip.Mode
 	if cfg.Faults != nil {
-		n.clock.wallOffset, receive, noPush = cfg.Faults.WallOffset, n.receiveThroughFaults, cfg.Faults.NoPush()
+		n.clock.wallOffset, receive, gossipMode = cfg.Faults.WallOffset, n.receiveThroughFaults, cfg.Faults.GossipMode
 	}
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: quorum.Boot(rand.Uint64() | 1), Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, NoPush: noPush,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, GossipMode: gossipMode,
 	}, image)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ const (
 )
 
 // Throttle keeps a log readable when a hundred ensembles say the same thing at once. It lets
-// each message through a few times a second, and then says how many it left out.
+// each message through a few times a second, and then says how many it left out. Whoever
+// asks for debugging messages gets them all.
 func Throttle(h slog.Handler) slog.Handler { return throttle{h, &repeats{count: map[string]int{}}} }
 
 type throttle struct {
@@ -28,6 +29,9 @@ type repeats struct {
 }
 
 func (t throttle) Handle(ctx context.Context, r slog.Record) error {
+	if r.Level <= slog.LevelDebug {
+		return t.Handler.Handle(ctx, r)
+	}
 	t.mu.Lock()
 	t.count[r.Message]++
 	n := t.count[r.Message]

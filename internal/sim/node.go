@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -135,7 +136,7 @@ func (n *node) boot() {
 		log = slog.NewTextHandler(n, &slog.HandlerOptions{ReplaceAttr: withoutTime})
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), NoPush: w.noPush}, image)
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	w.checkBoot(n)
 	n.stepped()
@@ -261,4 +262,11 @@ func (n *node) commit() {
 	n.disk.commit(*n.syncing)
 	n.w.noteSync(n, n.syncing)
 	n.syncing = nil
+}
+
+func (w *world) gossipMode() gossip.Mode {
+	if w.noPush {
+		return gossip.Periodic
+	}
+	return gossip.Eager
 }

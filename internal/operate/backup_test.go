@@ -15,8 +15,12 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/rpc"
 )
 
 // launch starts nodes that wait for a restore.
@@ -187,7 +191,15 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
 	wantClosed()
 
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	late, err := operator.Transfer(devtest.Context(t))
+	must(t, err)
 	c.succeeds("restore "+dir, "Every ensemble is serving")
+	if err := late.Import(devtest.Context(t), 0, kv.Entry{Version: 1}.Append(nil)); !rpc.Refused(err) {
+		t.Errorf("a batch that arrived after the restore was not refused: %v", err)
+	}
 	c.succeeds("status", "20,000 in")
 	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
 		t.Errorf("%s is %.10q", got.Key, got.Value)

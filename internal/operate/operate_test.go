@@ -177,7 +177,7 @@ func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	}
 	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
 	c.fails("status", "the disks of n0, n1, n2 are lost")
-	c.fails("recover --accept-data-loss", "Slots: 0-511 512-1023")
+	c.fails("recover --accept-data-loss", "Slots: 0-16383")
 	c.fails("status", "0 of 32 serving")
 
 	c.succeeds("recover --accept-data-loss --yes", "Restarted 32 ensembles")

@@ -146,17 +146,24 @@ func (o Operator) printOutages(s *admin.Status) {
 
 func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
 	var ranges []string
+	ensembles, run := 0, admin.View{}
 	for _, e := range s.Details {
-		if e.ID != quorum.Root && slices.Contains(ids, e.ID) {
-			ranges = append(ranges, slots(e.View))
+		if e.ID == quorum.Root || !slices.Contains(ids, e.ID) {
+			continue
 		}
+		if ensembles++; run.Slots != nil && run.Slots[1]+1 == e.Slots[0] {
+			run.Slots[1], ranges = e.Slots[1], ranges[:len(ranges)-1]
+		} else {
+			run.Slots = slices.Clone(e.Slots)
+		}
+		ranges = append(ranges, slots(run))
 	}
 	o.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
 if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
 and a released one as held. Versions handed out before are never used again.
 
 Slots: %s
-`, count(len(ranges), "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
+`, count(ensembles, "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
 	if slices.Contains(ids, quorum.Root) {
 		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
 hold. That is safe only if the lost nodes never run again from their old data directories.

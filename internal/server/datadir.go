@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,16 +50,28 @@ type dataDir struct {
 	identity
 }
 
+// lockDir waits a little, since a process that has just been killed holds its lock until the
+// kernel has freed its memory.
+func lockDir(path string) (io.Closer, error) {
+	for giveUp := time.Now().Add(2 * time.Second); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
+		lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
+		if _, cannotOpen := errors.AsType[*os.PathError](err); cannotOpen {
+			return nil, fmt.Errorf("locking the data directory: %w", err)
+		} else if err == nil {
+			return lock, nil
+		}
+	}
+	return nil, refusal("data directory %s is in use by another process: stop that one, or give this node its own --data", path)
+}
+
 // openDataDir locks the directory, and makes it and its identity if it is new.
 func openDataDir(path, name string, at address.Address) (*dataDir, error) {
 	if err := makeDir(path); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
-	if _, cannotOpen := errors.AsType[*os.PathError](err); cannotOpen {
-		return nil, fmt.Errorf("locking the data directory: %w", err)
-	} else if err != nil {
-		return nil, refusal("data directory %s is in use by another process: stop that one, or give this node its own --data", path)
+	lock, err := lockDir(path)
+	if err != nil {
+		return nil, err
 	}
 	d := &dataDir{path: path, lock: lock}
 	if err := d.load(name, at); err != nil {

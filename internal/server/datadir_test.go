@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
@@ -85,4 +86,14 @@ func TestRemovedNodeStopsAndCannotComeBack(t *testing.T) {
 	wantRefusal(t, "has been removed", n.Argv()[1:]...)
 	waitForNodes(t, 3, c.Addrs()...)
 	wantSeatsSold(t, c.Addrs()...)
+}
+
+func TestAStartOutwaitsTheLockOfADyingProcess(t *testing.T) {
+	dir := t.TempDir()
+	dying, err := lockDir(dir)
+	must(t, err)
+	time.AfterFunc(50*time.Millisecond, func() { dying.Close() })
+	lock, err := lockDir(dir)
+	must(t, err)
+	must(t, lock.Close())
 }

@@ -137,8 +137,7 @@ func (s *Store) unreadable(err error) error {
 	if errors.Is(err, errFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("open data directory %s: %w", s.dir, err)
 	}
-	return fmt.Errorf("%w: %s: %v; move it aside and start the node with an empty one, which its peers will refill",
-		ErrCorrupt, s.dir, err)
+	return fmt.Errorf("%w: %s: %v", ErrCorrupt, s.dir, err)
 }
 
 // Scan visits everything in key order, until visit fails. The slices are valid during the call.

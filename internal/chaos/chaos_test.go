@@ -18,7 +18,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 // slice has every kind of fault, in two halves that can run side by side.
 var slice = map[string][]string{
 	"disks": {
-		"power-cut slow-disk", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
+		"power-cut slow-disk low-space", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
 		"amnesia", "blackout", "kill-majority", "overload restart",
 	},
 	"network": {

@@ -12,9 +12,14 @@ import (
 	"github.com/brightgate/tutti/internal/devcluster"
 )
 
-// overload sends writes that nobody checks, as fast as a thousand callers can.
+// overload sends writes that nobody checks: to all ensembles, or to one, with more bytes or more
+// requests than a leader lets wait.
 func overload(b *blow) error {
-	const callers, valueBytes = 1000, 8 << 10
+	shape := []struct {
+		prefix              string
+		callers, valueBytes int
+	}{{"flood:", 1000, 8 << 10}, {"{flood}", 600, 64 << 10}, {"{flood}", 12_000, 64}}[b.random.IntN(3)]
+	b.note("%d callers write %d bytes each to %s*", shape.callers, shape.valueBytes, shape.prefix)
 	dialling, cancel := context.WithTimeout(b.ctx, time.Second)
 	defer cancel()
 	flood, err := client.Dial(dialling, client.Options{Addrs: b.addrs(), Timeout: time.Second})
@@ -23,13 +28,13 @@ func overload(b *blow) error {
 		return nil
 	}
 	ctx, stop := context.WithCancel(b.ctx)
-	value := strings.Repeat("x", valueBytes)
+	value := strings.Repeat("x", shape.valueBytes)
 	var wg sync.WaitGroup
-	for i := range callers {
+	for i := range shape.callers {
 		wg.Go(func() {
-			for key := fmt.Sprint("flood:", i); ctx.Err() == nil; {
+			for key := fmt.Sprint(shape.prefix, i); ctx.Err() == nil; {
 				if _, err := flood.Do(ctx, "SET", key, value, "PX", "2000"); err != nil {
-					time.Sleep(time.Millisecond)
+					sleep(ctx, 20*time.Millisecond)
 				}
 			}
 		})

@@ -148,7 +148,7 @@ func (d *disk) OpenDir(name string) (vfs.File, error) {
 
 func (d *disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := d.FS.GetDiskUsage(path)
-	if d.hooks.now().Full {
+	if d.hooks.now().LowSpace {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
 	return usage, err

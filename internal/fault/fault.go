@@ -25,8 +25,8 @@ const descriptorVariable = "TUTTI_FAULT_FD"
 type State struct {
 	// SyncDelay is added to every sync.
 	SyncDelay time.Duration
-	// Stalled disks finish no write or sync. Full ones report no room, and fail writes.
-	Stalled, Full bool
+	// Stalled disks finish no write or sync. With LowSpace they report no room; Full ones fail writes.
+	Stalled, LowSpace, Full bool
 	// FailSyncs makes syncs fail and throw away what they should have saved, as Linux may.
 	FailSyncs bool
 	// From has what happens to messages from other nodes, by the sender's name.

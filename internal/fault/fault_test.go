@@ -98,7 +98,7 @@ func TestBadDisks(t *testing.T) {
 	if err := f.Sync(); !errors.Is(err, syscall.EIO) || contents(dir)["log"] != "saved" {
 		t.Errorf("a failing sync returned %v and left %q", err, contents(dir))
 	}
-	check(s.Change(func(s *State) { *s = State{Full: true} })(t.Context()))
+	check(s.Change(func(s *State) { *s = State{LowSpace: true, Full: true} })(t.Context()))
 	if _, err := f.Write([]byte("x")); !errors.Is(err, syscall.ENOSPC) || must(disk.GetDiskUsage(dir)).AvailBytes != 0 {
 		t.Errorf("a write to a full disk returned %v", err)
 	}

@@ -7,3 +7,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **`tutti status` reported an outage during a handover** (the memory-limit test on two cores, where a full node hands its leaderships over). Nodes answer at different moments, so the old leader had let go and the new one had not yet won. With `tutti prefer` moving leaders in a loop, 72 of 200 calls failed. Status now asks again, up to three times, while an election is under way: 23 of 200 still failed, since a vote in flight was taken for a cut; with that included, 0 of 200. `admin.TestAHandoverBetweenTwoAnswersIsNoOutage`.
 - **A crash while opening the store could make it look corrupt** (`store.TestCrashAtEveryOperation`, once checkpoints were added to it). Pebble creates a manifest and then the marker that names it, and syncs the directory only after both; a crash that kept just the marker left a store that was refused. The directory is now synced before any marker. The same test also hung, on a deadlock between `Link` and `CrashClone` in Pebble's test filesystem, which it now keeps apart.
 - **A node restarted straight after `kill -9` refused to start, and a power cut then waited for it** (following docs/operations.md by hand). The dying process still held the data directory's lock, and the refusal told supervisors not to try again. A start now waits up to 2 s for the lock. `server.TestAStartOutwaitsTheLockOfADyingProcess`.
+- **A view shown with a member that the node could not name** (`tutti chaos --seed 220 --ensembles 4096 --nodes 7`: two nodes showed one version with different lists). A node that had missed a join merged the next push across the gap, and showed the newcomer's raw id. Gossip now drops a delta from beyond a gap, and asks for all of it. `gossip.TestAViewIsNotLearnedBeforeItsMembers`.

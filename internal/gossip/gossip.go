@@ -148,7 +148,10 @@ func (g *Gossip) Ask(id quorum.NodeID) { g.Gossip(quorum.List{id}, g.digest()) }
 func (g *Gossip) Receive(from quorum.NodeID, m *Message) {
 	g.MarkLost(m.Lost)
 	d := m.Delta
-	g.merge(d, false)
+	// Records from beyond a gap may name nodes that joined within it. They come again with the rest.
+	if d.From <= g.merged.Revision {
+		g.merge(d, false)
+	}
 	switch {
 	case d.To > g.merged.Revision:
 		g.Ask(from)

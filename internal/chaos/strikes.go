@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -169,6 +170,7 @@ func emptyDisk(b *blow) error {
 
 // corruptDisk leaves it to the node to notice. If it starts, the damage had better be harmless.
 func corruptDisk(b *blow) error {
+	const refusalStatus = 78
 	_ = kill(b)
 	for _, n := range b.victims {
 		what, err := b.damage(n.Data)
@@ -178,7 +180,8 @@ func corruptDisk(b *blow) error {
 		b.note("%s: %s", n, what)
 		b.onHeal(func() error {
 			err := n.Start(b.ctx)
-			if err == nil || !strings.Contains(err.Error(), "is damaged") {
+			exit, _ := errors.AsType[*exec.ExitError](err)
+			if exit == nil || exit.ExitCode() != refusalStatus || !strings.Contains(err.Error(), "To repair the node from its peers") {
 				return nil // any other failure is met again, and reported, when the episode ends
 			}
 			b.note("%s refused its disk", n)

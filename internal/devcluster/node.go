@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	})
 	if !p.running() {
-		return fmt.Errorf("%s exited (%v):\n%s", n, p.err, n.LogTail(5))
+		return fmt.Errorf("%s exited (%w):\n%s", n, cmp.Or(p.err, errors.New("status 0")), n.LogTail(5))
 	}
 	return err
 }

@@ -127,14 +127,16 @@ func (p *Peer) adopt(v quorum.View) {
 		return
 	}
 	refounded := v.Generation != p.View.Generation
+	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
+	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
-	if p.retired() || refounded {
+	if p.retired() || refounded || outdated {
 		p.stop(0)
 	}
 	switch {
-	case p.retired():
+	case p.retired() || outdated:
 		// Promised and View stay (F8), and so does the binding to the last leader.
 		p.clearKeys()
 		p.setMark(Mark{})

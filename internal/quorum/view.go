@@ -74,6 +74,17 @@ type View struct {
 	// Generation is the Unix second in which the data was last restored or given up, or zero.
 	// Seqs start from it (kv.FirstSeq), so versions handed out before are never used again.
 	Generation uint32
+	// origin is the version of the founding view that this one descends from; see Origin.
+	origin Version
+}
+
+// Origin returns the version of the founding view that v is or descends from. An ensemble that
+// is founded again is a new one: the epochs of the two say nothing about each other.
+func (v View) Origin() Version {
+	if v.Founding() {
+		return v.Version
+	}
+	return v.origin
 }
 
 // Joint reports whether a change of membership is under way.
@@ -97,27 +108,28 @@ func (v View) Members() List {
 }
 
 // Begin returns the joint view that starts a change from stable v to next.
-func (v View) Begin(next List) View {
-	return View{Version: v.Version + 1, Old: v.Old, New: next, Generation: v.Generation}
-}
+func (v View) Begin(next List) View { return v.next(v.Old, next) }
 
 // Finish returns the stable view that completes joint v. The root may decide it only
 // once a leader has reported v installed.
-func (v View) Finish() View {
-	return View{Version: v.Version + 1, Old: v.New, Generation: v.Generation}
-}
+func (v View) Finish() View { return v.next(v.New, nil) }
 
 // Abort returns the stable view that abandons joint v, which must not be founding.
-func (v View) Abort() View { return View{Version: v.Version + 1, Old: v.Old, Generation: v.Generation} }
+func (v View) Abort() View { return v.next(v.Old, nil) }
+
+func (v View) next(old, new List) View {
+	return View{Version: v.Version + 1, Old: old, New: new, Generation: v.Generation, origin: v.Origin()}
+}
 
 // Append encodes v.
 func (v View) Append(b []byte) []byte {
-	return v.New.Append(v.Old.Append(codec.AppendUint(codec.AppendUint(b, v.Version), v.Generation)))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, v.Version), v.Generation), v.origin)
+	return v.New.Append(v.Old.Append(b))
 }
 
 // ReadView decodes what View.Append wrote.
 func ReadView(r *codec.Reader) View {
-	v := View{Version: Version(r.Uint()), Generation: ReadGeneration(r)}
+	v := View{Version: Version(r.Uint()), Generation: ReadGeneration(r), origin: Version(r.Uint())}
 	v.Old, v.New = ReadList(r, MaxPeers), ReadList(r, MaxPeers)
 	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0)
 	return v

@@ -61,11 +61,15 @@ func withState(n *meta.Node, state meta.NodeState) *meta.Node {
 // withTarget returns a copy of e that is headed for the given list.
 func withTarget(e *meta.Ensemble, list quorum.List) *meta.Ensemble {
 	e = clone(e)
-	if e.Target = list; list.Same(e.View.Old) {
+	if e.Target = list; !hasSteps(e) {
 		e.Target = nil
 	}
 	return e
 }
+
+// hasSteps reports whether an ensemble's target can be moved towards. Every step adds a peer, so
+// a list never gets shorter.
+func hasSteps(e *meta.Ensemble) bool { return len(e.Target.Without(e.View.Old...)) > 0 }
 
 // destination returns the list that an ensemble will have when the plan is done.
 func destination(e *meta.Ensemble) quorum.List {

@@ -51,7 +51,7 @@ func (r *Root) recordLeads(d *draft) {
 }
 
 func finish(e *meta.Ensemble) {
-	if e.View = e.View.Finish(); e.Target.Same(e.View.Old) {
+	if e.View = e.View.Finish(); !hasSteps(e) {
 		e.Target = nil
 	}
 	if !e.View.Has(e.Preferred) {

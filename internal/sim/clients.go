@@ -109,6 +109,8 @@ func (r *request) collectReceipts(tx *kv.Txn) {
 	}
 }
 
+func (r *request) done() bool { return r.ended != 0 && r.outcome == kv.Done }
+
 func (r *request) String() string {
 	name := [...]string{"get", "set", "compare-and-set", "hold", "erase", "read back"}[r.action]
 	return fmt.Sprintf("request %d (%s %v ensemble=%d at %v)", r.id, name, r.keys, r.ensemble, r.node)
@@ -189,9 +191,6 @@ var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: 
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {
-	if outcome == kv.Done && r.wrote {
-		w.witness(w.ledger(r.ensemble), kv.Entry{Key: receiptName(r.id), Version: r.version})
-	}
 	if r.ended != 0 {
 		return
 	}

@@ -63,3 +63,6 @@ func (n *node) wander() {
 		w.after(w.upTo(1500*time.Millisecond), n.wander)
 	}
 }
+
+// second returns the true Unix second.
+func (w *world) second() uint32 { return uint32(dawn/1e6) + uint32(w.now/time.Second) }

@@ -59,37 +59,26 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 	if p.View.Joint() && !p.View.Founding() {
 		w.reach("commit under a joint view")
 	}
-	if l.id == quorum.Root {
-		for e := range p.Keys.All() {
-			if e.Version <= committed.Seq {
-				w.witness(l, e)
-			}
-		}
-	}
-}
-
-// witness notes that the write which set a key is committed.
-func (w *world) witness(l *ledger, e kv.Entry) {
-	if e.Version > l.witness.Version {
-		l.witness = e
-		w.checkElectable(l)
+	witness := l.findWitness(p, committed.Seq)
+	if w.checkElectable(l, witness); witness.Version > l.witness.Version {
+		l.witness = witness
 	}
 }
 
 // checkElectable checks that no quorum, under any view that a peer still holds, could elect a
 // state that lacks a committed write. Nodes that are down are looked at when they return.
-func (w *world) checkElectable(l *ledger) {
+func (w *world) checkElectable(l *ledger, witness kv.Entry) {
 	if l.forgiven {
 		return
 	}
 	for _, source := range w.nodes {
-		if !source.up() || l.witnessedBy(source.peer(l.id)) {
+		if !source.up() || has(source.peer(l.id), witness) {
 			continue
 		}
 		for _, v := range l.views {
 			held := func(n *node) bool { return n.peer(l.id) != nil && n.peer(l.id).View.Version == v.Version }
 			if v.Has(source.id) && (l.id == quorum.Root || !v.Founding()) && slices.ContainsFunc(w.nodes, held) && w.couldElect(l.id, v, source) {
-				w.fail("a quorum of %d could elect the state of %v, which lacks write %d of ensemble %d", v, source, l.witness.Version, l.id)
+				w.fail("a quorum of %d could elect the state of %v, which lacks write %d of ensemble %d", v, source, witness.Version, l.id)
 			}
 		}
 	}
@@ -97,13 +86,18 @@ func (w *world) checkElectable(l *ledger) {
 
 // couldElect reports whether there is a quorum of a view in which source has the highest mark.
 func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bool {
-	best := standingOf(source.peer(id)).mark
-	votes := func(n *node) bool {
-		s := standingOf(n.peer(id))
-		return n.up() && s.view <= v.Version && !best.Less(s.mark)
+	// A peer adopts the view before it votes, and drops any state from before the view's founding.
+	mark := func(n *node) ensemble.Mark {
+		if p := n.peer(id); p != nil && (v.Founding() || p.View.Origin() == v.Origin()) {
+			return p.Mark
+		}
+		return ensemble.Mark{}
 	}
-	proven := func(n *node) bool { return votes(n) && n.peer(id) != nil && n.peer(id).Status().Proven }
-	marked := func(n *node) bool { return votes(n) && !standingOf(n.peer(id)).mark.IsZero() }
+	votes := func(n *node) bool {
+		return n.up() && standingOf(n.peer(id)).view <= v.Version && !mark(source).Less(mark(n))
+	}
+	marked := func(n *node) bool { return votes(n) && !mark(n).IsZero() }
+	proven := func(n *node) bool { return marked(n) && n.peer(id).Status().Proven }
 	unanimous := func(list quorum.List) bool {
 		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
 	}
@@ -144,7 +138,7 @@ func (w *world) noteSync(n *node, b *batch) {
 			known.held = reached
 		}
 		if resealed {
-			w.checkElectable(l)
+			w.checkElectable(l, l.witness)
 		}
 	}
 }
@@ -154,13 +148,13 @@ func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
-		if got.view > want.view && !n.peer(l.id).View.Has(n.id) {
-			continue // Its metadata had a view that retires it.
+		if got.view > want.view && got.mark.IsZero() && got.promised == want.promised {
+			continue // Its metadata had a view under which it drops its keys.
 		}
 		if got.promised != want.promised || got.view < want.view || got.mark != want.mark || got.digest != want.digest {
 			w.fail("not durable: %v saved %+v of ensemble %d and read back %+v", n, want, l.id, got)
 		}
-		w.checkElectable(l)
+		w.checkElectable(l, l.witness)
 	}
 }
 

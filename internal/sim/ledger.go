@@ -34,15 +34,37 @@ type peerLedger struct {
 
 func (w *world) ledger(id quorum.EnsembleID) *ledger { return w.ledgers[id+1] }
 
-func (l *ledger) witnessedBy(p *ensemble.Peer) bool {
-	if l.witness.Version == 0 {
+// findWitness returns a witness of the latest write up to seq that has one, in a leader's state.
+// None of the root's keys is ever removed; elsewhere, no receipt is.
+func (l *ledger) findWitness(p *ensemble.Peer, seq kv.Seq) (witness kv.Entry) {
+	consider := func(e kv.Entry) {
+		if e.Version <= seq && e.Version > witness.Version {
+			witness = e
+		}
+	}
+	if l.id == quorum.Root {
+		for e := range p.Keys.All() {
+			consider(e)
+		}
+	}
+	for _, r := range slices.Backward(l.requests) {
+		if r.wrote && r.version <= seq && r.version > witness.Version {
+			e, _ := p.Keys.Get(receiptName(r.id))
+			consider(e)
+		}
+	}
+	return witness
+}
+
+func has(p *ensemble.Peer, witness kv.Entry) bool {
+	if witness.Version == 0 {
 		return true
 	}
 	if p == nil {
 		return false
 	}
-	e, _ := p.Keys.Get(l.witness.Key)
-	return e.Version >= l.witness.Version
+	e, _ := p.Keys.Get(witness.Key)
+	return e.Version >= witness.Version
 }
 
 func (l *ledger) noteView(v quorum.View) {

@@ -22,6 +22,7 @@ func (w *world) recoverAndAudit() {
 	for _, n := range w.nodes {
 		n.boot()
 		n.wake()
+		n.step(func() { n.core.SetDiskFull(false) })
 	}
 	w.settle()
 	for _, l := range w.ledgers[1:] {
@@ -178,7 +179,7 @@ func (w *world) loseMajority() {
 		generation := w.latest.Ensemble(id).View.Generation
 		w.reach("accept loss")
 		w.persist(func() bool { return w.latest.Ensemble(id).View.Generation > generation }, func() {
-			w.command(root.AcceptLoss([]quorum.EnsembleID{id}, uint32(dawn/1e6)+uint32(w.now/time.Second)), func(error) {})
+			w.command(root.AcceptLoss([]quorum.EnsembleID{id}, w.second()), func(error) {})
 		})
 	}
 }

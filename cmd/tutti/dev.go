@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"time"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -44,7 +45,11 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
 	if held, _ := os.ReadDir(cfg.Dir); cfg.Backup != "" && len(held) > 0 {
 		return fmt.Errorf("%s is not empty: --restore needs a new --dir", cfg.Dir)
 	}
+	hint := time.AfterFunc(20*time.Second, func() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "not every ensemble is serving yet; `tutti status` says why, and the logs are in %s\n", cfg.Dir)
+	})
 	c, err := devcluster.Start(ctx, cfg)
+	hint.Stop()
 	if ctx.Err() != nil && err != nil {
 		return fmt.Errorf("interrupted before the cluster was ready: %w", err)
 	} else if err != nil {

@@ -75,6 +75,9 @@ type run struct {
 // Run plays a schedule. An error means that it could not; broken promises are in the result.
 func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	cfg.Patience = cmp.Or(cfg.Patience, time.Minute)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	if cfg.Nodes < 5 {
 		return nil, fmt.Errorf("%d nodes are too few: the faults assume ensembles of five", cfg.Nodes)
 	}

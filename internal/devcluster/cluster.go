@@ -167,6 +167,10 @@ func (c *Cluster) Add(ctx context.Context, count int) ([]*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A node that has started is bound to its address, so check them all before starting any.
+	if err := each(added, (*Node).portsFree); err != nil {
+		return nil, err
+	}
 	if err := StartAll(ctx, added...); err != nil {
 		return nil, err
 	}

@@ -54,10 +54,8 @@ func (c *Cluster) load() error {
 	if c.cfg.Port != 0 {
 		c.cfg.Port = specs[0].Port
 	}
-	for _, n := range c.nodes {
-		if listening(n.Addr) {
-			return fmt.Errorf("%s, the address of %s, is in use: is this cluster running already?", n.Addr, n.Name)
-		}
+	if err := each(c.nodes, (*Node).portsFree); err != nil {
+		return err
 	}
 	// The old file names processes that are gone, and its readers take it to mean "ready".
 	return os.RemoveAll(filepath.Join(c.cfg.Dir, nodesFile))

@@ -112,8 +112,8 @@ func (n *Node) launch() (*process, error) {
 		return n.proc, nil
 	}
 	// Otherwise whatever listens there would be taken for this node.
-	if listening(n.Addr) {
-		return nil, fmt.Errorf("%s is in use: stop what listens there, or choose another port", n.Addr)
+	if err := n.portsFree(); err != nil {
+		return nil, err
 	}
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -73,6 +74,15 @@ func (p *portPool) release() {
 		b.Release()
 	}
 	*p = portPool{}
+}
+
+func (n *Node) portsFree() error {
+	for port := n.spec.Port; port < n.spec.Port+portsPerNode; port++ {
+		if listening(loopback(port)) {
+			return fmt.Errorf("port %d, which %s needs, is in use: is a cluster running already? Stop it, or start a new one on other ports", port, n)
+		}
+	}
+	return nil
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

@@ -27,8 +27,10 @@ func (c *Core) Receive(from quorum.NodeID, payload []byte) error {
 		return fmt.Errorf("a message claims to be from this node, %v", from)
 	}
 	c.begin()
-	defer c.end()
-	return c.dispatch(from, payload)
+	err := c.dispatch(from, payload)
+	// Not deferred: after a panic it would wait for ever for the lock of the peer that panicked.
+	c.end()
+	return err
 }
 
 func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {

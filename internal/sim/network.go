@@ -37,11 +37,16 @@ type network struct {
 	// busyAt is when a member last received anything but heartbeats and gossip.
 	busyAt time.Duration
 	spare  []*packet
+	// unplugged discards whatever is sent, unchecked.
+	unplugged bool
 }
 
 // Send implements core.Net.
 func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 	w := n.w
+	if w.unplugged {
+		return
+	}
 	w.result.Fingerprint = w.result.Fingerprint*31 + kv.Hash(payload) + uint64(w.now) + uint64(to)
 	if to == 0 || int(to) > len(w.nodes) {
 		w.fail("%v sends to node %d, which does not exist", n, to)

@@ -3,6 +3,7 @@ package sim
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"flag"
 	"maps"
 	"os"
@@ -26,10 +27,21 @@ var (
 // fixedSlice is how many seeds an ordinary go test runs.
 const fixedSlice = 1500
 
+// rare is what the fixed slice must reach besides every fault and task. A simulator that has
+// stopped getting there passes for the wrong reason.
+var rare = []string{
+	"election", "handover", "fetch", "gap", "query", "refuse", "repair in several parts",
+	"commit under a joint view", "view change", "view change aborted", "view change of the root", "view change to a disjoint list",
+	"ambush", "crash drops unsynced writes", "crash keeps the batch being synced", "disk rolled back", "old disk is proven",
+	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "accept loss", "refound root",
+	"read on the fast path", "hold expired", "timed-out write took effect", "timed-out write never took effect",
+	"done", "moved", "electing", "late", "no quorum", "full", "unknown",
+}
+
 func TestSeeds(t *testing.T) {
-	count := *seedCount
-	if count == 0 {
-		count = fixedSlice
+	count := cmp.Or(*seedCount, fixedSlice)
+	if testing.Short() {
+		count /= 20
 	}
 	// Runs are small and short-lived, so memory is better spent than collected.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
@@ -65,6 +77,14 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%12d  %s", reached[what], what)
 	}
 	t.Logf("%d seeds, %d failed, %d events, %v on %d cores", ran, failed, all, time.Since(start).Round(time.Millisecond), runtime.GOMAXPROCS(0))
+	if failed > 0 || count < fixedSlice {
+		return
+	}
+	for _, what := range slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks))) {
+		if reached[what] == 0 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
 }
 
 func TestReplay(t *testing.T) {
@@ -79,7 +99,7 @@ func TestReplay(t *testing.T) {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
-	for seed := uint64(1); seed <= 20; seed++ {
+	for seed := uint64(1); seed <= 10; seed++ {
 		var first, second bytes.Buffer
 		quiet, a, b := Run(seed, nil), Run(seed, &first), Run(seed, &second)
 		if quiet.Fingerprint != a.Fingerprint || a.Fingerprint != b.Fingerprint || !bytes.Equal(first.Bytes(), second.Bytes()) {

@@ -17,10 +17,7 @@ import (
 // story is a world with no faults but those that a script makes. Scripts steer the system into
 // corners that random runs reach once in a million, under all the same checks. They are about
 // ensemble 0 unless they say otherwise.
-type story struct {
-	*world
-	t *testing.T
-}
+type story struct{ *world }
 
 func calm(founders, peers int) params {
 	return params{founders: founders, peers: peers, ensembles: 2, keys: 2, valueBytes: 8, inOrder: true,
@@ -30,7 +27,7 @@ func calm(founders, peers int) params {
 // tell runs a script on a cluster that has just been given its genesis.
 func tell(t *testing.T, p params, script func(*story)) {
 	t.Helper()
-	s := &story{newWorld(1, nil), t}
+	s := &story{newWorld(1, nil)}
 	if s.params = p; *traceScript {
 		s.trace = os.Stdout
 	}

@@ -91,7 +91,7 @@ func try(m mutant) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-run", *tests,
+	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=40s", "-run", *tests,
 		"./internal/sim", "-failures=1", fmt.Sprint("-seeds=", *seeds))
 	cmd.Dir = root
 	out, err := cmd.CombinedOutput()

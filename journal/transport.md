@@ -1,6 +1,6 @@
 # Transport: noticing that a network has healed
 
-**Problem.** A lease lasts 500 ms, so nodes should be in touch within about 200 ms of a partition's end. TCP doubles its pauses
+**Problem.** A lease lasted 500 ms when this was decided, so nodes should be in touch within about 200 ms of a partition's end. TCP doubles its pauses
 between retransmissions, and waits a second to repeat a SYN.
 
 `go test ./internal/transport -run '^$' -bench Heal -benchtime 30x` drops every packet to a node for 0.1 to 3 s, on loopback, and

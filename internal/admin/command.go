@@ -20,7 +20,7 @@ import (
 const (
 	DefaultEnsembles = 4096
 	DefaultPeers     = 5
-	DefaultLease     = 500 * time.Millisecond
+	DefaultLease     = 350 * time.Millisecond
 	DefaultHealAfter = 10 * time.Minute
 )
 

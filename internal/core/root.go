@@ -18,7 +18,10 @@ import (
 var ErrNotRoot = errors.New("this node does not lead the root")
 
 // Every decision costs every node a sync, so larger clusters decide less often, in larger batches.
-const decisionGapPerNode = 150 * time.Microsecond
+const (
+	decisionGapPerNode = 750 * time.Microsecond
+	longestDecisionGap = 250 * time.Millisecond
+)
 
 // term is this node's time as the root's leader. It has one write in flight at most, and goes
 // round in a loop: decide, commit, publish to its own metadata, wait for that to be on disk.
@@ -127,7 +130,7 @@ func (c *Core) decide(h *hosted) {
 			t.deciding = true
 			c.commit(h, records)
 		}
-		t.decideAt = now.Add(max(tickGap, time.Duration(len(state.Nodes()))*decisionGapPerNode))
+		t.decideAt = now.Add(min(max(tickGap, time.Duration(len(state.Nodes()))*decisionGapPerNode), longestDecisionGap))
 	}
 	if watching := t.Watching(); !slices.Equal(watching, t.watching) {
 		t.watching, c.regroup = slices.Clone(watching), true

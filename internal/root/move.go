@@ -16,12 +16,16 @@ const (
 	// maxIncoming is how many ensembles one node may be copying at once.
 	maxIncoming = 32
 
-	// Each step makes an ensemble's clients wait for a moment. At one step for each ensemble in
-	// sweepTime, those moments stay out of the 99th percentile. Steps are begun every paceTick.
-	sweepTime = 4 * time.Second
-	paceTick  = 50 * time.Millisecond
-	// slowestPace is the time per step in a cluster with few ensembles.
+	// Each step makes an ensemble's clients wait for a moment, and costs every node some work.
+	// To keep that out of the 99th percentile, steps go at a pace that would finish those that
+	// remain in planTime: but no faster than one for each ensemble in sweepTime, and no slower
+	// than slowestPace. They are begun every paceTick, or as often as the root decides.
+	planTime    = 8 * time.Second
+	sweepTime   = 4 * time.Second
 	slowestPace = 5 * time.Millisecond
+	paceTick    = 50 * time.Millisecond
+	// longestTick is the most time for which one decision makes up.
+	longestTick = 250 * time.Millisecond
 )
 
 // recordLeads records new leaders, and finishes the joint views that they report installed.
@@ -107,9 +111,11 @@ func (r *Root) move(d *draft, committed *meta.State) {
 // any back. Those that are short of a live peer go first, and are not paced.
 func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
 	var routine []*meta.Ensemble
+	remaining := 1
 	for _, e := range waiting {
 		if e.ID != quorum.Root && m.live(e.View.Old) == len(e.View.Old) {
 			routine = append(routine, e)
+			remaining += len(e.Target.Without(e.View.Old...))
 		} else if m.room > 0 || e.ID == quorum.Root {
 			m.begin(e)
 		}
@@ -118,7 +124,8 @@ func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
 		return len(routine) > 0
 	}
 	before := m.room
-	steps := int(paceTick / min(slowestPace, sweepTime/time.Duration(m.Cluster.Ensembles)))
+	pace := min(slowestPace, max(planTime/time.Duration(remaining), sweepTime/time.Duration(m.Cluster.Ensembles)))
+	steps := int(min(paceTick+r.now.Sub(r.pacedUntil), longestTick) / pace)
 	for _, e := range routine {
 		if m.room > max(0, before-steps) {
 			m.begin(e)

@@ -66,7 +66,9 @@ func (c *cluster) host(cfg devcluster.Config, f func(*cluster) error) (err error
 	}
 	c.ready = time.Since(began)
 	defer func() {
+		ended := time.Now()
 		c.nodes.Kill()
+		c.sayWarnings(began.Add(c.ready), ended)
 		err = errors.Join(err, c.nodes.Crashes())
 	}()
 	if c.operator, err = admin.NewClient(c.nodes.Addrs(), auth.Client{}); err != nil {

@@ -132,9 +132,9 @@ func (c *cluster) chartResources(samples []sample, origin time.Time, label strin
 
 // event is a line of a node's log. All nodes are on one machine, so their times compare.
 type event struct {
-	Time time.Time
-	Msg  string
-	node *devcluster.Node
+	Time       time.Time
+	Level, Msg string
+	node       *devcluster.Node
 
 	// Of "learned".
 	Revision uint64
@@ -145,16 +145,16 @@ type event struct {
 	AfterLease time.Duration `json:"after_lease"`
 }
 
-// events returns, in order, what the nodes have logged under a message between two times.
-func (c *cluster) events(message string, from, to time.Time) []event {
+// events returns, in order, what the nodes have logged between two times under a message or a level.
+func (c *cluster) events(kind string, from, to time.Time) []event {
 	nodes := c.nodes.Nodes()
 	found := make([][]event, len(nodes))
 	each(nodes, func(i int, n *devcluster.Node) {
 		log, _ := os.ReadFile(n.Log) // a missing log shows as missing events
 		for line := range bytes.Lines(log) {
 			e := event{node: n}
-			if bytes.Contains(line, []byte(message)) && json.Unmarshal(line, &e) == nil &&
-				e.Msg == message && !e.Time.Before(from) && e.Time.Before(to) {
+			if bytes.Contains(line, []byte(kind)) && json.Unmarshal(line, &e) == nil &&
+				(e.Msg == kind || e.Level == kind) && !e.Time.Before(from) && e.Time.Before(to) {
 				found[i] = append(found[i], e)
 			}
 		}
@@ -162,6 +162,18 @@ func (c *cluster) events(message string, from, to time.Time) []event {
 	all := slices.Concat(found...)
 	slices.SortStableFunc(all, func(a, b event) int { return a.Time.Compare(b.Time) })
 	return all
+}
+
+// sayWarnings sums up the nodes' warnings, which often explain a bad figure.
+func (c *cluster) sayWarnings(from, to time.Time) {
+	counts := map[string]int{}
+	warnings := slices.DeleteFunc(c.events("WARN", from, to), func(e event) bool {
+		counts[e.Msg]++
+		return counts[e.Msg] > 1
+	})
+	for _, e := range warnings {
+		c.say("%d warnings, from %.0fs on: %s", counts[e.Msg], e.Time.Sub(c.began).Seconds(), e.Msg)
+	}
 }
 
 // elections returns those won since a time, without the handovers.

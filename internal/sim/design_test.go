@@ -161,6 +161,7 @@ func TestOldDiskShowsNoViewUntilConfirmed(t *testing.T) {
 func TestLeaderThatCannotHearLetsGo(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.drop(to(cast[0]))
+		s.drop(kind(ensemble.Release))
 		s.require(s.within(s.leases(3), func() bool { return cast[1].serves(0) || cast[2].serves(0) }), "its followers stay bound")
 	})
 }

@@ -152,6 +152,8 @@ func TestF7OldDiskCannotRepeatAnEpoch(t *testing.T) {
 		restoreA := s.backup(a)
 		s.drop(all(kind(ensemble.Poll), not(from(a))))
 		s.drop(between(b, cast...))
+		a.crash()
+		a.boot()
 		votes := s.tap(all(kind(ensemble.Willing, ensemble.Promise, ensemble.Confirmed), to(a)))
 		s.write(s.successor(b), 0)
 

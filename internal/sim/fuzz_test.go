@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +78,30 @@ func FuzzReceive(f *testing.F) {
 		_ = n.core.Receive(quorum.NodeID(from), payload)
 		s.runAlone(n)
 	})
+}
+
+// A fuzzer gives each node one message. This gives it hundreds, each nearly right.
+func TestGarbledMessagesCauseNoPanic(t *testing.T) {
+	for seed := range cmp.Or(*seedCount, 200) {
+		s, packets := fuzzed(t)
+		s.unplugged, s.rand = true, rand.New(rand.NewPCG(seed, 0))
+		n := pick(s.rand, s.nodes...)
+		if err := s.try(func() {
+			for range 300 {
+				p := pick(s.rand, packets...)
+				payload := slices.Clone(p.payload)
+				for range s.rand.IntN(4) {
+					b := &payload[s.rand.IntN(len(payload))]
+					*b = pick(s.rand, 0, 1, *b+1, *b-1, *b+2, byte(s.rand.Uint32()))
+				}
+				if _ = n.core.Receive(pick(s.rand, p.from.id, p.from.id, 1, 2, 3, 9), payload); s.chance(0.02) {
+					s.runAlone(n)
+				}
+			}
+		}).Err; err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 func FuzzDisk(f *testing.F) {

@@ -77,8 +77,6 @@ func (c *Core) tickRoot() {
 	if c.term == nil && !committed.IsZero() {
 		c.cfg.Log.Info("leading the root", "epoch", committed.Epoch.Number)
 		c.term, c.repeatAt = &term{Root: root.New(now), epoch: committed.Epoch}, 0
-		// Its very first decision must not count on a node that is known to be lost.
-		c.term.Report(now, c.cfg.Self, meta.Report{Lost: c.env.Lost})
 	}
 	t := c.term
 	if t == nil {

@@ -56,7 +56,9 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 			return incoming, 0
 		}
 	}
-	if l.outbid {
+	// A higher epoch can have led despite this lease only before the ensemble was founded again.
+	// Until it is beaten, the metadata would go on naming it.
+	if l.outbid || l.epoch.Less(p.rumour) {
 		return env.Self, 0
 	}
 	if p.preferred == env.Self || !ready(p.preferred) || !p.stays(p.preferred) {

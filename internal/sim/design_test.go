@@ -265,6 +265,7 @@ func TestLostNodeIsReplacedInAShortList(t *testing.T) {
 		lost := s.nodes[2]
 		s.giveUpOn(lost)
 		s.nodes[0].step(func() { s.nodes[0].core.MarkLost(lost.id, func() {}) })
+		s.pass(s.lease)
 		s.join(s.newNode("spare"))
 		s.recoverAndAudit()
 		s.require(s.removed(lost), "the lost node is still a member")
@@ -344,5 +345,27 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 		s.mend(hideX)
 		s.await("the root hears X", func() bool { return !s.latest.Node(x.id).Down })
 		s.move(0, c, x)
+	})
+}
+
+func TestLeaderOfAnAbandonedFoundingIsSuperseded(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		// Its report arrives late, and its epoch happens to be the higher.
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			e := *state.Ensemble(0)
+			e.Leader = quorum.Epoch{Number: e.Leader.Number + 5, Node: cast[1].id, Boot: 1}
+			return []meta.Record{&e}, nil
+		})
+	})
+}
+
+func TestTargetThatOnlyDropsPeersIsGivenUp(t *testing.T) {
+	onStage(t, 4, 3, func(s *story, cast []*node) {
+		// The plan changed in the very decision that finished a step.
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			e := *state.Ensemble(0)
+			e.View, e.Target = e.View.Begin(ids(cast...)), ids(cast[0], cast[1], cast[3])
+			return []meta.Record{&e}, nil
+		})
 	})
 }

@@ -82,6 +82,7 @@ func (w *world) unhealed() string {
 
 func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 	rec, leader := w.latest.Ensemble(id), w.leader(id)
+	active := func(n *node) bool { return w.latest.Node(n.id) != nil && w.latest.Node(n.id).State == meta.Active }
 	switch {
 	case rec == nil:
 		return "was never founded"
@@ -89,6 +90,8 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 		return "is not served"
 	case rec.View.Joint() || len(rec.Target) > 0:
 		return "has a view pending"
+	case w.count(rec.View.Old, active) < len(rec.View.Old) && w.count(rec.View.Old, active) < len(w.nodesWhere(active)):
+		return "keeps a peer that should have been replaced"
 	case rec.Leader != leader.peer(id).Committed().Epoch:
 		return "has a leader that the root does not know of"
 	}

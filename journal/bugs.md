@@ -8,3 +8,12 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A crash while opening the store could make it look corrupt** (`store.TestCrashAtEveryOperation`, once checkpoints were added to it). Pebble creates a manifest and then the marker that names it, and syncs the directory only after both; a crash that kept just the marker left a store that was refused. The directory is now synced before any marker. The same test also hung, on a deadlock between `Link` and `CrashClone` in Pebble's test filesystem, which it now keeps apart.
 - **A node restarted straight after `kill -9` refused to start, and a power cut then waited for it** (following docs/operations.md by hand). The dying process still held the data directory's lock, and the refusal told supervisors not to try again. A start now waits up to 2 s for the lock. `server.TestAStartOutwaitsTheLockOfADyingProcess`.
 - **A view shown with a member that the node could not name** (`tutti chaos --seed 220 --ensembles 4096 --nodes 7`: two nodes showed one version with different lists). A node that had missed a join merged the next push across the gap, and showed the newcomer's raw id. Gossip now drops a delta from beyond a gap, and asks for all of it. `gossip.TestAViewIsNotLearnedBeforeItsMembers`.
+- **Acknowledged writes lost after an ensemble was founded again** (found by reading the code, then shown by a simulator script; no seed reached it). A peer that was away during `AcceptLoss` or a replaced founding view, and was added back before it heard of either, kept a mark whose epoch outranked the new ensemble's, and won the next election. A view now names its founding view, and such a peer drops its state. `sim.TestStateFromBeforeARefoundingNeverWins`.
+- **A refounded root stayed in its founding view for ever** (simulator). The new view did not raise the revision, so gossip never spread it, and another survivor led the root with the old record. It now does; the leader waits for it, and commits the newer of every record on which its keys and its metadata differ. `sim.TestRefoundedRootIsLedByAnotherSurvivor`.
+- **A lost node was never replaced in a list shorter than the cluster's setting** (simulator). The plan added the spare node beside the lost one, a step that is never viable. The spare now takes the lost one's place. `sim.TestLostNodeIsReplacedInAShortList`.
+- **The only spare node was kept for a leaving member while a lost one stayed** (simulator), and that move could never begin. The lost one is now replaced first. `sim.TestOnlySpareNodeReplacesTheLostNotTheLeaving`.
+- **A plan that only dropped peers stayed pending for ever** (simulator, 6 seeds of 150,000). Every step adds a peer, so there was no step to take. Such a target is now given up. `sim.TestTargetThatOnlyDropsPeersIsGivenUp`.
+- **`recover --lost` was ignored for a node known only from a view** (simulator). Its record had not arrived, and could not while the root waited for that very node. `sim.TestNodeKnownOnlyFromAViewCanBeMarkedLost`.
+- **The root was stuck with only two bad disks of five** (simulator). It ended its founding view as soon as one member was lost, while another had never been sealed: F11 again. It now waits 20 leases, as for any absent member, which makes this unlikely rather than impossible. `sim.TestRootIsNotFoundedWithAPeerLeftEmpty`.
+- **The metadata named a wrong leader for ever** (simulator, 1 seed of 100,000). A late report from an abandoned founding view had the higher epoch. A leader that sees a higher one recorded now stands again. `sim.TestLeaderOfAnAbandonedFoundingIsSuperseded`.
+- **A panic in a peer hung the node instead of ending it** (a deliberate bug, under the simulator). A deferred call waited for the lock that the panicking peer held. `go run ./test/mutants -run unproven-commits` hangs without the fix.

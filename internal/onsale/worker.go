@@ -49,9 +49,10 @@ func (w *worker) openLoop(ctx context.Context, first int64) error {
 			}
 			for owed += perTick; owed >= 1; {
 				n := min(int(owed), burst)
-				w.send(n, due)
+				w.compose(n, due)
 				owed -= float64(n)
 			}
+			w.start() // only now, so that all the tick's requests for a node share a packet
 		}
 	}
 }
@@ -64,7 +65,8 @@ func (w *worker) closedLoop(ctx context.Context, concurrency int) {
 		if w.finished(ctx, now) {
 			return
 		}
-		w.send(n, now)
+		w.compose(n, now)
+		w.start()
 	}
 }
 
@@ -101,8 +103,8 @@ func (w *worker) finished(ctx context.Context, now int64) bool {
 	return c.Fans > 0 && w.fans.tried*uint64(c.Workers*c.Copies) >= uint64(c.Fans)
 }
 
-// send makes the sale's next n requests.
-func (w *worker) send(n int, due int64) {
+// compose makes the sale's next n requests, for start to send.
+func (w *worker) compose(n int, due int64) {
 	c := &w.sale.config
 	w.mu.Lock()
 	now := w.sale.now()
@@ -121,7 +123,6 @@ func (w *worker) send(n int, due int64) {
 		}
 	}
 	w.mu.Unlock()
-	w.start()
 }
 
 func (w *worker) settle(now int64) {

@@ -77,8 +77,11 @@ func (r *Reader) Finish() error {
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
 	v, n := binary.Uvarint(r.rest)
-	r.Require(n > 0)
-	r.take(max(n, 0))
+	if n <= 0 {
+		r.Require(false)
+		return 0
+	}
+	r.rest = r.rest[n:]
 	return v
 }
 
@@ -97,10 +100,8 @@ func (r *Reader) Count(itemBytes int) int { return r.UintUpTo(len(r.rest) / item
 
 // Int reads what AppendInt wrote.
 func (r *Reader) Int() int64 {
-	v, n := binary.Varint(r.rest)
-	r.Require(n > 0)
-	r.take(max(n, 0))
-	return v
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
 }
 
 // Fixed reads what AppendFixed wrote.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -20,11 +21,23 @@ const stallMargin = 50 * time.Millisecond
 type conn struct {
 	link    *link
 	stream  net.Conn
-	dialled bool // by this node
+	raw     syscall.RawConn // nil if the socket cannot be written to directly
+	dialled bool            // by this node
 	opened  time.Time
 	checked time.Time   // for a stall; guarded by the link's lock
 	used    atomic.Bool // since the last check for idleness
 	closed  atomic.Bool
+}
+
+func newConn(l *link, stream net.Conn, dialled bool) *conn {
+	c := &conn{link: l, stream: stream, dialled: dialled, opened: time.Now()}
+	if peeked, ok := stream.(*peekedConn); ok {
+		stream = peeked.Conn
+	}
+	if tcp, ok := stream.(*net.TCPConn); ok {
+		c.raw, _ = tcp.SyscallConn()
+	}
+	return c
 }
 
 // read delivers frames until the connection ends.
@@ -65,28 +78,31 @@ func (c *conn) read() {
 	}
 }
 
-// write sends a frame and releases it.
+// write sends what is left of a sealed frame, and releases it.
 func (c *conn) write(f *frame) {
-	defer f.release()
-	t := c.link.t
-	c.used.Store(true)
-	n, err := c.stream.Write(f.seal())
-	t.sentBytes.Add(uint64(n))
-	if err != nil {
-		t.dropped.Add(uint64(f.payloads))
+	if n, _ := c.stream.Write(f.bytes[f.sent:]); !c.wrote(f, n) {
+		c.link.t.dropped.Add(uint64(f.payloads))
+		f.release()
 		c.close()
-		return
 	}
-	t.sentFrames.Add(1)
 }
 
-func (c *conn) dueForCheck() bool {
-	if time.Since(c.checked) < stallMargin {
+// tryWrite is write without waiting. It reports whether that was enough.
+func (c *conn) tryWrite(f *frame) bool { return c.wrote(f, writeNow(c.raw, f.bytes)) }
+
+// wrote counts n more bytes of a frame as sent, and releases it if that was all.
+func (c *conn) wrote(f *frame, n int) bool {
+	c.used.Store(true)
+	c.link.t.sentBytes.Add(uint64(n))
+	if f.sent += n; f.sent < len(f.bytes) {
 		return false
 	}
-	c.checked = time.Now()
+	c.link.t.sentFrames.Add(1)
+	f.release()
 	return true
 }
+
+func (c *conn) checkIsDue() bool { return time.Since(c.checked) >= stallMargin }
 
 // closeIfStalled gives up a connection whose packets are vanishing. TCP would double its
 // pauses and leave a healed network unused, whereas dials go out at a steady pace. Asking

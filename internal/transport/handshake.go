@@ -44,7 +44,7 @@ func (l *link) dial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c := (&conn{link: l, stream: stream, dialled: true, opened: time.Now()}); !l.adopt(c) || !t.spawn(c.read) {
+	if c := newConn(l, stream, true); !l.adopt(c) || !t.spawn(c.read) {
 		c.close()
 	}
 	return nil
@@ -107,7 +107,7 @@ func (t *Transport) answer(stream net.Conn) {
 		return v
 	})
 	if err == nil {
-		(&conn{link: t.link(route{h.from, h.lane}), stream: stream, opened: time.Now()}).read()
+		newConn(t.link(route{h.from, h.lane}), stream, false).read()
 	}
 }
 

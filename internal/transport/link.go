@@ -12,6 +12,8 @@ import (
 var queueBytes = [...]int{Control: 8 << 20, Data: 32 << 20}
 
 const (
+	// directBytes is the largest frame that Flush writes itself.
+	directBytes = 64 << 10
 	// redialAfter is the pause between attempts to reach a peer.
 	redialAfter = 100 * time.Millisecond
 	// refusedPause replaces it after a refusal, which is not likely to change soon.
@@ -56,6 +58,35 @@ func (l *link) enqueue(payload []byte) bool {
 	return !wasBusy
 }
 
+// flush writes one frame on the caller's goroutine if the socket has room, which saves waking
+// another. Anything that could take longer is left to drain.
+func (l *link) flush() {
+	l.mu.Lock()
+	f, c := l.queue, l.conn
+	if c == nil || c.raw == nil || len(f.bytes) > directBytes || c.checkIsDue() {
+		l.mu.Unlock()
+		l.t.spawn(l.drain)
+		return
+	}
+	l.queue = nil
+	l.mu.Unlock()
+
+	if f.seal(); !c.tryWrite(f) {
+		l.t.spawn(func() {
+			c.write(f)
+			l.drain()
+		})
+		return
+	}
+	l.mu.Lock()
+	l.busy = l.queue != nil
+	more := l.busy
+	l.mu.Unlock()
+	if more {
+		l.t.spawn(l.drain)
+	}
+}
+
 // drain writes until the queue is empty. What is queued during one write is the next frame.
 func (l *link) drain() {
 	for l.t.ctx.Err() == nil {
@@ -72,12 +103,14 @@ func (l *link) drain() {
 			l.mu.Unlock()
 			l.connect(ctx)
 			cancel()
-		case c.dueForCheck():
+		case c.checkIsDue():
+			c.checked = time.Now()
 			l.mu.Unlock()
 			c.closeIfStalled()
 		default:
 			l.queue = nil
 			l.mu.Unlock()
+			f.seal()
 			c.write(f)
 		}
 	}

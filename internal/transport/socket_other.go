@@ -4,6 +4,7 @@ package transport
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -12,3 +13,5 @@ import (
 func stalled(*net.TCPConn) bool { return false }
 
 func failWhenStuck(*net.TCPConn, time.Duration) {}
+
+func writeNow(syscall.RawConn, []byte) int { return 0 }

@@ -116,7 +116,7 @@ func (t *Transport) Flush() {
 	t.mu.Unlock()
 	for l != nil {
 		next := l.next // once it drains, l may be listed again
-		t.spawn(l.drain)
+		l.flush()
 		l = next
 	}
 }

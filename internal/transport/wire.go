@@ -142,6 +142,7 @@ func readVerdict(in io.Reader) error {
 type frame struct {
 	bytes    []byte
 	payloads int
+	sent     int // bytes
 }
 
 var frames = sync.Pool{New: func() any { return &frame{bytes: make([]byte, headerBytes, 512)} }}

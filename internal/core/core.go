@@ -130,8 +130,7 @@ func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
 	c.begin()
 	if h := c.peer(id); h != nil && h.Members() != nil {
 		h.mu.Lock()
-		h.Submit(req)
-		c.release(h)
+		c.release(h, h.Submit(req))
 	} else if to := c.route(id).Node; to != 0 && to != c.cfg.Self {
 		req.Finish(kv.Moved, to)
 	} else {
@@ -199,7 +198,7 @@ func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable) *hosted {
 	if rec := c.Meta().Ensemble(id); rec != nil {
 		h.Learn(rec)
 	}
-	c.release(h)
+	c.release(h, c.env.Now)
 	return h
 }
 
@@ -208,17 +207,20 @@ func (c *Core) learn(rec *meta.Ensemble) {
 	if h := c.peer(rec.ID); h != nil {
 		h.mu.Lock()
 		h.Learn(rec)
-		c.release(h)
+		c.release(h, c.env.Now)
 	} else if rec.View.Has(c.cfg.Self) && int(rec.ID)+1 < len(c.peers) {
 		c.host(rec.ID, ensemble.Durable{})
 	}
 }
 
 // release unlocks a peer after an event, and arranges for its tick.
-func (c *Core) release(h *hosted) {
+func (c *Core) release(h *hosted, tickBy mono.Time) {
 	c.account(h)
 	h.mu.Unlock()
-	c.wake(h, c.env.Now.Add(tickGap))
+	if tickBy < h.due {
+		c.wake(h, tickBy)
+		c.peersDue = min(c.peersDue, max(tickBy, c.env.Now.Add(tickGap)))
+	}
 	if h.id == quorum.Root && c.term != nil {
 		c.term.due = c.env.Now
 	}
@@ -231,12 +233,12 @@ func (c *Core) account(h *hosted) {
 	h.bytes = bytes
 }
 
-// wake makes sure that a peer ticks in the next round, and that there is one by the given time.
-func (c *Core) wake(h *hosted, by mono.Time) {
+// wake makes sure that a peer ticks in the first round at or after the given time.
+func (c *Core) wake(h *hosted, at mono.Time) {
 	if h.due == mono.Never {
 		c.active = append(c.active, h)
 	}
-	h.due, c.peersDue = 0, min(c.peersDue, by)
+	h.due = min(h.due, at)
 }
 
 func (c *Core) tickPeers() {
@@ -268,6 +270,7 @@ func (c *Core) neighboursChanged() {
 	for _, h := range c.hosted {
 		c.wake(h, env.Now)
 	}
+	c.peersDue = env.Now
 	c.routes.Store(nil)
 }
 

@@ -31,7 +31,7 @@ func (c *Core) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := c.cfg.Clock.Now()
-	basis, _, ok := h.Inspect(now, c.wall.at(now))
+	basis, ok := h.Inspect(now, c.wall.at(now))
 	if ok {
 		f(basis)
 	}

@@ -83,9 +83,9 @@ func (c *Core) tickRoot() {
 		return
 	}
 	t.due = mono.Never
-	basis, settled, serving := h.Inspect(now, 0)
+	basis, serving := h.Inspect(now, 0)
 	// After a refounding, gossip must first bring what the refounding node knew.
-	if !serving || !settled || c.Meta().Ensemble(quorum.Root).View.Generation < h.View.Generation {
+	if !serving || !basis.Settled || c.Meta().Ensemble(quorum.Root).View.Generation < h.View.Generation {
 		return
 	}
 	revision := meta.Revision(committed.Seq)
@@ -140,8 +140,7 @@ func (c *Core) decide(h *hosted) {
 // unless the term ends first.
 func (c *Core) commit(h *hosted, records []meta.Record) {
 	h.mu.Lock()
-	h.Submit(&kv.Request{Op: putRecords(records), Finish: func(kv.Outcome, quorum.NodeID) {}})
-	c.release(h)
+	c.release(h, h.Submit(&kv.Request{Op: putRecords(records), Finish: func(kv.Outcome, quorum.NodeID) {}}))
 }
 
 type putRecords []meta.Record

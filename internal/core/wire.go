@@ -79,8 +79,7 @@ func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
 		h = c.host(m.Ensemble, ensemble.Durable{})
 	}
 	h.mu.Lock()
-	h.Receive(from, m)
-	c.release(h)
+	c.release(h, h.Receive(from, m))
 }
 
 // start begins a payload in the scratch buffer.

@@ -22,10 +22,14 @@ type leadership struct {
 	round, viewRound uint64
 	followers        []follower // one for each member, this peer included, in order
 
+	// leasedUntil is a time until which the lease is known to hold under this view.
+	leasedUntil mono.Time
 	// worriedAt is when the leader found itself without a lease or, while sealing, last made
 	// progress; zero while it has a lease.
 	worriedAt mono.Time
-	outbid    bool
+	// stirred is set when a follower has changed in a way that Tick should look at soon.
+	stirred bool
+	outbid  bool
 	handover
 
 	waiters    []waiter
@@ -89,10 +93,13 @@ func (p *Peer) leadUnderView() {
 			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
 		}
 	}
-	l.followers, l.installed, l.handover = followers, false, handover{}
+	l.followers, l.installed, l.handover, l.leasedUntil = followers, false, handover{}, 0
 	l.viewRound = l.round + 1
 	p.startRound()
 }
+
+// calm reports whether there is only the ordinary work of committing writes.
+func (l *leadership) calm() bool { return l.worriedAt == 0 && !l.stirred }
 
 func (l *leadership) follower(id quorum.NodeID) *follower {
 	for i := range l.followers {
@@ -194,6 +201,7 @@ func (p *Peer) onAck(f *follower, m *Message) {
 	if m.Round < l.viewRound {
 		return
 	}
+	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	f.acked.advance(m)
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
@@ -253,14 +261,29 @@ func (p *Peer) advance() {
 
 // leased reports whether no other peer can have been elected by now.
 func (p *Peer) leased(now mono.Time) bool {
-	return p.lead.established && p.rule.Met(p.lead.where(func(f *follower) bool {
-		return f.grant.Holds(now) || f.id == p.env.Self && f.counted.round != 0
-	}))
+	l := p.lead
+	if now < l.leasedUntil {
+		return true
+	}
+	until := mono.Never
+	supporters := l.where(func(f *follower) bool {
+		if end := f.grant.End(); now < end {
+			until = min(until, end)
+			return true
+		}
+		return f.id == p.env.Self && f.counted.round != 0
+	})
+	if !l.established || !p.rule.Met(supporters) {
+		return false
+	}
+	l.leasedUntil = until
+	return true
 }
 
 func (p *Peer) tickLead() mono.Time {
 	l, env := p.lead, p.env
 	due := mono.Never
+	l.stirred = false
 	if env.Wall == 0 {
 		l.stamped = p.Mark.Seq
 	}

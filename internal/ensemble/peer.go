@@ -74,15 +74,18 @@ func (p *Peer) Learn(rec *meta.Ensemble) {
 	}
 }
 
-// Receive handles a message.
-func (p *Peer) Receive(from quorum.NodeID, m *Message) {
+// Receive handles a message, and returns by when Tick must be called.
+func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
+	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
+	steady := m.View.Version <= p.View.Version && m.Epoch == p.leader &&
+		(m.Kind == Write || m.Kind == Ack && p.lead != nil && p.lead.established)
 	if m.View.Version > p.View.Version {
 		if !m.HasLists() {
 			// Acting on it before adopting its view would be F4. A Gap makes the leader seal.
 			if m.Kind == Write {
 				p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
 			}
-			return
+			return mono.Never
 		}
 		p.adopt(m.View)
 	}
@@ -100,14 +103,19 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) {
 	case Release:
 		p.onRelease(m.Released, m.Heir)
 	}
-	if m.Kind != Write && m.Kind != Ack {
-		p.reroute()
+	switch {
+	case steady && m.Kind == Write:
+		return mono.Never
+	case steady && p.lead != nil && p.lead.calm():
+		return p.env.Now.Add(p.env.retry())
 	}
+	p.reroute()
+	return p.env.Now
 }
 
 // Tick does whatever time or a change among the neighbours calls for. It returns when it
-// must next be called, which is never for an idle ensemble. It must also be called soon after
-// any other method but Read and Inspect, and whenever the Env's health or neighbours change.
+// must next be called, which is never for an idle ensemble. It must also be called after
+// Learn, and whenever the Env's health or neighbours change.
 func (p *Peer) Tick() mono.Time {
 	due := mono.Never
 	if p.lead != nil {

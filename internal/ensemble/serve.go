@@ -43,27 +43,30 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 	return true
 }
 
-// Inspect returns the leader's state, if this peer is serving, and whether all of it is
-// committed. The same rule for times holds as for Read.
-func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (b kv.Basis, committed, ok bool) {
+// Inspect returns the leader's state, if this peer is serving. The same rule for times holds
+// as for Read.
+func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (kv.Basis, bool) {
 	if !p.serving(now) {
-		return kv.Basis{}, false, false
+		return kv.Basis{}, false
 	}
-	return p.basis(wall), p.lead.committed == p.Mark.Seq, true
+	return p.basis(wall), true
 }
 
-// Submit takes on a request. Requests run in the order of submission.
-func (p *Peer) Submit(req *kv.Request) {
+// Submit takes on a request, and returns by when Tick must be called. Requests run in the order
+// of submission.
+func (p *Peer) Submit(req *kv.Request) mono.Time {
 	env := p.env
 	if env.Waiting >= maxWaiting && p.id != quorum.Root {
 		req.Finish(kv.Overloaded, 0)
-		return
+		return mono.Never
 	}
 	env.Waiting++
 	w := waiter{Request: req, expires: env.Now.Add(env.patience()), stale: env.Now < env.WokeUntil && req.StartBy == 0}
 	if len(p.parked) > 0 || !p.start(w) {
 		p.parked = append(p.parked, w)
+		return env.Now
 	}
+	return env.Now.Add(env.retry())
 }
 
 // serving reports whether this peer may answer clients. Only the root works under its
@@ -73,7 +76,8 @@ func (p *Peer) serving(now mono.Time) bool {
 }
 
 func (p *Peer) basis(wall kv.Wall) kv.Basis {
-	return kv.Basis{Keys: &p.Keys, Erasures: &p.lead.erasures, Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
+	return kv.Basis{Keys: &p.Keys, Erasures: &p.lead.erasures, Settled: p.lead.committed == p.Mark.Seq,
+Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

@@ -8,6 +8,8 @@ type Basis struct {
 	Keys *Table
 	// Erasures dates the absence of keys.
 	Erasures *Erasures
+	// Settled is set if every write so far is committed.
+	Settled bool
 	// Next is the seq that the transaction's write will get.
 	Next Seq
 	// Now is the time of day, or zero if this node's clock cannot be trusted.
@@ -63,7 +65,9 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 	}
 	e, ok := tx.basis.Keys.Get(key)
 	if !ok {
-		tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
+		if !tx.basis.Settled {
+			tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
+		}
 		return Entry{}, false
 	}
 	tx.depends = max(tx.depends, e.Version)

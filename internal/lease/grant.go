@@ -22,10 +22,9 @@ type Grant struct {
 	until      atomic.Int64
 }
 
-// Holds reports whether the follower is certainly still supporting. A nil Grant never holds.
-func (g *Grant) Holds(now mono.Time) bool { return now < g.end() }
-
-func (g *Grant) end() mono.Time {
+// End returns the time until which the follower is certainly supporting. It never falls, and is
+// zero for a nil Grant.
+func (g *Grant) End() mono.Time {
 	if g == nil {
 		return 0
 	}
@@ -43,7 +42,7 @@ func (gs *grants) of(generation Generation) *Grant {
 		if g != nil && g.generation == generation {
 			return g
 		}
-		if gs[oldest] != nil && (g == nil || g.end() < gs[oldest].end()) {
+		if gs[oldest] != nil && (g == nil || g.End() < gs[oldest].End()) {
 			oldest = i
 		}
 	}
@@ -54,7 +53,7 @@ func (gs *grants) of(generation Generation) *Grant {
 // current returns the grant that holds longest, or nil if none holds.
 func (gs *grants) current(now mono.Time) (best *Grant) {
 	for _, g := range gs {
-		if g.Holds(now) && g.end() > best.end() {
+		if now < g.End() && g.End() > best.End() {
 			best = g
 		}
 	}

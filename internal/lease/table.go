@@ -122,7 +122,7 @@ func (t *Table) Receive(now mono.Time, wall kv.Wall, from quorum.NodeID, b Beat)
 	}
 	if b.Echo.Boot == t.boot && b.Echo.Sent <= now {
 		g := l.grants.of(Generation{b.Boot, b.Echo.Count})
-		g.until.Store(int64(max(g.end(), b.Echo.Sent.Add(t.period-t.period/driftDivisor))))
+		g.until.Store(int64(max(g.End(), b.Echo.Sent.Add(t.period-t.period/driftDivisor))))
 	}
 	t.observe(l, now)
 }

@@ -26,9 +26,6 @@ func (n *Node) Submit(slot int, req *kv.Request) {
 	n.unlockQuietly()
 }
 
-// Flush sends what has been submitted, so that a run of requests shares its packets.
-func (n *Node) Flush() { n.transport.Flush() }
-
 // Inspect shows f an ensemble's keys, if this node is serving it. f must not change them.
 func (n *Node) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
 	return !n.restoring() && n.core.Inspect(id, f)

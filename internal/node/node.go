@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/core"
@@ -75,6 +76,9 @@ type Node struct {
 	batch *store.Batch // the core's open batch
 	timer *time.Timer
 	armed mono.Time // when the timer fires
+
+	// holdUntil is a mono.Time before which Flush leaves its work to the end of the sync.
+	holdUntil atomic.Int64
 
 	sync    chan struct{}
 	failed  chan error
@@ -217,7 +221,8 @@ func (n *Node) tick() {
 		n.mu.Lock()
 		n.core.Tick()
 		n.armed = mono.Never
-		n.unlock()
+		n.unlockQuietly()
+		n.transport.Flush()
 	}
 }
 
@@ -239,6 +244,7 @@ func (n *Node) syncBatches() {
 		n.batch = n.cfg.Store.NewBatch()
 		n.mu.Unlock()
 
+		n.holdWhileSyncing(batch.Len())
 		// After a failed sync nothing is known of the disk, and a retry could falsely succeed.
 		if err := n.cfg.Store.Commit(batch); err != nil {
 			n.fail(fmt.Errorf("cannot write to the disk: %w", err))
@@ -246,6 +252,7 @@ func (n *Node) syncBatches() {
 		}
 		n.mu.Lock()
 		n.core.Synced()
+		n.holdUntil.Store(0)
 		n.unlock()
 	}
 }

@@ -6,12 +6,22 @@ const Count = 16384
 
 // Of returns the slot of a key. If the key has a non-empty {hash tag}, only that counts.
 func Of[K ~string | ~[]byte](key K) int {
+	slot, _ := OfTagged(key)
+	return slot
+}
+
+// OfTagged also returns the key up to the end of its hash tag, or nothing if it has none. Every
+// key that starts in the same way has the same slot.
+func OfTagged[K ~string | ~[]byte](key K) (slot int, start K) {
 	from, to := tag(key)
+	if from > 0 {
+		start = key[:to+1]
+	}
 	var crc uint16
 	for i := from; i < to; i++ {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^key[i]]
 	}
-	return int(crc) % Count
+	return int(crc) % Count, start
 }
 
 // Ensemble returns which of a cluster's ensembles owns a slot.
@@ -24,19 +34,17 @@ func Range(ensemble, ensembles int) (first, last int) {
 }
 
 func tag[K ~string | ~[]byte](key K) (from, to int) {
-	open := -1
-	for i := range len(key) {
-		switch {
-		case open < 0 && key[i] == '{':
-			open = i
-		case open >= 0 && key[i] == '}':
-			if i == open+1 {
-				return 0, len(key)
-			}
-			return open + 1, i
-		}
+	for from < len(key) && key[from] != '{' {
+		from++
 	}
-	return 0, len(key)
+	from++
+	for to = from; to < len(key) && key[to] != '}'; {
+		to++
+	}
+	if to >= len(key) || to == from {
+		return 0, len(key)
+	}
+	return from, to
 }
 
 // crcTable is CRC-16/XMODEM, a byte at a time.

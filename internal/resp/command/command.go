@@ -3,6 +3,7 @@
 package command
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -134,15 +135,19 @@ func (c *Call) Slot() (int, *wire.Error) {
 		}
 	}
 	found := NoSlot
+	var tagged []byte
 	for key := range c.Keys() {
 		if len(key) > kv.MaxKeyBytes {
 			return NoSlot, errKeySize
 		}
-		s := slot.Of(key)
+		if len(tagged) > 0 && bytes.HasPrefix(key, tagged) {
+			continue
+		}
+		s, start := slot.OfTagged(key)
 		if found != NoSlot && s != found {
 			return NoSlot, ErrCrossSlot
 		}
-		found = s
+		found, tagged = s, start
 	}
 	if found == NoSlot {
 		return NoSlot, errKeyCount

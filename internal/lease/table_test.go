@@ -97,7 +97,7 @@ func TestGrantNeverOutlastsSupport(t *testing.T) {
 				grant, broken = leader.Grant(followerID, Generation{2, follower.Count(leaderID)}), false
 			},
 			"": func(t *rapid.T) {
-				if broken = broken || !follower.Supports(leaderID, follower.now); broken && grant.Holds(leader.now) {
+				if broken = broken || !follower.Supports(leaderID, follower.now); broken && leader.now < grant.End() {
 					t.Fatal("the leader counts on support that has lapsed")
 				}
 			},
@@ -110,11 +110,11 @@ func TestHeartbeatsRenewOneGrant(t *testing.T) {
 	talk(leader, follower, period/8, true, true)
 	grant := leader.Neighbour(followerID).Grant
 	for range 100 {
-		if talk(leader, follower, period/10, true, true); !grant.Holds(leader.now) {
+		if talk(leader, follower, period/10, true, true); leader.now >= grant.End() {
 			t.Fatal("the grant lapses while heartbeats pass")
 		}
 	}
-	if talk(leader, follower, period/2, false, false); !grant.Holds(leader.now) {
+	if talk(leader, follower, period/2, false, false); leader.now >= grant.End() {
 		t.Error("the grant does not outlast a hiccup of half a period")
 	}
 }
@@ -133,7 +133,7 @@ func TestSupportEndsForALeaderThatCannotUseIt(t *testing.T) {
 		}
 		leader.health.Stalled = false
 		talk(leader, follower, period, true, true)
-		if now := leader.Neighbour(followerID).Grant; grant.Holds(leader.now) || !now.Holds(leader.now) {
+		if now := leader.Neighbour(followerID).Grant; leader.now < grant.End() || leader.now >= now.End() {
 			t.Errorf("%s: support does not resume as a new generation", name)
 		}
 	}

@@ -108,7 +108,7 @@ func (n *node) serves(id quorum.EnsembleID) bool {
 	if p == nil || p.Committed().IsZero() {
 		return false
 	}
-	_, _, serving := p.Inspect(n.clock.Now(), 0)
+	_, serving := p.Inspect(n.clock.Now(), 0)
 	return serving
 }
 

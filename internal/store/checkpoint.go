@@ -70,11 +70,12 @@ func (c sorted) change(image []byte) change {
 
 // index returns the changes of whole records: those of single keys, and those of ranges, each
 // in the order of their keys and then newest first.
-func index(image []byte) (points, ranges []sorted, err error) {
+func index(image []byte, pace *pacer) (points, ranges []sorted, err error) {
 	const usualChangeBytes = 64
 	points = make([]sorted, 0, len(image)/usualChangeBytes)
 	end := 0
 	for _, record := range records(image) {
+		pace.breathe()
 		end += len(record)
 		r := codec.NewReader(record[headerBytes:])
 		for r.More() {
@@ -93,7 +94,11 @@ func index(image []byte) (points, ranges []sorted, err error) {
 			return nil, nil, err
 		}
 	}
+	compared := 0
 	order := func(a, b sorted) int {
+		if compared++; compared%1024 == 0 {
+			pace.breathe()
+		}
 		if a.head != b.head {
 			return cmp.Compare(a.head, b.head)
 		}
@@ -109,7 +114,7 @@ func index(image []byte) (points, ranges []sorted, err error) {
 
 // checkpoint makes the records in an image durable in Pebble. They end with the given commit.
 func (s *Store) checkpoint(image []byte, commits uint64) error {
-	points, ranges, err := index(image)
+	points, ranges, err := index(image, &s.checkpoints)
 	if err != nil {
 		return err
 	}
@@ -119,7 +124,7 @@ func (s *Store) checkpoint(image []byte, commits uint64) error {
 		return err
 	}
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	err = errors.Join(writePoints(w, image, points, ranges), writeRanges(w, image, ranges),
+	err = errors.Join(writePoints(w, image, points, ranges, &s.checkpoints), writeRanges(w, image, ranges),
 		w.Set([]byte(positionKey), position{commits, s.salt}.encode()), w.Close())
 	if err != nil {
 		return err
@@ -129,10 +134,13 @@ func (s *Store) checkpoint(image []byte, commits uint64) error {
 
 // writePoints writes the last change of each key, unless a range has removed it since. Within
 // one table, Pebble's ranges hide only what older tables hold.
-func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted) error {
+func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted, pace *pacer) error {
 	var covering []sorted
 	stored := []byte{dataPrefix}
 	for i, p := range points {
+		if i%64 == 0 {
+			pace.breathe()
+		}
 		if i > 0 && p.head == points[i-1].head && bytes.Equal(p.key(image), stored[1:]) {
 			continue
 		}

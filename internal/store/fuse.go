@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -77,7 +78,11 @@ func (f *fuse) run(work func() error) error {
 
 func (f *fuse) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: f.halt,
+		BackgroundError: func(err error) {
+			if !errors.Is(err, errAbandoned) {
+				f.halt(err)
+			}
+		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			f.blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
 		},

@@ -49,7 +49,9 @@ type Store struct {
 	salt    uint32
 	commits uint64
 	// spare holds a token unless the other log is being checkpointed.
-	spare chan struct{}
+	spare       chan struct{}
+	checkpoints pacer
+	compactor   compactor
 
 	witness   vfs.File
 	testimony [16]byte
@@ -65,6 +67,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{dir: dir, fs: o.FS, fuse: newFuse(o.Log), spare: make(chan struct{}, 1)}
 	s.spare <- struct{}{}
+	s.checkpoints.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -106,21 +109,21 @@ func syncDir(disk vfs.FS, dir string) error {
 }
 
 // tuning suits a store that is never read while it runs: no filters, next to no cache, and
-// a deep level 0, which slows only reads and saves rewriting.
+// only two levels, the checkpoints and the rest.
 func (s *Store) tuning() *pebble.Options {
 	o := &pebble.Options{
 		// Naming a filesystem also turns off Pebble's disk-health tickers.
-		FS:                    fusedFS{s.fs, s.fuse},
-		Lock:                  s.lock,
-		Logger:                s.fuse,
-		EventListener:         s.fuse.listener(),
-		DisableWAL:            true,
-		FormatMajorVersion:    pebble.FormatTableFormatV6,
-		CacheSize:             1 << 20,
-		MemTableSize:          64 << 10, // nothing is ever put in one
-		L0CompactionThreshold: 48,
-		L0StopWritesThreshold: 1000,
-		LBaseMaxBytes:         512 << 20,
+		FS:                          pacedFS{fusedFS{s.fs, s.fuse}, &s.compactor},
+		Lock:                        s.lock,
+		Logger:                      s.fuse,
+		EventListener:               s.fuse.listener(),
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   1 << 20,
+		MemTableSize:                64 << 10, // nothing is ever put in one
+		DisableAutomaticCompactions: true,     // see compactIfDue
+		L0StopWritesThreshold:       1 << 20,
+		LBaseMaxBytes:               1 << 50,
 	}
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].BlockSize = 32 << 10
@@ -192,6 +195,9 @@ func (s *Store) commit(batch []byte) error {
 			return err
 		}
 	}
+	if len(s.logs[0].image) >= logBytes {
+		s.checkpoints.hurry.Store(true)
+	}
 	s.commits++
 	if err := s.logs[0].append(s.commits, batch); err != nil {
 		return err
@@ -206,17 +212,23 @@ func (s *Store) switchLogs() error {
 	}
 	full, commits := s.logs[0], s.commits
 	s.logs[0], s.logs[1] = s.logs[1], full
-	go func() {
-		if s.fuse.run(func() error { return s.checkpoint(full.image, commits) }) == nil {
-			full.rewind()
-			s.spare <- struct{}{}
+	s.checkpoints.hurry.Store(false)
+	// A failure blows the fuse, which fails the next commit.
+	go s.fuse.run(func() error {
+		if err := s.checkpoint(full.image, commits); err != nil {
+			return err
 		}
-	}()
+		full.rewind()
+		s.compactIfDue()
+		s.spare <- struct{}{}
+		return nil
+	})
 	return nil
 }
 
 // awaitSpare takes the token.
 func (s *Store) awaitSpare() error {
+	s.checkpoints.hurry.Store(true)
 	select {
 	case <-s.spare:
 		return nil
@@ -251,6 +263,7 @@ func (s *Store) Close() error {
 		if err := s.awaitSpare(); err != nil {
 			return err
 		}
+		s.compactor.abandon()
 		return errors.Join(s.witness.Sync(), s.closeFiles(), s.lock.Close())
 	})
 	s.fuse.blow(fs.ErrClosed)

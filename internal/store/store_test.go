@@ -90,7 +90,14 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 				must(t, s.Commit(b))
 			},
 			"checkpoint": func(t *rapid.T) { must(t, s.switchLogs()) },
+			"compact": func(t *rapid.T) {
+				must(t, s.awaitSpare())
+				s.compact()
+				s.spare <- struct{}{}
+			},
 			"crash": func(t *rapid.T) {
+				must(t, s.awaitSpare()) // or the crash could deadlock; see exclusiveLinks
+				s.spare <- struct{}{}
 				disk = crash(disk, rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed"))
 				must(t, s.Close())
 				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, want) {
@@ -268,6 +275,28 @@ func TestLosingAllButOneFileIsNotEmptiness(t *testing.T) {
 				t.Errorf("with only %s: %v", kept, err)
 			}
 		}
+	}
+}
+
+func TestOverwritesDoNotFillTheDisk(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem())
+	defer s.Close()
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+	for i := range 2 * minCompactionBytes >> 20 {
+		random.Read(value)
+		must(t, put(s, fmt.Sprint(i%8), string(value)))
+		if i%8 == 7 {
+			must(t, s.switchLogs())
+		}
+	}
+	must(t, s.awaitSpare())
+	s.spare <- struct{}{}
+	if s.compactor.done == nil {
+		t.Fatal("nothing was compacted")
+	}
+	<-s.compactor.done
+	if used := s.db.Metrics().Total().TablesSize; used > minCompactionBytes+16<<20 {
+		t.Errorf("8 MB of values take %d MB", used>>20)
 	}
 }
 

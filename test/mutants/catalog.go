@@ -116,7 +116,7 @@ var catalog = []mutant{
 	{"gossip-reverts", "an older record of an ensemble replaces a newer one",
 		[]edit{{"meta", "old := s.Ensemble(rec.ID) return old == nil || rec.Revision > old.Revision", "old := s.Ensemble(rec.ID); return old == nil || rec.Revision != old.Revision"}}},
 	{"publish-uncommitted", "the root gossips a decision before it is committed",
-		[]edit{{"core", "!serving || !settled", "!serving || !settled && false"},
+		[]edit{{"core", "!serving || !basis.Settled", "!serving || !basis.Settled && false"},
 			{"core", "meta.Revision(committed.Seq)", "meta.Revision(h.Mark.Seq)"}}},
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",
 		[]edit{{"core", "c.mustReach != 0 && c.Meta().Revision >= c.mustReach", "true"}}},

@@ -165,17 +165,11 @@ func search(group []*Op, o Options) porcupine.CheckResult {
 }
 
 func prepare(group []*Op, o Options) (porcupine.Model, []porcupine.Operation) {
-	r := rules{index: make(map[string]int), early: o.Early, late: o.Late}
 	ops := make([]porcupine.Operation, len(group))
 	for i, op := range group {
 		ops[i] = porcupine.Operation{Input: op, Call: int64(op.Start), Return: int64(op.latest())}
-		for _, a := range op.Keys {
-			if _, ok := r.index[a.Key]; !ok {
-				r.index[a.Key] = len(r.index)
-			}
-		}
 	}
-	return r.model(), ops
+	return newRules(group, o).model(), ops
 }
 
 // explain shows the last writes of the longest order that fits, and the answer that cannot follow.

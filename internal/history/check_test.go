@@ -19,6 +19,11 @@ func (op *Op) at(version uint64) *Op {
 	return op
 }
 
+func (op *Op) piped() *Op {
+	op.Client, op.InOrder = 1, true
+	return op
+}
+
 func set(key, value string) Access { return Access{Key: key, Then: Set, Value: value} }
 func del(key string) Access        { return Access{Key: key, Then: Delete} }
 func incr(key, sum string) Access  { return Access{Key: key, Then: Add, Delta: 1, Value: sum} }
@@ -55,6 +60,9 @@ func TestCheck(t *testing.T) {
 		}},
 		"a read that goes back": {[]*Op{
 			op(0, 9, Done, set("a", "x")), op(1, 2, Done, saw("a", "x")), op(3, 4, Done, saw("a", "")),
+		}, []string{Linearizable}},
+		"a pipeline that goes back": {[]*Op{
+			op(0, 9, Done, set("a", "x")), op(1, 7, Done, saw("a", "x")).piped(), op(2, 8, Done, saw("a", "")).piped(),
 		}, []string{Linearizable}},
 		"a stale read": {[]*Op{
 			op(0, 1, Done, set("a", "x")), op(2, 3, Done, set("a", "y")), op(4, 5, Done, saw("a", "x")),
@@ -145,6 +153,21 @@ func TestRunningOutOfTimeIsNoPass(t *testing.T) {
 	ops = append(ops, op(2, 3, Done, saw("a", "0")), op(4, 5, Done, saw("a", "1")))
 	if err := Check(ops, Options{Patience: 10 * ms}).Err(); err == nil || !strings.Contains(err.Error(), "ran out of time") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A pipeline that waits out a timed-out hold, and sees it end, once took the search over a minute.
+func TestLongPipelinesAreQuickToCheck(t *testing.T) {
+	ops := []*Op{op(0, 1200, TimedOut, hold("a", "ann", 400)), op(1, 1300, Done, saw("a", ""))}
+	for i := range time.Duration(100) {
+		value := "ann"
+		if i >= 40 {
+			value = ""
+		}
+		ops = append(ops, op(10+10*i, 1301+i, Done, saw("a", value)).piped())
+	}
+	if err := Check(ops, Options{}).Err(); err != nil {
+		t.Error(err)
 	}
 }
 

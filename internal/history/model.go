@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -21,20 +22,63 @@ type cell struct {
 	mayEnd, mustEnd time.Duration
 }
 
-// state has a cell for each key of a group.
+// state has a cell for each key of a group, and then one for each connection with overlapping
+// requests, whose version counts those that have taken effect.
 type state []cell
 
 // rules is the sequential specification of a group of keys. It is nondeterministic: timers
 // may or may not have fired, and unanswered writes may or may not have applied.
 type rules struct {
 	index map[string]int
+	turns map[*Op]turn
+	cells int
 	// A key ends no more than early before its time, and no more than late after.
 	early, late time.Duration
 }
 
+// turn is a request's place among those of its connection.
+type turn struct {
+	cell   int
+	number uint64
+}
+
+func newRules(group []*Op, o Options) rules {
+	r := rules{index: make(map[string]int), turns: make(map[*Op]turn), early: o.Early, late: o.Late}
+	for _, op := range group {
+		for _, a := range op.Keys {
+			if _, ok := r.index[a.Key]; !ok {
+				r.index[a.Key] = len(r.index)
+			}
+		}
+	}
+	r.cells = len(r.index)
+	// Besides being a promise, this spares the search every subset of a pipeline's reads.
+	last, next := make(map[int]*Op), make(map[int]turn)
+	number := func(op *Op) {
+		t, ok := next[op.Client]
+		if !ok {
+			t.cell, r.cells = r.cells, r.cells+1
+		}
+		if _, done := r.turns[op]; !done {
+			r.turns[op], next[op.Client] = t, turn{t.cell, t.number + 1}
+		}
+	}
+	for _, op := range slices.SortedStableFunc(slices.Values(group), func(a, b *Op) int { return cmp.Compare(a.Start, b.Start) }) {
+		if !op.InOrder || !op.Answered() {
+			continue
+		}
+		if before := last[op.Client]; before != nil && before.End >= op.Start {
+			number(before)
+			number(op)
+		}
+		last[op.Client] = op
+	}
+	return r
+}
+
 func (r rules) model() porcupine.Model {
 	m := porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{make(state, len(r.index))} },
+		Init:  func() []any { return []any{make(state, r.cells)} },
 		Step:  func(s, op, _ any) []any { return r.step(s.(state), op.(*Op)) },
 		Equal: func(a, b any) bool { return slices.Equal(a.(state), b.(state)) },
 	}
@@ -42,6 +86,13 @@ func (r rules) model() porcupine.Model {
 }
 
 func (r rules) step(s state, op *Op) (next []any) {
+	if t, ok := r.turns[op]; ok {
+		if s[t.cell].version != t.number {
+			return nil
+		}
+		s = slices.Clone(s)
+		s[t.cell].version++
+	}
 	if !op.Answered() {
 		next = append(next, s)
 	}

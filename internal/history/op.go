@@ -16,6 +16,9 @@ import (
 // and, if all its conditions hold, changes them, in one step.
 type Op struct {
 	Client int `json:"client"`
+	// InOrder is set if Client is one connection, whose requests for the same keys must take
+	// effect in the order in which they were sent, even if they overlap.
+	InOrder bool `json:"inOrder,omitempty"`
 	// Command is the request's name, for people.
 	Command string `json:"command"`
 	// Start is no later than the request was sent, and End no earlier than its outcome was known.

@@ -43,6 +43,7 @@ func (r *Recorder) Connect(addr string) (*Conn, error) {
 // Send writes a command. It enters the history only through Receive, which must follow.
 func (c *Conn) Send(command Command) Sent {
 	sent := Sent{command, c.recorder.begin(c.who, command)}
+	sent.op.InOrder = true
 	c.write(command.args...)
 	return sent
 }

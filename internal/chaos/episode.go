@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,8 @@ type episode struct {
 	taken map[*node]int
 	// doomed has the nodes that may die.
 	doomed map[*node]bool
+	// damaged has the nodes with a corrupt disk, and the fault that did it.
+	damaged map[*node]*Strike
 	// mover is the node being added or removed; leaver is the same, if it is being removed.
 	mover, leaver *node
 	chores        errgroup.Group
@@ -45,7 +49,10 @@ type blow struct {
 
 func (r *run) play(ctx context.Context, plan Episode, record *Record) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, plan.Hold+r.cfg.Patience)
-	e := &episode{run: r, ctx: ctx, record: record, taken: make(map[*node]int), doomed: make(map[*node]bool)}
+	e := &episode{
+		run: r, ctx: ctx, record: record,
+		taken: make(map[*node]int), doomed: make(map[*node]bool), damaged: make(map[*node]*Strike),
+	}
 	defer func() {
 		cancel()
 		_ = e.chores.Wait()
@@ -74,7 +81,11 @@ func (r *run) play(ctx context.Context, plan Episode, record *Record) (err error
 	if err != nil {
 		return err
 	}
+	record.Healed = r.load.Now()
 	if err := e.recover(); err != nil {
+		return err
+	}
+	if err := e.replaceDamagedDisks(); err != nil {
 		return err
 	}
 	return e.noteLostMajorities(blows)
@@ -221,7 +232,6 @@ func (b *blow) heal() (err error) {
 
 // recover returns when the cluster is as good as new.
 func (e *episode) recover() error {
-	e.record.Healed = e.load.Now()
 	ctx, stop := context.WithCancel(e.ctx)
 	defer stop()
 	healthy := make(chan error, 1)
@@ -252,12 +262,45 @@ func (e *episode) revive() error {
 		case !e.doomed[n]:
 			return fmt.Errorf("%s exited by itself:\n%s", n, n.LogTail(10))
 		default:
-			if err := n.Start(e.ctx); err != nil {
+			if err := e.start(n); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// start does as a node says if it refuses a disk that has been damaged.
+func (e *episode) start(n *node) error {
+	const refusalStatus = 78
+	err := n.Start(e.ctx)
+	exit, _ := errors.AsType[*exec.ExitError](err)
+	strike := e.damaged[n]
+	if strike == nil || exit == nil || exit.ExitCode() != refusalStatus || !strings.Contains(err.Error(), "To repair the node from its peers") {
+		return err
+	}
+	strike.Notes = append(strike.Notes, n.Name+" refused its disk")
+	delete(e.damaged, n)
+	if err := e.wipe(n); err != nil {
+		return err
+	}
+	return n.Start(e.ctx)
+}
+
+// replaceDamagedDisks leaves no damage for a node to find in a later episode, in which it could
+// be one bad disk too many.
+func (e *episode) replaceDamagedDisks() error {
+	if len(e.damaged) == 0 {
+		return nil
+	}
+	for n := range e.damaged {
+		n.Kill()
+		if err := e.wipe(n); err != nil {
+			return err
+		}
+	}
+	clear(e.damaged)
+	return e.recover()
 }
 
 func (e *episode) awaitHealth(ctx context.Context) error {

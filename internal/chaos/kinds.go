@@ -49,7 +49,7 @@ var Kinds = []*Kind{
 		badDisk: true, strike: oldDisk},
 	{Name: "empty-disk", family: "disk", About: "a restart with no data",
 		badDisk: true, strike: emptyDisk},
-	{Name: "corrupt-disk", family: "disk", About: "a restart with a damaged file; emptied if the node refuses it",
+	{Name: "corrupt-disk", family: "disk", About: "a restart with a damaged file; emptied when refused, or at the end",
 		badDisk: true, strike: corruptDisk},
 	{Name: "slow-disk", family: "disk", About: "syncs take 150 ms",
 		strike: setting(func(s *fault.State, on bool) { s.SyncDelay = when(on, 150*time.Millisecond) })},

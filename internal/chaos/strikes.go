@@ -7,10 +7,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -168,9 +166,9 @@ func emptyDisk(b *blow) error {
 	return errors.Join(errs...)
 }
 
-// corruptDisk leaves it to the node to notice. If it starts, the damage had better be harmless.
+// corruptDisk leaves it to the node to notice: when it starts, or later, or never if the damage
+// is to data that nobody needs any more.
 func corruptDisk(b *blow) error {
-	const refusalStatus = 78
 	_ = kill(b)
 	for _, n := range b.victims {
 		what, err := b.damage(n.Data)
@@ -178,15 +176,7 @@ func corruptDisk(b *blow) error {
 			return err
 		}
 		b.note("%s: %s", n, what)
-		b.onHeal(func() error {
-			err := n.Start(b.ctx)
-			exit, _ := errors.AsType[*exec.ExitError](err)
-			if exit == nil || exit.ExitCode() != refusalStatus || !strings.Contains(err.Error(), "To repair the node from its peers") {
-				return nil // any other failure is met again, and reported, when the episode ends
-			}
-			b.note("%s refused its disk", n)
-			return b.wipe(n)
-		})
+		b.damaged[n] = b.strike
 	}
 	return nil
 }

@@ -44,7 +44,13 @@ func terminate(b *blow) error {
 			return nil
 		})
 	}
-	b.onHeal(exits.Wait)
+	b.onHeal(func() error {
+		// A later fault may have frozen a victim on its way out.
+		for _, n := range b.victims {
+			n.Thaw()
+		}
+		return exits.Wait()
+	})
 	return nil
 }
 

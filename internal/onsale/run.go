@@ -59,7 +59,7 @@ func newSale(c Config) *sale {
 		c.Workers = min(c.Workers, c.Concurrency)
 	} else {
 		// No worker wakes for a tick in which nothing falls due.
-		c.Tick = max(c.Tick, time.Duration(c.Workers)*time.Second/time.Duration(c.Reads+c.Writes))
+		c.Tick = max(c.Tick, (time.Duration(c.Workers)*time.Second-1)/time.Duration(c.Reads+c.Writes)+1)
 	}
 	s := &sale{config: c, venue: newVenue(&c), checker: newChecker(&c, c.Copy), origin: time.Now()}
 	s.originUnix = s.origin.UnixNano()

@@ -1,0 +1,78 @@
+# Chaos on real processes
+
+**Problem.** The simulator runs the protocol, but not the store, the sockets, the Redis front or the client. Those need real
+processes, real faults and a checker that believes only what clients saw. [docs/testing.md](../docs/testing.md) describes the result.
+
+## Choices
+
+- **Faults inside the node, behind an inherited socket pair.** Network namespaces, `tc` and device-mapper are more faithful, but
+  need root, and `tutti chaos` should run wherever Go does. Proxies cannot fail a sync. Neither was built. The price: frames are
+  lost above TCP, so its own retransmission is not tested here.
+- **An undo log rather than a write buffer.** If unsynced writes waited in the process, every `kill -9` would be a power cut, and
+  a restart that finds unsynced data would never be tested.
+- **One strict model, then waivers.** A timed-out write returns when the client was told, and either applied or did not. That is
+  "timeouts are final" for free, and keeps the search short. Only after a failure is the search repeated with one promise waived,
+  to name the broken one.
+- **Heal after every episode.** It keeps bad disks within the two that the protocol tolerates, and tests recovery each time.
+
+## Can it fail?
+
+Six bugs were put in with `go build -overlay`, each run for 40 s on five nodes with only the faults named (`--faults`).
+
+| Bug | Faults | Broken |
+|---|---|---|
+| answer before the sync | blackout | linearizable, double sale, lost write, the sale's audit |
+| read without the lease | freeze, partition | linearizable, lost write, all or nothing, early expiry |
+| read of an uncommitted write | partition, mute | linearizable, all or nothing, the sale's audit |
+| start a write after its deadline | freeze, freeze-majority | timeouts final |
+| show views before the root confirms them | old-disk, rebalance | views never backwards |
+| trust a restarted peer | old-disk, split, blackout, kill-majority, partition | **nothing** |
+| the same | amnesia | linearizable, double sale, lost write, and four more |
+
+The wrong guess was that random old disks would be enough. An old disk does harm only if it held one of three copies, and the
+other two are then out of reach. `amnesia` was added to arrange exactly that.
+
+## What it found
+
+Two bugs in the system, both in [bugs.md](bugs.md): a double sale under two wrong clocks, in the first four seeds ever run, and a
+view shown before its members were known. Six more failures were the test's own:
+
+| Failure | Cause | Change |
+|---|---|---|
+| a node never exited on SIGTERM | the hook that holds frames blocked its transport | the hook lets go when the node closes |
+| the same, in another seed | it was frozen while shutting down, and the test waited before waking it | wake it first |
+| an episode used up its patience | the flood's client dialled a cluster that was blacked out | a 1 s limit on the dial |
+| a refused disk was not recognised | the message was longer than the lines read | go by exit status 78 and its last line |
+| a node refused its disk after starting | the damaged block was not read at start, only later | allow that, and replace every damaged disk within its episode |
+| Porcupine ran out of time, at 60 s | 20 pipelined reads waited behind a timed-out hold, and it tried their subsets | a connection's requests must take effect in order, which is stricter; the saved group then passed in 2 ms |
+
+## Outage with a faulty minority
+
+`tutti chaos --each --seeds 4 --parallel 4` at 40fdb05: the longest time without an acknowledged write on any of 32 ensembles, through
+the Go client, with one victim in two seeds and two in the others. It includes the probe's 50 ms pause. The 32-core machine was
+running much else (load average about 150).
+
+| Fault | Longest | Fault | Longest |
+|---|---|---|---|
+| restart, clock ahead or behind | under 0.1 s | freeze, mute, partial cut | 0.66 s |
+| slow disk, low space | 0.11 s | power cut, partition | 0.68 s |
+| stalled disk | 0.18 s | full disk, deaf, failing sync | 0.80 s |
+| delay | 0.47 s | stutter | 1.52 s |
+| kill; old, empty or corrupt disk | 0.61 s | **30% loss** | **2.18 s** |
+
+An earlier run of two seeds showed 3.07 s for `restart`. Both its clusters slowed at the same moment, before the fault began, so
+that was the machine.
+
+Loss misses the target of 2 s. A lossy leader keeps its lease, and each lost write costs a seal, a pull and an answer, with retries
+that back off. Sorted outages of `tutti chaos --each --faults loss --seeds 8`, on trial builds that were not committed:
+
+| Retries | Shortest | Median | Longest |
+|---|---|---|---|
+| as they are | 1.26 s | 1.62 s | 2.80 s |
+| seals back off two tries later | 1.28 s | 1.71 s | 2.12 s |
+| three quick retries of a pull that writes are waiting for | 0.84 s | 1.50 s | 2.34 s |
+| both | 0.80 s | 1.18 s | 2.29 s |
+| later back-off, and every pull retried after a quarter of a lease | 0.57 s | 0.62 s | 0.76 s |
+
+The last meets the target, but would ask for a large part again while it is still on its way, just when a network is slow. That
+cost was not measured, and TCP does not lose frames this way, so the retries stay as they are.

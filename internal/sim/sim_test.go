@@ -41,7 +41,7 @@ var rare = []string{
 func TestSeeds(t *testing.T) {
 	count := cmp.Or(*seedCount, fixedSlice)
 	if testing.Short() {
-		count /= 20
+		count /= 50
 	}
 	// Runs are small and short-lived, so memory is better spent than collected.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))

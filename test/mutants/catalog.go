@@ -112,7 +112,7 @@ var catalog = []mutant{
 
 	// The root and gossip.
 	{"gossip-skips-a-gap", "a node takes on a delta's revision although it missed the one before",
-		[]edit{{"meta", "if d.From <= s.Revision", "if true"}}},
+		[]edit{{"meta", "if d.From <= s.Revision", "if true"}, {"gossip", "if d.From <= g.merged.Revision", "if true"}}},
 	{"gossip-reverts", "an older record of an ensemble replaces a newer one",
 		[]edit{{"meta", "old := s.Ensemble(rec.ID) return old == nil || rec.Revision > old.Revision", "old := s.Ensemble(rec.ID); return old == nil || rec.Revision != old.Revision"}}},
 	{"publish-uncommitted", "the root gossips a decision before it is committed",

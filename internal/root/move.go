@@ -126,6 +126,8 @@ func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
 	before := m.room
 	pace := min(slowestPace, max(planTime/time.Duration(remaining), sweepTime/time.Duration(m.Cluster.Ensembles)))
 	steps := int(min(paceTick+r.now.Sub(r.pacedUntil), longestTick) / pace)
+	// Ensembles with the same members move together, so that their steps share packets and syncs.
+	slices.SortStableFunc(routine, func(a, b *meta.Ensemble) int { return cmp.Compare(copyset(a), copyset(b)) })
 	for _, e := range routine {
 		if m.room > max(0, before-steps) {
 			m.begin(e)
@@ -135,6 +137,14 @@ func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
 		r.pacedUntil = r.now.Add(paceTick)
 	}
 	return false
+}
+
+// copyset is the same for ensembles with the same members, in any order.
+func copyset(e *meta.Ensemble) (sum quorum.NodeID) {
+	for _, id := range e.View.Old {
+		sum += id
+	}
+	return sum
 }
 
 func newMover(s *meta.State) *mover {

@@ -108,6 +108,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
 	}
+	limitHeapGrowth()
 	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)

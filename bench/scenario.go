@@ -39,7 +39,7 @@ var scenarios = []scenario{
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},
 	{"expiry", "latency while 900,000 held seats expire within 10 s", tuttiAlone, expiry},
-	{"large", "memory and latency with 10M keys of 100 bytes", tuttiAlone, large},
+	{"large", "memory, latency and a restart with 10M keys of 100 bytes", tuttiAlone, large},
 	{"churn", "30 minutes at half of Brightgate's peak", tuttiAlone,
 		single(func(t *trial) onsale.Config { return t.open(780_000, 30*time.Minute) })},
 }
@@ -167,5 +167,17 @@ func large(ctx context.Context, t *trial) error {
 			return err
 		}
 	}
-	return nil
+	if t.cluster.restart == nil {
+		return nil
+	}
+	// The sale goes on meanwhile, so that there is something to catch up on.
+	sold := make(chan error)
+	go func() {
+		_, err := onsale.Run(ctx, probe)
+		sold <- err
+	}()
+	began := time.Now()
+	err := t.cluster.restart(ctx)
+	fmt.Printf("large, %s, run %d: a killed node restarted and caught up in %.1f s\n", t.system, t.run, time.Since(began).Seconds())
+	return errors.Join(err, <-sold)
 }

@@ -10,11 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/onsale"
 )
 
-var systemNames = []string{"tutti", "tutti-rueidis", "baseline", "etcd", "redis", "floor"}
+var systemNames = []string{"tutti", "tutti-rueidis", "tutti-tls", "baseline", "etcd", "redis", "floor"}
 
 // connector opens a store for one worker.
 type connector = func(context.Context) (onsale.Store, error)
@@ -22,6 +23,8 @@ type connector = func(context.Context) (onsale.Store, error)
 // cluster is a system that is running.
 type cluster struct {
 	pids []int
+	// restart, for Tutti, kills a node, starts it again and waits until it has caught up.
+	restart func(context.Context) error
 	// connect pipelines its requests, unless given a number of connections to spread them over.
 	connect func(connections int) connector
 }
@@ -60,11 +63,13 @@ func (t *trial) hold(ctx context.Context, s scenario) (err error) {
 	defer cancel()
 	switch t.system {
 	case "tutti":
-		err = t.startTutti(starting, t.tutti, goClient)
+		err = t.startTutti(starting, t.tutti, "", goClient(auth.Client{}))
+	case "tutti-tls":
+		err = t.startSecureTutti(starting)
 	case "tutti-rueidis":
-		err = t.startTutti(starting, t.tutti, stockClient)
+		err = t.startTutti(starting, t.tutti, "", stockClient)
 	case "baseline":
-		err = t.startTutti(starting, t.baseline, goClient)
+		err = t.startTutti(starting, t.baseline, "", goClient(auth.Client{}))
 	case "etcd":
 		err = t.startEtcd(starting)
 	case "redis":

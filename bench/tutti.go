@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/redis/rueidis"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/onsale"
 )
@@ -34,12 +36,12 @@ func buildTutti(ctx context.Context, dir string) (string, error) {
 }
 
 // startTutti runs five nodes with 4,096 ensembles, at default settings.
-func (t *trial) startTutti(ctx context.Context, binary string, connect func(addrs []string, connections int) connector) error {
+func (t *trial) startTutti(ctx context.Context, binary, credentials string, connect func(addrs []string, connections int) connector) error {
 	if binary == "" {
 		return errors.New("-baseline must name a binary")
 	}
 	c, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: binary, Dir: t.data, Nodes: 5, Ensembles: 4096, Port: t.ports.First,
+		Binary: binary, Dir: t.data, Nodes: 5, Ensembles: 4096, Port: t.ports.First, Credentials: credentials,
 		Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error { return t.serverCPUs.pin(cmd) },
 	})
 	if err != nil {
@@ -50,11 +52,35 @@ func (t *trial) startTutti(ctx context.Context, binary string, connect func(addr
 		t.cluster.pids = append(t.cluster.pids, n.PID())
 	}
 	t.cluster.connect = func(connections int) connector { return connect(c.Addrs(), connections) }
+	t.cluster.restart = func(ctx context.Context) error {
+		n := c.Nodes()[0]
+		n.Kill()
+		if err := n.Start(ctx); err != nil {
+			return err
+		}
+		t.cluster.pids[0] = n.PID()
+		return c.WaitHealthy(ctx)
+	}
 	return c.WaitHealthy(ctx)
 }
 
-func goClient(addrs []string, connections int) connector {
-	return onsale.Tutti(client.Options{Addrs: addrs, Connections: connections})
+// startSecureTutti uses TLS between all parties, and passwords.
+func (t *trial) startSecureTutti(ctx context.Context) error {
+	dir := filepath.Join(t.data, "credentials")
+	if err := auth.Generate(dir, []string{"127.0.0.1"}, time.Hour); err != nil {
+		return err
+	}
+	credentials, err := auth.LoadClient(auth.ClientFiles(dir, auth.Write))
+	if err != nil {
+		return err
+	}
+	return t.startTutti(ctx, t.tutti, dir, goClient(credentials))
+}
+
+func goClient(credentials auth.Client) func([]string, int) connector {
+	return func(addrs []string, connections int) connector {
+		return onsale.Tutti(client.Options{Addrs: addrs, Connections: connections, TLS: credentials.TLS, Password: credentials.Password})
+	}
 }
 
 func stockClient(addrs []string, connections int) connector {

@@ -68,10 +68,9 @@ func (s *cpuSet) pinSelf() error {
 	return nil
 }
 
-// pin makes a command run on the cores, and lets a Go program use all of them.
+// pin makes a command run on the cores.
 func (s *cpuSet) pin(cmd *exec.Cmd) (err error) {
 	cmd.Args = append([]string{"taskset", "-c", s.String(), cmd.Path}, cmd.Args[1:]...)
-	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", len(*s)))
 	cmd.Path, err = exec.LookPath("taskset")
 	return err
 }

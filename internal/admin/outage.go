@@ -52,11 +52,15 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	}
 	unheard = only(answering, unheard.Has)
 	kept := only(e.View.Old, func(m quorum.NodeID) bool { return !gone.Has(m) })
+	lostIncoming := only(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil })
 	switch {
 	case e.View.Founding():
 		return Creating, silent
 	case 2*len(kept) <= len(e.View.Old):
 		return DataLost, only(gone, e.View.Old.Has)
+	case e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New):
+		// Any other ensemble's change would be aborted, but the root cannot abort its own.
+		return DataLost, lostIncoming
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent
 	case len(silent) > 0 && !majorityOfEach(e.View, proven):

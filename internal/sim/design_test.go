@@ -369,3 +369,19 @@ func TestTargetThatOnlyDropsPeersIsGivenUp(t *testing.T) {
 		})
 	})
 }
+
+func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
+	tell(t, calm(1, 3), func(s *story) {
+		s.settle()
+		only, joiner := s.nodes[0], s.newNode("joiner")
+		w := s.write(only, 0)
+		s.command(root.Join(*joiner.record()), func(error) {})
+		joiner.lost, joiner.gone = true, true
+		s.pass(s.leases(10))
+		s.require(s.leader(quorum.Root) == nil, "the story needs a root that is stuck")
+		only.step(func() { only.core.MarkLost(joiner.id, func() {}) })
+		s.refoundRoot()
+		s.recoverAndAudit()
+		s.require(s.call(only, 0, get, 0).seen[0] > w.version, "the keys are gone")
+	})
+}

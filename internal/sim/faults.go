@@ -127,6 +127,10 @@ func (n *node) giveUp() bool {
 	if n.lost || 2*(len(unremoved)+1) >= w.peers || len(w.nodes) > maxNodes/2 {
 		return false
 	}
+	// A root of one or two peers grows through lists that tolerate no loss, and may pick this node.
+	if len(w.latest.Ensemble(quorum.Root).View.Members()) < 3 {
+		return false
+	}
 	n.lost = true
 	n.lost = w.tolerable()
 	return n.lost

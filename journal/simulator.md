@@ -1,0 +1,52 @@
+# The simulator
+
+**Problem.** The protocol's model leaves out the root, gossip, deletes, repair in parts, timeouts and duelling candidates, and it
+is not the code that runs. Real processes reach few of the orders in which things can go wrong, and never the same one twice.
+
+**What runs.** Whole `core.Core`s, through the bytes that they would write and send, rather than single peers against a mock root.
+That costs heartbeats, but most of what was found lay between the ensembles, the root and gossip ([bugs.md](bugs.md)).
+
+**Checking histories without a search.** Every write also sets a key of its own that nothing removes. The last read then gives the
+writes that took effect and their order, and linearizability is one pass that cannot run out of time. Porcupine was not tried here;
+it checks the real processes, so the two checks share no code. The price is that a simulated ensemble is never empty again.
+
+**Checking from the inside.** "Could any quorum elect a state that lacks a committed write?" fails at the step that goes wrong, without
+waiting for that election to happen. It is the first check to fail for most of the deliberate bugs in elections, proving and views.
+
+## Seeds are not enough
+
+Of the 51 deliberate bugs, the fixed 1,500 seeds alone catch 40 (`go run ./test/mutants -tests TestSeeds`); with the scripts, all 51.
+The 11 that seeds miss: both halves of F1, F2, F3, F7, proving on an old round, the wait after a start, a repair applied in place,
+an election by empty disks, a deaf leader, and a state from before a refounding. Several need a deposed leader that is still
+listening, and leases make that rare: it steps down within half a period. The one bug that lost acknowledged writes was found by
+reading the code, and some hundreds of thousands of seeds passed with it in place. So a clean run of seeds says little about those
+rules; their scripts do.
+
+## Figures
+
+`go test ./internal/sim -run Seeds -v -timeout 0 -from N -seeds M`, on a busy 32-core machine:
+
+| Code | Seeds | Failed | Time |
+|---|---|---|---|
+| first run | 1,000 | 115, nearly all the simulator's own mistakes | 2.3 s on 12 cores |
+| after five fixes | 150,000 from 100,000 | 8: 6 plans that only dropped peers, 2 the simulator's | 290 s on 9 cores |
+| after seven | 100,000 from 300,000 | 1: a wrong leader in the metadata | 206 s on 8 cores |
+| after all of them, at ebf73a1 | 400,000 from 1,000,000 | 1: a root of one peer grew onto a lost node | 892 s on 9 cores |
+
+That is about 9,000 events and 20 ms a seed. `go test ./internal/sim` takes 18 s on two cores. With `-coverpkg`, it covers
+98.7% of the statements of `ensemble`, 100% of `quorum`, 96.8% of `lease`, 96.1% of `core`, 91.4% of `gossip` and 88.0% of `root`.
+
+## What the simulator itself got wrong
+
+- It wanted every acknowledged mark to be on a disk at some sync. A peer may take a write and be retired within one batch, and still
+  acknowledge it afterwards; that is the same as a late acknowledgement. It now counts the marks that a batch passed through.
+- It counted removed nodes talking among themselves as a cluster that never goes quiet, told `recover --lost` to removed nodes,
+  and audited while a disk was still full or a request that its client had given up on was still parked.
+- Its operator refounded the root before the survivors had heard which nodes were lost. The new root, of one or two peers, then began
+  a move onto a dead node and could not abort it. The hazard is real: name the lost nodes first. The simulator now does.
+- It let a joining node start only from a member that had its record. If the root's leader adds that node to a view and is then lost
+  before the record has spread, and a majority restarts, the root waits for a node that cannot start. The simulator's joiners now
+  start from any member's metadata; a real one in that position has to be given up with `recover --lost`.
+- It kept lost disks to a minority of the lists so far, and forgot the lists to come. A root of one peer grows through a list of two,
+  which tolerates no loss. That hazard is real too, and [bugs.md](bugs.md) has the way out; seeds now lose no node while the root has
+  fewer than three peers, and a script covers the case.

@@ -1,0 +1,95 @@
+# An independent audit
+
+An audit by somebody who wrote none of the code. It listed the promises ([docs/guarantees.md](../docs/guarantees.md)), and tested
+the binary as a black box, with a recorder and a checker that share nothing with this repository but `client/`. That harness is not
+kept here. **It found no acknowledged write lost, no stale read, no timeout undone and no view that went backwards.** It did find
+the three gaps below.
+
+## Method
+
+Each node ran in a network namespace of its own, on one bridge, with a real disk.
+
+- **Hot keys.** 24 groups of three, hit in bursts through raw connections and the Go client, also at deposed leaders. Every command
+  of the interface that names keys, with expiries from 5 ms, and random transactions with and without `WATCH`. Porcupine checked
+  values, versions, timers and the replies of `TTL`. A timed-out write had to apply before its client was told, or never.
+- **A ledger** of pairs of keys, each written once and read back at the end, and again from a restore of the last backup.
+- **Views,** polled on every node, and **minorities,** which had to acknowledge nothing and be silent after one lease.
+- **Faults.** Kills of two, three and all; crash loops; freezes; rolling restarts; two-way, one-way and flapping partitions; loss of
+  packets, and of large packets only; cuts between clients and nodes; slow and failing syncs (strace); old, empty and damaged disks,
+  also with the only up-to-date peer hidden; `recover --lost` of dead and of living nodes; `remove`. Drains, rebalances and backups ran
+  during them.
+
+The checker rejects 14 hand-written bad histories at every start. With three old disks of five, which is beyond the tolerance, it
+rejected all 24 groups, in both of two runs.
+
+## Runs
+
+| Commit | Nodes, ensembles | Episodes | Answers on hot keys | Unknown | Ledger writes | Result |
+|---|---|---|---|---|---|---|
+| 40fdb05 | 5, 32 | 37 | 110,973 | 2,555 | 16,801 | 23 groups pass; **one undecided** after 20 s, and not kept |
+| 40fdb05 | 7, 32 | 35 | 143,317 | 2,009 | 20,503 | pass |
+| 312ca38 | 8, 64 | 50 | 210,366 | 2,357 | 31,887 | pass |
+| 312ca38 | 5, 32; mostly disks | 30 | 144,180 | 777 | 24,097 | pass |
+| 312ca38 | 9, 48; healing after 1 s | 41 | 209,749 | 2,088 | 30,117 | pass |
+| be0178b | 5, 32 | 65 | 201,007 | 5,101 | 32,822 | pass, after (1) |
+| be0178b | 7, 4,096 | 4 | 117,632 | 612 | 20,119 | histories pass; (2) |
+| be0178b | 7, 4,096 | 5 | 298,337 | 820 | 51,595 | pass, after (1); (2) |
+| ae59d6f | 5, 32 | 65 | 209,413 | 5,142 | 32,739 | pass |
+| ae59d6f | 7, 32; healing after 2 s | 59 | 230,777 | 3,305 | 33,546 | pass |
+| ae59d6f | 5, 32; every disk wiped in turn, without waiting | 12 | 46,958 | 1,014 | 7,322 | pass |
+| ae59d6f | the same, another seed | 2 | | | | no verdict: the wipes outran the repairs, the cluster stopped, and the harness hung |
+
+In all, 403 episodes with a verdict, 1.92 million answers, 152,409 polls of views, 88 backups and 11 restores. Another 13 backups
+failed at once, because they began as every node was killed.
+
+1. The audit's own model was wrong. It rejected a transaction that set a key with a `PXAT` already past and then read it as absent.
+   Redis does the same. The model was corrected, and the two saved histories pass.
+2. The audit's limits of 45 s for health and 60 s for `remove` ran out. It had itself set `--max-moves 2`, with thousands of
+   moves to make. In the second run it watched the queue, which fell steadily to nothing.
+
+Direct measurements, at 312ca38:
+
+- With 200 ms added to the syncs of three nodes of five, the fastest of 24 writes took 202 ms. With two followers slowed, 0.9 ms.
+- Of 200 holds of 20 ms on a quiet cluster, none ended early or late.
+- `TIMEOUT` took 0.5 s at a leader that was cut off, and 1.2 s with stalled followers. In the runs, 20 of 1,868 took over 1.5 s as
+  the client saw it. Those runs froze nodes and dropped clients' packets; the 20 were not traced one by one.
+
+Not tested: wrong or drifting clocks, power cuts that drop unsynced data, TLS and roles, full nodes, and more than nine nodes.
+
+## Found
+
+**ioredis 6.2 can sell a seat twice with `WATCH`.** With a `Redis.Cluster`, `watch('seat')` and `get('seat')`, which is null. Move
+the leader with `tutti prefer`. Let another client `SET seat bob NX`, which succeeds. Then `multi().set('seat', 'ann').exec()`
+succeeds too. Without the change of leader it returns null. The client sends the transaction to the new leader without its watch,
+and that node cannot know. The documents now warn of it.
+
+**Keys whose hashes collide stop a repair for good** (not fixed). On five nodes, kill two followers. Write 70 values of 1 MiB to keys
+`{t}N` for which `xxh3.HashString(key)>>48 == 0`. Start the two again: 45 s later they have not caught up. Kill the leader, and the
+ensemble answers `CLUSTERDOWN` with four of five nodes up. The keys are one bucket at the finest depth, and a bucket goes in one
+message, which `transport.MaxPayload` limits to 64 MiB. With 40 such keys, or 150 ordinary ones, the repair takes seconds. A cure is to
+refuse a write that grows a bucket too far, or to send buckets in pieces.
+
+**A timer gains 600 ms at each change of leader** (not fixed), if `INCR` or `KEEPTTL` rewrites its key in between (`Txn.KeptExpiry`).
+After `SET n 0 PX 20000` and 30 restarts of its leader, each followed by `INCR n`, the key lived 38.0 s. Each change stays within
+the promised second, but the sum does not. Holds made with `CAS.SET` are not affected.
+
+Also, docs/testing.md said that the workload sends every command. It does not; guarantees.md lists the rest.
+
+## Changes to fault tests
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `loseTooMany` waits a lease (856998e) | Yes: a read within the lease is correct. | **Not quite.** It sleeps a lease after the restarts and the status, not after the kill: 437 to 593 ms unwatched, where 350 would do. With `time.Sleep(time.Until(killed.Add(lease)))` it passed 6 of 6. |
+| Scenarios wait for a first hold | The earlier form was never committed. | Yes: it removes no check, and makes sure that there is a sale. |
+| A slower link for the interrupted copy (de9777a) | Yes: it could fail before making its fault. | Yes: the same checks, and it still fails if the copy ends first. |
+| Generations in seconds (7627d07, 0f8e7ad, 413f1e7) | No, but the design that it tested is gone. | The root's model went from "one more" to "more", which is all that safety needs. `operate_test` is stricter, and the simulator only got an argument. The decoder **lost its case** of a generation out of range: nothing tests one of 2^32, nor that `AcceptLoss` refuses one that is not newer. |
+| The store's tests (1879905) | No: the store changed under it. | Stricter: the same crash points, and checkpoints too. Every file is still damaged. |
+| Eight more moves with zones (7720a02) | Yes. Of 16,780 random rebalances with zones, 3 exceeded 1.2 times the test's bound. A min-cost flow showed that each was optimal. | **No.** Each of the 3 needed one more move, not eight. An allowance of one or two would pass them all. |
+| `checkBoot` in the simulator (9541808) | Yes: a refounding also drops keys. | **No.** It now excuses any peer that boots with a newer view and no mark, whether or not that view retires it or refounds. |
+| The fleet's replacement may take 25 s, not 10 (de9777a) | No: moves were slowed on purpose. | Looser, in a limit on speed only. |
+| A retiring leader's test, deleted (eab5da6) | It went with the code that it tested. | No safety check was lost. |
+| The client's clock (dd2b97b) | No: the allowance for drift grew. | Yes: it fails if the allowance is cut from a tenth to a twelfth. |
+| Damaged disks in `tutti chaos` (9405eb2) | By its diff, yes: damage could outlive its episode and add to the next one's. | As strict within an episode. Damage that lies unnoticed for longer is no longer tried. |
+| Pipelines in the checker (16a82de) | It could run out of time. | Stricter: it adds a constraint. |
+
+Ten of the deliberate bugs in `test/mutants` were run, on durability, quorums, leases and expiry. All ten were caught.

@@ -193,3 +193,29 @@ func TestChangesThatFailNoCall(t *testing.T) {
 		})
 	}
 }
+
+// The other nodes' maps do not change again, so the client must ask for ones that it has seen.
+func TestLeavesACutOffNodeThatClaimedToLead(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.elect(1, 2, 1, 2)
+		c := f.dial(Options{})
+		cutOff := f.nodes[0]
+		cutOff.on("CAS.GET", func() string { return "-CLUSTERDOWN too few peers" })
+		// Every map is seen, and last of all the old leader's, while the route is in doubt.
+		for _, i := range []int{1, 2, 0} {
+			n := c.node(f.nodes[i].addr)
+			c.poller.mu.Lock()
+			c.poller.doubted[0] = true
+			question := c.poller.askMap(n, true)
+			c.poller.mu.Unlock()
+			c.Start(question)
+			time.Sleep(time.Second)
+		}
+		if leader := c.Leader("seat"); leader != cutOff.addr {
+			t.Fatalf("the route is to %s", leader)
+		}
+		if _, err := c.Get(t.Context(), "seat"); err != nil {
+			t.Error(err)
+		}
+	})
+}

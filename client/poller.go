@@ -70,10 +70,14 @@ func (p *poller) redirected(slot int, to *node) {
 func (p *poller) stalled(slot int, suspect *node, since time.Duration) {
 	p.search(slot, suspect)
 	if since > patience {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.doubted[p.client.routes.Load().ensemble(slot)] = true
+		p.doubt(slot)
 	}
+}
+
+func (p *poller) doubt(slot int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.doubted[p.client.routes.Load().ensemble(slot)] = true
 }
 
 func (p *poller) search(slot int, suspect *node) {

@@ -186,7 +186,10 @@ func (b *batch) answer(call *Call, from *node, reply []byte) {
 		if call.write && b.now-call.sent >= call.window(&c.options)/2 {
 			call.late++
 		}
-		c.poller.search(call.slot, from)
+		if c.poller.search(call.slot, from); code == "CLUSTERDOWN" {
+			// A cut-off node's old claim may have displaced a newer route, from a map already seen.
+			c.poller.doubt(call.slot)
+		}
 		c.sweeper.pause(call, b.now)
 	default:
 		call.finish(failure(ErrNotApplied, refusal))

@@ -18,3 +18,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The metadata named a wrong leader for ever** (simulator, 1 seed of 100,000). A late report from an abandoned founding view had the higher epoch. A leader that sees a higher one recorded now stands again. `sim.TestLeaderOfAnAbandonedFoundingIsSuperseded`.
 - **A panic in a peer hung the node instead of ending it** (a deliberate bug, under the simulator). A deferred call waited for the lock that the panicking peer held. `go run ./test/mutants -run unproven-commits` hangs without the fix.
 - **A root of one peer that grew onto a dead node had no way out** (simulator, 1 seed of 400,000). It cannot abort its own change without that node, which is a limit of the protocol; but the cluster's diagnosis looked only at the old list, so the root could not be refounded either. It now counts as lost, and refounding it loses no keys. `sim.TestRootThatGrowsOntoALostNodeCanBeRefounded` shows the refounding; the diagnosis has no test on real processes.
+- **The Go client stayed with a cut-off leader for as long as the cut lasted** (`tutti chaos --seed 134 --duration 3m`: 5.1 s of `CLUSTERDOWN` on one ensemble, while the new leader answered other connections). A route in doubt gives way to a node's own claim to lead, even an old one, and the maps that knew better had been seen already, so they were not sent again. That cause was inferred from the history, then reproduced. `CLUSTERDOWN` now puts the route in doubt. `client.TestLeavesACutOffNodeThatClaimedToLead`.

@@ -34,8 +34,11 @@ other two are then out of reach. `amnesia` was added to arrange exactly that.
 
 ## What it found
 
-Two bugs in the system, both in [bugs.md](bugs.md): a double sale under two wrong clocks, in the first four seeds ever run, and a
-view shown before its members were known. Six more failures were the test's own:
+`tutti chaos --seed 100 --seeds 40 --parallel 10 --duration 3m` at be0178b: 2 h 7 min under load, 4,461 faults, 17.8 million recorded
+requests and 42 million in the on-sale. No answer was wrong. 39 seeds passed; seed 134 found the third bug below.
+
+Three bugs in the system, all in [bugs.md](bugs.md): a double sale under two wrong clocks, in the first four seeds ever run; a view
+shown before its members were known; and a client that stayed with a cut-off leader. Six more failures were the test's own:
 
 | Failure | Cause | Change |
 |---|---|---|

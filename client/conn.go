@@ -45,6 +45,7 @@ type conn struct {
 	clock   nodeClock
 	probed  instant // when the node last told the time
 	probing bool
+	limit   writeLimit
 	// The sweeper need not look at the calls before reviewAt, unless the routes change.
 	reviewAt instant
 	reviewed *routes
@@ -67,8 +68,10 @@ func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
 		return false, errClosed
 	case pending >= cn.client.options.MaxPending:
 		return false, errBusy
+	case call.lane() == laneWrite && cn.stalled == 0 && cn.limit.exceeded(pending):
+		return false, errBusy
 	case pending == 0:
-		cn.heard = now
+		cn.heard, cn.limit = now, writeLimit{}
 	}
 	cn.queue = append(cn.queue, call)
 	cn.reviewAt = min(cn.reviewAt, call.deadline)
@@ -324,6 +327,8 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 			}
 			cn.probed, cn.probing = now, false
 			cn.wake()
+		} else if call != nil && call.write {
+			cn.limit.answered(now, now-call.sent, instant(cn.client.options.StartWithin))
 		}
 	}
 	if cn.stalled != 0 {

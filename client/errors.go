@@ -40,7 +40,7 @@ func (o Outcome) Error() string {
 // Causes that an error may wrap beside its Outcome. Others are context.DeadlineExceeded,
 // context.Canceled, a ServerError and errors from the network.
 var (
-	ErrBusy   = errors.New("too many calls are waiting: slow down, or raise Options.MaxPending")
+	ErrBusy   = errors.New("too many calls are waiting for a node: slow down")
 	ErrClosed = errors.New("the client is closed")
 )
 

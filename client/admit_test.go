@@ -1,0 +1,25 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWritesAreLimitedOnlyWhileAnswersAreSlow(t *testing.T) {
+	const ms = instant(time.Millisecond)
+	var l writeLimit
+	answerFor := func(from, waited instant) {
+		for now := from; now < from+500*ms; now += ms / 10 { // 10,000 a second
+			l.answered(now, waited, 200*ms)
+		}
+	}
+	if answerFor(0, ms); l.exceeded(100_000) {
+		t.Error("a burst was refused although the node answers at once")
+	}
+	if answerFor(500*ms, 80*ms); l.exceeded(900) || !l.exceeded(1100) {
+		t.Errorf("the limit should be the 1,000 answers of 100 ms: %+v", l)
+	}
+	if answerFor(1000*ms, ms); l.exceeded(100_000) {
+		t.Error("the limit outlasts the overload")
+	}
+}

@@ -77,7 +77,7 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (p *Peer) basis(wall kv.Wall) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: &p.lead.erasures, Settled: p.lead.committed == p.Mark.Seq,
-Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
+		Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

@@ -44,6 +44,8 @@ const (
 // Request is an Op on its way through an ensemble.
 type Request struct {
 	Op Op
+	// Slot is the slot of its keys, by which a node finds their ensemble.
+	Slot int
 	// StartBy, unless zero, is the time on this node's clock after which Op must not write.
 	StartBy mono.Time
 	// Finish is called exactly once, perhaps before the submission returns, perhaps under

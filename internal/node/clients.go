@@ -14,16 +14,17 @@ func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 	return !n.restoring() && n.core.Read(n.owner(slot), tx, op)
 }
 
-// Submit starts a request. Any later Read or Submit of its keys takes effect after it. The
-// caller must call Flush before it waits.
-func (n *Node) Submit(slot int, req *kv.Request) {
-	if n.restoring() {
-		req.Finish(kv.Restoring, 0)
-		return
-	}
+// Submit starts requests, in order. Any later Read or Submit of their keys takes effect after them.
+func (n *Node) Submit(requests []*kv.Request) {
 	n.mu.Lock()
-	n.core.Submit(n.owner(slot), req)
-	n.unlockQuietly()
+	for _, req := range requests {
+		if n.restoring() {
+			req.Finish(kv.Restoring, 0)
+		} else {
+			n.core.Submit(n.owner(req.Slot), req)
+		}
+	}
+	n.unlock()
 }
 
 // Inspect shows f an ensemble's keys, if this node is serving it. f must not change them.

@@ -22,8 +22,7 @@ func (n *Node) holdWhileSyncing(batchBytes int) {
 	}
 }
 
-// Flush sends what has been submitted, so that a run of requests shares its packets.
-func (n *Node) Flush() {
+func (n *Node) flush() {
 	if until := mono.Time(n.holdUntil.Load()); until == 0 || n.clock.Now() >= until {
 		n.transport.Flush()
 	}

@@ -14,7 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-"sync/atomic"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/core"
@@ -77,7 +77,7 @@ type Node struct {
 	timer *time.Timer
 	armed mono.Time // when the timer fires
 
-	// holdUntil is a mono.Time before which Flush leaves its work to the end of the sync.
+	// holdUntil is a mono.Time before which flush leaves its work to the end of the sync.
 	holdUntil atomic.Int64
 
 	sync    chan struct{}
@@ -175,10 +175,10 @@ func (n *Node) Close() error {
 // unlock ends a step of the core, and starts whatever it asked for.
 func (n *Node) unlock() {
 	n.unlockQuietly()
-	n.Flush()
+	n.flush()
 }
 
-// unlockQuietly is unlock for a caller that will call Flush soon.
+// unlockQuietly is unlock for a caller that flushes by itself.
 func (n *Node) unlockQuietly() {
 	if due := n.core.Due(); due < n.armed {
 		n.armed = due
@@ -195,6 +195,9 @@ func (n *Node) unlockQuietly() {
 }
 
 func (n *Node) receive(from quorum.NodeID, payload []byte) {
+	if len(payload) >= busyBatchBytes {
+		n.core.Warm(payload)
+	}
 	n.mu.Lock()
 	err := n.core.Receive(from, payload)
 	n.unlock()

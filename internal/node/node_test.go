@@ -66,8 +66,7 @@ func (f *fleet) do(slot int, op opFunc) {
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		for _, n := range f.nodes {
 			outcome := make(chan kv.Outcome, 1)
-			n.Submit(slot, &kv.Request{Op: op, Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome <- o }})
-			n.Flush()
+			n.Submit([]*kv.Request{{Op: op, Slot: slot, Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome <- o }}})
 			if <-outcome == kv.Done {
 				return
 			}

@@ -73,7 +73,7 @@ func (n *fakeNode) giveAway(ensemble int) {
 
 func (n *fakeNode) stall(stalled bool) {
 	n.with(func() { n.stalled = stalled })
-	n.Flush()
+	n.flush()
 }
 
 func (n *fakeNode) pending() (count int) {
@@ -107,12 +107,15 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 	return len(tx.Changes()) == 0
 }
 
-func (n *fakeNode) Submit(at int, req *kv.Request) {
-	n.with(func() { n.waiting = append(n.waiting, fakeRequest{at, req}) })
+func (n *fakeNode) Submit(requests []*kv.Request) {
+	for _, req := range requests {
+		n.with(func() { n.waiting = append(n.waiting, fakeRequest{req.Slot, req}) })
+	}
+	n.flush()
 }
 
-// Flush finishes the requests last first, to show that replies keep their order regardless.
-func (n *fakeNode) Flush() {
+// flush finishes the requests last first, to show that replies keep their order regardless.
+func (n *fakeNode) flush() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.flushes++; n.stalled {

@@ -50,10 +50,11 @@ type conn struct {
 	progressed bool // a request was completed since the read deadline was set
 
 	// The batch in hand.
-	out       *wire.Output
-	arrived   time.Time
-	answered  [Kinds]int
-	unflushed bool
+	out      *wire.Output
+	arrived  time.Time
+	answered [Kinds]int
+	// unsent is the requests that the backend has not been given yet.
+	unsent []*kv.Request
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call
@@ -233,10 +234,7 @@ func (c *conn) beginBatch() {
 // endBatch sets the submitted requests going and sends the replies that are ready. It blocks
 // while the client has too much waiting, which is how a client is slowed down.
 func (c *conn) endBatch() {
-	if c.unflushed {
-		c.unflushed = false
-		c.server.Backend.Flush()
-	}
+	c.submitUnsent()
 	took := time.Since(c.arrived)
 	for kind, n := range c.answered {
 		if n > 0 {

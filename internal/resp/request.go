@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,10 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 	if slot == command.NoSlot {
 		return true, body.Exec(nil, c.out)
 	}
+	// It must not overtake a request for the same keys.
+	if slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot }) {
+		return false, nil
+	}
 	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark()}
 	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
 		c.out.Rewind(c.op.start)
@@ -68,15 +73,26 @@ func (c *conn) runCall(slot int) *wire.Error {
 	return err
 }
 
-// submit hands s to the backend, and keeps its place among the replies.
+// submit lines s up for the backend, and keeps its place among the replies.
 func (c *conn) submit(slot int, s *submitted) {
-	s.conn, s.slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
+	s.conn, s.Slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
 	s.cost += submittedBytes
 	room := c.replies.enqueue(c.out, s)
-	c.queued, c.unflushed = true, true
-	c.server.Backend.Submit(slot, &s.Request)
+	c.queued, c.unsent = true, append(c.unsent, &s.Request)
 	if !room {
 		c.breakBatch()
+	} else if len(c.unsent) == submitBatch {
+		c.submitUnsent()
+	}
+}
+
+// submitBatch is how many requests may share one turn at the node's lock.
+const submitBatch = 64
+
+func (c *conn) submitUnsent() {
+	if len(c.unsent) > 0 {
+		c.server.Backend.Submit(c.unsent)
+		c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
 	}
 }
 
@@ -84,7 +100,6 @@ func (c *conn) submit(slot int, s *submitted) {
 type submitted struct {
 	kv.Request
 	conn      *conn
-	slot      int
 	arrived   time.Time
 	op        operation
 	call      command.Call
@@ -124,7 +139,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	switch s.outcome {
 	case kv.Done:
 	case kv.Moved:
-		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.slot, s.leader)
+		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:

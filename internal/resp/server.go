@@ -33,10 +33,8 @@ type Backend interface {
 	// Read runs op at once, and reports whether it changed nothing and its result is final.
 	// Otherwise nothing has happened, and op must be submitted.
 	Read(slot int, tx *kv.Txn, op kv.Op) bool
-	// Submit starts a request. A later Read or Submit of the same keys takes effect after it.
-	Submit(slot int, req *kv.Request)
-	// Flush must follow a run of Submits, before anything waits for them.
-	Flush()
+	// Submit starts requests, in order. A later Read or Submit of the same keys takes effect after them.
+	Submit(requests []*kv.Request)
 	// Inspect shows f an ensemble's keys, if this node leads it and has a lease.
 	Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool
 }

@@ -22,10 +22,17 @@ type Basis struct {
 // clocks differ by less, so a hold never ends early.
 const Grace Wall = 600_000
 
+// carried is the lowest bit of an expiry. It is set when a rewrite keeps an expiry that another
+// clock stamped, which the new version no longer shows. So a key gets Grace once, however many
+// leaders rewrite it.
+const carried Wall = 1
+
+func (b *Basis) foreign(e Entry) bool { return e.Version <= b.Inherited || e.Expiry&carried != 0 }
+
 // Ended reports whether e has expired. Now must be set.
 func (b *Basis) Ended(e Entry) bool {
-	if e.Version <= b.Inherited {
-		return e.Expiry != 0 && b.Now-Grace >= e.Expiry
+	if b.foreign(e) {
+		return e.Expiry != 0 && b.Now-Grace >= e.Expiry&^carried
 	}
 	return e.Expiry != 0 && b.Now >= e.Expiry
 }
@@ -91,18 +98,18 @@ func (tx *Txn) Stamp(key []byte) Seq {
 	return absent | *tx.basis.Erasures.Of(key)
 }
 
-// Set writes a key. The slices must stay unchanged until the request finishes.
+// Set writes a key. The slices must stay unchanged until the request finishes. The expiry is
+// rounded up to an even microsecond.
 func (tx *Txn) Set(key, value []byte, expiry Wall) {
-	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry})
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry + expiry&carried})
 }
 
-// KeptExpiry returns the expiry with which to rewrite e so that it ends no sooner. The new
-// version will look stamped by this clock, so any grace that e had goes into the expiry.
-func (tx *Txn) KeptExpiry(e Entry) Wall {
-	if e.Expiry != 0 && e.Version <= tx.basis.Inherited {
-		return e.Expiry + Grace
+// Replace is Set with the timer of old, which is what Get returned for the key.
+func (tx *Txn) Replace(key, value []byte, old Entry) {
+	if old.Expiry != 0 && tx.basis.foreign(old) {
+		old.Expiry |= carried
 	}
-	return e.Expiry
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: old.Expiry})
 }
 
 // Delete removes a key, and reports whether it was there.

@@ -139,6 +139,24 @@ var scripts = map[string]string{
 		wait 1ms
 		GET a => _
 		GET b => _`,
+	"grace is given once": `
+		SET a 1 PX 100 => +OK
+		SET b 1 PX 100 => +OK
+		failover
+		INCR a => :2
+		SET b 2 KEEPTTL => +OK
+		failover
+		INCR a => :3
+		SET b 3 KEEPTTL => +OK
+		INCR a => :4
+		PTTL a => :100
+		wait 699ms
+		GET a => 4
+		PEXPIRE b 10 => :1
+		wait 1ms
+		GET a => _
+		wait 9ms
+		GET b => _`,
 	"counters": `
 		INCRBY a 9223372036854775807 => :9223372036854775807
 		INCR a => ERR increment or decrement would overflow

@@ -109,7 +109,7 @@ func (o *options) store(tx *kv.Txn, name []byte, pairs Args) (stored bool, err *
 	for i := 0; i < len(pairs); i += 2 {
 		if o.lifetime == asBefore {
 			old, _ := tx.Get(pairs[i])
-			tx.Set(pairs[i], pairs[i+1], tx.KeptExpiry(old))
+			tx.Replace(pairs[i], pairs[i+1], old)
 		} else {
 			put(tx, pairs[i], pairs[i+1], expiry)
 		}
@@ -220,7 +220,7 @@ func count(sign int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 		if (n+step < n) != (step < 0) {
 			return errOverflow
 		}
-		tx.Set(args[1], strconv.AppendInt(nil, n+step, 10), tx.KeptExpiry(old))
+		tx.Replace(args[1], strconv.AppendInt(nil, n+step, 10), old)
 		out.Int(n + step)
 		return nil
 	}

@@ -24,6 +24,9 @@ const (
 	maxPartBytes = 16 << 20
 	// pullBytes is what a pull costs the throttle at the least.
 	pullBytes = 4 << 10
+	// depthSlack is how much coarser than its source a repair may be before it starts again. So a
+	// part holds at most maxPartBytes and one bucket of kv.MaxBucketBytes << depthSlack.
+	depthSlack kv.Depth = 2
 )
 
 type repair struct {
@@ -68,6 +71,11 @@ func (p *Peer) partFor(have *Have) Part {
 			part.Left++
 		default:
 			entries := slices.SortedFunc(p.Keys.Bucket(have.Depth, i), byKey)
+			if finer := have.Depth + depthSlack + 1; finer <= kv.MaxDepth && sizeOf(entries) > kv.MaxBucketBytes {
+				// The bucket might not fit in a message, so make the receiver start again.
+				p.Keys.Deepen(finer)
+				return p.describe()
+			}
 			part.Buckets = append(part.Buckets, Bucket{i, entries})
 			room -= sizeOf(entries)
 		}
@@ -108,7 +116,7 @@ func (p *Peer) catchUp(source quorum.NodeID, m *Message) bool {
 func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repair {
 	r := p.repair
 	// A repair keeps its depth while the source grows a little, so as not to start again.
-	if r == nil || r.want.Depth > m.Part.Depth || r.want.Depth+2 < m.Part.Depth {
+	if r == nil || r.want.Depth > m.Part.Depth || r.want.Depth+depthSlack < m.Part.Depth {
 		r = &repair{staged: map[int]stagedBucket{}, limit: partBytes, want: Part{Depth: m.Part.Depth}}
 		p.repair = r
 	}

@@ -134,6 +134,8 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.Late
 	case sizeOf(changes) > kv.MaxWriteBytes:
 		return kv.TooLarge
+	case p.crowds(changes):
+		return kv.Crowded
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
 		return kv.Overloaded
 	case env.AnyFull && p.grows(changes) &&
@@ -146,18 +148,48 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 func (p *Peer) grows(changes []kv.Entry) bool {
 	growth := 0
 	for _, change := range changes {
-		if old, ok := p.Keys.Get(change.Key); ok {
-			growth -= size(old)
-		}
-		if !change.Deletes() {
-			growth += size(change)
-		}
+		growth += p.growth(change)
 	}
 	return growth > 0
 }
 
+func (p *Peer) growth(change kv.Entry) (n int) {
+	if old, ok := p.Keys.Get(change.Key); ok {
+		n -= size(old)
+	}
+	if !change.Deletes() {
+		n += size(change)
+	}
+	return n
+}
+
+// crowds reports whether a write would grow a bucket beyond kv.MaxBucketBytes.
+func (p *Peer) crowds(changes []kv.Entry) bool {
+	if p.Keys.Bytes()+p.Keys.Len()*entryOverhead+sizeOf(changes) <= kv.MaxBucketBytes {
+		return false
+	}
+	growth := make(map[int]int)
+	for _, change := range changes {
+		growth[kv.MaxDepth.Bucket(change.Key)] += p.growth(change)
+	}
+	for bucket, total := range growth {
+		if total <= 0 {
+			continue
+		}
+		for e := range p.Keys.Bucket(kv.MaxDepth, bucket) {
+			total += size(e)
+		}
+		if total > kv.MaxBucketBytes {
+			return true
+		}
+	}
+	return false
+}
+
+const entryOverhead = 16
+
 // size is roughly what an entry takes in a message. It is never zero.
-func size(e kv.Entry) int { return len(e.Key) + len(e.Value) + 16 }
+func size(e kv.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }
 
 func sizeOf(entries []kv.Entry) (n int) {
 	for _, e := range entries {

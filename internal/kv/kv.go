@@ -13,6 +13,9 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxWriteBytes bounds the keys and values of one atomic write.
 	MaxWriteBytes = 8 << 20
+	// MaxBucketBytes bounds a bucket at MaxDepth, which a repair must send in one message.
+	// Only keys that were chosen for their hashes come near it.
+	MaxBucketBytes = 8 << 20
 )
 
 // Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.

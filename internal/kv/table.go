@@ -105,8 +105,7 @@ func (t *Table) Digests(depth Depth) []Digest {
 	return digests
 }
 
-// Bucket yields the entries of one bucket at a depth no finer than the table's. The table
-// must not change meanwhile.
+// Bucket yields the entries of one bucket. The table must not change meanwhile.
 func (t *Table) Bucket(depth Depth, index int) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		first := tag(index) << (tagBits - depth)

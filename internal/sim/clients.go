@@ -187,7 +187,8 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 }
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
-	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large", kv.Unknown: "unknown"}
+	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large", kv.Crowded: "crowded",
+	kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {

@@ -107,6 +107,8 @@ type submitted struct {
 	reply     wire.Output
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
+	// guarded is set for the EXEC of a guarded transaction.
+	guarded bool
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -145,6 +147,12 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	default:
 		kind, err = Other, failures[s.outcome]
 	}
+	if s.guarded && invitesResend(err) {
+		// As when a watched key has changed, the client must start again from WATCH.
+		s.reply.Rewind(wire.Mark{})
+		s.reply.NullArray()
+		err = nil
+	}
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
@@ -167,7 +175,7 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
-	s.conn, s.next, s.succeeded, s.cost, s.done = nil, nil, nil, 0, false
+	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
 	spareSubmitted.Put(s)
 }
 
@@ -178,6 +186,7 @@ var failures = [...]*wire.Error{
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
+	kv.Crowded:    wire.Errorf(wire.Err, "keys whose hashes collide may hold at most %d bytes together; use another name", kv.MaxBucketBytes),
 	kv.Restoring:  wire.Errorf(wire.ClusterDown, "the cluster is being restored from a backup"),
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which"),
 }

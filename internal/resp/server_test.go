@@ -180,6 +180,23 @@ func TestTransactions(t *testing.T) {
 	c.expect("OK", "OK", "OK", "QUEUED", "[2]", "OK", "OK", "OK", "OK", "QUEUED", "nil")
 }
 
+func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	for outcome, want := range map[kv.Outcome]string{
+		kv.Moved: "nil", kv.Electing: "nil", kv.Overloaded: "nil", kv.Late: "nil", kv.NoQuorum: "nil",
+		kv.Restoring: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",
+	} {
+		c.script("WATCH a => OK")
+		f.node.with(func() { f.node.outcome = outcome })
+		c.script("MULTI => OK\nSET a ann => QUEUED\nEXEC => " + want)
+		f.node.with(func() { f.node.outcome = kv.Done })
+	}
+	c.script("WATCH c => OK")
+	f.node.giveAway(1)
+	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => MOVED ...")
+}
+
 func TestScan(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()

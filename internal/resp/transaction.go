@@ -12,6 +12,7 @@ const maxTransaction = 16 << 20
 var (
 	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
 	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
+	errNoRoom  = wire.Errorf(wire.Err, "the node has no room for the transaction; start again from WATCH")
 )
 
 // transaction is what a client has watched and queued. It all lies in one slot.
@@ -40,6 +41,14 @@ func (c *conn) endTransaction() {
 		c.server.budget.cover(&c.multi.loan, 0)
 		c.multi = nil
 	}
+}
+
+// guarded reports whether t depends on a watch. Then it must never get an error that invites a
+// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
+func (t *transaction) guarded() bool { return len(t.Watches) > 0 }
+
+func invitesResend(err *wire.Error) bool {
+	return err != nil && (err.Code == wire.Moved || err.Code == wire.TryAgain || err.Code == wire.ClusterDown)
 }
 
 func (t *transaction) excludes(at int) bool {
@@ -108,7 +117,10 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if h.run != nil && h.Spec != command.Unwatch {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
-	if err == nil && at != command.NoSlot {
+	if t.guarded() && invitesResend(err) {
+		err = errNoRoom
+	}
+	if err == nil && at != command.NoSlot && !t.guarded() {
 		// Stock clients expect the redirect here, not from EXEC.
 		routes := c.server.Backend.Routes()
 		if n := len(routes.Leaders); n > 0 {
@@ -145,7 +157,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	if done, _ := c.try(t.slot, t, t.writes); !done {
 		s := newSubmitted()
-		s.op.body, s.op.writes, s.cost = t, t.writes, t.cost
+		s.op.body, s.op.writes, s.cost, s.guarded = t, t.writes, t.cost, t.guarded()
 		c.submit(t.slot, s)
 	}
 	return nil

@@ -88,6 +88,8 @@ func (r *Root) move(d *draft, committed *meta.State) {
 			r.mustPlan = m.rescueRoot(e, &r.health) || r.mustPlan
 		case e.View.Joint():
 			m.review(e)
+		case slices.ContainsFunc(e.Target, func(id quorum.NodeID) bool { return committed.Node(id) == nil }):
+			// A node starts only when its join is answered, and a short list cannot serve without it.
 		case len(e.Target) > 0 && e.View.Version == committed.Ensemble(e.ID).View.Version:
 			// A view that has only just finished is committed before the next one begins.
 			waiting = append(waiting, e)

@@ -311,6 +311,24 @@ func TestFoundsWithoutAMissingMember(t *testing.T) {
 	}
 }
 
+// Under a view that needed the joiner, the root could not tell it that it had been admitted.
+func TestAJoinIsAnsweredBeforeAnyViewNeedsTheJoiner(t *testing.T) {
+	m := settledModel(t, 1, 1, 4)
+	r := New(m.now)
+	r.Submit(Join(meta.Node{ID: 99, Name: "joiner"}), func(error) {})
+	planned := false
+	for _, rec := range r.Decide(m.now, m.s, func(quorum.NodeID) bool { return true }) {
+		if e, ok := rec.(*meta.Ensemble); ok {
+			if planned = planned || e.Target.Has(99); e.View.Has(99) {
+				t.Errorf("the decision that admits the node puts it in ensemble %d", e.ID)
+			}
+		}
+	}
+	if !planned {
+		t.Error("no ensemble is headed for the node")
+	}
+}
+
 func TestGivesUpDataOnlyWhenTold(t *testing.T) {
 	m := settledModel(t, 20, 1, 64)
 	victim, root := m.s.Ensemble(0), m.s.Ensemble(quorum.Root).View.Old
@@ -333,6 +351,9 @@ func TestGivesUpDataOnlyWhenTold(t *testing.T) {
 	}
 	if !slices.Contains(ids, victim.ID) || m.s.Ensemble(victim.ID).View.Version != victim.View.Version {
 		t.Fatalf("the view changed without a quorum: %+v", m.s.Ensemble(victim.ID))
+	}
+	if _, err := AcceptLoss(ids, victim.View.Generation)(m.s); !errors.Is(err, ErrBusy) {
+		t.Fatalf("a generation that is not newer would repeat versions, but got: %v", err)
 	}
 	m.must(AcceptLoss(ids, 1))
 	m.must(AcceptLoss(ids, 1))

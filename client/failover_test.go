@@ -124,6 +124,28 @@ func TestRepliesThatEndAWrite(t *testing.T) {
 	})
 }
 
+func TestACrowdBacksOffButFollowsANewLeaderAtOnce(t *testing.T) {
+	const calls = 2000
+	for refusal, most := range map[string]int{"-CLUSTERDOWN no quorum": 6, "-TRYAGAIN overloaded": 10} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c := f.dial(Options{})
+			f.nodes[0].on("CAS.SET", func() string { return refusal })
+			var callers sync.WaitGroup
+			for i := range calls {
+				callers.Go(func() { expect(t, hold(t.Context(), c, fmt.Sprint(i))) })
+			}
+			time.Sleep(3 * time.Second)
+			f.elect(1, 2, 1, 2)
+			elected := time.Now()
+			callers.Wait()
+			sent, took := f.count("CAS.SET", 0), time.Since(elected)
+			if t.Logf("%s: %d sent, and done %v after the election", refusal, sent, took); sent > most*calls || took > 100*ms {
+				t.Fail()
+			}
+		})
+	}
+}
+
 func TestCancelIsNotFinal(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})

@@ -190,7 +190,7 @@ func (b *batch) answer(call *Call, from *node, reply []byte) {
 			// A cut-off node's old claim may have displaced a newer route, from a map already seen.
 			c.poller.doubt(call.slot)
 		}
-		c.sweeper.pause(call, b.now)
+		c.sweeper.pause(call, b.now, code == "CLUSTERDOWN")
 	default:
 		call.finish(failure(ErrNotApplied, refusal))
 	}
@@ -206,7 +206,7 @@ func (b *batch) redirect(call *Call, from, to *node) {
 	}
 	c.poller.redirected(call.slot, to)
 	if call.hops++; call.hops > maxHops || to == from {
-		c.sweeper.pause(call, b.now)
+		c.sweeper.pause(call, b.now, false)
 		return
 	}
 	b.send(call, to)

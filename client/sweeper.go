@@ -12,6 +12,9 @@ import (
 const (
 	tick         = 10 * time.Millisecond
 	longestPause = 160 * time.Millisecond
+	// pauseEach is how much longer a pause may be for each call that is waiting already. However
+	// many wait, they then retry about 2,000 times a second in all.
+	pauseEach = time.Millisecond
 	// reviewEvery catches a call that was routed just before the routes changed, and joined a
 	// stalled connection just after its review.
 	reviewEvery = 50 * time.Millisecond
@@ -90,6 +93,9 @@ func (s *sweeper) sweep() (busy bool) {
 			b.dispatch(w.call)
 		}
 	}
+	if l, ok := s.anyResting(b.now); ok {
+		c.poller.search(l.slot, l.suspect)
+	}
 	busy = c.poller.round(&b) || busy
 	b.flush()
 	s.mu.Lock()
@@ -112,14 +118,32 @@ func (s *sweeper) due(now instant, table *routes) (due []waiting) {
 	return due
 }
 
-// pause retries a call that was not applied: later each time, but at once if its leader changes.
-func (s *sweeper) pause(call *Call, now instant) {
-	longest := min(tick<<min(call.pauses, 8), longestPause)
-	call.hops, call.pauses = 0, min(call.pauses, 8)+1
+// anyResting picks a call at random and, if it is in a long pause, returns what the poller should
+// look for. Its new leader is then found as soon as if the call had kept asking.
+func (s *sweeper) anyResting(now instant) (lead, bool) {
 	s.mu.Lock()
-	full := len(s.waiting) >= s.client.options.MaxPending
+	defer s.mu.Unlock()
+	if len(s.waiting) == 0 {
+		return lead{}, false
+	}
+	w := s.waiting[rand.IntN(len(s.waiting))]
+	return lead{w.call.slot, w.call.route.node}, w.err == nil && w.at-now > longestPause
+}
+
+// pause retries a call that was not applied: later each time, and later the more calls are
+// waiting, but at once if its leader changes. An ensemble that is down comes back with an
+// election, which is such a change. Other trouble may pass unannounced, so it is eased into.
+func (s *sweeper) pause(call *Call, now instant, down bool) {
+	s.mu.Lock()
+	others := len(s.waiting)
 	s.mu.Unlock()
-	if full {
+	crowded := time.Duration(others) * pauseEach
+	if !down {
+		crowded = min(crowded, tick<<(2*call.pauses))
+	}
+	longest := max(min(tick<<call.pauses, longestPause), crowded)
+	call.hops, call.pauses = 0, min(call.pauses, 8)+1
+	if others >= s.client.options.MaxPending {
 		call.finish(errBusy)
 	} else if !s.add(waiting{call: call, at: now + rand.N(longest)}) {
 		call.finish(errClosed)

@@ -19,6 +19,15 @@ func (op *Op) at(version uint64) *Op {
 	return op
 }
 
+func (op *Op) found(keys int) *Op {
+	op.Found = &keys
+	return op
+}
+
+func until(key, value string, end time.Duration) Access {
+	return Access{Key: key, Then: Set, Value: value, TTL: ms, EndsAt: end * ms}
+}
+
 func (op *Op) piped() *Op {
 	op.Client, op.InOrder = 1, true
 	return op
@@ -64,6 +73,21 @@ func TestCheck(t *testing.T) {
 		"a pipeline that goes back": {[]*Op{
 			op(0, 9, Done, set("a", "x")), op(1, 7, Done, saw("a", "x")).piped(), op(2, 8, Done, saw("a", "")).piped(),
 		}, []string{Linearizable}},
+		"a delete that counts": {ops: []*Op{
+			op(0, 1, Done, set("a", "x")), op(2, 3, Done, del("a"), del("b")).found(1),
+		}},
+		"a delete that miscounts": {[]*Op{
+			op(0, 1, Done, set("a", "x")), op(2, 3, Done, del("a"), del("b")).found(2),
+		}, []string{Linearizable}},
+		"an end at a time of day": {ops: []*Op{
+			op(0, 1, Done, until("a", "x", 5000)), op(4000, 4001, Done, saw("a", "x")), op(5000, 5001, Done, saw("a", "")),
+		}},
+		"an end before its time of day": {[]*Op{
+			op(0, 1, Done, until("a", "x", 5000)), op(4000, 4001, Done, saw("a", "")),
+		}, []string{Linearizable, NoEarlyExpiry}},
+		"a key that outlives its time of day": {[]*Op{
+			op(0, 1, Done, until("a", "x", 5000)), op(7000, 7001, Done, saw("a", "x")),
+		}, []string{NoLateExpiry}},
 		"a stale read": {[]*Op{
 			op(0, 1, Done, set("a", "x")), op(2, 3, Done, set("a", "y")), op(4, 5, Done, saw("a", "x")),
 		}, []string{Linearizable, NoLostHold}},

@@ -125,12 +125,15 @@ func (r rules) expiries(s state, op *Op) []state {
 // run changes s as op would, and reports whether op's answer fits. An unanswered op is taken
 // to have applied.
 func (r rules) run(s state, op *Op) bool {
-	canFail := false
+	canFail, found := false, 0
 	for i := range op.Keys {
 		a := &op.Keys[i]
 		c := &s[r.index[a.Key]]
 		if !c.show(a.Saw) {
 			return false
+		}
+		if c.present {
+			found++
 		}
 		if op.Outcome == Refused {
 			canFail = canFail || c.canFail(a)
@@ -138,7 +141,7 @@ func (r rules) run(s state, op *Op) bool {
 			return false
 		}
 	}
-	return op.Outcome != Refused || canFail
+	return (op.Outcome != Refused || canFail) && (op.Found == nil || *op.Found == found)
 }
 
 func (c *cell) show(s Sight) bool {
@@ -215,9 +218,10 @@ func (r rules) change(c *cell, a *Access, op *Op) bool {
 func (r rules) setTimer(c *cell, a *Access, op *Op) {
 	c.timer, c.mayEnd, c.mustEnd = a.TTL != 0, 0, 0
 	if c.timer {
-		c.mayEnd, c.mustEnd = op.Start+a.TTL-r.early, forever
+		soonest, latest := a.timer(op)
+		c.mayEnd, c.mustEnd = soonest-r.early, forever
 		if op.latest() != forever && r.late != forever {
-			c.mustEnd = op.End + a.TTL + r.late
+			c.mustEnd = latest + r.late
 		}
 	}
 }

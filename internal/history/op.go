@@ -30,6 +30,8 @@ type Op struct {
 	Outcome Outcome  `json:"outcome"`
 	// Version is what the changed keys got, or zero if the answer did not say.
 	Version uint64 `json:"version,omitempty"`
+	// Found is how many of the keys were present, if the answer said only that.
+	Found *int `json:"found,omitempty"`
 	// Error is the failure as the client saw it, for people.
 	Error string `json:"error,omitempty"`
 }
@@ -69,6 +71,8 @@ type Access struct {
 	Delta int64  `json:"delta,omitempty"`
 	// TTL starts a timer, for Set and Expire. Zero clears the timer.
 	TTL time.Duration `json:"ttl,omitempty"`
+	// EndsAt is set as well if the request named a time of day. It is on the history's clock.
+	EndsAt time.Duration `json:"endsAt,omitempty"`
 
 	// Saw is what the answer showed of the key as it was before the change.
 	Saw Sight `json:"saw,omitzero"`
@@ -145,6 +149,17 @@ func (op *Op) latest() time.Duration {
 	return op.End
 }
 
+// clockSkew is how far a leader's time of day may be from the one that a request named.
+const clockSkew = 250 * time.Millisecond
+
+// timer returns the soonest and the latest that a's timer can be set to by op.
+func (a *Access) timer(op *Op) (soonest, latest time.Duration) {
+	if a.EndsAt != 0 {
+		return a.EndsAt - clockSkew, a.EndsAt + clockSkew
+	}
+	return op.Start + a.TTL, op.End + a.TTL
+}
+
 func (a *Access) sets() bool { return a.Then == Set || a.Then == Replace }
 
 // claims reports whether the access takes the key only if it is free.
@@ -162,6 +177,9 @@ func (op *Op) String() string {
 	if op.Version != 0 {
 		fmt.Fprintf(&b, " v%d", op.Version)
 	}
+	if op.Found != nil {
+		fmt.Fprintf(&b, ", found %d", *op.Found)
+	}
 	return strings.TrimSpace(b.String() + " " + op.Error)
 }
 
@@ -173,7 +191,9 @@ func (a Access) String() string {
 		Nothing: "", Set: " := " + a.Value, Replace: " := " + a.Value + " keeping its timer",
 		Add: fmt.Sprint(" += ", a.Delta, " giving ", a.Value), Delete: " delete", Expire: " reset timer",
 	}[a.Then]
-	if a.TTL != 0 {
+	if a.EndsAt != 0 {
+		s += " until " + a.EndsAt.String()
+	} else if a.TTL != 0 {
 		s += " for " + a.TTL.String()
 	}
 	if a.Saw.Shows != 0 {

@@ -82,7 +82,8 @@ func (t *timeline) add(u use, early time.Duration) {
 	case u.Then == Delete, u.Then == Replace, u.Then == Add: // the last two may inherit a timer
 		t.removals = append(t.removals, mark{u.Start, u.latest(), u})
 	case u.TTL != 0:
-		t.removals = append(t.removals, mark{u.Start + u.TTL - early, u.latest(), u})
+		soonest, _ := u.timer(u.Op)
+		t.removals = append(t.removals, mark{soonest - early, u.latest(), u})
 	}
 }
 

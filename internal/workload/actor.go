@@ -3,6 +3,7 @@ package workload
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -84,6 +85,12 @@ func (a *actor) tinker() {
 	look, remove := history.Access{Key: key}, access(history.Always, history.Delete, 0)
 	removeSeen, expire := access(history.ValueIs, history.Delete, 0), access(history.Always, history.Expire, a.ttl())
 	commands := []Command{
+		single(access(history.Always, history.Set, time.Second), okOrRefused, "SET", key, value, "EX", "1"),
+		a.setUntil(access(history.Always, history.Set, a.ttl()), "EXAT", time.Second),
+		a.setUntil(access(history.Always, history.Set, a.ttl()), "PXAT", time.Millisecond),
+		single(access(history.Always, history.Expire, time.Second), seeing(sawPresence), "EXPIRE", key, "1"),
+		single(look, seeing(sawTimer), "TTL", key),
+		deleteAll(keys),
 		set(access(condition, history.Set, ttl)),
 		set(access(condition, history.Set, 0)),
 		set(access(condition, history.Replace, 0)),
@@ -104,6 +111,14 @@ func (a *actor) tinker() {
 		add(r.counter, a.random.Int64N(7)-3),
 	}
 	a.do(commands[a.random.IntN(len(commands))])
+}
+
+// setUntil is SET with an option that names a time of day, in the given unit.
+func (a *actor) setUntil(access history.Access, option string, unit time.Duration) Command {
+	now := time.Now()
+	end := now.Add(access.TTL + unit).Truncate(unit)
+	access.EndsAt = now.Sub(a.began) + end.Sub(now)
+	return single(access, okOrRefused, "SET", access.Key, access.Value, option, strconv.FormatInt(end.UnixNano()/int64(unit), 10))
 }
 
 // persisted reads PERSIST's reply, whose zero means either no key or no timer.

@@ -112,6 +112,21 @@ func setAll(keys []string, value string, condition history.Condition, ttl time.D
 	return c
 }
 
+// deleteAll is DEL, whose reply counts the keys that it found.
+func deleteAll(keys []string) Command {
+	c := Command{args: append([]string{"DEL"}, keys...), read: func(op *history.Op, reply any) bool {
+		found, ok := reply.(int64)
+		if ok {
+			op.Found = new(int(found))
+		}
+		return ok
+	}}
+	for _, key := range keys {
+		c.keys = append(c.keys, history.Access{Key: key, Then: history.Delete})
+	}
+	return c
+}
+
 func add(key string, delta int64) Command {
 	args := []string{"INCRBY", key, strconv.FormatInt(delta, 10)}
 	switch delta {
@@ -119,6 +134,8 @@ func add(key string, delta int64) Command {
 		args = []string{"INCR", key}
 	case -1:
 		args = []string{"DECR", key}
+	case -2:
+		args = []string{"DECRBY", key, "2"}
 	}
 	return single(history.Access{Key: key, Then: history.Add, Delta: delta}, func(op *history.Op, reply any) bool {
 		sum, ok := reply.(int64)

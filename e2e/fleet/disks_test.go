@@ -163,13 +163,14 @@ func (f *fleet) loseTooMany(key string, wiped []*node) {
 	f.Load.Stop()
 	f.must(f.WaitHealthy(f.ctx()))
 	devcluster.Kill(wiped...)
+	killed := time.Now()
 	for _, n := range wiped {
 		f.must(n.Wipe())
 	}
 	f.startAll(wiped...)
 	f.awaitOutage(admin.DataLost, wiped...)
 	// A surviving leader may go on reading until its lease has run out.
-	time.Sleep(lease)
+	time.Sleep(time.Until(killed.Add(lease)))
 	f.expectRefusals(key, f.Nodes())
 	_, err := f.Admin(f.ctx(), "recover", "--accept-data-loss")
 	f.refused(err, "slots", "--yes")

@@ -54,13 +54,13 @@ func checkEven(t rapid.TB, what string, counts []int, within float64) {
 // rebalance asserts everything that a rebalance promises.
 func (w *world) rebalance(t rapid.TB, leaders []quorum.NodeID) []quorum.NodeID {
 	t.Helper()
-	const detours = 8
+	const detours = 1
 	fewest, before := w.fewestMoves(), slices.Clone(w.lists)
 	lists := w.Rebalance(w.lists)
 	if !reflect.DeepEqual(before, w.lists) || !reflect.DeepEqual(lists, w.Rebalance(w.lists)) {
 		t.Fatalf("the plan changed its input, or is not deterministic")
 	}
-	// fewest ignores zones, which can force a few peers to go by way of a third node.
+	// fewest ignores zones, which can force a peer to go by way of a third node.
 	if moves := w.adopt(lists); float64(moves) > 1.2*float64(fewest)+float64(min(w.zones-1, 1)*detours) {
 		t.Fatalf("%d moves where %d would do", moves, fewest)
 	}

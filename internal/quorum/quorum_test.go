@@ -211,3 +211,13 @@ func FuzzReadView(f *testing.F) {
 		}
 	})
 }
+
+func TestAGenerationOutOfRangeIsRefused(t *testing.T) {
+	for generation, valid := range map[uint64]bool{1<<32 - 1: true, 1 << 32: false} {
+		r := codec.NewReader(codec.AppendUint(nil, generation))
+		ReadGeneration(&r)
+		if err := r.Finish(); (err == nil) != valid {
+			t.Errorf("generation %d: %v", generation, err)
+		}
+	}
+}

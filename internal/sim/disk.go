@@ -30,6 +30,7 @@ type change struct {
 type standing struct {
 	promised quorum.Epoch
 	view     quorum.Version
+	origin   quorum.Version
 	mark     ensemble.Mark
 	digest   kv.Digest
 }
@@ -38,7 +39,7 @@ func standingOf(p *ensemble.Peer) standing {
 	if p == nil {
 		return standing{}
 	}
-	return standing{p.Promised, p.View.Version, p.Mark, p.Keys.Digest()}
+	return standing{p.Promised, p.View.Version, p.View.Origin(), p.Mark, p.Keys.Digest()}
 }
 
 func (b *batch) Set(key, value []byte) {

@@ -148,8 +148,12 @@ func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
-		if got.view > want.view && got.mark.IsZero() && got.promised == want.promised {
-			continue // Its metadata had a view under which it drops its keys.
+		if got.view > want.view {
+			// Its metadata had a newer view. Only these two kinds make it drop its keys.
+			v := n.peer(l.id).View
+			if retired, refounded := !v.Has(n.id), !v.Founding() && got.origin != want.origin; retired || refounded {
+				want.mark, want.digest = ensemble.Mark{}, 0
+			}
 		}
 		if got.promised != want.promised || got.view < want.view || got.mark != want.mark || got.digest != want.digest {
 			w.fail("not durable: %v saved %+v of ensemble %d and read back %+v", n, want, l.id, got)

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+func TestTimeoutComesInTimeAtDefaultSettings(t *testing.T) {
+	for name, lost := range map[string]func(leader *node) filter{
+		"the leader keeps its lease": func(*node) filter { return kind(ensemble.Ack) },
+		"the leader is cut off":      func(leader *node) filter { return to(leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := calm(admin.DefaultPeers, admin.DefaultPeers)
+			p.lease = admin.DefaultLease
+			tell(t, p, func(s *story) {
+				s.settle()
+				leader := s.leader(0)
+				s.drop(lost(leader))
+				w := s.start(leader, set, 0)
+				s.require(s.within(1500*time.Millisecond, func() bool { return w.ended != 0 }), "%v has no answer", w)
+				s.require(w.outcome == kv.Unknown, "%v is %s", w, outcomeNames[w.outcome])
+			})
+		})
+	}
+}
+
+func TestALeaseDoesNotOutliveItsView(t *testing.T) {
+	onStage(t, 4, 3, func(s *story, cast []*node) {
+		a, b, d := cast[0], cast[1], cast[3]
+		old := s.view().Version
+		s.drop(all(kind(ensemble.Ack), to(a)))
+		s.call(a, 0, get, 0)
+		s.order(moveTo(0, ids(a, b, d)))
+		s.await("A has the view", func() bool { return a.peer(0).View.Version > old })
+		s.require(!s.call(a, 0, get, 0).done(), "A reads under a view that nobody has acknowledged")
+	})
+}

@@ -61,15 +61,15 @@ Not tested: wrong or drifting clocks, power cuts that drop unsynced data, TLS an
 **ioredis 6.2 can sell a seat twice with `WATCH`.** With a `Redis.Cluster`, `watch('seat')` and `get('seat')`, which is null. Move
 the leader with `tutti prefer`. Let another client `SET seat bob NX`, which succeeds. Then `multi().set('seat', 'ann').exec()`
 succeeds too. Without the change of leader it returns null. The client sends the transaction to the new leader without its watch,
-and that node cannot know. The documents now warn of it.
+and that node cannot know. This case is since fixed; [others remain](../docs/guarantees.md#known-gaps).
 
-**Keys whose hashes collide stop a repair for good** (not fixed). On five nodes, kill two followers. Write 70 values of 1 MiB to keys
+**Keys whose hashes collide stop a repair for good** (since fixed). On five nodes, kill two followers. Write 70 values of 1 MiB to keys
 `{t}N` for which `xxh3.HashString(key)>>48 == 0`. Start the two again: 45 s later they have not caught up. Kill the leader, and the
 ensemble answers `CLUSTERDOWN` with four of five nodes up. The keys are one bucket at the finest depth, and a bucket goes in one
 message, which `transport.MaxPayload` limits to 64 MiB. With 40 such keys, or 150 ordinary ones, the repair takes seconds. A cure is to
 refuse a write that grows a bucket too far, or to send buckets in pieces.
 
-**A timer gains 600 ms at each change of leader** (not fixed), if `INCR` or `KEEPTTL` rewrites its key in between (`Txn.KeptExpiry`).
+**A timer gains 600 ms at each change of leader** (since fixed), if `INCR` or `KEEPTTL` rewrites its key in between.
 After `SET n 0 PX 20000` and 30 restarts of its leader, each followed by `INCR n`, the key lived 38.0 s. Each change stays within
 the promised second, but the sum does not. Holds made with `CAS.SET` are not affected.
 
@@ -91,5 +91,8 @@ Also, docs/testing.md said that the workload sends every command. It does not; g
 | The client's clock (dd2b97b) | No: the allowance for drift grew. | Yes: it fails if the allowance is cut from a tenth to a twelfth. |
 | Damaged disks in `tutti chaos` (9405eb2) | By its diff, yes: damage could outlive its episode and add to the next one's. | As strict within an episode. Damage that lies unnoticed for longer is no longer tried. |
 | Pipelines in the checker (16a82de) | It could run out of time. | Stricter: it adds a constraint. |
+
+Since the audit, `loseTooMany` counts its lease from the kill, the allowance with zones is one move, `checkBoot` excuses only a
+retirement or a refounding, and both checks of generations have tests.
 
 Ten of the deliberate bugs in `test/mutants` were run, on durability, quorums, leases and expiry. All ten were caught.

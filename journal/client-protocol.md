@@ -66,4 +66,5 @@ and the heap may be twice what is live. We halved the budget to 128 MiB, which g
 differences, which docs/commands.md lists, and from short expiries, which depend on two clocks.
 
 One trap was found by reading: `INCR` or `KEEPTTL` on a key inherited from another leader gives it a new version, which would
-drop its grace for clock differences and could end a hold early. `Txn.KeptExpiry` moves the grace into the expiry.
+drop its grace for clock differences and could end a hold early. The grace was first moved into the expiry, where it added up
+([bugs.md](bugs.md)); `Txn.Replace` now marks the expiry as another clock's.

@@ -85,6 +85,8 @@ var catalog = []mutant{
 		[]edit{{"lease", "t.period-t.period/driftDivisor", "t.period"}}},
 	{"lease-outlives-view", "a leader keeps its lease through a change of view",
 		[]edit{{"ensemble", "followers, false, handover{}, 0", "followers, false, handover{}, l.leasedUntil"}}},
+	{"finite-lease-outlives-view", "the same, except for the endless lease of a list of one",
+		[]edit{{"ensemble", "followers, false, handover{}, 0", "followers, false, handover{}, l.leasedUntil%mono.Never"}}},
 	{"lease-from-receipt", "a leader counts support from when it hears of it",
 		[]edit{{"lease", "b.Echo.Sent.Add(t.period", "now.Add(t.period"}}},
 	{"generation-not-bumped", "support that resumes revives the old generation (F5)",

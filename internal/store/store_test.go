@@ -68,7 +68,8 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 	key := rapid.StringOfN(rapid.RuneFrom([]rune("\x00adt")), 0, 2, -1)
 	rapid.Check(t, func(t *rapid.T) {
 		disk, want := vfs.NewCrashableMem(), contents{}
-		s := mustOpen(t, disk)
+		linking := &exclusiveLinks{FS: disk}
+		s := mustOpen(t, linking)
 		defer func() { s.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
 			"commit": func(t *rapid.T) {
@@ -96,14 +97,16 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 				s.spare <- struct{}{}
 			},
 			"crash": func(t *rapid.T) {
-				must(t, s.awaitSpare()) // or the crash could deadlock; see exclusiveLinks
-				s.spare <- struct{}{}
-				disk = crash(disk, rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed"))
+				kept, seed := rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed")
+				linking.mu.Lock()
+				disk = crash(disk, kept, seed)
+				linking.mu.Unlock()
 				must(t, s.Close())
 				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, want) {
 					t.Fatalf("after a crash: %q, %v; want %q", got, err, want)
 				}
-				s = mustOpen(t, disk)
+				linking = &exclusiveLinks{FS: disk}
+				s = mustOpen(t, linking)
 			},
 		})
 	})

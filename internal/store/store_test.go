@@ -203,6 +203,45 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 	}
 }
 
+// unlocked lets a store open the files of one that is halted, as if its process had ended.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// A process dies after writing to the manifest and before syncing it. The next one reads that
+// from the kernel's cache and builds on it, and then the power fails. Nothing in this package
+// guards against that: it relies on Pebble writing a new manifest whenever it opens.
+func TestARestartDoesNotBuildOnAnUnsyncedManifest(t *testing.T) {
+	for name, work := range map[string]func(*Store){
+		"checkpoint": func(s *Store) { must(t, put(s, "b", "2")); must(t, s.switchLogs()) },
+		"compaction": (*Store).compact,
+	} {
+		var armed atomic.Bool
+		disk := vfs.NewCrashableMem()
+		dying := mustOpen(t, errorfs.Wrap(unlocked{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if armed.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		must(t, put(dying, "a", "1"))
+		must(t, dying.Scan(func(_, _ []byte) error { return nil })) // which checkpoints
+		must(t, put(dying, "b", "2"))
+		must(t, dying.Scan(func(_, _ []byte) error { return nil }))
+		armed.Store(true)
+		work(dying)
+		<-dying.fuse.blown
+
+		s := mustOpen(t, unlocked{disk})
+		must(t, put(s, "c", "3"))
+		must(t, s.Close())
+		must(t, syncDir(disk, dir))
+		if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, contents{"a": "1", "b": "2", "c": "3"}) {
+			t.Errorf("after dying in a %s: %q, %v", name, got, err)
+		}
+	}
+}
+
 // killed returns the disk of a store whose process was killed, with commits in tables and
 // in the log.
 func killed(t *testing.T) (*vfs.MemFS, contents) {

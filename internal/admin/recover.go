@@ -86,6 +86,9 @@ func (a *assessment) refounders() (quorum.List, error) {
 			return nil, rpc.Refuse("node %s does not answer, and may know of views that no other does: start it, or run `tutti recover --lost %[1]s`", n.Name)
 		case r.Revision != a.state.Revision:
 			return nil, fmt.Errorf("gossip has not yet settled between this node and %s", n.Name)
+		case !a.knowsEveryLoss(r):
+			// As the root's leader it might grow the root onto a lost node, which cannot be undone.
+			return nil, fmt.Errorf("node %s has not yet heard of every lost node", n.Name)
 		default:
 			left = append(left, n.ID)
 		}
@@ -94,4 +97,11 @@ func (a *assessment) refounders() (quorum.List, error) {
 		return survivors[:min(len(survivors), a.Peers)], nil
 	}
 	return left[:1], nil
+}
+
+// knowsEveryLoss reports whether a node has heard of the losses that the root has not recorded.
+func (a *assessment) knowsEveryLoss(r *report) bool {
+	return !slices.ContainsFunc(a.state.Nodes(), func(n *meta.Node) bool {
+		return a.lost[n.ID] && n.State < meta.Lost && !r.Lost.Has(n.ID)
+	})
 }

@@ -28,7 +28,9 @@ func (s scene) unsettle(u unsettled, ids ...quorum.NodeID) {
 	}
 }
 
-func assessAfter(change func(scene)) *Status {
+func assessAfter(change func(scene)) *Status { return assess(stage(change)).Status }
+
+func stage(change func(scene)) (*meta.State, map[quorum.NodeID]*report) {
 	view := quorum.View{Version: 2, Old: quorum.List{1, 2, 3, 4, 5}}
 	s := scene{&meta.Ensemble{View: view}, map[quorum.NodeID]*report{}}
 	records := []meta.Record{
@@ -43,7 +45,7 @@ func assessAfter(change func(scene)) *Status {
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
 	change(s)
 	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
-	return assess(state, s.reports).Status
+	return state, s.reports
 }
 
 func TestHealthyMeansCaughtUpAndSettled(t *testing.T) {
@@ -98,5 +100,23 @@ func TestAHandoverBetweenTwoAnswersIsNoOutage(t *testing.T) {
 	})
 	if !s.Available {
 		t.Errorf("%+v", s.Unavailable[0])
+	}
+}
+
+// A new root that has not heard of a loss may grow onto that node, and be stuck again.
+func TestTheRootIsNotRefoundedUntilEverySurvivorKnowsWhoIsLost(t *testing.T) {
+	refounders := func(told ...quorum.NodeID) (quorum.List, error) {
+		return assess(stage(func(s scene) {
+			s.silence(2, 5)
+			for _, id := range told {
+				s.reports[id].Lost = quorum.List{2, 5}
+			}
+		})).refounders()
+	}
+	if members, err := refounders(3, 4); err == nil {
+		t.Errorf("the root is refounded on %v, which has not been told", members)
+	}
+	if members, err := refounders(1, 3, 4); err != nil || !members.Same(quorum.List{1}) {
+		t.Errorf("once all have been told: %v, %v", members, err)
 	}
 }

@@ -21,7 +21,7 @@ or never will, and reads wait for writes that have started. One function, `nodeC
 - A broken connection proves nothing, since the bytes may have arrived. Its writes also wait out their deadline.
 - The context's deadline caps the start deadline, so a timeout is final when it is reported. A cancellation cannot be, and has an
   outcome of its own.
-- 250 ms is half the lease, so a write stuck on a frozen leader is settled before there is a new one. A write that is refused for
+- 250 ms was half the lease (now 350 ms), so a write stuck on a frozen leader is settled before there is a new one. A write that is refused for
   arriving late gets twice the time, so a slow link still makes progress.
 - **A wrong guess:** the first version allowed 1% of drift, ample for quartz. But time daemons slew the monotonic clock, chrony by up to
   8%, and leases already allow 10%. At 10% a reading ages quickly, so one now travels with the writes every 100 ms, and a write on a

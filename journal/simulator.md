@@ -43,7 +43,8 @@ That is about 9,000 events and 20 ms a seed. `go test ./internal/sim` takes 18 s
 - It counted removed nodes talking among themselves as a cluster that never goes quiet, told `recover --lost` to removed nodes,
   and audited while a disk was still full or a request that its client had given up on was still parked.
 - Its operator refounded the root before the survivors had heard which nodes were lost. The new root, of one or two peers, then began
-  a move onto a dead node and could not abort it. The hazard is real: name the lost nodes first. The simulator now does.
+  a move onto a dead node and could not abort it. The hazard is real: name the lost nodes first. The simulator now does, and
+  `tutti recover --accept-data-loss` waits until every survivor has heard.
 - It let a joining node start only from a member that had its record. If the root's leader adds that node to a view and is then lost
   before the record has spread, and a majority restarts, the root waits for a node that cannot start. The simulator's joiners now
   start from any member's metadata; a real one in that position has to be given up with `recover --lost`.

@@ -1,5 +1,7 @@
 # Storage: one Pebble store, one group commit
 
+The figures below are from before 1879905, when commits went straight to Pebble. [What changed since](#a-log-of-our-own) is at the end.
+
 **Problem.** A node hosts hundreds to thousands of peers. Each write must be on disk before it is acknowledged, at 150,000 a
 second, yet a thousand idle nodes must fit on one machine. Reads come from memory, so the disk is read once, at start.
 
@@ -41,7 +43,7 @@ that much has been written. Preallocation of logs is off, since it would take 18
 `TestDamageIsHarmlessOrReported` removes, cuts and flips a bit in every file of a killed store. Of 411 injuries that matter,
 Pebble by itself reported 290. The other 121 (79 to the log, 42 to the manifest) opened cleanly with commits missing, because
 they look like a write that a crash cut short. So every batch now carries a tally, and a small unsynced file witnesses the last
-durable commit (`tally.go`). All 411 are now `ErrCorrupt`, for one more write and no more syncs for each commit.
+durable commit (now `recover.go`, where the log's record numbers are the tally). All 411 are now `ErrCorrupt`, for one more write and no more syncs for each commit.
 
 Two limits remain. After a power cut the witness may be behind, so damage to the last few commits can pass for the cut; the
 protocol already distrusts a restarted peer's disk. And the check runs after Pebble has opened the store, by which time
@@ -51,3 +53,9 @@ it may have deleted tables that a damaged manifest no longer names.
 
 Pebble exits, panics or retries, depending on which file failed. A retried sync can succeed after the kernel has dropped the
 data. So the goroutine that meets a failure is halted, and every call returns that first error (`fuse.go`).
+
+## A log of our own
+
+Since 1879905 a commit is one record in one of two reused log files, because a sync that changes no metadata is cheaper. A full log
+is sorted and given to Pebble as one table, so Pebble's log and memtables are unused. Since 2b210d6 checkpoints and compactions work
+in slices, and Pebble compacts only to reclaim space. [docs/architecture.md](../docs/architecture.md#the-disk) has the outline.

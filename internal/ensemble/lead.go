@@ -22,7 +22,8 @@ type leadership struct {
 	round, viewRound uint64
 	followers        []follower // one for each member, this peer included, in order
 
-	// leasedUntil is a time until which the lease is known to hold under this view.
+	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
+	// end never falls, so only a change of view can make it wrong.
 	leasedUntil mono.Time
 	// worriedAt is when the leader found itself without a lease or, while sealing, last made
 	// progress; zero while it has a lease.

@@ -12,7 +12,8 @@ import (
 const (
 	// busyBatchBytes is about four writes.
 	busyBatchBytes = 1 << 10
-	// maxHold keeps a slow disk from slowing the network too.
+	// maxHold keeps a slow disk from slowing the network too. It sets no timer: once it has
+	// passed, the next event or tick sends what was held.
 	maxHold = time.Millisecond
 )
 
@@ -22,6 +23,7 @@ func (n *Node) holdWhileSyncing(batchBytes int) {
 	}
 }
 
+// flush sends what the core has queued, unless that can wait for the sync under way.
 func (n *Node) flush() {
 	if until := mono.Time(n.holdUntil.Load()); until == 0 || n.clock.Now() >= until {
 		n.transport.Flush()

@@ -83,8 +83,12 @@ func (s *Store) recover() error {
 		return fmt.Errorf("only %d of its %d commits are left", s.commits, newest)
 	}
 	s.logs[0].image, s.logs[1].image = nil, nil
-	if err := syncDir(s.fs, s.dir); err != nil || found && len(image) == 0 {
+	if err := syncDir(s.fs, s.dir); err != nil {
 		return err
+	}
+	// A new store needs a checkpoint even of nothing, to save its salt.
+	if found && len(image) == 0 {
+		return nil
 	}
 	return s.checkpoint(image, s.commits)
 }

@@ -41,6 +41,7 @@ makes an ensemble's clients wait for a moment, and too many met one. So routine 
 No request failed. The 32-core machine had a load average near 100 from other work, and the paced runs happened to get the worse
 quiet figures, which flatters their ratio: this is weak evidence, to be repeated on a quiet machine. In the model
 (`go test ./internal/root -v -run Throttles`), 200 nodes gaining 40 is 3,386 moves in 71 rounds of decisions, against 10 unpaced.
+On 200 real nodes even this pace was too fast, and it now also depends on the size of the plan: see [rebalance.md](rebalance.md).
 
 **Cost under the node's lock,** at 1,000 nodes (`go test ./internal/root -run xx -bench . -benchtime 20x`):
 

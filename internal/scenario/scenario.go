@@ -59,7 +59,7 @@ var All = []Scenario{
 	{"freeze", "Freeze a node, the root's leader or a zone at peak, wake it, and watch",
 		Config{Nodes: 40, Pause: 8 * time.Second, Watch: time.Minute, Trials: 20, Victim: "node"}, freeze},
 	{"lease", "Count false elections under noise, for several lengths of lease",
-		Config{Nodes: 40, Leases: []time.Duration{150e6, 200e6, 250e6, 300e6, 350e6, 500e6}}, compareLeases},
+		Config{Nodes: 40, Leases: []time.Duration{150e6, 200e6, 250e6, 300e6, 350e6}}, compareLeases},
 	{"rebalance", "Add nodes at peak and move ensembles onto them",
 		Config{Nodes: 200, Add: 40, Watch: 30 * time.Second}, rebalance},
 	{"fleet", "Freeze a hundredth of a fleet, kill another, and rebalance onto new nodes",

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -38,24 +36,6 @@ func (c *Core) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
 		f(basis)
 	}
 	return ok
-}
-
-// Warm looks up the keys that a payload's writes will change, and does nothing with them. Most of
-// the time that a write takes goes to cache misses; after Warm they are not taken under the
-// node's lock.
-func (c *Core) Warm(payload []byte) {
-	var m ensemble.Message
-	for r := codec.NewReader(payload); r.Byte() == tagEnsemble; {
-		if m.Read(&r); r.Err() != nil || m.Kind != ensemble.Write && m.Kind != ensemble.Ack {
-			return
-		}
-		if h := c.peer(m.Ensemble); h != nil && m.Kind == ensemble.Write && h.mu.TryLock() {
-			for _, change := range m.Changes {
-				h.Keys.Get(change.Key)
-			}
-			h.mu.Unlock()
-		}
-	}
 }
 
 // Meta returns this node's metadata. All of it is on disk.

@@ -195,9 +195,6 @@ func (n *Node) unlockQuietly() {
 }
 
 func (n *Node) receive(from quorum.NodeID, payload []byte) {
-	if len(payload) >= busyBatchBytes {
-		n.core.Warm(payload)
-	}
 	n.mu.Lock()
 	err := n.core.Receive(from, payload)
 	n.unlock()

@@ -35,7 +35,7 @@ func (p *Peer) tickExpiry() mono.Time {
 		}
 	}
 	if len(changes) > 0 {
-		p.write(changes)
+		p.write(changes, mono.Never)
 	}
 	if len(changes) < sweepKeys {
 		l.nextExpiry = max(p.Keys.NextExpiry(), env.Wall-kv.Grace)

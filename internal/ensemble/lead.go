@@ -35,6 +35,7 @@ type leadership struct {
 
 	waiters    []waiter
 	answered   kv.Seq // no waiter is at or below this
+	undo       undo
 	erasures   kv.Erasures
 	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
 	nextExpiry kv.Wall // no key expires before
@@ -143,10 +144,12 @@ func (p *Peer) seal(f *follower, part Part) {
 
 // write applies a write here, gives it the next seq and sends it out. The leader's own disk
 // works alongside its followers', and counts like any of them.
-func (p *Peer) write(changes []kv.Entry) {
+// Reads may pass it until the given time.
+func (p *Peer) write(changes []kv.Entry, passable mono.Time) {
 	l, env := p.lead, p.env
 	m := &Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
+	l.undo.record(&p.Keys, m.Seq, changes, passable)
 	for _, change := range changes {
 		p.change(change)
 		if change.Deletes() {
@@ -255,6 +258,7 @@ func (p *Peer) advance() {
 		l.installed = true
 		p.env.Notify(p.id, Installed)
 	}
+	l.undo.forget(l.committed)
 	p.finishCommitted()
 	p.finishHandover()
 	p.unpark()

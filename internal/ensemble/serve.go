@@ -27,6 +27,14 @@ type waiter struct {
 	wrote int
 }
 
+// deadline returns the earliest time at which the client can learn that the request timed out.
+func (w waiter) deadline() mono.Time {
+	if w.StartBy != 0 {
+		return min(w.StartBy, w.expires)
+	}
+	return w.expires
+}
+
 // Read runs an op and reports whether that settled it: this peer has a lease, and the op
 // changed nothing and saw only committed writes. The times must have been read after the
 // caller excluded other calls, so that reading the keys and checking the lease are one instant.
@@ -34,7 +42,11 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 	if len(p.parked) > 0 || !p.serving(now) {
 		return false
 	}
-	tx.Begin(p.basis(wall))
+	basis := p.basis(wall)
+	if tx.MayPass && !basis.Settled {
+		basis.Replaced = p.lead.undo.passable(now, p.lead.committed)
+	}
+	tx.Begin(basis)
 	op.Run(tx)
 	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
@@ -110,7 +122,7 @@ func (p *Peer) start(w waiter) bool {
 		p.finish(w, refusal, 0)
 		return true
 	} else {
-		p.write(changes)
+		p.write(changes, w.deadline())
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
 	}
@@ -227,10 +239,9 @@ func (p *Peer) finishCommitted() {
 func (p *Peer) expireRequests() mono.Time {
 	due := mono.Never
 	expired := func(w waiter) bool {
-		late := w.seq == 0 && w.StartBy != 0 && w.StartBy < w.expires
 		end := w.expires
-		if late {
-			end = w.StartBy
+		if w.seq == 0 { // it has not started
+			end = w.deadline()
 		}
 		if p.env.Now < end {
 			due = min(due, end)

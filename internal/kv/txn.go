@@ -10,6 +10,9 @@ type Basis struct {
 	Erasures *Erasures
 	// Settled is set if every write so far is committed.
 	Settled bool
+	// Replaced, unless empty, is what every uncommitted write replaced, oldest first. The
+	// transaction then sees the committed state, and its changes must not be applied.
+	Replaced []Entry
 	// Next is the seq that the transaction's write will get.
 	Next Seq
 	// Now is the time of day, or zero if this node's clock cannot be trusted.
@@ -26,6 +29,15 @@ const Grace Wall = 600_000
 // clock stamped, which the new version no longer shows. So a key gets Grace once, however many
 // leaders rewrite it.
 const carried Wall = 1
+
+func (b *Basis) get(key []byte) (Entry, bool) {
+	for _, old := range b.Replaced {
+		if bytes.Equal(old.Key, key) {
+			return old, !old.Deletes()
+		}
+	}
+	return b.Keys.Get(key)
+}
 
 func (b *Basis) foreign(e Entry) bool { return e.Version <= b.Inherited || e.Expiry&carried != 0 }
 
@@ -48,6 +60,10 @@ func (e *Erasures) Of(key []byte) *Seq { return &e[Hash(key)%uint64(len(e))] }
 // its changes as one write, and shows its result once everything it read is committed.
 // A Txn is reused through Begin.
 type Txn struct {
+	// MayPass lets the op take effect before writes that are under way. It is for a caller who
+	// has none outstanding, and Begin leaves it alone.
+	MayPass bool
+
 	basis      Basis
 	changes    []Entry
 	index      map[string]int // of changes, once there are too many to search
@@ -60,7 +76,7 @@ const searchLimit = 16
 // Begin empties tx and points it at a leader's state.
 func (tx *Txn) Begin(b Basis) {
 	clear(tx.changes)
-	*tx = Txn{basis: b, changes: tx.changes[:0]}
+	*tx = Txn{MayPass: tx.MayPass, basis: b, changes: tx.changes[:0]}
 }
 
 // Get returns a key's entry, as this transaction has left it so far. An expired key is
@@ -70,9 +86,9 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 	if i := tx.find(key); i >= 0 {
 		return tx.changes[i], !tx.changes[i].Deletes()
 	}
-	e, ok := tx.basis.Keys.Get(key)
+	e, ok := tx.basis.get(key)
 	if !ok {
-		if !tx.basis.Settled {
+		if !tx.basis.Settled && len(tx.basis.Replaced) == 0 {
 			tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
 		}
 		return Entry{}, false
@@ -95,7 +111,9 @@ func (tx *Txn) Stamp(key []byte) Seq {
 	if tx.find(key) >= 0 {
 		return absent | tx.basis.Next
 	}
-	return absent | *tx.basis.Erasures.Of(key)
+	erased := *tx.basis.Erasures.Of(key)
+	tx.depends = max(tx.depends, erased)
+	return absent | erased
 }
 
 // Set writes a key. The slices must stay unchanged until the request finishes. The expiry is

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
@@ -35,13 +36,15 @@ var (
 	errSilent   = wire.Errorf(wire.NoAuth, "Authentication took too long.")
 )
 
-// conn is one client. Apart from replies and counters, it belongs to the goroutine in serve.
+// conn is one client. Apart from replies, counters and outstanding, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
 	id       uint64
 	replies  replies
 	counters counters
+	// outstanding counts the requests that are submitted and not finished.
+	outstanding atomic.Int32
 
 	input      []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan  loan

@@ -37,6 +37,8 @@ type request struct {
 	expect   []kv.Seq
 	value    []byte
 	ttl      time.Duration
+	// mayPass is set if it comes from a connection with no write outstanding.
+	mayPass bool
 
 	// What the last run saw and did. seen and left have one entry for each key: the versions
 	// before and after, zero for absent.
@@ -148,6 +150,7 @@ func (w *world) shop() {
 			a = hold
 		}
 		r := w.newRequest(n, id, a, w.rand.Perm(w.keys)[:1+w.rand.IntN(min(w.keys, 3))]...)
+		r.mayPass = r.id%2 == 0
 		var timeout time.Duration
 		if w.chance(0.4) {
 			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))
@@ -177,6 +180,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
 	}
 	n.later(delay, func() {
+		w.tx.MayPass = r.mayPass
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
 			w.finish(r, kv.Done)

@@ -346,3 +346,35 @@ func TestUncommittedWritesAreNeverShown(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsPassAWriteOnlyUntilItsClientCanHaveGivenUp(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a := cast[0]
+		read := func(key int) *request {
+			r := s.newRequest(a, 0, get, key)
+			r.mayPass = true
+			s.send(r, 0, 0)
+			s.pass(s.lease / 100)
+			return r
+		}
+		first := s.write(a, 1)
+		held := s.drop(all(messages, from(a)))
+		w := s.newRequest(a, 0, set, 1)
+		s.send(w, 0, s.lease/2)
+		s.pass(s.lease / 100)
+		early := read(1)
+		s.require(early.done() && early.seen[0] == first.version, "a read does not see the committed value at once")
+		s.await("the client gives up", func() bool { return w.ended != 0 })
+		s.require(!read(1).done(), "a read passes a write that has timed out")
+		s.mend(held)
+		s.write(a, 2)
+
+		// Too many keys to remember.
+		s.drop(all(messages, from(a)))
+		s.start(a, set, 2)
+		s.keys = 80
+		s.start(a, set, s.rand.Perm(s.keys)...)
+		s.pass(s.lease / 100)
+		s.require(!read(2).done(), "a read passes one write of two")
+	})
+}

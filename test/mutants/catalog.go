@@ -101,6 +101,12 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "|| tx.Depends() > p.lead.committed", ""}}},
 	{"read-uncommitted-delete", "a read shows a delete that is not committed",
 		[]edit{{"ensemble", "*l.erasures.Of(change.Key) = m.Seq", ""}}},
+	{"pass-timed-out-write", "a read passes an uncommitted write whose client has been told of a timeout",
+		[]edit{{"ensemble", "return now >= w.passable", "return false"}}},
+	{"pass-committed-write", "a read sees what a write replaced, although that write is committed",
+		[]edit{{"ensemble", "u.writes[writes].seq <= committed", "u.writes[writes].seq < committed"}}},
+	{"pass-unrecorded-write", "a read passes some uncommitted writes, and sees one that there was no room to record",
+		[]edit{{"ensemble", "u.skipped > committed ||", ""}}},
 
 	// What clients are told.
 	{"deadline-not-checked", "a write starts after its client has timed out",

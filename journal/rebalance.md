@@ -16,15 +16,16 @@ rounds of each, however few bytes they carry. So the cure is fewer and fuller ba
 | | the same with `--lease 2s` | 2,458 | 18.0 | 16 ms → 17 | 0 | 0 |
 | fa87d14 | the same on a faster machine | 5,554 | 14.9 | 9.9 ms → 4.1 | 0 | 0 |
 | | with `--lease 2s --dir /dev/shm` | 9,341 | 18.3 | 6.0 ms → 39 | 0 | 0 |
+| f1d777d | well below peak, with `--lease 2s` | 1,000 | 18.4 | 4.7 ms → 3.4 | 0 | 0 |
 
 One run each, and they are noisy: the host took up to a tenth of the CPU from the VM in the second row, ae59d6f also has a faster transport, and
-other work began during the last. The cleanest evidence for moving copysets together is 40 nodes gaining 8 with almost no load, where the
+other work was running during the last two. The cleanest evidence for moving copysets together is 40 nodes gaining 8 with almost no load, where the
 moves took about 2.5 cores for 15 s before and 1.5 cores for 18 s after.
 
 **Still missed: twice the quiet p99.** Half of this machine's capacity in requests leaves only 10 to 20% of its CPU idle, since lighter
 load makes smaller batches. And every decision makes all the nodes wake and sync at the same instant, on shared cores and one disk. At
 1,000 nodes with half the CPU idle, p99 went from 5 ms to a flat 60 to 77 ms for as long as decisions flowed. Separate machines should not see
-that, but this is an inference: taking the disk away, in the last row, did not help. We did not stagger the push to hide it, since that
+that, but this is an inference: taking the disk away, with `/dev/shm`, did not help. We did not stagger the push to hide it, since that
 would slow every real cluster's news for the sake of this one machine.
 
 **Rolling restarts** miss their 50 ms at peak: 65 ms at 49,869 writes/s, and 27 ms at 10,000. The longest waits seemed to come as the node returned, so

@@ -336,7 +336,7 @@ func (c *Cluster) procs() int {
 	if nodes > 8*cores {
 		return 1
 	}
-	return max(2, cores/nodes)
+	return max(2, (cores+nodes-1)/nodes)
 }
 
 // childEnv spares a binary built with -race its one second of sleep at exit.

@@ -23,3 +23,13 @@ func TestWritesAreLimitedOnlyWhileAnswersAreSlow(t *testing.T) {
 		t.Error("the limit outlasts the overload")
 	}
 }
+
+func TestTheBacklogOfAPauseIsNotOverload(t *testing.T) {
+	const ms = instant(time.Millisecond)
+	var l writeLimit
+	for _, now := range []instant{1000 * ms, 1001 * ms, 1200 * ms, 1201 * ms} {
+		if l.answered(now, 150*ms, 200*ms); l.exceeded(1000) {
+			t.Fatalf("writes are refused after a late answer at %v", now)
+		}
+	}
+}

@@ -25,3 +25,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The first join stalled a cluster of one node for 5.4 s** (the longest gap between `SET`s in a loop, 16 ensembles). The decision that admitted the node also began views that needed it, the root's included, so the answer that would start it waited for the join's timeout. Steps now wait until the joiner's record is committed. The gap is 0.44 s; a list of two cannot serve until both run. With two nodes it was 0.01 s before and after. `root.TestAJoinIsAnsweredBeforeAnyViewNeedsTheJoiner`.
 - **The Go client multiplied the load on a cluster with no quorum.** Each call retried every 80 ms on average, however many were waiting. Pauses now grow with that number, while the client keeps looking for a new leader. 2,000 calls refused with `CLUSTERDOWN` for 3 s sent 77,740 requests before and 8,326 after, and both times were done 10 ms after the election (simulated time). `client.TestACrowdBacksOffButFollowsANewLeaderAtOnce`.
 - **The root could be refounded by survivors that had not heard who was lost** (an independent review of the simulator's changes). The simulator had shown such a root growing onto a dead node, and only its own operator was made to wait; the real command went ahead once any one node knew. It now waits until every survivor does. `admin.TestTheRootIsNotRefoundedUntilEverySurvivorKnowsWhoIsLost`.
+- **The Go client refused writes during a rolling restart** (`e2e.TestARollingRestartFailsNoRequest`, 24 runs of 24). Its limit on writes took a single late answer for overload, and the backlog of a pause is all late. Answers must now stay slow for a while. `client.TestTheBacklogOfAPauseIsNotOverload`.

@@ -6,7 +6,7 @@
 #   READS, WRITES, TICK   the load over all generators, and the grain of its schedule
 # Nothing is encrypted or authenticated, so use a private network.
 set -eu
-: "${READS:=1500000}" "${WRITES:=60000}" "${TICK:=20ms}" "${WORKERS:=1}" "${RECORDS:=/var/tmp/records}"
+: "${READS:=1500000}" "${WRITES:=63000}" "${TICK:=20ms}" "${WORKERS:=1}" "${RECORDS:=/var/tmp/records}"
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
 seeds=${servers[0]}:7379,${servers[1]}:7379,${servers[2]}:7379
@@ -55,12 +55,6 @@ clocks) # needs "fleet answer" on the generators
 	;;
 echo) # RATE TICK HOST...: needs "fleet answer" on those hosts
 	fleet echo --rate "$2" --tick "$3" $(at 7390 "${@:4}")
-	;;
-packets) # TCP segments that this machine sends in a second
-	sent() { awk '$1 == "Tcp:" && $12 + 0 { print $12 }' /proc/net/snmp; }
-	before=$(sent)
-	sleep 2
-	echo $((($(sent) - before) / 2))
 	;;
 *)
 	echo "unknown part $1: read $0" >&2

@@ -108,8 +108,8 @@ func drawTimeline(r *onsale.Report, path string) error {
 		}
 		if p.Y.Min, p.Y.Max = 0, p.Y.Max*1.15; panel.log {
 			p.Y.Min, p.Y.Max, p.Y.Scale, p.Y.Tick.Marker = 1, p.Y.Max*2, plot.LogScale{}, plot.LogTicks{Prec: -1}
-			p.Legend.Top, p.Legend.YOffs = true, -20
 		}
+		p.Legend.XOffs = 8
 		if err := markPhases(p, r); err != nil {
 			return err
 		}

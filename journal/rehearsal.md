@@ -1,0 +1,56 @@
+# The rehearsal
+
+Results, conditions and commands are in [docs/rehearsal.md](../docs/rehearsal.md). The order was 100 processes on one machine,
+10 VMs, 50 VMs with four of the five events, and then 240. No run gave a wrong answer, and none needed a change to the store.
+
+## The generator wasted packets
+
+The plan was one packet for each node and tick. On 40 servers at the full rate, a generator sent 200,000 TCP segments a second
+(`/proc/net/snmp`, which also counts the tunnel's own). A worker handed its requests to the client 128 at a time, to keep its lock
+short, and each lot woke the writers: three requests to a packet on 40 nodes, and it would have been one on 200. On five local
+nodes that never showed. `58b446e` starts a tick's requests together.
+
+| | Workers | Segments/s, generator | Segments/s, server | Server CPU | Hold p50, ms |
+|---|--:|--:|--:|--:|--:|
+| 128 at a time | 4 | 200,000 | 47,000 | 74–91% | 13.8 |
+| a tick at a time | 2 | 52,000 | 29,000 | 55–64% | 7.0 |
+
+The number of workers changed too, so not all of the gain is the fix's.
+
+## Stalls with no fault
+
+Quiet sales had outages of 0.5–1.4 s, and no election. The first guess was a lost wake-up in the client, since one generator
+stalled while the others did not, and ten seconds of echo alone had shown nothing over 53 ms. So an echo ran *beside* a 45 s sale:
+
+| Generator | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| longest read, ms | 263 | 259 | 271 | 508 | 177 |
+| longest echo, ms | 197 | 254 | 256 | 455 | 144 |
+
+`ss -ti` showed retransmissions on the tunnels' connections and on none of Tutti's. So it is the network, under the sale's bytes. A
+stall on one path costs no election, because a lease needs only two of four neighbours: the default of 350 ms gave none that
+was needless on 200 machines. It did on seven overloaded ones.
+
+## Choices
+
+- **Few large generators.** Packets are generators × nodes × ticks, so 15 generators have one worker each and a tick of 20 ms.
+  The price is a burst of about 270 packets, and a bare echo with the same bursts has a median of 6.2 ms. Five servers with a 5 ms
+  tick therefore show lower waits than 200 do.
+- **63,000 writes a second.** At 60,000, the default mix settles at about 19,600 winning holds, short of the 20,000 required.
+- **Checking on several cores.** The sale's records were 6.1 GB. Rows are independent, so `tutti bench merge` gives each core a share.
+- **Clocks.** The generators drifted apart by about 2 ms a minute, and were 37 ms apart before the sale, near the 50 ms that the
+  check can allow for. They were set from one machine first. `fleet clocks` gives a bound, not an estimate.
+
+## Mistakes
+
+- The first restart script took a dead process that had not been reaped for a live one, and left machines down. The sale was out for
+  49 s. Those cuts are not among the 52, though their answers were checked with the rest.
+- That looked like slow recovery, with eight of ten nodes up and most ensembles idle. It was the rule that after a restart of all
+  its peers an ensemble needs all of them.
+
+## Left open
+
+- A healed node takes its leaderships back when its peers can reach it, whether or not clients can. Waiting longer would have hidden
+  this network's 10 s, but not a lasting cut. Only forwarding cures that, and it was not built.
+- Overload is not shed evenly: on five or seven two-core machines some rows got no answer in 30 s, while others were served.
+- `tutti rebalance --wait` is slow to give up on handovers across a broken link.

@@ -26,3 +26,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The Go client multiplied the load on a cluster with no quorum.** Each call retried every 80 ms on average, however many were waiting. Pauses now grow with that number, while the client keeps looking for a new leader. 2,000 calls refused with `CLUSTERDOWN` for 3 s sent 77,740 requests before and 8,326 after, and both times were done 10 ms after the election (simulated time). `client.TestACrowdBacksOffButFollowsANewLeaderAtOnce`.
 - **The root could be refounded by survivors that had not heard who was lost** (an independent review of the simulator's changes). The simulator had shown such a root growing onto a dead node, and only its own operator was made to wait; the real command went ahead once any one node knew. It now waits until every survivor does. `admin.TestTheRootIsNotRefoundedUntilEverySurvivorKnowsWhoIsLost`.
 - **The Go client refused writes during a rolling restart** (`e2e.TestARollingRestartFailsNoRequest`, 24 runs of 24). Its limit on writes took a single late answer for overload, and the backlog of a pause is all late. Answers must now stay slow for a while. `client.TestTheBacklogOfAPauseIsNotOverload`.
+- **The root could wait for a joiner that needed the root in order to start** (simulator; at first wrongly put down to the test). The root added a node to its own view as soon as it was admitted. It now waits until it hears that node. `sim.TestRootNeverCountsOnANodeThatHasNotStarted`.
+- **Not a bug in the system:** `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders` failed once with "could not be claimed: EOF". It killed a node as soon as the claim showed in its file, which is before the node answers, so `init` rightly gave up. It now waits for the node to finish saving.

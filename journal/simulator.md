@@ -46,8 +46,8 @@ That is about 9,000 events and 20 ms a seed. `go test ./internal/sim` takes 18 s
   a move onto a dead node and could not abort it. The hazard is real: name the lost nodes first. The simulator now does, and
   `tutti recover --accept-data-loss` waits until every survivor has heard.
 - It let a joining node start only from a member that had its record. If the root's leader adds that node to a view and is then lost
-  before the record has spread, and a majority restarts, the root waits for a node that cannot start. The simulator's joiners now
-  start from any member's metadata; a real one in that position has to be given up with `recover --lost`.
+  before the record has spread, and a majority restarts, the root waits for a node that cannot start. We first let the simulator's
+  joiners start from any member's metadata. An independent review found that the old test was right, so it is back, and the root is fixed.
 - It kept lost disks to a minority of the lists so far, and forgot the lists to come. A root of one peer grows through a list of two,
   which tolerates no loss. That hazard is real too, and [bugs.md](bugs.md) has the way out; seeds now lose no node while the root has
   fewer than three peers, and a script covers the case.

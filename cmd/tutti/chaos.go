@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/chaos"
 )
 
@@ -59,7 +60,7 @@ Faults:` + kinds.String(),
 	flags.BoolVar(&f.each, "each", false, "run each fault of a minority alone, to measure its outage; ignores --duration")
 	flags.IntVar(&f.Nodes, "nodes", 6, "number of nodes")
 	flags.IntVar(&f.Ensembles, "ensembles", 32, "number of ensembles")
-	flags.DurationVar(&f.Lease, "lease", 500*time.Millisecond, "length of a lease")
+	flags.DurationVar(&f.Lease, "lease", admin.DefaultLease, "length of a lease")
 	flags.IntVar(&f.SaleRate, "write-rate", 500, "the on-sale's writes a second; it reads ten times as often")
 	flags.BoolVar(&f.NoPush, "no-push", false, "leave the spreading of metadata to periodic gossip")
 	flags.DurationVar(&f.Patience, "patience", time.Minute, "how long the cluster may take to be healthy again")

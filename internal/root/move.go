@@ -72,12 +72,17 @@ type mover struct {
 	led     map[quorum.NodeID]int
 	dead    map[quorum.NodeID]bool
 	changed []meta.Record
+
+	hears func(quorum.NodeID) bool
+	// unheard is the nodes that the root would take in, once it hears them.
+	unheard quorum.List
 }
 
 // move aborts the joint views that cannot or should not finish, and begins as many as the
 // throttle allows. When nothing is left to move, it evens out the leaders.
-func (r *Root) move(d *draft, committed *meta.State) {
+func (r *Root) move(d *draft, committed *meta.State, hears func(quorum.NodeID) bool) {
 	m := newMover(d.State)
+	m.hears = hears
 	var waiting []*meta.Ensemble
 	busy := false
 	for e := range d.Ensembles() {
@@ -106,6 +111,10 @@ func (r *Root) move(d *draft, committed *meta.State) {
 		r.due = r.now
 	} else if paced {
 		r.mustMove, r.due = true, min(r.due, r.pacedUntil)
+	}
+	for _, id := range m.unheard {
+		r.health.suspect(r.now, id)
+		r.mustMove, r.due = true, min(r.due, r.now.Add(leases(d.State, listenEvery)))
 	}
 }
 
@@ -229,6 +238,12 @@ func (m *mover) begin(e *meta.Ensemble) {
 	bestPrice := 0
 	for _, in := range e.Target {
 		if old.Has(in) || m.incoming[in] >= maxIncoming && e.ID != quorum.Root {
+			continue
+		}
+		// The root cannot abort its own change without a leader. So it never counts on a node
+		// that may not have started: that one would need the root in order to start.
+		if e.ID == quorum.Root && !m.hears(in) {
+			m.unheard = append(m.unheard, in)
 			continue
 		}
 		outs := old.Without(e.Target...)

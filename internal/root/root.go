@@ -127,7 +127,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 		r.plan(d)
 	}
 	if r.mustMove {
-		r.move(d, s)
+		r.move(d, s, hears)
 	}
 	records := d.changes()
 	if r.committing = len(records) > 0; !r.committing {

@@ -89,8 +89,14 @@ func stallInit(t *testing.T, c *devcluster.Cluster) (finish func()) {
 	go http.Serve(l, mux)
 
 	background(t, initArgs(append(c.Addrs(), at.String())...)...)
+	caller := rpc.NewCaller(nil)
+	defer caller.Close()
 	for _, n := range c.Nodes() {
 		waitForIdentity(t, n, `"claim"`)
+		// The file shows before its sync ends and the claim is granted. A greeting waits for that.
+		claimed, err := address.Parse(n.Addr)
+		must(t, err)
+		must(t, caller.Call(t.Context(), claimed.Peer(), helloPath, hello{}, new(greeting)))
 	}
 	return finish
 }

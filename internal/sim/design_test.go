@@ -375,7 +375,9 @@ func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
 		s.settle()
 		only, joiner := s.nodes[0], s.newNode("joiner")
 		w := s.write(only, 0)
-		s.command(root.Join(*joiner.record()), func(error) {})
+		s.join(joiner)
+		s.await("the root counts on the joiner", func() bool { return only.peer(quorum.Root).View.Has(joiner.id) })
+		joiner.crash()
 		joiner.lost, joiner.gone = true, true
 		s.pass(s.leases(10))
 		s.require(s.leader(quorum.Root) == nil, "the story needs a root that is stuck")
@@ -383,5 +385,18 @@ func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
 		s.refoundRoot()
 		s.recoverAndAudit()
 		s.require(s.call(only, 0, get, 0).seen[0] > w.version, "the keys are gone")
+	})
+}
+
+func TestRootNeverCountsOnANodeThatHasNotStarted(t *testing.T) {
+	tell(t, calm(1, 3), func(s *story) {
+		s.settle()
+		only, joiner := s.nodes[0], s.newNode("joiner")
+		s.order(root.Join(*joiner.record()))
+		s.never(10, "the root's view names a node that never got its answer", func() bool {
+			return only.peer(quorum.Root).View.Has(joiner.id)
+		})
+		s.join(joiner)
+		s.await("the root takes it in", func() bool { return only.peer(quorum.Root).View.Has(joiner.id) })
 	})
 }

@@ -62,12 +62,12 @@ func (w *world) persist(done func() bool, attempt func()) {
 	})
 }
 
-// join has the root admit a node, which then starts from any member's metadata.
+// join has the root admit a node, which then starts from the metadata of a member that has its record.
 func (w *world) join(n *node) {
 	w.persist(func() bool { return n.gone || len(n.disk.synced) > 0 }, func() {
 		if w.latest.Node(n.id) == nil {
 			w.command(root.Join(*n.record()), func(error) {})
-		} else if seed := w.anyNode((*node).member); seed != nil {
+		} else if seed := w.anyNode(func(m *node) bool { return m.member() && m.meta.Node(n.id) != nil }); seed != nil {
 			n.install(seed.meta.Since(0))
 			n.boot()
 		}

@@ -55,4 +55,5 @@ decision and removed every question about gossiping something uncommitted.
   it follows, and forces an election in each. The poll costs one round trip and no sync.
 - **A preferred leader in each record.** Leaders hand over to it by themselves, so leaderships even out after a restart
   without the root doing anything.
+- **Reads pass uncommitted writes** until those can have timed out; see [hot-path.md](hot-path.md).
 - **No event loop.** The goroutine that has an event steps the state machine under a lock, which saves a hand-off on each hop.

@@ -10,6 +10,8 @@ compared Pebble, bbolt and a plain log; neither alternative was built again here
 peer's keys as one range, and comes with a filesystem that tests can crash. It is tuned for never being read: no filters,
 a 1 MB cache, and a deep level 0.
 
+The next three sections are from when commits went through Pebble's own log (up to 11f1f27). [The last](#a-log-of-our-own) says what replaced it.
+
 Batching is what buys the throughput. `go test ./internal/store -run '^$' -bench Commit -benchtime 12s`, 100-byte random values,
 on a 32-core VM that was also running other tests, one run each:
 
@@ -59,3 +61,24 @@ data. So the goroutine that meets a failure is halted, and every call returns th
 Since 1879905 a commit is one record in one of two reused log files, because a sync that changes no metadata is cheaper. A full log
 is sorted and given to Pebble as one table, so Pebble's log and memtables are unused. Since 2b210d6 checkpoints and compactions work
 in slices, and Pebble compacts only to reclaim space. [docs/architecture.md](../docs/architecture.md#the-disk) has the outline.
+
+## A log of our own
+
+**Problem.** Pebble puts every write into a sorted memtable, and compacts to keep reads fast. This store is never read, yet that took 45% of a
+node's CPU under writes alone, and each commit passed through two more goroutines.
+
+**The sync itself.** Five writers, 1,500 bytes a commit, two runs of a small program on a loaded machine:
+
+| | p50, µs | CPU, µs |
+|---|---|---|
+| a growing file | 816, 821 | 143, 151 |
+| a file written before | 595, 583 | 102, 104 |
+| that, with direct I/O (chosen) | 472, 489 | 83, 94 |
+| direct I/O with `O_DSYNC` instead of `fdatasync` | 635, 732 | 117, 111 |
+
+**Options.** No Pebble at all, with checkpoints written from memory, would be cheapest, but we would own compaction and its crash safety. We
+did not build that. Chosen (1879905): two logs of 8 MB, used in turn. A full one is sorted, reduced to the last change of each key, and handed to
+Pebble as one finished table. Commits are numbered, which replaces the tally; the witness stays. Logs grow only when used, so a thousand idle
+nodes preallocate nothing. [hot-path.md](hot-path.md) has the comparison, and the pacing that followed.
+
+The price is about 500 lines, and a start that must checkpoint what the logs hold.

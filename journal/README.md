@@ -1,0 +1,31 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Entries say what was
+true when they were written; [docs/](../docs) says what is true now.
+
+| The protocol | |
+|---|---|
+| [approach](approach.md) | riak_ensemble, Vertical Paxos, why there is no log, what the root decides |
+| [leases](leases.md), [lease-length](lease-length.md) | one heartbeat for each pair of nodes; why 350 ms |
+| [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
+| [identity](identity.md) | what a node is; `init` and joining |
+
+| A node | |
+|---|---|
+| [storage](storage.md), [key-table](key-table.md), [transport](transport.md) | the disk, the keys in memory, the sockets |
+| [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
+
+| Clients and operators | |
+|---|---|
+| [client-protocol](client-protocol.md), [client-deadlines](client-deadlines.md) | why Redis's protocol; timeouts that are final |
+| [tls](tls.md), [backup](backup.md), [console](console.md) | security; versions across a restore; what operators see |
+
+| At scale | |
+|---|---|
+| [freeze](freeze.md), [rebalance](rebalance.md), [rehearsal](rehearsal.md) | a hundred elections; 2,600 moves; 200 machines |
+
+| Testing | |
+|---|---|
+| [bugs](bugs.md) | every bug that a fault test found |
+| [simulator](simulator.md), [chaos](chaos.md), [fleet-tests](fleet-tests.md), [onsale-checker](onsale-checker.md) | how each looks for them, and what it cannot see |
+| [audit](audit.md), [review](review.md) | independent audits of the promises, and a review of the code |

@@ -96,3 +96,75 @@ Since the audit, `loseTooMany` counts its lease from the kill, the allowance wit
 retirement or a refounding, and both checks of generations have tests.
 
 Ten of the deliberate bugs in `test/mutants` were run, on durability, quorums, leases and expiry. All ten were caught.
+
+# A second audit
+
+By somebody else who wrote none of the code, at 0453978, with the first audit's harness, reviewed and extended. **It found no
+acknowledged write lost, no stale read, no `TIMEOUT` or Go client's timeout undone, no missed watch and no view that went backwards.**
+It found one regression, for stock clients.
+
+## Runs
+
+The faults and checks above, with drains and rebalances on seven nodes, and backups during them:
+
+| Nodes, ensembles | Episodes | Answers on hot keys | Unknown | Ledger writes | Result |
+|---|---|---|---|---|---|
+| 5, 32 | 42 | 123,058 | 2,704 | 19,530 | pass |
+| 7, 32 | 39 | 155,736 | 1,826 | 22,609 | pass |
+| 7, 32 | 34 | 135,530 | 1,525 | 20,954 | pass |
+| 5, 32 | 42 | | | | ledger, views and restore pass; **hot keys undecided** (1) |
+| the same faults | 42 | 122,329 | 2,769 | 19,455 | pass |
+| the same faults | 42 | 124,507 | 2,642 | 19,561 | pass |
+| 5, 32; slow syncs, loss and handovers | 22 | 58,241 | 1,042 | 8,698 | pass; none of 174 `TIMEOUT`s took over 1.5 s |
+| 7, 4,096 | 2 | 92,021 | 140 | 16,256 | pass |
+
+Each run but the last ended with a restore. Two backups failed, because they began as every node was killed.
+
+1. The checker was still searching after 90 s, when the run's time ran out, and the history was not kept. It had rejected nothing.
+   It now hashes its states; in the two repeats the slowest group took 22 s.
+
+**Reads that pass a write (ddfa01d).** Syncs stalled on three nodes of five, so that a leader kept its lease and could not commit.
+Each trial was one write of two keys: raw, pipelined with a read, in `MULTI`, or through the Go client with a timeout of 5 ms to 3 s.
+Other connections read throughout, read at once after the answer, and watched. Meanwhile the leader was left alone, killed, stopped,
+frozen, cut off or told to hand over, or the stalled nodes or all were killed.
+
+In 56 rounds there were 1,432 trials and 368,370 reads. Of the writes, 380 got `TIMEOUT` and 319 the Go client's `ErrUnknown`; reads had
+passed 639 that applied without an acknowledgement. All 807 watches that had seen the old value of a write that applied aborted their
+transactions, and all 38 answered reads behind a connection's own write agreed with its outcome. In one round the harness hung on its
+own `strace`, which was ended by hand.
+
+With three disks of five wiped, four times: service stopped until `recover --accept-data-loss --yes`, and no version was repeated.
+
+**The harness can fail.** It rejected all 24 groups with three old disks, twice. It caught each of four deliberate bugs in its first
+round or two: passing a write after `TIMEOUT`, passing one after the Go client's deadline, passing the connection's own, and a watch
+that takes an uncommitted version.
+
+Not tested: as in the first audit, and stock client libraries.
+
+## Found
+
+**Since ddfa01d, a resend and a read may not settle a stock client's hold.** Bob holds a seat. Delay the syncs of three followers by 1 s.
+Send Bob's `CAS.DEL`, and on another connection `CAS.SET seat 0 hold:ann PX 600000`. After 500 ms, the timeout that clients.md
+recommends, drop that connection and follow its pattern: the resend gets null, and the read says `hold:bob`. Then both writes commit,
+and Ann holds a seat that she was told she had lost. The history is linearizable, and nothing is sold twice.
+
+| Build | Wrongly settled |
+|---|---|
+| before ddfa01d | 0 of 6 |
+| 0453978 | 12 of 12 |
+| 0453978, where a write without `TUTTI.BY` never passes: `&& (!writes \|\| c.startBy != 0)` on `MayPass` in `conn.try` | 0 of 6 |
+
+The last build also passed 15 rounds of the trials above. Its speed was not measured.
+
+## Changes to fault tests
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Crashes during a checkpoint (eed85cd) | It was too weak: since 2b210d6 it waited for the checkpoint before each crash. | Stricter. The same draws and checks; only a crash inside one `Link` is left out, which deadlocks the test's file system. |
+| The simulator's joiners (0453978) | Yes: they started from metadata that a real joiner cannot use, which hid a bug. | Stricter. The new regression test fails without the fix. |
+| `TestRootThatGrowsOntoALostNodeCanBeRefounded` (0453978) | Its premise is gone: the root no longer takes in a node that never ran. | Yes. It still requires a stuck root, and ends with the same checks. |
+| `stallInit` (0453978) | Yes: it could kill a node before its claim was granted, and then `init` is right to fail. | Yes: no check changed, and 10 runs of 10 passed. A small race remains, since the greeting waits for the save and not for the claim's reply. |
+| The default lease of `tutti chaos`, 500 to 350 ms (0453978) | No, but it was not the lease that ships. | Stricter: a minority must be silent sooner. `chaos.TestSlice` keeps 500 ms. The figures in [chaos.md](chaos.md) predate the change. |
+| Reads that pass, in the simulator (ddfa01d) | No; the change only adds. | Yes: no check is removed, and half the requests go the old way. The new script fails if a timed-out write is passed. |
+
+No test in `internal/resp` fails if a read passes its own connection's write. `chaos.TestSlice` failed with that bug in both of two runs.

@@ -81,7 +81,10 @@ type Core struct {
 	active   []*hosted
 	peersDue mono.Time
 	// regroup is set when the set of neighbours may have changed.
-	regroup  bool
+	regroup bool
+	// fellows counts the other nodes in its ensembles. It leaves out those that the root merely
+	// watches, or leading the root could be what makes a node unfit to lead.
+	fellows  int
 	keyBytes int64
 
 	outbox
@@ -288,6 +291,7 @@ func (c *Core) neighbours() quorum.List {
 	for _, h := range c.hosted {
 		add(h.Members())
 	}
+	c.fellows = len(list)
 	if c.term != nil {
 		add(c.term.watching)
 	}

@@ -73,9 +73,8 @@ func (c *Core) clockTrusted() bool {
 	if env.Now < w.distrustUntil {
 		return false
 	}
-	agreeing, possible := env.Leases.ClockWitnesses(env.Now)
-	w.witnesses = max(w.witnesses, agreeing)
-	return 2*w.witnesses > min(possible, c.Meta().Cluster.Peers)
+	w.witnesses = max(w.witnesses, env.Leases.ClockWitnesses(env.Now))
+	return 2*w.witnesses > min(1+c.fellows, c.Meta().Cluster.Peers)
 }
 
 // wallClock tells the time of day as the monotonic clock plus an offset. So a step of the

@@ -243,19 +243,16 @@ func (t *Table) ClockAgrees(now mono.Time) bool {
 }
 
 // ClockWitnesses counts the nodes, this one included, that have lately compared clocks with it
-// and agree; and the nodes that might have. A grant shows that the comparison is recent, which
-// a heartbeat alone does not: it may have waited out a partition in a socket.
-func (t *Table) ClockWitnesses(now mono.Time) (agreeing, possible int) {
-	agreeing, possible = 1, 1
+// and agree. A grant shows that the comparison is recent, which a heartbeat alone does not: it
+// may have waited out a partition in a socket.
+func (t *Table) ClockWitnesses(now mono.Time) int {
+	agreeing := 1
 	for _, l := range t.links {
-		if l.wanted {
-			possible++
-		}
 		if l.grants.current(now) != nil && !l.ahead && !l.last.Ahead {
 			agreeing++
 		}
 	}
-	return agreeing, possible
+	return agreeing
 }
 
 func (t *Table) link(now mono.Time, id quorum.NodeID) *link {

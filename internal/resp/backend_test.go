@@ -40,6 +40,8 @@ type fakeNode struct {
 	stalled  bool
 	outcome  kv.Outcome // unless Done, the fate of every request
 	flushes  int
+	// mayPass is what the last Read was told.
+	mayPass bool
 }
 
 type fakeRequest struct {
@@ -98,6 +100,7 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	ensemble := slot.Ensemble(at, fakeEnsembles)
+	n.mayPass = tx.MayPass
 	if n.outcome != kv.Done || n.routes.Leaders[ensemble].Node != self ||
 		slices.ContainsFunc(n.waiting, func(r fakeRequest) bool { return r.slot == at }) {
 		return false

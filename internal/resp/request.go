@@ -51,7 +51,9 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 	if slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot }) {
 		return false, nil
 	}
-	c.tx.MayPass = c.outstanding.Load() == 0
+	// A write without a deadline may be a stock client's resend, which settles the first copy
+	// only by coming after it.
+	c.tx.MayPass = c.outstanding.Load() == 0 && (!writes || c.startBy != 0)
 	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark()}
 	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
 		c.out.Rewind(c.op.start)

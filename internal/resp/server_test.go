@@ -253,6 +253,33 @@ func TestPipelineRunsOnBehindAPendingWrite(t *testing.T) {
 	c.expect("OK", "behind", "1", "OK", "nil")
 }
 
+func TestWhichRequestsMayPassWritesUnderWay(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	expect := func(what string, want bool) {
+		f.node.with(func() {
+			if f.node.mayPass != want {
+				t.Errorf("%s: MayPass is %t", what, f.node.mayPass)
+			}
+		})
+	}
+	c.script("SET a 1 => OK\nGET a => 1")
+	expect("a read", true)
+	c.script("SET a 2 NX => nil")
+	expect("a write that may be a resend", false)
+	c.script(fmt.Sprintf("TUTTI.CLOCK => %d\nTUTTI.BY %[1]d SET a 2 NX => nil", fakeNow))
+	expect("a write with a deadline", true)
+
+	f.node.stall(true)
+	c.send("SET a 2")
+	f.await("the write has been submitted", func() bool { return f.node.pending() == 1 })
+	c.send("GET a")
+	f.await("the read has been submitted", func() bool { return f.node.pending() == 2 })
+	expect("a read behind its connection's write", false)
+	f.node.stall(false)
+	c.expect("OK", "2")
+}
+
 func TestDeepPipelineKeepsItsOrder(t *testing.T) {
 	const rounds = 10_000
 	c := start(t, Config{}).dial()

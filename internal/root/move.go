@@ -182,17 +182,30 @@ func (m *mover) live(list quorum.List) int {
 // viable reports whether a joint view could be installed, and serve meanwhile. A new peer
 // is proven only by a quorum, so the members that stay must be a majority of the new list
 // by themselves; failing that, as in the shortest lists, an election needs every one of them.
-func (m *mover) viable(old, next quorum.List) bool {
-	added := next.Without(old...)
-	staying := m.live(next) - len(added)
-	return m.live(added) == len(added) && 2*m.live(old) > len(old) &&
-		(2*staying > len(next) || m.live(next) == len(next))
+func (m *mover) viable(id quorum.EnsembleID, old, next quorum.List) bool {
+	added, live := next.Without(old...), m.live
+	if 2*m.live(old) <= len(old) {
+		live = func(list quorum.List) int { return m.answering(id, list) }
+	}
+	staying := live(next) - len(added)
+	return m.live(added) == len(added) && 2*live(old) > len(old) &&
+		(2*staying > len(next) || live(next) == len(next))
+}
+
+// answering is live, plus the members that were declared lost and still run. They are counted on
+// only when there is no other way out, and by the root, which cannot abort, only if it hears them.
+func (m *mover) answering(id quorum.EnsembleID, list quorum.List) int {
+	n := 0
+	for _, member := range list {
+		n += rank(!m.dead[member] || !m.Node(member).Down && (id != quorum.Root || m.hears(member)))
+	}
+	return n
 }
 
 // review aborts a joint view that is no longer viable or planned, or else counts it
 // against the throttle.
 func (m *mover) review(e *meta.Ensemble) {
-	if onCourse(e) && m.viable(e.View.Old, e.View.New) {
+	if onCourse(e) && m.viable(e.ID, e.View.Old, e.View.New) {
 		m.count(e.View)
 		return
 	}
@@ -252,7 +265,7 @@ func (m *mover) begin(e *meta.Ensemble) {
 		}
 		for _, out := range outs {
 			next := append(old.Without(out), in)
-			if price := m.price(e, next, out); m.viable(old, next) && (best == nil || price < bestPrice) {
+			if price := m.price(e, next, out); m.viable(e.ID, old, next) && (best == nil || price < bestPrice) {
 				best, bestPrice = next, price
 			}
 		}

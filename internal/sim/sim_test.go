@@ -87,6 +87,15 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// These seeds found bugs. They reach them for as long as the world draws its faults as it did.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{182797, 287763, 473425} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestReplay(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("give -seed to trace one")

@@ -48,8 +48,20 @@ was needless on 200 machines. It did on seven overloaded ones.
 - That looked like slow recovery, with eight of ten nodes up and most ensembles idle. It was the rule that after a restart of all
   its peers an ensemble needs all of them.
 
+## The repeat that did not happen
+
+The read path, the client and the root changed after `ae59d6f`, so the rehearsal was to be repeated at `0453978`. The procedure
+and 51 power cuts passed on 11 VMs, but the 256 VMs for the sale itself could not be started. The published figures remain
+those of `ae59d6f`.
+
+In its place, 240 processes on one machine went through the five events, once (`tutti bench --reads 150000 --writes 6300 --tick 20ms
+--workers 1 --duration 130s`). That tries the root at full size, and no answer was wrong. Its waits are of no use: other tests
+began on the machine about 23 s into the sale, and from then the generator could not keep its schedule. Median send lag was 7.3 s,
+and the median read 7.1 s, so requests waited before they reached the client. Until then hold p99 was 11–73 ms, second by second.
+
 ## Left open
 
+- The rehearsal on the code as it is now. Until then, nothing shows that it still carries the full load on 200 machines.
 - A healed node takes its leaderships back when its peers can reach it, whether or not clients can. Waiting longer would have hidden
   this network's 10 s, but not a lasting cut. Only forwarding cures that, and it was not built.
 - Overload is not shed evenly: on five or seven two-core machines some rows got no answer in 30 s, while others were served.

@@ -168,3 +168,34 @@ The last build also passed 15 rounds of the trials above. Its speed was not meas
 | Reads that pass, in the simulator (ddfa01d) | No; the change only adds. | Yes: no check is removed, and half the requests go the old way. The new script fails if a timed-out write is passed. |
 
 No test in `internal/resp` fails if a read passes its own connection's write. `chaos.TestSlice` failed with that bug in both of two runs.
+
+# A third audit
+
+By a third person who wrote none of the code, at 3b7bcb3, after the fixes for the second, with the same harness. The promises were
+those of [guarantees.md](../docs/guarantees.md), which covers the README's. **No check failed, none was undecided, and no run was repeated.**
+
+| Nodes, faults (32 ensembles) | Episodes | Answers on hot keys | Unknown | Ledger writes |
+|---|---|---|---|---|
+| 5; the mix above | 41 | 118,382 | 2,589 | 19,737 |
+| 7; the same, with drains and rebalances | 34 | 132,759 | 1,366 | 20,879 |
+| 5; slow syncs, partitions and handovers | 17 | 59,341 | 237 | 10,716 |
+| 7; one node declared lost as two more are killed or frozen | 20 | 121,600 | 654 | 15,476 |
+| 7; two declared lost that run on, half the time with a third killed | 8 | 107,593 | 417 | 18,327 |
+
+Each ended with a restore. One backup failed, because it began as every node was killed. Ten `TIMEOUT`s took over 1.5 s, all in runs
+that freeze nodes; the harness does not tie them to a freeze. In the two runs without freezes none of 190 did, and a probe measured 1.2 s.
+
+- **Resends now settle a hold:** 14 of 14, as `CAS.SET` of one key or two, `SET NX`, `MSETNX` and in `MULTI`. The build before the fix failed 8 of 8.
+- **Reads that pass a write:** 37 rounds, 965 trials and 238,570 reads; no timeout was undone, and no watch was missed.
+- Three disks of five wiped, twice: service stopped until the operator gave up the data, and no version was repeated.
+- 26,000 further seeds passed: `go test ./internal/sim -run 'TestSeeds$' -from 7000000 -seeds 26000`, run in two parts.
+- **The new tests can fail.** Without the fix to resends, or with a read passing its own connection's write, the test in `resp` fails.
+  Seed 287763 fails without the fix to clocks, and 182797 and 473425 without the fix to moves. No existing test was changed.
+
+**Found:** guarantees.md said that a lost node that reaches the cluster is refused. One that never stopped is not: with a third node down, both
+ran on for the 4 s observed, in four trials of four. A node stops when it has been removed, and since 3b7bcb3 the root may count on it until then.
+Nothing was lost, and the page is corrected. The fixes to clocks and moves are guarded only by those seeds, which will silently stop
+reaching them if the simulator draws its faults differently.
+
+Not tested on real processes: wrong or drifting clocks, so the fix to clocks; lists shorter than five; power cuts that drop unsynced
+data; stock client libraries; credentials; more than 7 nodes or 64 ensembles. Nothing shows whether the last two runs reached the new branch in `viable`.

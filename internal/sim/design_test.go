@@ -400,3 +400,23 @@ func TestRootNeverCountsOnANodeThatHasNotStarted(t *testing.T) {
 		s.await("the root takes it in", func() bool { return only.peer(quorum.Root).View.Has(joiner.id) })
 	})
 }
+
+func TestWatchingADeadNodeLeavesTheRootsLeaderFit(t *testing.T) {
+	tell(t, calm(3, 5), func(s *story) {
+		s.settle()
+		a, b, c, spare := s.nodes[0], s.nodes[1], s.nodes[2], s.newNode("spare")
+		s.order(root.Join(*spare.record()))
+		c.crash()
+		c.lost, c.gone = true, true
+		for _, n := range []*node{a, b} {
+			n.crash()
+			n.boot()
+			n.step(func() { n.core.MarkLost(c.id, func() {}) })
+		}
+		s.pass(s.leases(30))
+		handovers := func() uint64 { return a.core.Stats().Handovers + b.core.Stats().Handovers }
+		before := handovers()
+		s.never(10, "leaderships go back and forth", func() bool { return handovers() > before })
+		s.join(spare)
+	})
+}

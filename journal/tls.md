@@ -32,7 +32,19 @@ of 42 to 78. Runs alternated, each on a new cluster:
 | TLS | 43.9 s | 10.1 ms | 5.5 ms | 688,000 |
 
 The other work moved these figures more than TLS did. p99 was higher with TLS in all three pairs, but only the last pair ran
-under like conditions, and there the difference is 4 to 9%. This needs repeating on a quiet machine.
+under like conditions, and there the difference is 4 to 9%.
 
 A CPU profile suffers less from neighbours. In 6 s of one node under the open-loop load (`--serve-arg=--pprof`), reading and
 writing through TLS took 24.7% of the samples, of which the sockets beneath took 19.8%: so TLS is **4.9%**, and 2.3% is the cipher.
+
+**Repeated** at 5413593 on a machine that ran nothing else (its host had other tenants), 16 cores for the nodes, three runs in turn.
+In `bench/`: `go run . -systems tutti,tutti-tls` with `-duration 8s latency` and `-duration 6s peak-mix`.
+
+| | Plain | TLS and passwords |
+|---|---|---|
+| Hold p50 at 20,000/s, ms | 1.42, 1.29, 1.25 | 1.63, 1.42, 1.39 |
+| Hold p99, ms | 2.50, 2.14, 2.81 | 2.65, 2.43, 4.54 |
+| Peak of the mix, thousand requests/s | 1,684, 1,832, 1,133 | 1,405, 1,414, 1,074 |
+| Nodes' CPU for a request at the peak, µs | 7.4, 7.1, 9.1 | 8.9, 9.1, 10.0 |
+
+So the profile understated it: TLS takes **17%** off the peak (5 to 23%).

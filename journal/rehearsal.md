@@ -52,7 +52,7 @@ was needless on 200 machines. It did on seven overloaded ones.
 
 The read path, the client and the root changed after `ae59d6f`, so the rehearsal was to be repeated at `0453978`. The procedure
 and 51 power cuts passed on 11 VMs, but the 256 VMs for the sale itself could not be started. The published figures remain
-those of `ae59d6f`.
+those of `ae59d6f`. Nor could 61 VMs be had, for the full load on 40 servers at `3b7bcb3`, so that commit has not run on separate machines.
 
 In its place, 240 processes on one machine went through the five events, once (`tutti bench --reads 150000 --writes 6300 --tick 20ms
 --workers 1 --duration 130s`). That tries the root at full size, and no answer was wrong. Its waits are of no use: other tests

@@ -33,8 +33,10 @@ type term struct {
 	decideAt mono.Time
 	// adopted is set once the root's keys and this node's metadata are known to agree.
 	adopted, deciding bool
-	watching          quorum.List
-	toConfirm         []booted
+	// writing is set until the last write has an outcome, and refused if it never started.
+	writing, refused bool
+	watching         quorum.List
+	toConfirm        []booted
 }
 
 type booted struct {
@@ -70,7 +72,7 @@ func (c *Core) tickRoot() {
 		return
 	}
 	committed := h.Committed()
-	if c.term != nil && c.term.epoch != committed.Epoch {
+	if c.term != nil && (c.term.epoch != committed.Epoch || c.term.refused) {
 		c.term.Stop()
 		c.term, c.regroup = nil, true
 	}
@@ -82,7 +84,9 @@ func (c *Core) tickRoot() {
 	if t == nil {
 		return
 	}
-	t.due = mono.Never
+	if t.due = mono.Never; t.writing {
+		return
+	}
 	basis, serving := h.Inspect(now, 0)
 	// After a refounding, gossip must first bring what the refounding node knew.
 	if !serving || !basis.Settled || c.Meta().Ensemble(quorum.Root).View.Generation < h.View.Generation {
@@ -136,11 +140,17 @@ func (c *Core) decide(h *hosted) {
 	t.due = max(t.Due(), t.decideAt)
 }
 
-// commit writes records to the root's keys. The outcome needs no watching: the write commits
-// unless the term ends first.
+// commit writes records to the root's keys. The write may be held back, by a handover for one,
+// and the keys then look settled although a decision is outstanding. Once it has started it
+// commits, unless the leadership ends first.
 func (c *Core) commit(h *hosted, records []meta.Record) {
+	t := c.term
+	t.writing = true
+	finish := func(outcome kv.Outcome, _ quorum.NodeID) {
+		t.writing, t.refused, t.due = false, outcome != kv.Done && outcome != kv.Unknown, 0
+	}
 	h.mu.Lock()
-	c.release(h, h.Submit(&kv.Request{Op: putRecords(records), Finish: func(kv.Outcome, quorum.NodeID) {}}))
+	c.release(h, h.Submit(&kv.Request{Op: putRecords(records), Finish: finish}))
 }
 
 type putRecords []meta.Record

@@ -74,7 +74,7 @@ type mover struct {
 	changed []meta.Record
 
 	hears func(quorum.NodeID) bool
-	// unheard is the nodes that the root would take in, once it hears them.
+	// unheard is the nodes that a step would count on, once the root hears them.
 	unheard quorum.List
 }
 
@@ -182,30 +182,39 @@ func (m *mover) live(list quorum.List) int {
 // viable reports whether a joint view could be installed, and serve meanwhile. A new peer
 // is proven only by a quorum, so the members that stay must be a majority of the new list
 // by themselves; failing that, as in the shortest lists, an election needs every one of them.
-func (m *mover) viable(id quorum.EnsembleID, old, next quorum.List) bool {
+func (m *mover) viable(old, next quorum.List, answers func(quorum.NodeID) bool) bool {
 	added, live := next.Without(old...), m.live
 	if 2*m.live(old) <= len(old) {
-		live = func(list quorum.List) int { return m.answering(id, list) }
+		live = func(list quorum.List) int { return m.answering(list, answers) }
 	}
 	staying := live(next) - len(added)
 	return m.live(added) == len(added) && 2*live(old) > len(old) &&
 		(2*staying > len(next) || live(next) == len(next))
 }
 
-// answering is live, plus the members that were declared lost and still run. They are counted on
-// only when there is no other way out, and by the root, which cannot abort, only if it hears them.
-func (m *mover) answering(id quorum.EnsembleID, list quorum.List) int {
+// answering is live, plus the members that were declared lost and still answer. They are counted
+// on only when there is no other way out.
+func (m *mover) answering(list quorum.List, answers func(quorum.NodeID) bool) int {
 	n := 0
 	for _, member := range list {
-		n += rank(!m.dead[member] || !m.Node(member).Down && (id != quorum.Root || m.hears(member)))
+		n += rank(!m.dead[member] || !m.Node(member).Down && answers(member))
 	}
 	return n
+}
+
+// listen reports whether the root hears a node. If not, it will watch the node and try again.
+func (m *mover) listen(id quorum.NodeID) bool {
+	heard := m.hears(id)
+	if !heard && !m.unheard.Has(id) {
+		m.unheard = append(m.unheard, id)
+	}
+	return heard
 }
 
 // review aborts a joint view that is no longer viable or planned, or else counts it
 // against the throttle.
 func (m *mover) review(e *meta.Ensemble) {
-	if onCourse(e) && m.viable(e.ID, e.View.Old, e.View.New) {
+	if onCourse(e) && m.viable(e.View.Old, e.View.New, func(quorum.NodeID) bool { return true }) {
 		m.count(e.View)
 		return
 	}
@@ -255,8 +264,7 @@ func (m *mover) begin(e *meta.Ensemble) {
 		}
 		// The root cannot abort its own change without a leader. So it never counts on a node
 		// that may not have started: that one would need the root in order to start.
-		if e.ID == quorum.Root && !m.hears(in) {
-			m.unheard = append(m.unheard, in)
+		if e.ID == quorum.Root && !m.listen(in) {
 			continue
 		}
 		outs := old.Without(e.Target...)
@@ -265,7 +273,7 @@ func (m *mover) begin(e *meta.Ensemble) {
 		}
 		for _, out := range outs {
 			next := append(old.Without(out), in)
-			if price := m.price(e, next, out); m.viable(e.ID, old, next) && (best == nil || price < bestPrice) {
+			if price := m.price(e, next, out); m.viable(old, next, m.listen) && (best == nil || price < bestPrice) {
 				best, bestPrice = next, price
 			}
 		}

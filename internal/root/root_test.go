@@ -457,17 +457,12 @@ func BenchmarkDecide(b *testing.B) {
 }
 
 func TestALostMemberThatAnswersCanCarryARepair(t *testing.T) {
-	for _, c := range []struct {
-		id                quorum.EnsembleID
-		down, heard, want bool
-	}{
-		{id: 0, want: true}, {id: 0, down: true}, {id: quorum.Root}, {id: quorum.Root, heard: true, want: true},
-	} {
+	for _, c := range []struct{ down, heard, want bool }{{}, {down: true, heard: true}, {heard: true, want: true}} {
 		s, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{&meta.Cluster{},
 			&meta.Node{ID: 1}, &meta.Node{ID: 2, State: meta.Lost, Down: c.down}, &meta.Node{ID: 3}}})
 		m := newMover(s)
 		m.hears = func(quorum.NodeID) bool { return c.heard }
-		if got := m.viable(c.id, quorum.List{1, 2}, quorum.List{1, 3}); got != c.want {
+		if got := m.viable(quorum.List{1, 2}, quorum.List{1, 3}, m.listen); got != c.want {
 			t.Errorf("%+v: viable is %t", c, got)
 		}
 	}

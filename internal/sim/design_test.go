@@ -420,3 +420,25 @@ func TestWatchingADeadNodeLeavesTheRootsLeaderFit(t *testing.T) {
 		s.join(spare)
 	})
 }
+
+func TestADecisionHeldBackByAHandoverIsNotTakenForCommitted(t *testing.T) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		leader, joiner := s.leader(quorum.Root), s.newNode("joiner")
+		// An heir that has not acknowledged the last write keeps the handover waiting.
+		var heir *node
+		for id := range meta.Succession(quorum.Root, s.latest.Ensemble(quorum.Root).View.Old, leader.id) {
+			if heir == nil && id != leader.id {
+				heir = s.node(id)
+			}
+		}
+		held := s.drop(all(messages, from(heir)))
+		s.order(root.SetHealAfter(time.Hour))
+		leader.step(leader.core.Leave)
+		s.pass(s.lease / 20)
+		answered := false
+		s.command(root.Join(*joiner.record()), func(err error) { answered = err == nil })
+		s.never(0.15, "a join is acknowledged before it is committed", func() bool { return answered && s.latest.Node(joiner.id) == nil })
+		s.mend(held)
+	})
+}

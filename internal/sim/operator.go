@@ -116,7 +116,8 @@ func (w *world) reshuffle(id quorum.EnsembleID, count int) root.Command {
 			n := w.nodes[i]
 			if rec := s.Node(n.id); e.View.Has(n.id) {
 				out = append(out, n.id)
-			} else if rec != nil && rec.State == meta.Active && !n.lost {
+			} else if rec != nil && rec.State == meta.Active && !n.lost && (id != quorum.Root || len(n.disk.synced) > 0) {
+				// Like the root itself, this never puts a node that has not started into the root's view.
 				in = append(in, n.id)
 			}
 		}

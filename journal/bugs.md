@@ -33,4 +33,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A list of four with two lost members was never repaired, although one of them still answered** (simulator, seeds 182797 and, with a list of two, 473425). The root took both for dead, and so saw no step that could be installed. When there is no other way it now counts on a lost member that is not down. `root.TestALostMemberThatAnswersCanCarryARepair`, `sim.TestSeedsThatOnceFailed`.
 - **The root could take a decision for committed while a handover was holding it back** (simulator, seed 921871, where a plan then stood still). It went by whether its keys were settled, and a write that has not started leaves them so. It then acknowledged commands early and decided again on the old state, which could have given two views one version; that was never seen. It now waits for the write's outcome. `sim.TestADecisionHeldBackByAHandoverIsNotTakenForCommitted`.
 - **`recover --accept-data-loss` failed with "still has a majority"** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, on two cores). We put it down to the fix for seed 182797, which counted on lost members merely because they were not yet recorded as down. A step now begins only if the root hears them. `root.TestALostMemberThatAnswersCanCarryARepair`.
-- **Not a bug in the system:** in seeds 758136, 881714, 903350 and 996826 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.
+- **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.

@@ -32,5 +32,6 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Two nodes handed their leaderships to each other for ever** (simulator, seed 287763). The root's leader counted the dead node that it was watching among those that should vouch for its clock, so leading the root made it unfit, and handing over made it fit again. Only the members of its ensembles count now. `sim.TestWatchingADeadNodeLeavesTheRootsLeaderFit`.
 - **A list of four with two lost members was never repaired, although one of them still answered** (simulator, seeds 182797 and, with a list of two, 473425). The root took both for dead, and so saw no step that could be installed. When there is no other way it now counts on a lost member that is not down. `root.TestALostMemberThatAnswersCanCarryARepair`, `sim.TestSeedsThatOnceFailed`.
 - **The root could take a decision for committed while a handover was holding it back** (simulator, seed 921871, where a plan then stood still). It went by whether its keys were settled, and a write that has not started leaves them so. It then acknowledged commands early and decided again on the old state, which could have given two views one version; that was never seen. It now waits for the write's outcome. `sim.TestADecisionHeldBackByAHandoverIsNotTakenForCommitted`.
-- **`recover --accept-data-loss` failed with "still has a majority"** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, on two cores). We put it down to the fix for seed 182797, which counted on lost members merely because they were not yet recorded as down. A step now begins only if the root hears them. `root.TestALostMemberThatAnswersCanCarryARepair`.
+- **`recover --accept-data-loss` failed with "still has a majority"** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, on two cores). The command reached a refounded root before its first decision, which ran commands before it recorded the lost nodes. It now records them first. `root.TestLossesAreRecordedBeforeCommandsRun`. Our first guess was the fix for seed 182797; that was wrong, but it now counts on a lost member only if the root hears it.
 - **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.
+- **Open: the root of three stuck with one empty peer and one lost** (simulator, seed 996826). The same F11 as above, which the wait of 20 leases only made rare: a founder was down for longer than the wait, and another's disk was lost just after. It costs availability, and is listed in [guarantees.md](../docs/guarantees.md#known-gaps).

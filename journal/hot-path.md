@@ -16,7 +16,8 @@ At the baseline, Pebble's commits and compactions were 22% of a node's CPU under
 | Pebble's own log (11f1f27) | 1.47, 2.21 ms | 3.1 | 93,700 | 13.0 |
 | A log of our own (1879905), and frames written by whoever flushes (bcec5cb) | 1.12, 1.70 ms | 2.4 | 90,700 | 11.6 |
 
-Kept for the latency and the CPU; [storage.md](storage.md) has the design. We expected the peak to rise, and it did not: the
+Three alternating runs later confirmed the trade: our log had the lower p99 at full load in every pair (119 ms against 139), and a peak of
+writes 6 to 10% *lower*. Kept for the latency and the CPU; [storage.md](storage.md) has the design. We expected the peak to rise, and it did not: the
 nodes were not short of CPU. Nor of disk: later, with the data in `/dev/shm`, the peak was 107,000 against 114,000.
 
 ## 2. Frames
@@ -84,5 +85,5 @@ With 9.9M keys a node had 1.7 GB live and 3.4 GB resident, because Go lets the h
 
 ## What is left
 
-The peak of writes uses 10 to 11 of 16 cores, so the node's one lock is probably the limit. The cure would be several cores of decisions in
+In the final comparison, on a contended host, the peak of writes was no higher than the baseline's: 88,400 against 87,600. It uses 10 to 11 of 16 cores, so the node's one lock is probably the limit. The cure would be several cores of decisions in
 a node, each with a share of the ensembles, and one group commit across them. We did not build it.

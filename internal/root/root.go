@@ -118,8 +118,9 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	if r.mustPlan || r.mustMove {
 		removeEmptyNodes(d)
 	}
-	r.runCommands(d)
+	// Losses come first, because a command to give up data depends on them.
 	r.recordLost(d)
+	r.runCommands(d)
 	r.checkHealth(d, hears)
 	r.recordLeads(d)
 	if r.mustPlan {

@@ -467,3 +467,15 @@ func TestALostMemberThatAnswersCanCarryARepair(t *testing.T) {
 		}
 	}
 }
+
+func TestLossesAreRecordedBeforeCommandsRun(t *testing.T) {
+	m := settledModel(t, 5, 1, 4)
+	r := New(m.now)
+	r.Report(m.now, 0, meta.Report{Lost: m.s.Ensemble(0).View.Old[:3]})
+	r.Submit(AcceptLoss([]quorum.EnsembleID{0}, 1<<30), func(err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	r.Decide(m.now, m.s, func(quorum.NodeID) bool { return true })
+}

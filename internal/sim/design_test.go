@@ -432,7 +432,7 @@ func TestADecisionHeldBackByAHandoverIsNotTakenForCommitted(t *testing.T) {
 				heir = s.node(id)
 			}
 		}
-		held := s.drop(all(messages, from(heir)))
+		held := s.drop(all(from(heir), func(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Ack }))
 		s.order(root.SetHealAfter(time.Hour))
 		leader.step(leader.core.Leave)
 		s.pass(s.lease / 20)

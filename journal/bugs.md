@@ -35,3 +35,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **`recover --accept-data-loss` failed with "still has a majority"** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, on two cores). The command reached a refounded root before its first decision, which ran commands before it recorded the lost nodes. It now records them first. `root.TestLossesAreRecordedBeforeCommandsRun`. Our first guess was the fix for seed 182797; that was wrong, but it now counts on a lost member only if the root hears it.
 - **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.
 - **Open: the root of three stuck with one empty peer and one lost** (simulator, seed 996826). The same F11 as above, which the wait of 20 leases only made rare: a founder was down for longer than the wait, and another's disk was lost just after. It costs availability, and is listed in [guarantees.md](../docs/guarantees.md#known-gaps).
+- **Unexplained, once:** `fleet.TestTooManyLostDisksNeedAnOperator` under `-race`, at a load average of 200, could not connect to a live node over loopback within its 1 s. The kernel accepts such a connection without the node, so we suspect the starved test process. The test is unchanged.

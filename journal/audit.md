@@ -199,3 +199,30 @@ reaching them if the simulator draws its faults differently.
 
 Not tested on real processes: wrong or drifting clocks, so the fix to clocks; lists shorter than five; power cuts that drop unsynced
 data; stock client libraries; credentials; more than 7 nodes or 64 ensembles. Nothing shows whether the last two runs reached the new branch in `viable`.
+
+# A fourth audit
+
+By a fourth person who wrote none of the code, at c2bfa35, with the same harness, against [guarantees.md](../docs/guarantees.md).
+**On real processes no check failed, none was undecided, and no run was repeated. Reading the fix led to one safety bug, below.**
+
+| Nodes, faults (32 ensembles) | Episodes | Answers on hot keys | Unknown | Ledger writes |
+|---|---|---|---|---|
+| 5; the mix above | 42 | 123,858 | 2,682 | 19,869 |
+| 7; the same, with drains and rebalances | 35 | 136,618 | 1,428 | 20,596 |
+
+Each ended with a restore. One operator's command failed and was not traced. Three `TIMEOUT`s took over 1.5 s, in runs that freeze nodes.
+Reads that pass a write (37 rounds, 244,616 reads), six resends and two losses of three disks passed too.
+
+**Found: a root's decision that is held back outlives its term.** A handover parks the write, and the leader pauses. The heir leads,
+decides and crashes. The old leader wakes, hears nothing of this, is elected again within the request's 1.2 s, and the parked write starts.
+In a scripted simulation it undid an acknowledged setting, and gave version 3 of a view two lists, `[2 3]` and `[1 2]`, which the
+simulator's own checks did not notice. It is older than 6913688, and present at fe77527. With probes for it, 8,000 seeds never reached it.
+A write that does nothing outside the epoch that decided it passed both scripts and 6,000 seeds.
+
+| Change to a fault test | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's swap (6913688) | Yes. In seeds 758136, 881714 and 903350 it put a node that never booted into the root's view. The planner takes in only nodes that it hears, and a refounding only those that answer. | Yes: no check or draw changed, and it still takes nodes that ran and are down. Seed 996826 has another cause, and still fails. |
+| `TestALostMemberThatAnswersCanCarryARepair` (6913688) | No, but the rule that it tested changed. | For `viable`, yes: it fails without either condition. It does not check what `begin` and `review` pass in, and `review` no longer asks the root to hear a lost member of its own. |
+| The script of a held-back decision (fe77527) | Yes: it passed without the fix. | Stricter: it now fails without it. |
+
+Not tested on real processes: fe77527 and later; otherwise as in the third audit.

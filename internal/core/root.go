@@ -150,13 +150,22 @@ func (c *Core) commit(h *hosted, records []meta.Record) {
 		t.writing, t.refused, t.due = false, outcome != kv.Done && outcome != kv.Unknown, 0
 	}
 	h.mu.Lock()
-	c.release(h, h.Submit(&kv.Request{Op: putRecords(records), Finish: finish}))
+	c.release(h, h.Submit(&kv.Request{Op: decision{records, h, t.epoch}, Finish: finish}))
 }
 
-type putRecords []meta.Record
+// decision writes only in the epoch that decided it: a request that is held back can outlast
+// its leadership, and another leader may have decided otherwise since.
+type decision struct {
+	records []meta.Record
+	peer    *hosted
+	epoch   quorum.Epoch
+}
 
-func (records putRecords) Run(tx *kv.Txn) {
-	for _, rec := range records {
+func (d decision) Run(tx *kv.Txn) {
+	if d.peer.Committed().Epoch != d.epoch {
+		return
+	}
+	for _, rec := range d.records {
 		tx.Set(rec.Key(), meta.AppendRecord(nil, rec, meta.Revision(tx.Version())), 0)
 	}
 }

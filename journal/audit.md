@@ -226,3 +226,25 @@ A write that does nothing outside the epoch that decided it passed both scripts 
 | The script of a held-back decision (fe77527) | Yes: it passed without the fix. | Stricter: it now fails without it. |
 
 Not tested on real processes: fe77527 and later; otherwise as in the third audit.
+
+# A fifth audit
+
+By a fifth person who wrote none of the code, at fe77527, with the same harness and faults, against the brief's four promises and
+[guarantees.md](../docs/guarantees.md). **Every verdict of the harness passed, none was undecided, and none of its runs was repeated.**
+The fourth audit's stale root decision is present in this commit, and the harness does not show it.
+
+| Nodes, faults (32 ensembles) | Episodes | Answers on hot keys | Unknown | Ledger writes |
+|---|---|---|---|---|
+| 5; the mix above | 41 | 122,476 | 2,650 | 19,790 |
+| 7; the same, with drains and rebalances | 34 | 134,883 | 1,243 | 21,477 |
+
+Each ended with a restore. One backup failed, because it began as every node was killed. Two `TIMEOUT`s took over 1.5 s, in a run that
+freezes nodes. Reads that pass a write (37 rounds, 908 trials, 226,541 reads), six resends and two losses of three disks passed too.
+Reading the commit found nothing unsafe. Its new test, and the script that it changed, each fail without their fix; the old script did not.
+
+**Found, in the tests: a dead cluster's views are still watched.** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` failed 4 of
+103 runs, up to six at once, with "views never go backwards". `Cluster.Kill` gives up the ports, but `devtest.Launch` polls them until the
+test ends, and takes the next cluster there for its own. Forced to reuse the ports, it failed 3 of 3 in the same way. The watch should end
+before the ports are given up. An earlier batch of ten also failed, and its message was not kept. None of the 103 said "still has a majority".
+
+Not tested: later commits; memory and disk limits; otherwise as in the third audit.

@@ -247,4 +247,8 @@ Reading the commit found nothing unsafe. Its new test, and the script that it ch
 test ends, and takes the next cluster there for its own. Forced to reuse the ports, it failed 3 of 3 in the same way. The watch should end
 before the ports are given up. An earlier batch of ten also failed, and its message was not kept. None of the 103 said "still has a majority".
 
-Not tested: later commits; memory and disk limits; otherwise as in the third audit.
+**Again at 5438d43,** which fixes the stale decision, every verdict passed: 76 episodes on five and seven nodes, 255,755 answers,
+4,090 unknown and 41,227 ledger writes; 898 trials of reads that pass a write, six resends and two losses of three disks. One backup failed
+as before, and six `TIMEOUT`s took over 1.5 s, in a run that freezes nodes. Both cases of the fix's test fail without it.
+
+Not tested: commits after 5438d43; memory and disk limits; otherwise as in the third audit.

@@ -217,7 +217,7 @@ Reads that pass a write (37 rounds, 244,616 reads), six resends and two losses o
 decides and crashes. The old leader wakes, hears nothing of this, is elected again within the request's 1.2 s, and the parked write starts.
 In a scripted simulation it undid an acknowledged setting, and gave version 3 of a view two lists, `[2 3]` and `[1 2]`, which the
 simulator's own checks did not notice. It is older than 6913688, and present at fe77527. With probes for it, 8,000 seeds never reached it.
-A write that does nothing outside the epoch that decided it passed both scripts and 6,000 seeds.
+A write that does nothing outside the epoch that decided it passed both scripts and 6,000 seeds, and landed in 5438d43.
 
 | Change to a fault test | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -252,3 +252,23 @@ before the ports are given up. An earlier batch of ten also failed, and its mess
 as before, and six `TIMEOUT`s took over 1.5 s, in a run that freezes nodes. Both cases of the fix's test fail without it.
 
 Not tested: commits after 5438d43; memory and disk limits; otherwise as in the third audit.
+
+# A sixth audit
+
+By a sixth person who wrote none of the code, at 5438d43, with the same harness and faults, against the brief's four promises and
+[guarantees.md](../docs/guarantees.md). **Nothing wrong was answered, but the run on five nodes failed: one group of 24 was undecided after 60 s.** No run was repeated.
+
+| Nodes, faults (32 ensembles) | Episodes | Answers on hot keys | Unknown | Ledger writes | Result |
+|---|---|---|---|---|---|
+| 5; the mix above | 42 | 123,112 | 2,507 | 19,761 | 23 groups, ledger, views and restore pass; **one undecided** |
+| 7; the same, with drains and rebalances | 35 | 136,787 | 1,610 | 21,330 | pass |
+
+That group's history of 5,374 requests was kept. Its set of possible states grows to 67,107, and the checker compares them pair by pair.
+With the same rules and the states in a hash set, it is linearizable, in 1.2 s. That checker still rejects the 14 bad histories, but nobody
+else has reviewed it. The unchanged checker had not finished after another 90 s.
+
+One backup failed, because it began as every node was killed. Two `TIMEOUT`s took over 1.5 s, in a run that freezes nodes. Reads that pass
+a write (37 rounds, 916 trials, 238,242 reads), six resends and two losses of three disks passed. Reading the fix found nothing unsafe:
+a skipped decision ends as `Done`, but its term is stopped before it can be acknowledged. Both cases of its test fail without it.
+
+Not tested: the stale decision on real processes, which nothing shows that the harness reaches; later commits; otherwise as in the fifth audit.

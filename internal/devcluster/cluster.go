@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,6 +55,9 @@ type Config struct {
 
 // Cluster is a set of node processes. Its methods, and its nodes', may be called concurrently.
 type Cluster struct {
+	// over is set once the ports are given up, after which another cluster may answer on them.
+	over atomic.Bool
+
 	cfg     Config
 	resumed bool
 	admin   auth.Client
@@ -315,6 +319,7 @@ func (c *Cluster) Stop() {
 // Kill ends every node at once and gives up the cluster's ports. Its files stay.
 func (c *Cluster) Kill() {
 	Kill(c.Nodes()...)
+	c.over.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ports.release()

@@ -213,7 +213,7 @@ func (c *Cluster) WatchViews(pause time.Duration) (stop func() history.Verdict) 
 // ShowViews gives a log the node's views, if it answers.
 func (n *Node) ShowViews(ctx context.Context, log *history.ViewLog) {
 	views, err := n.Views(ctx)
-	if err != nil {
+	if err != nil || n.cluster.over.Load() {
 		return
 	}
 	log.Observe(n.Name, views.Shown())

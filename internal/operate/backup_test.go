@@ -95,7 +95,7 @@ func TestABackupIsConsistentThroughWritesAndFailovers(t *testing.T) {
 	old.succeeds("backup "+dir, "Saved 1,600 keys")
 	stop()
 	writers.Wait()
-	devcluster.Kill(old.Nodes()...)
+	old.Kill()
 
 	cl = cluster{devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 7, Backup: dir}), t}.dial()
 	for r := range acknowledged {
@@ -128,7 +128,7 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 	c.fails("restore "+dir, "already belong")
 
 	for _, nodes := range []int{1, 6} {
-		devcluster.Kill(c.Nodes()...) // its ports stay taken, or its watcher would see the next cluster there
+		c.Kill()
 		c = launch(t, devcluster.Config{Nodes: nodes})
 		c.succeeds("restore "+dir, "32 ensembles")
 		if seat := c.get("seat"); len(seat.Value) == 0 || seat.Version <= used || seat.Version >= 1<<53 {

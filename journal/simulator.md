@@ -13,6 +13,8 @@ it checks the real processes, so the two checks share no code. The price is that
 **Checking from the inside.** "Could any quorum elect a state that lacks a committed write?" fails at the step that goes wrong, without
 waiting for that election to happen. It is the first check to fail for most of the deliberate bugs in elections, proving and views.
 
+At 5438d43, seeds 1 to 1,000,000 gave no wrong answer. One of them, 996826, does not recover; see [bugs.md](bugs.md).
+
 ## Seeds are not enough
 
 Of the 51 deliberate bugs, the fixed 1,500 seeds alone catch 40 (`go run ./test/mutants -tests TestSeeds`); with the scripts, all 51.

@@ -18,7 +18,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,7 +55,9 @@ type Config struct {
 // Cluster is a set of node processes. Its methods, and its nodes', may be called concurrently.
 type Cluster struct {
 	// over is set once the ports are given up, after which another cluster may answer on them.
-	over atomic.Bool
+	// Polls of views hold polling, so that every answer before then is recorded.
+	over    bool
+	polling sync.RWMutex
 
 	cfg     Config
 	resumed bool
@@ -319,7 +320,9 @@ func (c *Cluster) Stop() {
 // Kill ends every node at once and gives up the cluster's ports. Its files stay.
 func (c *Cluster) Kill() {
 	Kill(c.Nodes()...)
-	c.over.Store(true)
+	c.polling.Lock()
+	c.over = true
+	c.polling.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ports.release()

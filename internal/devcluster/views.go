@@ -212,8 +212,13 @@ func (c *Cluster) WatchViews(pause time.Duration) (stop func() history.Verdict) 
 
 // ShowViews gives a log the node's views, if it answers.
 func (n *Node) ShowViews(ctx context.Context, log *history.ViewLog) {
+	n.cluster.polling.RLock()
+	defer n.cluster.polling.RUnlock()
+	if n.cluster.over {
+		return
+	}
 	views, err := n.Views(ctx)
-	if err != nil || n.cluster.over.Load() {
+	if err != nil {
 		return
 	}
 	log.Observe(n.Name, views.Shown())

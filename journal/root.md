@@ -23,6 +23,15 @@ founding view without the missing node; the list grows back when there is a spar
 a member that is merely down, which may hold the last copy. The root's own founding view does hold data, so it is finished as it
 is: the stable view has the same quorums, and one of them commits that very decision.
 
+That can leave a founder that was never sealed, and an election refuses a list in which most disks are empty or lost. So one lost
+disk of three stopped the root (F11; seed 996826). Three ways out were weighed, and only the last was built:
+
+- Wait for every founder that is not lost. A founder that stays down would then block healing, removal and every rebalance.
+- Drop the test for empty disks in the root. It only matters beyond the tolerated faults, but there it turns a silent loss into a refusal.
+- Let the view say that its founders may be unsealed, for as long as each is a member, and count those as intact if any peer has a
+  mark. The root does not know which were sealed, so it names them all. The price, in such a cluster only: a founder restored
+  to a copy from before its first seal counts as an old disk, and not as an empty one.
+
 **Healing** starts on one node every ten leases, and not at all while three or more nodes that hold peers, and a fifth of
 the fleet, are down: that is more likely a switch than the machines. A healed node stays active, and a rebalance refills it.
 

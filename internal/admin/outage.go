@@ -51,12 +51,12 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 		}
 	}
 	unheard = only(answering, unheard.Has)
-	kept := only(e.View.Old, func(m quorum.NodeID) bool { return !gone.Has(m) })
+	left, kept := setOf(e.View, slices.Concat(silent, answering)), ^setOf(e.View, gone)
 	lostIncoming := only(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil })
 	switch {
 	case e.View.Founding():
 		return Creating, silent
-	case 2*len(kept) <= len(e.View.Old):
+	case !e.View.Rule().Intact(left, kept):
 		return DataLost, only(gone, e.View.Old.Has)
 	case e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New):
 		// Any other ensemble's change would be aborted, but the root cannot abort its own.
@@ -75,14 +75,15 @@ func only(list quorum.List, keep func(quorum.NodeID) bool) quorum.List {
 	return slices.DeleteFunc(slices.Clone(list), func(m quorum.NodeID) bool { return !keep(m) })
 }
 
-func majorityOfEach(v quorum.View, nodes quorum.List) bool {
-	var set quorum.Set
+func majorityOfEach(v quorum.View, nodes quorum.List) bool { return v.Rule().Met(setOf(v, nodes)) }
+
+func setOf(v quorum.View, nodes quorum.List) (set quorum.Set) {
 	for i, m := range v.Members() {
 		if nodes.Has(m) {
 			set = set.With(i)
 		}
 	}
-	return v.Rule().Met(set)
+	return set
 }
 
 func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) {

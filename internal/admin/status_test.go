@@ -80,6 +80,12 @@ func TestOutagesNameWhoIsAwaited(t *testing.T) {
 		{func(s scene) { s.silence(1); s.unsettle(unsettled{WaitingFor: quorum.List{1, 3, 4}}, 2) }, CutOff, []string{"n3", "n4"}},
 		{func(s scene) { s.silence(1, 4, 5); s.reports[2].Lost = quorum.List{1, 4} }, NoMajority, []string{"n5"}},
 		{func(s scene) { s.silence(1, 4, 5); s.reports[2].Lost = quorum.List{1, 4, 5} }, DataLost, []string{"n1", "n4", "n5"}},
+		{func(s scene) { s.silence(1); s.unsettle(unsettled{Empty: true}, 3, 4, 5) }, DataLost, []string{"n3", "n4", "n5"}},
+		{func(s scene) {
+			s.silence(1)
+			s.unsettle(unsettled{Empty: true}, 3, 4, 5)
+			s.ensemble.View = quorum.View{New: s.ensemble.View.Old}.FinishEarly()
+		}, Restarted, []string{"n1"}},
 		{func(s scene) { s.silence(5); s.ensemble.View = quorum.View{Version: 1, New: s.ensemble.View.Old} }, Creating, []string{"n5"}},
 	} {
 		s := assessAfter(c.change)

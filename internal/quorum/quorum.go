@@ -14,11 +14,11 @@ func (s Set) With(i int) Set { return s | 1<<i }
 func (s Set) size() int { return bits.OnesCount32(uint32(s)) }
 
 // Rule decides which sets of members are quorums of one view. The zero Rule accepts none.
-type Rule struct{ old, new Set }
+type Rule struct{ old, new, unsealed Set }
 
 // Rule returns the quorum rule of v.
 func (v View) Rule() Rule {
-	var r Rule
+	r := Rule{unsealed: v.Unsealed}
 	for i, id := range v.Members() {
 		if v.Old.Has(id) {
 			r.old = r.old.With(i)
@@ -59,8 +59,15 @@ func (r Rule) Elects(v Votes) bool {
 	unanimous := func(list Set) bool { return list&^v.Given&^v.Lost == 0 && majority(list, v.Given) }
 	proven := v.Given & v.Proven
 	return r != Rule{} &&
-		(majority(r.old, proven) || unanimous(r.old) && majority(r.old, v.Given&v.Marked)) &&
+		(majority(r.old, proven) || unanimous(r.old) && r.Intact(v.Given, v.Given&v.Marked)) &&
 		(majority(r.new, proven) || unanimous(r.new))
+}
+
+// Intact reports whether the old list may still have all its data, given the peers that are left
+// and those of them that have a mark. One that may never have been sealed has lost nothing by
+// being empty; but somebody must have the data.
+func (r Rule) Intact(left, marked Set) bool {
+	return r.old == 0 || r.old&marked != 0 && majority(r.old, marked|left&r.unsealed)
 }
 
 // majority holds trivially for a list that the view does not have.

@@ -21,7 +21,7 @@ func drawView(t *rapid.T) View {
 	v := View{Generation: rapid.Uint32().Draw(t, "generation")}.Begin(drawList(t))
 	steps := rapid.IntRange(0, 2).Draw(t, "steps")
 	if steps > 0 {
-		v = v.Finish()
+		v = rapid.SampledFrom([]View{v.Finish(), v.FinishEarly()}).Draw(t, "stable")
 	}
 	if steps > 1 {
 		v = v.Begin(drawList(t))
@@ -105,6 +105,8 @@ func TestAnElectionFindsEveryCommittedWrite(t *testing.T) {
 func TestElections(t *testing.T) {
 	stable := View{Version: 1, Old: List{1, 2, 3}}
 	founding, joint := View{}.Begin(stable.Old), stable.Begin(List{3, 4, 5})
+	early := founding.FinishEarly()
+	moved := early.Begin(List{4, 5, 3}).Finish()
 	for name, c := range map[string]struct {
 		view  View
 		votes Votes
@@ -117,6 +119,11 @@ func TestElections(t *testing.T) {
 		"everyone, mostly empty":         {stable, Votes{Given: 0b111, Marked: 0b001}, false},
 		"everyone who is left":           {stable, Votes{Given: 0b011, Marked: 0b011, Lost: 0b100}, true},
 		"the only one left":              {stable, Votes{Given: 0b001, Proven: 0b001, Marked: 0b111, Lost: 0b110}, false},
+		"one never sealed, one lost":     {early, Votes{Given: 0b110, Marked: 0b010, Lost: 0b001}, true},
+		"the same, after an abort":       {early.Begin(List{4}).Abort(), Votes{Given: 0b110, Marked: 0b010, Lost: 0b001}, true},
+		"nobody has the data":            {early, Votes{Given: 0b111}, false},
+		"a founder that stayed is empty": {moved, Votes{Given: 0b110, Marked: 0b010, Lost: 0b001}, true},
+		"a peer that was added is empty": {moved, Votes{Given: 0b011, Marked: 0b010, Lost: 0b100}, false},
 		"all founders":                   {founding, Votes{Given: 0b111}, true},
 		"most founders":                  {founding, Votes{Given: 0b011}, false},
 		"the old list alone":             {joint, Votes{Given: 0b00111, Proven: 0b00111}, false},
@@ -194,7 +201,7 @@ func TestCodecs(t *testing.T) {
 	})
 	for _, bad := range []View{
 		{Version: 1}, {Old: List{1}}, {Version: 1, Old: List{0}}, {Version: 1, New: List{1, 1}},
-		{Version: 1, Old: List{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}},
+		{Version: 1, Old: List{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}}, {Version: 1, Old: List{1}, Unsealed: 0b10},
 	} {
 		r := codec.NewReader(bad.Append(nil))
 		if ReadView(&r); r.Err() == nil {

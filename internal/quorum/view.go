@@ -74,6 +74,9 @@ type View struct {
 	// Generation is the Unix second in which the data was last restored or given up, or zero.
 	// Seqs start from it (kv.FirstSeq), so versions handed out before are never used again.
 	Generation uint32
+	// Unsealed is the members of Old that may never have been sealed, because the founding view
+	// was finished without an install; see FinishEarly.
+	Unsealed Set
 	// origin is the version of the founding view that this one descends from; see Origin.
 	origin Version
 }
@@ -114,28 +117,45 @@ func (v View) Begin(next List) View { return v.next(v.Old, next) }
 // once a leader has reported v installed.
 func (v View) Finish() View { return v.next(v.New, nil) }
 
+// FinishEarly returns the stable view that ends founding view v without an install. It has the
+// same list, and so the same quorums for writes. Any founder may still be empty, though, and must
+// not be taken for a lost disk for as long as it is a member (F11).
+func (v View) FinishEarly() View {
+	next := v.Finish()
+	next.Unsealed = 1<<len(next.Old) - 1
+	return next
+}
+
 // Abort returns the stable view that abandons joint v, which must not be founding.
 func (v View) Abort() View { return v.next(v.Old, nil) }
 
 func (v View) next(old, new List) View {
-	return View{Version: v.Version + 1, Old: old, New: new, Generation: v.Generation, origin: v.Origin()}
+	next := View{Version: v.Version + 1, Old: old, New: new, Generation: v.Generation, origin: v.Origin()}
+	for i, id := range v.Old {
+		if at := slices.Index(old, id); at >= 0 && v.Unsealed.Has(i) {
+			next.Unsealed = next.Unsealed.With(at)
+		}
+	}
+	return next
 }
 
-// Append encodes v.
+// Append encodes v. Unsealed is nearly always empty, so it shares a number with the generation.
 func (v View) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, v.Version), v.Generation), v.origin)
+	shared := uint64(v.Unsealed)<<32 | uint64(v.Generation)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, v.Version), shared), v.origin)
 	return v.New.Append(v.Old.Append(b))
 }
 
 // ReadView decodes what View.Append wrote.
 func ReadView(r *codec.Reader) View {
-	v := View{Version: Version(r.Uint()), Generation: ReadGeneration(r), origin: Version(r.Uint())}
+	version, shared, origin := r.Uint(), r.Uint(), r.Uint()
+	v := View{Version: Version(version), Generation: uint32(shared), Unsealed: Set(shared >> 32), origin: Version(origin)}
 	v.Old, v.New = ReadList(r, MaxPeers), ReadList(r, MaxPeers)
-	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0)
+	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0 && v.Unsealed>>len(v.Old) == 0)
 	return v
 }
 
-// ReadGeneration decodes a View.Generation that codec.AppendUint wrote.
+// ReadGeneration decodes a generation that codec.AppendUint wrote.
 func ReadGeneration(r *codec.Reader) uint32 {
 	generation := r.Uint()
 	r.Require(generation>>32 == 0)

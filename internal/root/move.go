@@ -41,7 +41,7 @@ func (r *Root) recordLeads(d *draft) {
 			next.Leader = l.Epoch
 		}
 		if e.View.Joint() && l.Installed == e.View.Version && (e.View.Founding() || onCourse(e)) {
-			finish(&next)
+			finish(&next, e.View.Finish())
 			r.mustMove, r.mustEven = true, true
 			// A founding view cannot have a target, so it may be owed one now.
 			r.mustPlan = r.mustPlan || e.View.Founding()
@@ -54,8 +54,8 @@ func (r *Root) recordLeads(d *draft) {
 	d.put(changed...)
 }
 
-func finish(e *meta.Ensemble) {
-	if e.View = e.View.Finish(); !hasSteps(e) {
+func finish(e *meta.Ensemble, stable quorum.View) {
+	if e.View = stable; !hasSteps(e) {
 		e.Target = nil
 	}
 	if !e.View.Has(e.Preferred) {
@@ -238,17 +238,16 @@ func (m *mover) count(v quorum.View) {
 	}
 }
 
-// rescueRoot finishes the root's founding view when a member will never acknowledge it.
+// rescueRoot finishes the root's founding view when a member may never acknowledge it.
 // The stable view has the same list and so the same quorums, one of which is committing
-// this very decision. The missing member is then replaced like any other. Even a lost one is
-// waited for, so that the rest have time to be sealed (F11).
+// this very decision. The missing member is then replaced like any other.
 func (m *mover) rescueRoot(e *meta.Ensemble, h *health) bool {
 	missing := func(id quorum.NodeID) bool { return h.verdict(id) >= absent }
 	if e.ID != quorum.Root || !slices.ContainsFunc(e.View.New, missing) {
 		return false
 	}
 	e = clone(e)
-	finish(e)
+	finish(e, e.View.FinishEarly())
 	m.changed = append(m.changed, e)
 	return true
 }

@@ -101,7 +101,8 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 	unanimous := func(list quorum.List) bool {
 		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
 	}
-	return votes(source) && (w.most(v.Old, proven) || unanimous(v.Old) && w.most(v.Old, marked)) &&
+	intact := func(n *node) bool { return marked(n) || votes(n) && v.Unsealed.Has(slices.Index(v.Old, n.id)) }
+	return votes(source) && (w.most(v.Old, proven) || unanimous(v.Old) && w.most(v.Old, intact)) &&
 		(w.most(v.New, proven) || unanimous(v.New))
 }
 

@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Entries say what was
-true when they were written; [docs/](../docs) says what is true now.
+true when they were written; [docs/](../docs) says what is true now. "The brief" is the statement of needs from which the project began.
 
 | The protocol | |
 |---|---|

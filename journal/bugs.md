@@ -27,7 +27,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The root could be refounded by survivors that had not heard who was lost** (an independent review of the simulator's changes). The simulator had shown such a root growing onto a dead node, and only its own operator was made to wait; the real command went ahead once any one node knew. It now waits until every survivor does. `admin.TestTheRootIsNotRefoundedUntilEverySurvivorKnowsWhoIsLost`.
 - **The Go client refused writes during a rolling restart** (`e2e.TestARollingRestartFailsNoRequest`, 24 runs of 24). Its limit on writes took a single late answer for overload, and the backlog of a pause is all late. Answers must now stay slow for a while. `client.TestTheBacklogOfAPauseIsNotOverload`.
 - **The root could wait for a joiner that needed the root in order to start** (simulator; at first wrongly put down to the test). The root added a node to its own view as soon as it was admitted. It now waits until it hears that node. `sim.TestRootNeverCountsOnANodeThatHasNotStarted`.
-- **Not a bug in the system:** `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders` failed once with "could not be claimed: EOF". It killed a node as soon as the claim showed in its file, which is before the node answers, so `init` rightly gave up. It now waits for the node to finish saving.
+- **Not a bug in the system:** `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders` failed once with "could not be claimed: EOF". It killed a node as soon as the claim showed in its file, which is before the node answers, so `init` rightly gave up. Waiting for the save to end still left a gap before the answer. It now waits until the coordinator logs that it has the answer.
 - **A stock client's resend did not settle its hold** (the second independent audit, 12 times of 12). Once reads could pass uncommitted writes, so could a refusal: with a release and a hold both under way, the hold's resend was refused by the old holder's value, and then the first copy committed. A conditional write now passes only if it has a deadline, which a resend never has. `resp.TestWhichRequestsMayPassWritesUnderWay`.
 - **Two nodes handed their leaderships to each other for ever** (simulator, seed 287763). The root's leader counted the dead node that it was watching among those that should vouch for its clock, so leading the root made it unfit, and handing over made it fit again. Only the members of its ensembles count now. `sim.TestWatchingADeadNodeLeavesTheRootsLeaderFit`.
 - **A list of four with two lost members was never repaired, although one of them still answered** (simulator, seeds 182797 and, with a list of two, 473425). The root took both for dead, and so saw no step that could be installed. When there is no other way it now counts on a lost member that is not down. `root.TestALostMemberThatAnswersCanCarryARepair`, `sim.TestSeedsThatOnceFailed`.

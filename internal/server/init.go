@@ -185,6 +185,7 @@ func (s *server) claimAll(ctx context.Context, c claim, founders []*meta.Node) e
 		if err := s.caller.Call(ctx, n.PeerAddr, claimPath, claimRequest{c, n.ID}, nil); err != nil {
 			return fmt.Errorf("no cluster was created, because node %s could not be claimed: %w", n.Name, err)
 		}
+		s.Log.Debug("claimed a founder", "founder", n.Name)
 		return nil
 	}
 	// Rival inits of the same nodes meet at the lowest id, so one of them wins whole.

@@ -73,9 +73,11 @@ func TestOneOfRivalInitsWins(t *testing.T) {
 	waitForNodes(t, 5, c.Addrs()...)
 }
 
-// stallInit starts an init through n0 that has one more founder, played by the test. It
-// returns when the real nodes are claimed. The last claim is granted when finish is called.
-func stallInit(t *testing.T, c *devcluster.Cluster) (finish func()) {
+// stallInit launches three nodes, and starts an init through n0 that has one more founder, played
+// by the test. It returns when n0 has been granted the claims of the real nodes. The last claim
+// is granted when finish is called.
+func stallInit(t *testing.T) (c *devcluster.Cluster, finish func()) {
+	c = devtest.Launch(t, devcluster.Config{Nodes: 3, ServeArgs: []string{"--log-level=debug"}})
 	at, err := address.Parse(spareAddrs(t)[0])
 	must(t, err)
 	self := meta.Node{ID: math.MaxUint64, Name: "slow", ClientAddr: at.Client(), PeerAddr: at.Peer(), HTTPAddr: at.HTTP()}
@@ -89,16 +91,17 @@ func stallInit(t *testing.T, c *devcluster.Cluster) (finish func()) {
 	go http.Serve(l, mux)
 
 	background(t, initArgs(append(c.Addrs(), at.String())...)...)
-	caller := rpc.NewCaller(nil)
-	defer caller.Close()
 	for _, n := range c.Nodes() {
+		// A node saves its claim before it answers, so only n0 can tell when it is safe to kill.
+		eventually(t, func() error {
+			if log, _ := os.ReadFile(c.Nodes()[0].Log); !bytes.Contains(log, []byte("founder="+n.Name)) {
+				return fmt.Errorf("%s has not granted the claim", n)
+			}
+			return nil
+		})
 		waitForIdentity(t, n, `"claim"`)
-		// The file shows before its sync ends and the claim is granted. A greeting waits for that.
-		claimed, err := address.Parse(n.Addr)
-		must(t, err)
-		must(t, caller.Call(t.Context(), claimed.Peer(), helloPath, hello{}, new(greeting)))
 	}
-	return finish
+	return c, finish
 }
 
 func waitForIdentity(t *testing.T, n *devcluster.Node, field string) {
@@ -113,8 +116,7 @@ func waitForIdentity(t *testing.T, n *devcluster.Node, field string) {
 
 func TestInitThatDiesBeforeItsCommitIsAbandoned(t *testing.T) {
 	t.Parallel()
-	c := devtest.Launch(t, devcluster.Config{Nodes: 3})
-	stallInit(t, c)
+	c, _ := stallInit(t)
 	nodes := c.Nodes()
 	devcluster.Kill(nodes...)
 	must(t, devcluster.StartAll(devtest.Context(t), nodes[1:]...))
@@ -128,8 +130,8 @@ func TestInitThatDiesBeforeItsCommitIsAbandoned(t *testing.T) {
 
 func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 	t.Parallel()
-	c := devtest.Launch(t, devcluster.Config{Nodes: 3})
-	finish, nodes := stallInit(t, c), c.Nodes()
+	c, finish := stallInit(t)
+	nodes := c.Nodes()
 	devcluster.Kill(nodes[1:]...)
 	finish()
 	eventually(t, func() error { _, err := statusAt(t, nodes[0].Addr); return err })

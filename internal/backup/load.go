@@ -17,8 +17,8 @@ import (
 const (
 	batchBytes   = 256 << 10
 	pendingBytes = 8 << 20
-	// ParallelBatches is how many batches are on their way at once.
-	ParallelBatches = 32
+	// parallelBatches is how many batches are on their way at once.
+	parallelBatches = 32
 )
 
 // Backup is a directory that has been read in full and found whole.
@@ -82,7 +82,7 @@ type Target func(ctx context.Context, ensemble int, entries []byte) error
 // goes, with the number of keys that it has yet to read.
 func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progress func(left int)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(ParallelBatches)
+	group.SetLimit(parallelBatches)
 	batches, pending, left := map[int][]byte{}, 0, b.Total().Keys
 	send := func(ensemble int) {
 		batch := batches[ensemble]

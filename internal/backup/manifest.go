@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/brightgate/tutti/internal/durable"
 	"github.com/brightgate/tutti/internal/kv"
 )
 
@@ -50,14 +51,16 @@ func (f *File) path(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%05d.keys", f.Ensemble))
 }
 
-func (f *File) count(e kv.Entry) {
-	f.Keys, f.Bytes, f.Newest = f.Keys+1, f.Bytes+len(e.Key)+len(e.Value), max(f.Newest, e.Version)
+func (f *File) add(keys, bytes int, newest kv.Seq) {
+	f.Keys += keys
+	f.Bytes += bytes
+	f.Newest = max(f.Newest, newest)
 }
 
 // Total adds up the files.
 func (m *Manifest) Total() (total File) {
 	for _, f := range m.Files {
-		total.Keys, total.Bytes, total.Newest = total.Keys+f.Keys, total.Bytes+f.Bytes, max(total.Newest, f.Newest)
+		total.add(f.Keys, f.Bytes, f.Newest)
 	}
 	return total
 }
@@ -77,7 +80,7 @@ func (m *Manifest) checksum() []byte {
 func (m *Manifest) write(dir string) error {
 	m.Format = format
 	m.SHA256 = hex.EncodeToString(m.checksum())
-	if err := syncDir(dir); err != nil {
+	if err := durable.SyncDir(dir); err != nil {
 		return err
 	}
 	err := create(filepath.Join(dir, manifestName), func(f *os.File) error {
@@ -85,7 +88,7 @@ func (m *Manifest) write(dir string) error {
 		out.SetIndent("", " ")
 		return errors.Join(out.Encode(m), f.Sync())
 	})
-	return errors.Join(err, syncDir(dir), syncDir(filepath.Join(dir, "..")))
+	return errors.Join(err, durable.SyncDir(dir), durable.SyncDir(filepath.Join(dir, "..")))
 }
 
 func readManifest(dir string) (*Manifest, error) {
@@ -119,12 +122,4 @@ func create(path string, fill func(*os.File) error) error {
 		return err
 	}
 	return errors.Join(fill(f), f.Close())
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }

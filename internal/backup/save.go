@@ -74,7 +74,7 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 func (f *File) describe(stream io.Reader, visit func(kv.Entry) error) error {
 	sum := sha256.New()
 	err := read(io.TeeReader(stream, sum), func(e kv.Entry) error {
-		f.count(e)
+		f.add(1, len(e.Key)+len(e.Value), e.Version)
 		return visit(e)
 	})
 	f.SHA256 = hex.EncodeToString(sum.Sum(nil))

@@ -18,6 +18,7 @@ import (
 // the whole way from the leader's memory, and shows that a stream was not cut short.
 const (
 	lengthBytes   = 4
+	digestBytes   = 8
 	chunkBytes    = 64 << 10
 	maxChunkBytes = chunkBytes + 2*kv.MaxValueBytes
 )
@@ -79,7 +80,7 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 			return err
 		}
 	}
-	if err := next(8); err != nil {
+	if err := next(digestBytes); err != nil {
 		return err
 	}
 	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != digest {

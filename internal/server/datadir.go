@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/durable"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -66,7 +67,7 @@ func lockDir(path string) (io.Closer, error) {
 
 // openDataDir locks the directory, and makes it and its identity if it is new.
 func openDataDir(path, name string, at address.Address) (*dataDir, error) {
-	if err := makeDir(path); err != nil {
+	if err := durable.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
 	lock, err := lockDir(path)
@@ -140,7 +141,7 @@ func (d *dataDir) save(id identity) error {
 		err = errors.Join(err, f.Sync(), f.Close())
 	}
 	if err == nil {
-		err = errors.Join(os.Rename(f.Name(), name), syncDir(d.path))
+		err = errors.Join(os.Rename(f.Name(), name), durable.SyncDir(d.path))
 	}
 	if err != nil {
 		return fmt.Errorf("saving the node's identity: %w", err)
@@ -151,29 +152,6 @@ func (d *dataDir) save(id identity) error {
 
 func withChecksum(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
-}
-
-// makeDir is os.MkdirAll that a power cut cannot undo.
-func makeDir(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := makeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	return syncDir(parent)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // randomID is never zero. The generator is ChaCha8, seeded by the operating system.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo"
 )
 
@@ -25,7 +26,7 @@ func demoCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&cfg.Ensembles, "ensembles", 4096, "number of ensembles")
+	flags.IntVar(&cfg.Ensembles, "ensembles", admin.DefaultEnsembles, "number of ensembles")
 	flags.DurationVar(&cfg.Calm, "calm", 5*time.Second, "how long the sale runs before the freeze, and after")
 	flags.DurationVar(&cfg.Freeze, "freeze", 8*time.Second, "how long the node stays frozen")
 	flags.BoolVar(&cfg.Keep, "keep", false, "leave the cluster and its console running until Ctrl-C")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/devcluster"
 )
 
@@ -25,8 +26,8 @@ command that starts it again. Nodes that die are not restarted. Ctrl-C stops the
 	}
 	f := cmd.Flags()
 	f.IntVar(&cfg.Nodes, "nodes", 5, "number of nodes")
-	f.IntVar(&cfg.Ensembles, "ensembles", 4096, "number of ensembles")
-	f.IntVar(&cfg.Peers, "peers", 5, "peers in each ensemble")
+	f.IntVar(&cfg.Ensembles, "ensembles", admin.DefaultEnsembles, "number of ensembles")
+	f.IntVar(&cfg.Peers, "peers", admin.DefaultPeers, "peers in each ensemble")
 	f.DurationVar(&cfg.Lease, "lease", 0, "length of a lease (default: that of tutti init)")
 	f.IntVar(&cfg.Zones, "zones", 0, "deal the nodes out to this many zones")
 	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")

@@ -23,11 +23,3 @@ func drainCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&undo, "undo", false, "call off a drain, or a removal that has not finished")
 	return cmd
 }
-
-func removeCommand() *cobra.Command {
-	return operatorCommand(&cobra.Command{
-		Use:   "remove NODE",
-		Short: "Move everything off a node, and take it out for good",
-		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, o operate.Operator, args []string) error { return o.Remove(ctx, args[0]) })
-}

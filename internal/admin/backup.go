@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -75,7 +74,7 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		err = rpc.Refuse("the parameter ensemble must be a number")
 	case s.node.Load().Meta().Cluster.Restoring != 0:
-		err = errors.New("the cluster is being restored from a backup")
+		err = errRestoring
 	default:
 		err = s.run(r.Context(), ensemble, &op)
 	}
@@ -124,12 +123,12 @@ func (op *importOp) Run(tx *kv.Txn) {
 	})
 }
 
-func (s *Server) load(ctx context.Context, req importRequest) (done struct{}, err error) {
+func (s *Server) importEntries(ctx context.Context, req importRequest) (done struct{}, err error) {
 	op := &importOp{importRequest: req, meta: s.node.Load().Meta}
 	if err := s.run(ctx, req.Ensemble, op); err != nil {
 		return done, err
 	}
-	return done, final(op.err)
+	return done, asRefusal(op.err)
 }
 
 // run returns nil once op is committed.

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -58,7 +59,8 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 	if err := retry(starting, func() error { return c.choose(starting, false) }); err != nil {
 		return result, err
 	}
-	return result, c.caller.Call(ctx, c.addrs[0].HTTP(), initPath, req, &result)
+	err = c.caller.Call(ctx, c.addrs[0].HTTP(), initPath, req, &result)
+	return result, err
 }
 
 // Status makes one attempt to get the cluster's status, with Details if asked.
@@ -110,9 +112,7 @@ func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err
 	}
 	c.seen = plan.Revision
 	for _, l := range plan.Nodes {
-		if !slices.Contains(c.addrs, l.Addr) {
-			c.addrs = append(c.addrs, l.Addr)
-		}
+		c.learn(l.Addr)
 	}
 	return plan, nil
 }
@@ -130,10 +130,18 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 	return err
 }
 
+// learn adds a node to those that may be asked.
+func (c *Client) learn(at address.Address) {
+	if !slices.Contains(c.addrs, at) {
+		c.addrs = append(c.addrs, at)
+	}
+}
+
 // passOver sends the node in use to the back of the list.
 func (c *Client) passOver() { c.addrs = append(c.addrs[1:], c.addrs[0]) }
 
-// choose brings a node that answers to the front of the list.
+// choose brings a node that answers to the front of the list. With member set, only one that
+// belongs to a cluster will do.
 func (c *Client) choose(ctx context.Context, member bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -192,7 +200,7 @@ func retry(ctx context.Context, try func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		if !rpc.Pause(ctx, retryEvery) {
+		if !wait.For(ctx, retryEvery) {
 			return last
 		}
 	}

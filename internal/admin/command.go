@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // The settings of a cluster, unless init is told otherwise.
@@ -165,7 +166,7 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 	if c.DryRun {
 		state := s.node.Load().Meta()
 		summary, err := root.DryRun(state, c.forRoot())
-		return planOf(state, summary), final(err)
+		return planOf(state, summary), asRefusal(err)
 	}
 	if c.Verb == AcceptLoss {
 		if err := s.awaitLostRecorded(ctx); err != nil {
@@ -200,12 +201,12 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 		if ctx.Err() == nil || cause == nil {
 			cause = err
 		}
-		if !rpc.Pause(ctx, 50*time.Millisecond) {
+		if !wait.For(ctx, 50*time.Millisecond) {
 			return nil, fmt.Errorf("the root did not confirm the request, which is safe to repeat; `tutti status` says whether the root is serving: %w", cause)
 		}
 	}
 	for n.Meta().Revision < decided {
-		if !rpc.Pause(ctx, 5*time.Millisecond) {
+		if !wait.For(ctx, 5*time.Millisecond) {
 			return nil, errors.New("the root has committed the request, but the news has not reached this node")
 		}
 	}
@@ -229,7 +230,7 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 	n, command := s.node.Load(), p.forRoot()
 	err := n.Command(ctx, func(state *meta.State) ([]meta.Record, error) {
 		records, err := command(state)
-		return records, final(err)
+		return records, asRefusal(err)
 	})
 	if errors.Is(err, core.ErrNotRoot) {
 		err = fmt.Errorf("%s does not lead the root", s.cfg.Self.Name)
@@ -237,8 +238,8 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 	return n.Meta().Revision, err
 }
 
-// final marks a command's own error as a refusal, unless it asks to be repeated.
-func final(err error) error {
+// asRefusal marks a command's own error as a refusal, unless it asks to be repeated.
+func asRefusal(err error) error {
 	if err == nil || errors.Is(err, root.ErrBusy) {
 		return err
 	}

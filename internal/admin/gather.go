@@ -12,7 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -23,6 +23,7 @@ const (
 	downReportTimeout = 300 * time.Millisecond
 	gatherFanOut      = 128
 
+	// While ensembles seem to be electing, a survey asks again, up to secondLooks times.
 	secondLooks    = 3
 	lookAgainAfter = 50 * time.Millisecond
 )
@@ -71,9 +72,10 @@ func (s *Server) report() *report {
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
 		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
+		Restoring: n.Meta().Cluster.Restoring != 0,
 	}
 	clients := s.front.Stats()
-	r.Restoring, r.Counters = n.Meta().Cluster.Restoring != 0, counters{n.Now(), clients.Commands, clients.Errors}
+	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:
@@ -103,6 +105,7 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	return status, nil
 }
 
+// survey gathers the nodes' reports, and assesses them.
 func (s *Server) survey(ctx context.Context) *assessment {
 	n := s.node.Load()
 	reports := s.gather(ctx, n.Meta().Nodes())
@@ -110,7 +113,7 @@ func (s *Server) survey(ctx context.Context) *assessment {
 	// Nodes answer at different moments, so during a handover neither may be seen to lead.
 	// A vote that is on its way looks like a cut.
 	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
-	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && rpc.Pause(ctx, lookAgainAfter); look++ {
+	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && wait.For(ctx, lookAgainAfter); look++ {
 		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
 		reports = combine(reports, s.gather(ctx, answered))
 		a = assess(n.Meta(), reports)

@@ -30,14 +30,23 @@ type Overview struct {
 
 // Map has a column for each fact about the ensembles, which keeps 16,384 of them small.
 type Map struct {
-	// States has a letter for each: s healthy, d degraded, q queued to move, m moving,
-	// e electing or being created, u unavailable.
+	// States has one of the letters below for each.
 	States string `json:"states"`
 	// Leaders has indexes into Nodes, or -1. Load is in requests a second.
 	Leaders []int `json:"leaders"`
 	Load    []int `json:"load"`
 	Keys    []int `json:"keys"`
 }
+
+// The letters of Map.States, which the console's map.js also knows.
+const (
+	mapHealthy     = 's'
+	mapDegraded    = 'd'
+	mapQueued      = 'q' // to move
+	mapMoving      = 'm'
+	mapElecting    = 'e' // or being created
+	mapUnavailable = 'u'
+)
 
 // Move is one ensemble's joint view.
 type Move struct {
@@ -84,7 +93,7 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 		}
 		if e.ID != quorum.Root && detail.Serving {
 			states[e.ID], o.Map.Keys[e.ID] = servingState(e, detail), detail.Keys
-			o.Map.Leaders[e.ID], o.Map.Load[e.ID] = index[a.nodes[a.leads[e.ID].node]], a.load(earlier, e.ID)
+			o.Map.Leaders[e.ID], o.Map.Load[e.ID] = index[a.nodes[a.leads[e.ID].node]], a.requestRate(earlier, e.ID)
 		}
 	}
 	for _, outage := range a.Unavailable {
@@ -92,9 +101,9 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 			if id == quorum.Root {
 				continue
 			}
-			states[id], o.Map.Leaders[id] = 'u', -1
+			states[id], o.Map.Leaders[id] = mapUnavailable, -1
 			if outage.Reason == Electing || outage.Reason == Creating {
-				states[id] = 'e'
+				states[id] = mapElecting
 			}
 		}
 	}
@@ -131,13 +140,13 @@ func byReason(outages []*Outage) []*Outage {
 func servingState(e *meta.Ensemble, detail EnsembleStatus) byte {
 	switch {
 	case e.View.Joint():
-		return 'm'
+		return mapMoving
 	case len(detail.Behind) > 0:
-		return 'd'
+		return mapDegraded
 	case len(e.Target) > 0:
-		return 'q'
+		return mapQueued
 	}
-	return 's'
+	return mapHealthy
 }
 
 // rate is how fast one of a node's counters has risen, by that node's own clock. It is zero
@@ -149,7 +158,7 @@ func rate(then, now *report, before, after uint64) float64 {
 	return float64(after-before) / now.Counters.At.Sub(then.Counters.At).Seconds()
 }
 
-func (a *assessment) load(earlier *assessment, id quorum.EnsembleID) int {
+func (a *assessment) requestRate(earlier *assessment, id quorum.EnsembleID) int {
 	now := a.leads[id]
 	if earlier == nil || earlier.leads[id].node != now.node {
 		return 0

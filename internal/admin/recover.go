@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // lostRequest names a node whose disk is gone for good.
@@ -25,7 +26,7 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error
 	if owner == nil {
 		// A name that is already lost or removed is as good as done.
 		_, err := root.Remove(req.Node)(state)
-		return struct{}{}, final(err)
+		return struct{}{}, asRefusal(err)
 	}
 	if s.ask(ctx, owner, reportTimeout) != nil {
 		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)
@@ -41,7 +42,7 @@ func (s *Server) awaitLostRecorded(ctx context.Context) error {
 	n := s.node.Load()
 	unrecorded := func(id quorum.NodeID) bool { return n.Meta().Node(id) != nil && n.Meta().Node(id).State < meta.Lost }
 	for slices.ContainsFunc(n.Status().Lost, unrecorded) {
-		if !rpc.Pause(ctx, 50*time.Millisecond) {
+		if !wait.For(ctx, 50*time.Millisecond) {
 			return errors.New("the root has not yet recorded every lost node")
 		}
 	}

@@ -84,7 +84,11 @@ func (s *Server) Attach(n *node.Node, front *resp.Server) {
 	s.node.Store(n)
 }
 
-var errNoCluster = errors.New("not in a cluster yet: the node is waiting for `tutti init`, or to join")
+var (
+	errNoCluster   = errors.New("not in a cluster yet: the node is waiting for `tutti init`, or to join")
+	errUnconfirmed = errors.New("the root has not yet confirmed this node's metadata; `tutti status` works without it")
+	errRestoring   = errors.New("the cluster is being restored from a backup")
+)
 
 // Handler serves the HTTP port.
 func (s *Server) Handler() http.Handler {
@@ -102,7 +106,7 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+refoundPath, auth.Admin, s.asMember(rpc.Post(s.refoundRoot)))
 	handle("GET "+leadersPath, auth.Read, s.asMember(rpc.Get(s.leaders)))
 	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.export)))
-	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.load)))
+	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.importEntries)))
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())
 	handle("GET "+overviewPath, auth.Read, s.asMember(http.HandlerFunc(s.overview)))
@@ -203,8 +207,6 @@ type health struct {
 
 func (s *Server) health(*http.Request) (health, error) { return health{s.node.Load() != nil}, nil }
 
-var errUnconfirmed = errors.New("the root has not yet confirmed this node's metadata; `tutti status` works without it")
-
 func (s *Server) ready(r *http.Request) (health, error) {
 	switch n := s.node.Load(); {
 	case !n.Confirmed():
@@ -212,7 +214,7 @@ func (s *Server) ready(r *http.Request) (health, error) {
 	case len(n.Routes().Leaders) == 0:
 		return health{}, errors.New("the ensembles are being created")
 	case n.Meta().Cluster.Restoring != 0:
-		return health{}, errors.New("the cluster is being restored from a backup")
+		return health{}, errRestoring
 	case s.leaving.Load():
 		return health{}, errors.New("the node is stopping")
 	}

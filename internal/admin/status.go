@@ -202,14 +202,15 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	// A leader takes no client's request under a founding view, and may not have heard of a later one.
 	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
 	detail.Leader = ""
-	if id != quorum.Root && detail.Serving && a.reports[l.node].Restoring {
-		detail.Serving = false
-		a.addOutage(id, Restoring, nil)
-	} else if detail.Serving {
-		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
-	} else {
+	switch {
+	case !detail.Serving:
 		reason, waitingFor := a.diagnose(e)
 		a.addOutage(id, reason, waitingFor)
+	case id != quorum.Root && a.reports[l.node].Restoring:
+		detail.Serving = false
+		a.addOutage(id, Restoring, nil)
+	default:
+		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
 	}
 	a.Details = append(a.Details, detail)
 	if e.View.Joint() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
@@ -222,7 +223,8 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	}
 }
 
-// behind names the members that the ensemble cannot count on.
+// behind names the members that the ensemble cannot count on, and counts that against their
+// nodes. A member whose metadata is unconfirmed is not behind, but the cluster is not yet healthy.
 func (a *assessment) behind(e *meta.Ensemble, l leadBy) []string {
 	var behind []string
 	for _, m := range e.View.Members() {
@@ -246,7 +248,8 @@ func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quoru
 			n.Peers++
 		}
 	}
-	switch t := &a.Ensembles; {
+	t := &a.Ensembles
+	switch {
 	case e.View.Founding():
 	case e.View.Joint():
 		t.Moving++
@@ -256,9 +259,13 @@ func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quoru
 	if !detail.Serving {
 		return
 	}
-	t, n := &a.Ensembles, a.nodes[leader]
-	t.Serving, t.Keys, t.Bytes = t.Serving+1, t.Keys+detail.Keys, t.Bytes+detail.Bytes
-	n.Leads, n.Keys, n.Bytes = n.Leads+1, n.Keys+detail.Keys, n.Bytes+detail.Bytes
+	t.Serving++
+	t.Keys += detail.Keys
+	t.Bytes += detail.Bytes
+	n := a.nodes[leader]
+	n.Leads++
+	n.Keys += detail.Keys
+	n.Bytes += detail.Bytes
 	if len(detail.Behind) > 0 {
 		t.Degraded++
 	}

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -41,9 +41,7 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	}
 	t.latest, t.caller.Cluster = t.Leaders, t.Cluster
 	for _, at := range t.Nodes {
-		if !slices.Contains(c.addrs, at) {
-			c.addrs = append(c.addrs, at)
-		}
+		c.learn(at)
 	}
 	return t, nil
 }
@@ -104,7 +102,7 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, call func(ctx c
 		if rpc.Refused(err) || backup.Local(err) || time.Now().After(giveUp) {
 			return fmt.Errorf("ensemble %d: %w", ensemble, err)
 		}
-		rpc.Pause(ctx, retryEvery)
+		wait.For(ctx, retryEvery)
 	}
 	return ctx.Err()
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/onsale"
@@ -183,11 +185,10 @@ func (s *show) conclude(r *onsale.Report) error {
 		return err
 	}
 	sum, tick := r.Summary, s.paint(green, "✓")
-	answers := sum.Holds.Count + sum.FollowUps.Count + sum.Refusals.Count + sum.Reads.Count
 	s.say("\nThe audit read back every seat: %s sold, %s held, %s free.\n\n",
 		thousands(r.Audit.Sold), thousands(r.Audit.Held), thousands(r.Audit.Free))
 	s.say("  %s %s  %s holds won, %s attempts refused\n", tick, s.paint(bold, "No seat sold twice"), thousands(sum.Holds.Count), thousands(sum.Refusals.Count))
-	s.say("  %s %s        %s answers checked against every acknowledged write\n", tick, s.paint(bold, "No hold lost"), thousands(answers))
+	s.say("  %s %s        %s answers checked against every acknowledged write\n", tick, s.paint(bold, "No hold lost"), thousands(sum.Answered()))
 	s.say("  %s %s  no seat was out of reach for longer than %.2f s\n", tick, s.paint(bold, fmt.Sprintf("%-18s", fmt.Sprintf("Frozen for %v", s.Freeze))), sum.OutageMs/1000)
 	if doubtful := sum.Unknown.Count + sum.Failed.Count; doubtful > 0 {
 		s.say("\n%s requests failed or timed out on the way, and every later read agreed on their fate.\n", thousands(doubtful))
@@ -205,9 +206,4 @@ func (s *show) paint(with style, text string) string {
 	return "\x1b[" + string(with) + "m" + text + "\x1b[0m"
 }
 
-func thousands[N int | int64](n N) string {
-	if n < 1000 {
-		return fmt.Sprint(n)
-	}
-	return fmt.Sprintf("%s,%03d", thousands(n/1000), n%1000)
-}
+func thousands[N int | int64](n N) string { return humanize.Comma(int64(n)) }

@@ -17,6 +17,16 @@ type Audit struct {
 	Obstacle string `json:"obstacle,omitempty"`
 }
 
+func (a *Audit) add(part Audit) {
+	a.Sold += part.Sold
+	a.Held += part.Held
+	a.Free += part.Free
+	a.Unread += part.Unread
+	if part.Unread > 0 {
+		a.Obstacle = part.Obstacle
+	}
+}
+
 // auditor is one worker's part of the audit.
 type auditor struct {
 	Audit

@@ -67,6 +67,7 @@ type fans struct {
 
 // nextWrite continues a fan's visit if one is ready, and otherwise brings in a new fan.
 func (f *fans) nextWrite(now int64) (Kind, claim) {
+	// Abandoned holds that have run out no longer count against the quota.
 	for ok := true; ok; {
 		_, ok = f.abandoned.pop(now)
 	}

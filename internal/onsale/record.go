@@ -95,7 +95,14 @@ func (r *recorder) add(e *event) {
 
 func (e *event) time() int64 { return max(e.sent, e.ended) }
 
-// append encodes an event. Adjacent seats that show the same thing are written once.
+// append encodes an event as a list of numbers:
+//
+//	its time, less that of the previous event
+//	the row, the first seat (5 bits), the count (5 bits) and the kind (2 bits), in one number
+//	of an answer: how long it took
+//	of a write: its hold, outcome and version
+//	of a read, for each run of seats that show the same: the length, sold (1 bit) and
+//	taken (1 bit), in one number; then, if taken, the hold and version
 func (e *event) append(b []byte, previous int64) []byte {
 	b = codec.AppendUint(b, uint64(e.time()-previous))
 	b = codec.AppendUint(b, uint64(e.block.row)<<12|uint64(e.block.first)<<7|uint64(e.block.count)<<2|uint64(e.kind))

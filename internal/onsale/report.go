@@ -61,6 +61,9 @@ func (r *Report) Between(from, to time.Time) Summary {
 	return sum.summarize(max(0, min(to.Sub(r.Began), r.Ended.Sub(r.Began))-max(from.Sub(r.Began), 0)))
 }
 
+// whole summarizes every request of the sale.
+func (r *Report) whole() Summary { return r.Between(r.Began, r.Ended.Add(time.Second)) }
+
 // Cut divides the sale into phases, of which it needs the names and beginnings.
 func (r *Report) Cut(phases ...Phase) {
 	r.Phases = slices.SortedFunc(slices.Values(phases), func(a, b Phase) int { return a.Began.Compare(b.Began) })
@@ -102,7 +105,7 @@ func Merge(reports ...*Report) (*Report, error) {
 		m.Failures.addAll(r.Failures)
 		m.Verdict.add(r.Verdict)
 	}
-	m.Summary = m.Between(m.Began, m.Ended.Add(time.Second))
+	m.Summary = m.whole()
 	return m, nil
 }
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // sale is what the workers of one copy share.
@@ -100,9 +102,7 @@ func (s *sale) connect(ctx context.Context) error {
 
 func (s *sale) run(ctx context.Context) error {
 	c := &s.config
-	select {
-	case <-time.After(time.Until(c.StartAt)):
-	case <-ctx.Done():
+	if !wait.For(ctx, time.Until(c.StartAt)) {
 		return ctx.Err()
 	}
 	s.began = s.now()
@@ -180,13 +180,9 @@ func (s *sale) conclude() (*Report, error) {
 	r := s.report
 	r.Config, r.Copies, r.Verdict = s.config, []int{s.config.Copy}, s.checker.verdict
 	r.CrossChecked = s.config.Copies == 1
-	r.Summary = r.Between(r.Began, r.Ended.Add(time.Second))
+	r.Summary = r.whole()
 	for _, w := range s.workers {
-		a := w.audit.Audit
-		r.Audit.Sold, r.Audit.Held, r.Audit.Free = r.Audit.Sold+a.Sold, r.Audit.Held+a.Held, r.Audit.Free+a.Free
-		if r.Audit.Unread += a.Unread; a.Unread > 0 {
-			r.Audit.Obstacle = a.Obstacle
-		}
+		r.Audit.add(w.audit.Audit)
 	}
 	if s.record != nil {
 		if err := s.record.close(&r); err != nil {

@@ -115,7 +115,7 @@ func (v *venue) parse(value []byte, version uint64) (s sighting, ok bool) {
 	}
 	ok = value[1] == ':' && (value[0] == 'h' || value[0] == 's')
 	for _, c := range value[2:labelBytes] {
-		digit := (c&15 + 9*(c>>6)) & 15
+		digit := (c&15 + 9*(c>>6)) & 15 // letters have bit 6 set; the next line rejects other bytes
 		s.id, ok = s.id<<4|holdID(digit), ok && hexDigits[digit] == c
 	}
 	s.version, s.sold = version, value[0] == 's'

@@ -1,6 +1,9 @@
 package onsale
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Times are Unix nanoseconds. A request takes effect between when it was sent and when its answer
 // was seen, so "a is before b" is certain only if a's answer precedes b's sending.
@@ -82,7 +85,7 @@ type ledger struct {
 }
 
 // memory is how long an ended tenure is kept. It exceeds any request's timeout.
-const memory = 10e9
+const memory = 10 * time.Second
 
 // find returns a pointer that is valid until the ledger's lists change.
 func (l *ledger) find(id holdID) *tenure {
@@ -119,7 +122,7 @@ func (l *ledger) answered(id holdID) *tenure {
 func (l *ledger) retire(now int64) {
 	for i := len(l.standing) - 1; i >= 0; i-- {
 		if t := &l.standing[i]; t.left == t.seats {
-			for len(l.over) > 0 && l.over[0].leftBy < now-memory {
+			for len(l.over) > 0 && l.over[0].leftBy < now-int64(memory) {
 				l.forgotten, l.over = max(l.forgotten, l.over[0].leftBy), l.over[1:]
 			}
 			l.over = append(l.over, *t)

@@ -55,6 +55,11 @@ type Summary struct {
 	OutageMs   float64 `json:"outage_ms"`
 }
 
+// Answered counts the requests that got an answer, each of which was checked.
+func (s Summary) Answered() int64 {
+	return s.Holds.Count + s.FollowUps.Count + s.Refusals.Count + s.Reads.Count
+}
+
 func (s *Second) summarize(span time.Duration) Summary {
 	return Summary{
 		Seconds: span.Seconds(), Holds: s.Holds.Latency(span), OtherHolds: s.OtherHolds.Latency(span),
@@ -152,7 +157,7 @@ func (t *tally) unansweredSince(e *event, due int64) int64 {
 		}
 		delete(t.failing, e.block.row)
 	}
-	if e.outcome > Refused {
+	if e.outcome != Done && e.outcome != Refused {
 		if t.failing == nil {
 			t.failing = map[int32]outage{}
 		}

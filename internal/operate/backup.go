@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // Backup copies a live cluster's keys to a new directory.
@@ -26,8 +27,7 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
 	var mu sync.Mutex
-	bar, left := newBar(o, "ensembles"), m.Ensembles
-	bar.total = left
+	bar, left := newBar(o, "ensembles", m.Ensembles), m.Ensembles
 	err = backup.Save(ctx, dir, m, cluster.Export, func() {
 		mu.Lock()
 		defer mu.Unlock()
@@ -68,8 +68,7 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 	case cluster.Restoring != b.ID():
 		return errors.New("the cluster is part-way through restoring another backup: finish that, or start again with empty data directories")
 	}
-	bar := newBar(o, "keys")
-	bar.total = b.Total().Keys
+	bar := newBar(o, "keys", b.Total().Keys)
 	err = b.Load(ctx, cluster.Ensembles, cluster.Import, bar.show)
 	if bar.end(); err == nil {
 		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
@@ -87,7 +86,7 @@ func (o Operator) createClosed(ctx context.Context, b *backup.Backup, req admin.
 	if err != nil {
 		return nil, err
 	}
-	rpc.Pause(ctx, time.Until(begins))
+	wait.For(ctx, time.Until(begins))
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.Generation, req.Restoring = generation, b.ID()
 	if err := o.create(ctx, req); err != nil {

@@ -72,7 +72,7 @@ func (o Operator) awaitFounding(ctx context.Context) error {
 }
 
 // Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.
-func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, wait bool) error {
+func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bool) error {
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: maxMoves, DryRun: dryRun})
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, wait bool
 	switch {
 	case dryRun:
 		o.say("This was a dry run: nothing has changed.")
-	case !wait:
+	case !follow:
 		o.say("Started. To follow it: tutti rebalance --wait")
 	default:
 		return o.finish(ctx, plan)
@@ -94,13 +94,13 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, wait bool
 }
 
 // CancelMoves abandons a rebalance.
-func (o Operator) CancelMoves(ctx context.Context, wait bool) error {
+func (o Operator) CancelMoves(ctx context.Context, follow bool) error {
 	plan, err := o.do(ctx, admin.Command{Verb: admin.CancelMoves})
 	if err != nil {
 		return err
 	}
 	o.say("Cancelled. Finished moves stay; those that a drain or a lost node needs go on.")
-	if !wait {
+	if !follow {
 		return nil
 	}
 	return o.finish(ctx, plan)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -25,7 +26,7 @@ var errInterrupted = errors.New("interrupted; the cluster goes on with the plan,
 // follow shows progress until nothing is left, or nothing has changed for giveUp, unless that
 // is zero. It outlasts any failure of the nodes that it asks.
 func (o Operator) follow(ctx context.Context, plan *admin.Plan, unit string, giveUp time.Duration, remaining func(*admin.Plan) (int, error)) (*admin.Plan, error) {
-	bar := newBar(o, unit)
+	bar := newBar(o, unit, 0)
 	defer bar.end()
 	last, moved, explained := -1, time.Now(), false
 	for {
@@ -46,7 +47,7 @@ func (o Operator) follow(ctx context.Context, plan *admin.Plan, unit string, giv
 			o.explainStall(ctx)
 			explained = true
 		}
-		if !rpc.Pause(ctx, pollEvery) {
+		if !wait.For(ctx, pollEvery) {
 			return nil, errInterrupted
 		}
 		poll, cancel := context.WithTimeout(ctx, explainAfter)
@@ -84,9 +85,10 @@ type bar struct {
 	total, tenth int
 }
 
-func newBar(o Operator, unit string) *bar {
+// newBar takes the total as far as it is known. It grows if more is ever left.
+func newBar(o Operator, unit string, total int) *bar {
 	f, ok := o.Out.(*os.File)
-	return &bar{o: o, unit: unit, live: ok && term.IsTerminal(int(f.Fd()))}
+	return &bar{o: o, unit: unit, total: total, live: ok && term.IsTerminal(int(f.Fd()))}
 }
 
 func (b *bar) show(left int) {

@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // screenful is the most rows that a table has before it keeps only those worth a look.
@@ -61,7 +62,7 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 			err = errors.New("every ensemble is serving, but a peer is not caught up or a view is pending")
 		}
 		// Asking takes every node's time, so a large cluster is asked less often.
-		if err == nil || rpc.Refused(err) || time.Now().After(deadline) || !rpc.Pause(ctx, max(pollEvery, time.Since(asked))) {
+		if err == nil || rpc.Refused(err) || time.Now().After(deadline) || !wait.For(ctx, max(pollEvery, time.Since(asked))) {
 			return status, err
 		}
 	}

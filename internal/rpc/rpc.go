@@ -185,13 +185,3 @@ func Within(cluster func() meta.ClusterID, next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
-
-// Pause waits between two attempts, and reports whether there is still time for the next.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -19,7 +19,6 @@ const (
 	memoryBytes = "process_resident_memory_bytes"
 	goroutines  = "go_goroutines"
 	waiting     = "tutti_requests_waiting"
-	elections   = "tutti_elections_total"
 	connections = "tutti_transport_connections"
 	gossipBytes = "tutti_gossip_sent_bytes_total"
 	leaseBytes  = "tutti_lease_sent_bytes_total"
@@ -30,7 +29,7 @@ const (
 	refused = "tutti_errors_total"
 )
 
-var watched = []string{cpuSeconds, memoryBytes, goroutines, waiting, elections, connections, gossipBytes, leaseBytes, revision, keysHeld, keyless, refused}
+var watched = []string{cpuSeconds, memoryBytes, goroutines, waiting, connections, gossipBytes, leaseBytes, revision, keysHeld, keyless, refused}
 
 // sample is the metrics of the nodes that answered at about one moment.
 type sample struct {

@@ -94,9 +94,7 @@ func (c *cluster) quietly() (from, to time.Time) {
 	return from, to
 }
 
-func answered(s onsale.Summary) float64 {
-	return float64(s.Holds.Count + s.FollowUps.Count + s.Refusals.Count + s.Reads.Count)
-}
+func answered(s onsale.Summary) float64 { return float64(s.Answered()) }
 
 func failed(s onsale.Summary) float64 { return float64(s.Failed.Count + s.Unknown.Count + s.Dropped) }
 

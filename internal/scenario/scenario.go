@@ -13,6 +13,8 @@ import (
 	"io"
 	"runtime"
 	"time"
+
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // Config describes one run. Each scenario has its own defaults, and reads only the fields that it needs.
@@ -59,7 +61,7 @@ var All = []Scenario{
 	{"freeze", "Freeze a node, the root's leader or a zone at peak, wake it, and watch",
 		Config{Nodes: 40, Pause: 8 * time.Second, Watch: time.Minute, Trials: 20, Victim: "node"}, freeze},
 	{"lease", "Count false elections under noise, for several lengths of lease",
-		Config{Nodes: 40, Leases: []time.Duration{150e6, 200e6, 250e6, 300e6, 350e6}}, compareLeases},
+		Config{Nodes: 40, Leases: comparedLeases}, compareLeases},
 	{"rebalance", "Add nodes at peak and move ensembles onto them",
 		Config{Nodes: 200, Add: 40, Watch: 30 * time.Second}, rebalance},
 	{"fleet", "Freeze a hundredth of a fleet, kill another, and rebalance onto new nodes",
@@ -72,6 +74,10 @@ var All = []Scenario{
 		Config{Nodes: 5}, rollingRestart},
 	{"election", "Time elections in an ensemble of many keys and in one of 200",
 		Config{Nodes: 5, Ensembles: 16, Seats: 1_000_000, Trials: 10}, compareElections},
+}
+
+var comparedLeases = []time.Duration{
+	150 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
 }
 
 // longLease lets one machine carry the heartbeats of a thousand nodes.
@@ -100,12 +106,7 @@ func (r *run) say(format string, args ...any) {
 }
 
 // sleep returns early if the run is interrupted, which its next step then notices.
-func (r *run) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-r.ctx.Done():
-	}
-}
+func (r *run) sleep(d time.Duration) { wait.For(r.ctx, d) }
 
 // nextSecond waits for a second to begin, since a sale keeps its figures by the second.
 func (r *run) nextSecond() time.Time {
@@ -122,10 +123,7 @@ func (r *run) repeat(pause time.Duration, f func()) (stop func()) {
 		defer close(done)
 		for ctx.Err() == nil {
 			f()
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, pause)
 		}
 	}()
 	return func() {

@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // Init is a two-phase commit. The node that the operator called claims every founder, and
@@ -103,7 +104,7 @@ func alreadyMember(name string, id meta.ClusterID) error {
 // survey returns the founders, ordered by id, and the addresses that did not answer.
 func (s *server) survey(ctx context.Context, req admin.InitRequest) ([]*meta.Node, []address.Address, error) {
 	// Nodes that started before this one have all asked to join by now.
-	rpc.Pause(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
+	wait.For(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
 	for {
 		v := survey{s: s, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
 		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
@@ -117,7 +118,7 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) ([]*meta.Nod
 			byID := func(a, b *meta.Node) int { return cmp.Compare(a.ID, b.ID) }
 			return slices.SortedFunc(maps.Values(v.found), byID), v.absent, nil
 		}
-		if !rpc.Pause(ctx, askAnsweredEvery) {
+		if !wait.For(ctx, askAnsweredEvery) {
 			return nil, nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
 		}
 	}
@@ -149,7 +150,7 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 		v.asked[at] = true
 		group.Go(func() error {
 			g, err := v.s.hello(ctx, at, hello{Survey: true})
-			for err != nil && time.Now().Before(giveUp) && rpc.Pause(ctx, 100*time.Millisecond) {
+			for err != nil && time.Now().Before(giveUp) && wait.For(ctx, 100*time.Millisecond) {
 				g, err = v.s.hello(ctx, at, hello{Survey: true})
 			}
 			switch {

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -173,7 +174,7 @@ func (s *server) oust(ctx context.Context, m *member, newcomer *meta.Node) (quor
 // watchRing greets the next member in order of id, and those after it while they are silent.
 // One that has lost its disk, and has no --join to go by, thereby learns where its cluster is.
 func (s *server) watchRing() {
-	for rpc.Pause(s.ctx, watchRingEvery/2+rand.N(watchRingEvery)) {
+	for wait.For(s.ctx, watchRingEvery/2+rand.N(watchRingEvery)) {
 		for _, next := range s.successors() {
 			g, err := s.hello(s.ctx, address.Of(next), hello{Expect: next.Name, From: s.Advertise})
 			if err == nil && g.Node.ID == next.ID && g.Cluster != 0 {
@@ -226,7 +227,7 @@ func (s *server) checkSeeds() {
 // updateRecord tells the root if the node has been restarted in another zone.
 func (s *server) updateRecord() {
 	for s.member.Load().Meta().Node(s.self.ID).Zone != s.Zone {
-		if err := s.admin.Join(s.ctx, s.self, 0); rpc.Refused(err) || !rpc.Pause(s.ctx, askAnsweredEvery) {
+		if err := s.admin.Join(s.ctx, s.self, 0); rpc.Refused(err) || !wait.For(s.ctx, askAnsweredEvery) {
 			return
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // narrate logs, once a second, what has changed: a hundred elections make one line.
@@ -14,7 +14,7 @@ func (s *server) narrate() {
 	n := s.member.Load()
 	var stats core.Stats
 	state := n.Meta()
-	for rpc.Pause(s.ctx, time.Second) {
+	for wait.For(s.ctx, time.Second) {
 		was, before := stats, state
 		stats, state = n.Stats(), n.Meta()
 		elected, handed := stats.Elections-was.Elections, stats.Handovers-was.Handovers

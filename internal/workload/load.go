@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/history"
 	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // Config describes a load.
@@ -108,13 +109,7 @@ func (l *Load) repeat(pause func() time.Duration, step func()) {
 }
 
 // sleep reports whether the load is still on.
-func (l *Load) sleep(d time.Duration) bool {
-	select {
-	case <-l.ctx.Done():
-	case <-time.After(d):
-	}
-	return l.ctx.Err() == nil
-}
+func (l *Load) sleep(d time.Duration) bool { return wait.For(l.ctx, d) }
 
 func every(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
 

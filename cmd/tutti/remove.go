@@ -1,0 +1,17 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/operate"
+)
+
+func removeCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:   "remove NODE",
+		Short: "Move everything off a node, and take it out for good",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operate.Operator, args []string) error { return o.Remove(ctx, args[0]) })
+}

@@ -23,7 +23,7 @@ func (s *story) holdBack(cmd root.Command, done func(error)) (leader, heir *node
 		return []meta.Record{&e}, nil
 	})
 	s.pass(5 * time.Millisecond)
-	leader.later(0, func() { leader.core.Command(cmd, done) })
+	leader.submit(cmd, done)
 	s.pass(12 * time.Millisecond)
 	return leader, heir, func() { s.mend(held) }
 }
@@ -53,7 +53,7 @@ func TestAHeldBackDecisionEndsWithItsTerm(t *testing.T) {
 				s.await("the heir leads", func() bool { return heir.serves(quorum.Root) })
 				s.pass(10 * time.Millisecond)
 				decided := false
-				heir.later(0, func() { heir.core.Command(c[1], func(err error) { decided = err == nil }) })
+				heir.submit(c[1], func(err error) { decided = err == nil })
 				s.await("the heir has decided", func() bool { return decided })
 				heir.crash()
 				s.await("the old leader wakes", old.awake)

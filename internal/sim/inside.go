@@ -21,6 +21,10 @@ func (w *world) checkStep(n *node) {
 		if p == nil {
 			continue
 		}
+		if known.view != p.View.Version {
+			known.view = p.View.Version
+			w.checkMeaning(n, l.id, p.View)
+		}
 		if n.reached[l.id+1].Less(p.Mark) {
 			n.reached[l.id+1] = p.Mark
 		}
@@ -149,6 +153,7 @@ func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
+		n.peers[l.id+1].view = 0
 		if got.view > want.view {
 			// Its metadata had a newer view. Only these two kinds make it drop its keys.
 			v := n.peer(l.id).View
@@ -211,12 +216,14 @@ func (w *world) noteRecord(n *node, rec meta.Record) {
 		return
 	}
 	w.records[id] = body
+	w.checkNotUndone(n, rec)
 	switch rec := rec.(type) {
 	case *meta.Node:
 		w.say(n, "root decided %d: node %d is %v, down=%t", rec.Revision, rec.ID, rec.State, rec.Down)
 	case *meta.Ensemble:
 		w.say(n, "root decided %d: ensemble=%d view %d leader %v preferred %d target %d",
 			rec.Revision, rec.ID, rec.View, rec.Leader, rec.Preferred, rec.Target)
+		w.checkMeaning(n, rec.ID, rec.View)
 		if old := w.latest.Ensemble(rec.ID); old != nil && old.View.Version+1 == rec.View.Version {
 			w.countChange(rec.ID, old.View, rec.View)
 		}

@@ -45,7 +45,7 @@ func (w *world) operate() {
 func (w *world) command(cmd root.Command, done func(error)) {
 	n := w.anyNode(func(n *node) bool { return n.peer(quorum.Root) != nil && !n.peer(quorum.Root).Committed().IsZero() })
 	if n != nil {
-		n.later(0, func() { n.core.Command(cmd, done) })
+		n.submit(cmd, done)
 	}
 }
 

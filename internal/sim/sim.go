@@ -63,6 +63,7 @@ type world struct {
 	records map[recordID]string
 	latest  *meta.State
 
+	decisions
 	network
 	clients
 	// stormy is set while faults are being made.
@@ -79,7 +80,8 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{rand: rand.New(rand.NewPCG(seed, 0x7a77)), trace: trace, records: map[recordID]string{},
-		latest: new(meta.State), result: Result{Reached: map[string]int{}}}
+		decisions: decisions{meanings: map[viewID]quorum.View{}, wishes: map[string]*wishes{}},
+		latest:    new(meta.State), result: Result{Reached: map[string]int{}}}
 }
 
 // found does what tutti init does.

@@ -106,3 +106,25 @@ func TestReportsShowAnOutageThatLastedAsLongAsItsFault(t *testing.T) {
 		}
 	}
 }
+
+// The times are those of seed 100: a restart, and at once a fault of a majority.
+func TestAnOutageCountsAgainstTheEpisodesThatItFellIn(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		from, to      time.Duration
+		first, second bool
+	}{
+		"from the last write before the second": {94_513 * ms, 98_806 * ms, false, true},
+		"to the first write after the first":    {90_000 * ms, 94_560 * ms, true, false},
+		"from the first into the second":        {94_400 * ms, 98_806 * ms, true, true},
+		"after the second, and in no other":     {99_050 * ms, 104_000 * ms, false, true},
+	} {
+		first := &Record{Strikes: []*Strike{{From: 88_970 * ms}}, Recovered: 94_530 * ms}
+		second := &Record{Strikes: []*Strike{{From: 94_540 * ms}}, Recovered: 99_100 * ms}
+		r := &Result{Episodes: []*Record{first, second}}
+		r.measure(nil, []workload.Gap{{From: c.from, To: c.to}})
+		if whole := c.to - c.from; first.Outage != when(c.first, whole) || second.Outage != when(c.second, whole) {
+			t.Errorf("%s: a gap of %v counts as %v and %v", name, whole, first.Outage, second.Outage)
+		}
+	}
+}

@@ -63,6 +63,9 @@ func (s *Strike) String() string {
 // Passed reports whether every promise was kept.
 func (r *Result) Passed() bool { return r.Verdicts.Err() == nil }
 
+// shortestGap is how long a probe can go without an acknowledgement when nothing is wrong.
+const shortestGap = 2 * workload.ProbeEvery
+
 // moment sums up the Go client's writes that began in a short stretch of time.
 type moment struct {
 	at               time.Duration
@@ -73,12 +76,8 @@ type moment struct {
 func (r *Result) measure(ops []*history.Op, gaps []workload.Gap) {
 	const maxMoments = 600
 	r.Recorded, r.gaps = len(ops), gaps
-	for _, e := range r.Episodes {
-		for _, g := range gaps {
-			if len(e.Strikes) > 0 && g.To > e.Strikes[0].From && g.From < e.Recovered {
-				e.Outage = max(e.Outage, g.To-g.From)
-			}
-		}
+	for _, g := range gaps {
+		r.blame(g)
 	}
 	step := max(200*time.Millisecond, r.Length/maxMoments)
 	r.moments = make([]moment, r.Length/step)
@@ -102,6 +101,27 @@ func (r *Result) measure(ops []*history.Op, gaps []workload.Gap) {
 		if m.at = time.Duration(i) * step; len(w) > 0 {
 			slices.Sort(w)
 			m.p50, m.p99, m.worst = w[len(w)/2], w[len(w)*99/100], w[len(w)-1]
+		}
+	}
+}
+
+// blame counts the whole of a gap against every episode that it overlaps, with one exception. A gap
+// starts at the last write before a fault and ends at the first after it, so it can reach into a
+// neighbouring episode by a probe's pause. That episode is spared, if another takes the blame.
+func (r *Result) blame(g workload.Gap) {
+	overlap := func(e *Record) time.Duration {
+		if len(e.Strikes) == 0 {
+			return 0
+		}
+		return min(g.To, e.Recovered) - max(g.From, e.Strikes[0].From)
+	}
+	var least time.Duration
+	if slices.ContainsFunc(r.Episodes, func(e *Record) bool { return overlap(e) > shortestGap }) {
+		least = shortestGap
+	}
+	for _, e := range r.Episodes {
+		if overlap(e) > least {
+			e.Outage = max(e.Outage, g.To-g.From)
 		}
 	}
 }

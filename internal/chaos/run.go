@@ -143,7 +143,7 @@ func (r *run) perform(ctx context.Context) *Result {
 	if err := r.cluster.Crashes(); err != nil {
 		crashes.Fail("%v", err)
 	}
-	result.measure(ops, r.load.Gaps(2*workload.ProbeEvery, result.Length))
+	result.measure(ops, r.load.Gaps(shortestGap, result.Length))
 	result.Verdicts = append(result.Verdicts,
 		heals, result.checkMinorities(), history.CheckRefusal(ops, r.outages...), stopWatching(), sale, crashes)
 	return result

@@ -39,3 +39,6 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`.
 - **Open: after a graceful stop, an ensemble took no write through the Go client for about 4 s** (`tutti chaos --seed 100 --duration 3m`, the `restart` at 89 s, just after two nodes were replaced). It showed as an outage of 3.6 and 3.9 s in two soaks, and failed "service goes on without a minority" at fe77527. No answer was wrong. The nodes' logs show every ensemble led within 1.5 s, so we suspect that the client kept a route to the stopped node because it already had that epoch. A script for one such cause, a retired peer that names an old heir, did not reproduce it.
 - **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports. An independent check found it as strict as before. `devcluster.TestTheNextOwnerOfAClustersPortsIsNotJudged`, `TestAPollUnderWayWhenAClusterEndsIsJudged`.
+- **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
+- **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.
+- **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports.

@@ -66,7 +66,7 @@ running much else (load average about 150).
 An earlier run of two seeds showed 3.07 s for `restart`. Both its clusters slowed at the same moment, before the fault began, so
 that was the machine.
 
-Loss misses the target of 2 s. A lossy leader keeps its lease, and each lost write costs a seal, a pull and an answer, with retries
+Loss missed the target of 2 s. A lossy leader keeps its lease, and each lost write costs a seal, a pull and an answer, with retries
 that back off. Sorted outages of `tutti chaos --each --faults loss --seeds 8`, on trial builds that were not committed:
 
 | Retries | Shortest | Median | Longest |
@@ -77,5 +77,29 @@ that back off. Sorted outages of `tutti chaos --each --faults loss --seeds 8`, o
 | both | 0.80 s | 1.18 s | 2.29 s |
 | later back-off, and every pull retried after a quarter of a lease | 0.57 s | 0.62 s | 0.76 s |
 
-The last meets the target, but would ask for a large part again while it is still on its way, just when a network is slow. That
-cost was not measured, and TCP does not lose frames this way, so the retries stay as they are.
+The last meets the target, but would ask for a large part again while it is still on its way, just when a network is slow. A timer
+cannot tell lost from slow. The order of seals can: if a follower has seen a later seal and still lacks the part, the part is lost.
+So seals are numbered, a follower answers every one with a pull that names it, and the leader ignores a pull that is older than its
+last part. Seals also back off after six tries, not one. With a part held up for five leases in the simulator, the old timer had it
+sent five times; now it is sent once. `tutti chaos --each --faults loss --seeds 16 --parallel 4`, on ten cores:
+
+| Retries | Shortest | Median | Longest | Over 2 s |
+|---|---|---|---|---|
+| by the follower's timer (52de5bc) | 0.92 s | 1.25 s | 2.32 s | 4 of 16 |
+| by numbered seals | 0.43 s | 0.60 s | 0.89 s | none |
+
+## Outages that belonged to the next episode
+
+Three soaks showed 3.56, 3.89 and 4.29 s for `restart`, always in seed 100, and the last failed "service goes on without a minority".
+The nodes' logs showed every ensemble led, so we suspected the Go client's routes, or a map that paired a new epoch with the wrong
+node, and looked there twice. That was wrong. With every change of route traced, 38 more such restarts, each just after two disks
+were replaced, gave at most 0.32 s.
+
+The failed run's saved history settled it. From 85 to 94 s, which covers the whole stop, no probe waited even 1 s. The gap of 4.293 s
+ran from 94.513 to 98.806 s, and at 94.54 s the *next* episode had begun to take a majority away. A gap starts at the last
+acknowledged write, up to 50 ms before its cause; this seed has almost no pause between the two episodes; and the test counted a gap
+against every episode that it touched. In all three reports the two episodes have the same outage, to the last digit. The 2.51 s
+once seen for a stalled disk is the mirror image: the previous episode's gap, from 173.4 s, ended as the disk stalled at 175.96 s.
+
+A gap is still counted whole, and the limit is unchanged. But an episode that it overlaps by at most 100 ms is now spared, provided
+that another episode takes the blame. We should have read the history before the code.

@@ -21,6 +21,7 @@ type leadership struct {
 	// Those of rounds before viewRound were sent under another view, and never count (F3).
 	round, viewRound uint64
 	followers        []follower // one for each member, this peer included, in order
+	seals            uint64     // sent so far
 
 	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
 	// end never falls, so only a change of view can make it wrong.
@@ -60,6 +61,7 @@ type follower struct {
 	// streaming is set while it is thought to be in step, and is sent each write.
 	streaming bool
 	sealedSeq kv.Seq // of the last seal sent
+	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
 	asked     int // times since it last answered
 }
@@ -139,7 +141,8 @@ func (p *Peer) seal(f *follower, part Part) {
 	part.Urgent = !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
 	f.asked++
-	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Part: part})
+	l.seals++
+	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals, Part: part})
 }
 
 // write applies a write here, gives it the next seq and sends it out. The leader's own disk
@@ -193,10 +196,16 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		if !l.established {
 			l.worriedAt = p.env.Now
 		}
+		// Seals arrive in order, so the last part is lost only if a later seal has been seen.
+		// Otherwise it is still on its way, and a second copy would slow the network further.
+		if m.Serial < f.served {
+			return
+		}
 		// After the last part the follower has the leader's state, and later writes follow it.
 		part := p.partFor(&m.Have)
 		f.streaming, f.asked = part.Answer && part.Left == 0, 0
 		p.seal(f, part)
+		f.served = l.seals
 	}
 }
 
@@ -316,6 +325,10 @@ func (p *Peer) tickLead() mono.Time {
 	return due
 }
 
+// steadySeals is how many seals go unanswered before the pauses between them grow. A few in a row
+// are easily lost on a bad network; more suggest a follower that is too busy to answer.
+const steadySeals = 6
+
 // chase seals a follower again if it owes an answer. It is the only retransmission there is.
 func (p *Peer) chase(f *follower) mono.Time {
 	l, env := p.lead, p.env
@@ -327,7 +340,7 @@ func (p *Peer) chase(f *follower) mono.Time {
 	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
 		return mono.Never
 	}
-	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-1, 0), 3)) }
+	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
 	if env.Now >= again() {
 		p.seal(f, p.describe())
 	}

@@ -91,6 +91,8 @@ type Message struct {
 	Changes []kv.Entry
 	// Vouch is the boot of the receiver that becomes proven by accepting this seal.
 	Vouch quorum.Boot
+	// Serial numbers the seals of an epoch. A Pull echoes the last one that its sender has seen.
+	Serial uint64
 
 	// Promised is the sender's highest promise, and Leader the epoch that it follows.
 	Promised, Leader quorum.Epoch
@@ -137,6 +139,7 @@ const (
 	fRound                     // Round, Seq
 	fChanges
 	fVouch
+	fSerial
 	fPromised // Promised, Leader
 	fReleased // Released, Heir
 	fMark
@@ -153,8 +156,8 @@ var fieldsOf = [kinds]fields{
 	Confirmed: fSender,
 	Fetch:     fHave,
 	State:     fMark | fPart,
-	Seal:      fRound | fVouch | fPart,
-	Pull:      fHave,
+	Seal:      fRound | fVouch | fSerial | fPart,
+	Pull:      fSerial | fHave,
 	Write:     fRound | fChanges,
 	Ack:       fSender | fRound,
 	Gap:       fRound,
@@ -187,6 +190,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fVouch != 0 {
 		b = codec.AppendFixed(b, m.Vouch)
+	}
+	if f&fSerial != 0 {
+		b = codec.AppendUint(b, m.Serial)
 	}
 	if f&fPromised != 0 {
 		b = m.Leader.Append(m.Promised.Append(b))
@@ -229,6 +235,9 @@ func (m *Message) Read(r *codec.Reader) {
 	}
 	if f&fVouch != 0 {
 		m.Vouch = quorum.Boot(r.Fixed())
+	}
+	if f&fSerial != 0 {
+		m.Serial = r.Uint()
 	}
 	if f&fPromised != 0 {
 		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)

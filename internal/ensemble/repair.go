@@ -33,7 +33,8 @@ type repair struct {
 	source quorum.NodeID
 	ask    Kind // Pull or Fetch
 	epoch  quorum.Epoch
-	want   Part // the source's last description, without buckets
+	want   Part   // the source's last description, without buckets
+	serial uint64 // of the seal that it came in
 
 	// staged holds the buckets received so far, because a marked peer's keys may only change
 	// in one step, together with its mark. An unmarked peer has nothing to protect: it
@@ -42,7 +43,7 @@ type repair struct {
 
 	limit   int
 	askedAt mono.Time // zero unless an answer is outstanding
-	charged int
+	charged int       // to the throttle, for the part that is awaited
 	heardAt mono.Time
 }
 
@@ -120,10 +121,11 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repair {
 		r = &repair{staged: map[int]stagedBucket{}, limit: partBytes, want: Part{Depth: m.Part.Depth}}
 		p.repair = r
 	}
-	if r.epoch != m.Epoch || m.Part.Answer {
+	// Every seal is answered, in case the last pull or its part was lost. The leader can tell.
+	if r.epoch != m.Epoch || m.Part.Answer || m.Kind == Seal {
 		r.askedAt = 0
 	}
-	r.source, r.epoch, r.ask, r.heardAt = source, m.Epoch, Pull, p.env.Now
+	r.source, r.epoch, r.serial, r.ask, r.heardAt = source, m.Epoch, m.Serial, Pull, p.env.Now
 	if m.Kind == State {
 		r.ask = Fetch
 	}
@@ -196,13 +198,14 @@ func (p *Peer) tickRepair() mono.Time {
 	if overdue := r.askedAt.Add(env.Leases.Period()); r.askedAt != 0 && env.Now < overdue {
 		return overdue
 	}
-	cost := max(min(r.want.Bytes, r.limit), pullBytes)
-	if r.want.Urgent {
-		cost = 0
-	} else if !env.Repairs.take(env.Now, cost) {
-		return env.Now
+	if !r.want.Urgent && r.charged == 0 {
+		cost := max(min(r.want.Bytes, r.limit), pullBytes)
+		if !env.Repairs.take(env.Now, cost) {
+			return env.Now
+		}
+		r.charged = cost
 	}
-	r.askedAt, r.charged = env.Now, cost
-	p.send(r.source, &Message{Kind: r.ask, Epoch: r.epoch, Have: Have{r.want.Depth, p.stagedDigests(), r.limit}})
+	r.askedAt = env.Now
+	p.send(r.source, &Message{Kind: r.ask, Epoch: r.epoch, Serial: r.serial, Have: Have{r.want.Depth, p.stagedDigests(), r.limit}})
 	return r.askedAt.Add(env.Leases.Period())
 }

@@ -40,3 +40,44 @@ func TestALeaseDoesNotOutliveItsView(t *testing.T) {
 		s.require(!s.call(a, 0, get, 0).done(), "A reads under a view that nobody has acknowledged")
 	})
 }
+
+func isPart(p *packet, m *ensemble.Message) bool { return kind(ensemble.Seal)(p, m) && m.Part.Answer }
+
+// Each lost message used to cost a whole lease, or a pause twice as long as the last.
+func TestARepairSoonMakesUpForLostMessages(t *testing.T) {
+	for name, lost := range map[string]filter{"pulls": kind(ensemble.Pull), "parts": isPart, "seals": kind(ensemble.Seal)} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 3, 3, func(s *story, cast []*node) {
+				leader, follower := cast[0], cast[1]
+				losses := 0
+				s.drop(all(kind(ensemble.Write), to(follower)))
+				s.drop(all(between(leader, follower), lost, func(*packet, *ensemble.Message) bool {
+					losses++
+					return losses <= 4
+				}))
+				s.write(leader, 0)
+				repaired := s.within(s.leases(1.75), func() bool { return follower.peer(0).Mark == leader.peer(0).Mark })
+				s.require(repaired && losses > 4, "after %d %s, the follower is repaired: %t", losses, name, repaired)
+			})
+		})
+	}
+}
+
+func TestAPartOnItsWayIsNotSentAgain(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		leader, follower := cast[0], cast[1]
+		parts := 0
+		s.drop(all(kind(ensemble.Write), to(follower)))
+		slow := s.hold(all(messages, to(follower), func(p *packet, m *ensemble.Message) bool {
+			if isPart(p, m) {
+				parts++
+			}
+			return parts > 0
+		}))
+		s.write(leader, 0)
+		s.pass(s.leases(5))
+		s.require(parts == 1, "the part was sent %d times", parts)
+		s.mend(slow)
+		s.await("the follower is repaired", func() bool { return follower.peer(0).Mark == leader.peer(0).Mark })
+	})
+}

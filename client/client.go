@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // Options configure a Client. Only Addrs is required.
@@ -62,7 +63,7 @@ func (o Options) withDefaults() Options {
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<18)
 	o.Connections = cmp.Or(o.Connections, 1)
 	if o.Dial == nil {
-		o.Dial = new(net.Dialer).DialContext
+		o.Dial = func(ctx context.Context, _, addr string) (net.Conn, error) { return tcp.Dial(ctx, addr, dialEvery) }
 	}
 	return o
 }

@@ -16,6 +16,11 @@ const (
 	// giveUpAfter is how long a connection may be silent, or take to open, before it is
 	// replaced. TCP would wait for minutes.
 	giveUpAfter = 3 * time.Second
+	// cutOffAfter replaces it when the kernel says that packets are vanishing. Any sooner would
+	// turn a hiccup of the network into writes whose outcome is unknown.
+	cutOffAfter = time.Second
+	// dialEvery is how often a node that does not answer is dialled, beside the dials under way.
+	dialEvery   = 250 * time.Millisecond
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
 )

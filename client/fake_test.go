@@ -18,7 +18,7 @@ import (
 // fakeCluster is scripted nodes with one ensemble, on in-memory connections. Tests run it in a
 // synctest bubble, so that times are exact and cost nothing.
 type fakeCluster struct {
-	t     *testing.T
+	t     testing.TB
 	nodes []*fakeNode
 	tls   *tls.Config
 

@@ -3,10 +3,13 @@ package client
 import (
 	"cmp"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 const (
@@ -218,10 +221,16 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 	if call := cn.anyRouted(); call != nil {
 		c.poller.stalled(call.slot, cn.node, now-cn.stalled)
 	}
-	if cn.socket != nil && len(cn.sent) > 0 && now-cn.heard >= giveUpAfter {
+	if cn.socket != nil && len(cn.sent) > 0 && hopeless(cn.socket, now-cn.heard) {
 		cn.socket.SetDeadline(time.Unix(1, 0))
 	}
 	return true
+}
+
+// hopeless reports whether a new connection would be answered sooner than one that owes a reply.
+func hopeless(socket net.Conn, silent time.Duration) bool {
+	s, ok := socket.(*net.TCPConn)
+	return silent >= giveUpAfter || ok && silent >= cutOffAfter && tcp.Stalled(s)
 }
 
 // review takes away the calls whose time is up and, if the connection has stalled, those that

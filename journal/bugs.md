@@ -42,3 +42,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
 - **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.
 - **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports.
+- **The Go client left a healed network unused for over a second** (looked for after the rehearsal, whose 9.4 s it does not explain). It waited for the kernel's next retransmission or SYN. It now redials as the transport does; see [transport.md](transport.md#the-go-client). `client.TestAConnectionThatLosesEverythingIsReplacedBeforeASilentOne`.

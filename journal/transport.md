@@ -21,3 +21,21 @@ is stuck behind full buffers.
 
 **One connection for each lane and pair**, used in both directions, so that acknowledgements ride on replies. When both sides
 dial at once they keep the lower node's, and go on reading the other for a second so that nothing is lost.
+
+## The Go client
+
+In the [rehearsal](../docs/rehearsal.md#what-went-wrong) one generator waited 9.4 s after a zone was healed, so we asked whether the client
+could sit out TCP's back-off. It could, but not for that long: it gave up a connection or a dial after 3 s of silence. It now shares the
+transport's two remedies (`internal/tcp`). `go test ./client -run '^$' -bench Heal -benchtime 20x`, over partitions of 0.3 to 6 s:
+
+| | mean | worst |
+|---|---|---|
+| give up after 3 s; the kernel repeats the SYN | 560 ms | 1,203 ms |
+| give up after 1 s if `TCP_INFO` shows packets vanishing; a new dial every 250 ms (chosen) | 113 ms | 253 ms |
+
+The client waits longer than the transport, because each write on a connection that it gives up has an unknown outcome. If a request
+was acknowledged and only its reply is lost, the client's kernel knows nothing, and the 3 s limit still applies.
+
+**This does not explain the 9.4 s.** No connection or dial of the client's could have lasted a third of that. The VMs were joined by tunnels
+that themselves ran over TCP, and pauses that double from 0.2 s put a try at 12.6 s and the next at 25.4 s, 10.4 s after a cut of 15 s.
+That fits, but it is arithmetic and was not observed.

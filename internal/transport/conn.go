@@ -8,14 +8,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // readBufferBytes is all the buffer that a quiet connection holds.
 const readBufferBytes = 4 << 10
-
-// stallMargin is how overdue an acknowledgement must be to count as lost, and how often that
-// is checked while writing.
-const stallMargin = 50 * time.Millisecond
 
 // A conn is a connection whose handshake is done.
 type conn struct {
@@ -34,8 +32,8 @@ func newConn(l *link, stream net.Conn, dialled bool) *conn {
 	if peeked, ok := stream.(*peekedConn); ok {
 		stream = peeked.Conn
 	}
-	if tcp, ok := stream.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn()
+	if s, ok := stream.(*net.TCPConn); ok {
+		c.raw, _ = s.SyscallConn()
 	}
 	return c
 }
@@ -102,14 +100,14 @@ func (c *conn) wrote(f *frame, n int) bool {
 	return true
 }
 
-func (c *conn) checkIsDue() bool { return time.Since(c.checked) >= stallMargin }
+func (c *conn) checkIsDue() bool { return time.Since(c.checked) >= tcp.StallMargin }
 
 // closeIfStalled gives up a connection whose packets are vanishing. TCP would double its
 // pauses and leave a healed network unused, whereas dials go out at a steady pace. Asking
 // before a write needs no timer: if anything matters, the protocol will send it again.
 func (c *conn) closeIfStalled() {
-	if tcp, ok := socket(c.stream).(*net.TCPConn); ok && stalled(tcp) {
-		_ = tcp.SetLinger(0) // or the kernel would go on trying to deliver stale bytes
+	if s, ok := socket(c.stream).(*net.TCPConn); ok && tcp.Stalled(s) {
+		_ = s.SetLinger(0) // or the kernel would go on trying to deliver stale bytes
 		c.close()
 	}
 }

@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // greetingTimeout is how long an accepted connection may take to say what it is.
 const greetingTimeout = 10 * time.Second
 
-var (
-	errUnreachable = errors.New("no answer")
-	errNoAddress   = errors.New("it is not a member, as far as this node knows")
-)
+var errNoAddress = errors.New("it is not a member, as far as this node knows")
 
 // dial connects the link, unless the peer does so first.
 func (l *link) dial(ctx context.Context) error {
@@ -27,7 +25,9 @@ func (l *link) dial(ctx context.Context) error {
 	}
 	t.dials.Add(1)
 	patience := t.patience()
-	stream, err := dialTCP(ctx, node.PeerAddr, patience)
+	dialling, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	stream, err := tcp.Dial(dialling, node.PeerAddr, redialAfter)
 	if err != nil {
 		return err
 	}
@@ -48,37 +48,6 @@ func (l *link) dial(ctx context.Context) error {
 		c.close()
 	}
 	return nil
-}
-
-// dialTCP starts another attempt every redialAfter until one ends. The kernel would wait a
-// whole second to repeat a lost SYN, while cutting attempts short would fail on a slow network.
-func dialTCP(ctx context.Context, addr string, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	type result struct {
-		conn net.Conn
-		err  error
-	}
-	first := make(chan result)
-	for {
-		go func() {
-			c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			select {
-			case first <- result{c, err}:
-			case <-ctx.Done():
-				if err == nil {
-					c.Close()
-				}
-			}
-		}()
-		select {
-		case r := <-first:
-			return r.conn, r.err
-		case <-ctx.Done():
-			return nil, errUnreachable
-		case <-time.After(redialAfter):
-		}
-	}
 }
 
 func forHost(cfg *tls.Config, addr string) *tls.Config {
@@ -139,7 +108,7 @@ func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange
 	stop := context.AfterFunc(ctx, func() { socket(stream).Close() })
 	err := exchange()
 	if !stop() {
-		return errUnreachable
+		return tcp.ErrNoAnswer
 	}
 	if err != nil {
 		socket(stream).Close()
@@ -149,8 +118,8 @@ func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange
 
 // tune turns off keep-alive probes, because idle connections are closed instead.
 func tune(stream net.Conn, patience time.Duration) {
-	if tcp, ok := socket(stream).(*net.TCPConn); ok {
-		_ = tcp.SetKeepAlive(false)
-		failWhenStuck(tcp, patience)
+	if c, ok := socket(stream).(*net.TCPConn); ok {
+		_ = c.SetKeepAlive(false)
+		tcp.FailWhenStuck(c, patience)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // queueBytes bounds what waits on each lane of a link. An empty queue takes any payload.
@@ -123,7 +125,7 @@ func (l *link) connect(ctx context.Context) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	pause, kind := redialAfter, errUnreachable
+	pause, kind := redialAfter, tcp.ErrNoAnswer
 	if v := welcome; errors.As(err, &v) {
 		pause, kind = refusedPause, v
 	}

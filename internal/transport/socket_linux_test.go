@@ -1,34 +1,12 @@
 package transport
 
 import (
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/tcp/tcptest"
 )
-
-// deafen makes the kernel discard every packet for a socket, until heal is called.
-func deafen(t testing.TB, socket any) (heal func()) {
-	apply := func(set func(fd int) error) {
-		raw, err := socket.(syscall.Conn).SyscallConn()
-		if err == nil {
-			raw.Control(func(fd uintptr) { err = set(int(fd)) })
-		}
-		if err != nil {
-			t.Skip("this kernel has no socket filters:", err)
-		}
-	}
-	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	apply(func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-	})
-	return func() {
-		apply(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
-	}
-}
 
 // partition connects two nodes and then drops everything that a sends to b.
 func partition(t testing.TB) (a, b *node, heal func()) {
@@ -38,7 +16,7 @@ func partition(t testing.TB) (a, b *node, heal func()) {
 	l := b.link(route{a.id, Control})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	healConn, healListener := deafen(t, l.conn.stream), deafen(t, b.listener)
+	healConn, healListener := tcptest.Deafen(t, l.conn.stream), tcptest.Deafen(t, b.listener)
 	return a, b, func() { healConn(); healListener() }
 }
 

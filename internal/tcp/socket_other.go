@@ -1,0 +1,14 @@
+//go:build !linux
+
+package tcp
+
+import (
+	"net"
+	"time"
+)
+
+// Stalled asks only Linux: elsewhere, TCP notices a healed network at its own pace.
+func Stalled(*net.TCPConn) bool { return false }
+
+// FailWhenStuck does nothing here.
+func FailWhenStuck(*net.TCPConn, time.Duration) {}

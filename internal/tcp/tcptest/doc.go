@@ -1,0 +1,2 @@
+// Package tcptest makes real sockets lose packets, on Linux and without privileges.
+package tcptest

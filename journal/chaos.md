@@ -103,3 +103,18 @@ once seen for a stalled disk is the mirror image: the previous episode's gap, fr
 
 A gap is still counted whole, and the limit is unchanged. But an episode that it overlaps by at most 100 ms is now spared, provided
 that another episode takes the blame. We should have read the history before the code.
+
+## After both changes
+
+At 63215c2, `tutti chaos --each --seeds 8 --parallel 8` on ten cores of a busy machine (load average about 90) kept every promise
+that it tests. The longest outages were 1.06 s for delay, 0.91 s for a wrong clock, 0.89 s for stutter and 0.82 s for loss; a stalled
+disk gave 0.31 s and a restart 0.25 s. Delay and clocks were worse than in the first table, so those faults were run again on the old
+code and the new, four seeds at a time: at most 0.72 and 0.57 s for delay, and 0.17 and 0.18 s for clocks. We put it down to the load.
+Seeds 100 to 103 pass at `--duration 3m`, with 0.11 s for that restart.
+
+## Late timeouts
+
+Every audit saw a few `TIMEOUT`s take over 1.5 s, in runs that freeze nodes. A trial build logged each one's node, and each freeze:
+`tutti chaos --faults freeze,freeze-majority,stutter,stalled-disk --seeds 4 --parallel 4 --duration 2m`. Of 2,612, 51 took over 1.5 s,
+and the longest 2.99 s. In all 51 the answering node had been frozen meanwhile. Leaving out the time that its node was frozen, none
+of the 2,612 took over 1.24 s. The promise already assumes a node that is running, so nothing was changed.

@@ -13,7 +13,7 @@ it checks the real processes, so the two checks share no code. The price is that
 **Checking from the inside.** "Could any quorum elect a state that lacks a committed write?" fails at the step that goes wrong, without
 waiting for that election to happen. It is the first check to fail for most of the deliberate bugs in elections, proving and views.
 
-At 5438d43, seeds 1 to 1,000,000 gave no wrong answer. One of them, 996826, does not recover; see [bugs.md](bugs.md).
+At 5438d43, seeds 1 to 1,000,000 gave no wrong answer. One of them, 996826, did not recover, which is fixed; see [bugs.md](bugs.md).
 
 ## Seeds are not enough
 
@@ -23,6 +23,14 @@ an election by empty disks, a deaf leader, and a state from before a refounding.
 listening, and leases make that rare: it steps down within half a period. The one bug that lost acknowledged writes was found by
 reading the code, and some hundreds of thousands of seeds passed with it in place. So a clean run of seeds says little about those
 rules; their scripts do.
+
+**Checking the root's decisions.** A revision already had to mean one record, but a stale decision gets a new revision, so it could give
+one view version two lists unnoticed. Views are now compared by version, and each record against the last acknowledged command that
+set it. Seeds alone catch three of the four bugs added to test this; the stale decision itself still needs its script.
+
+**A deliberate bug that stopped being caught.** At 63215c2, 61 of 62 were caught. `publish-uncommitted` was hidden by a later fix: the
+root now waits for its write's outcome, so the bug shows only after that write times out, and the script ended before then.
+`TestADecisionThatTimesOutIsNotTakenForCommitted` waits longer, and catches it.
 
 ## Figures
 
@@ -34,6 +42,7 @@ rules; their scripts do.
 | after five fixes | 150,000 from 100,000 | 8: 6 plans that only dropped peers, 2 the simulator's | 290 s on 9 cores |
 | after seven | 100,000 from 300,000 | 1: a wrong leader in the metadata | 206 s on 8 cores |
 | after all of them, at ebf73a1 | 400,000 from 1,000,000 | 1: a root of one peer grew onto a lost node | 892 s on 9 cores |
+| with the checks of the root's decisions, at 05361e2 | 150,000 from 1,000,001 | 0 | 532 s on 7 cores |
 
 That is about 9,000 events and 20 ms a seed. `go test ./internal/sim` takes 18 s on two cores. With `-coverpkg`, it covers
 98.7% of the statements of `ensemble`, 100% of `quorum`, 96.8% of `lease`, 96.1% of `core`, 91.4% of `gossip` and 88.0% of `root`.

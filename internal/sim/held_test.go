@@ -65,3 +65,18 @@ func TestAHeldBackDecisionEndsWithItsTerm(t *testing.T) {
 		})
 	}
 }
+
+// The root's leader waits for its write's outcome, but a timeout is an outcome too.
+func TestADecisionThatTimesOutIsNotTakenForCommitted(t *testing.T) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		leader, answered := s.leader(quorum.Root), false
+		lost := s.drop(all(ofRoot, from(leader)))
+		leader.submit(root.SetHealAfter(time.Hour), func(err error) { answered = err == nil })
+		s.never(20, "a decision gets out that only the root's leader has", func() bool { return answered || s.latest.Cluster.HealAfter != 0 })
+		s.require(leader.serves(quorum.Root), "the story needs a leader that keeps its lease")
+		s.mend(lost)
+		s.await("the command is acknowledged", func() bool { return answered })
+		s.recoverAndAudit()
+	})
+}

@@ -76,6 +76,11 @@ func (r *Reader) Finish() error {
 
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Require(false)
@@ -118,6 +123,15 @@ func (r *Reader) Byte() byte {
 		return b[0]
 	}
 	return 0
+}
+
+// Skip reads one byte if it is the given one, and reports whether it was.
+func (r *Reader) Skip(b byte) bool {
+	if len(r.rest) == 0 || r.rest[0] != b {
+		return false
+	}
+	r.rest = r.rest[1:]
+	return true
 }
 
 // Bool reads what AppendBool wrote.

@@ -3,7 +3,7 @@
 // in; bytes for the disk and the network come out. Package node drives it with real ones,
 // and package sim with simulated ones.
 //
-// Calls must not overlap, except those in read.go, which any goroutine may make at any time.
+// Calls must not overlap, except Prefetch and those in read.go, which any goroutine may make at any time.
 package core
 
 import (
@@ -60,7 +60,7 @@ const (
 // which is what lets reads bypass the rest of the node.
 type hosted struct {
 	mu sync.Mutex
-	*ensemble.Peer
+	ensemble.Peer
 	id quorum.EnsembleID
 
 	due       mono.Time // mono.Never unless in Core.active

@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -59,10 +59,10 @@ func (m *mail) add(to quorum.NodeID, payload []byte) {
 	m.letters = append(m.letters, letter{to, len(m.bytes)})
 }
 
-// drain delivers each letter, including any added meanwhile, and empties the queue.
+// drain delivers the letters and empties the queue.
 func (m *mail) drain(deliver func(quorum.NodeID, []byte)) {
-	for i, start := 0, 0; i < len(m.letters); i++ {
-		l := m.letters[i]
+	start := 0
+	for _, l := range m.letters {
 		deliver(l.to, m.bytes[start:l.end])
 		start = l.end
 	}
@@ -83,10 +83,10 @@ type outbox struct {
 	dirtyMarks    []*hosted
 
 	// loopback is this node's messages to itself, handled at the end of each event.
-	loopback mail
+	loopback []byte
 	// Scratch space for encoding and decoding.
 	key, buf []byte
-	message  ensemble.Message
+	inbox    inbox
 }
 
 // NeedsSync reports whether the driver should call Cut.
@@ -95,6 +95,9 @@ func (c *Core) NeedsSync() bool { return c.open.saved > 0 && c.cutAt == 0 }
 // Cut closes the open batch. The driver must take everything given to the Disk so far, make
 // it durable in one atomic step, and then call Synced.
 func (c *Core) Cut() {
+	for _, h := range c.dirtyMarks {
+		prefetch.Value(&h.Durable)
+	}
 	for _, h := range c.dirtyMarks {
 		c.writeMark(h)
 	}
@@ -151,7 +154,7 @@ func (c *Core) backlogged() bool {
 
 func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
 	if to == c.cfg.Self {
-		c.loopback.add(to, payload)
+		c.loopback = append(c.loopback, payload...)
 		return
 	}
 	switch n := uint64(len(payload)); class {
@@ -167,12 +170,12 @@ func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
 
 // end finishes an event.
 func (c *Core) end() {
-	if len(c.loopback.letters) == 0 {
-		return
-	}
-	c.loopback.drain(func(self quorum.NodeID, payload []byte) {
-		if err := c.dispatch(self, payload); err != nil {
+	for done := 0; done < len(c.loopback); {
+		payload := c.loopback[done:]
+		done = len(c.loopback)
+		if err := c.dispatch(c.cfg.Self, payload); err != nil {
 			panic("core: cannot read its own message: " + err.Error())
 		}
-	})
+	}
+	c.loopback = recycle(c.loopback)
 }

@@ -87,7 +87,7 @@ func (c *Core) Stats() Stats {
 // Peer returns this node's peer of an ensemble, or nil, for checkers to look at.
 func (c *Core) Peer(id quorum.EnsembleID) *ensemble.Peer {
 	if h := c.peer(id); h != nil {
-		return h.Peer
+		return &h.Peer
 	}
 	return nil
 }

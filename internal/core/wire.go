@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/gossip"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -38,9 +39,12 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 	for r.More() {
 		switch tag := r.Byte(); tag {
 		case tagEnsemble:
-			if c.message.Read(&r); r.Err() == nil {
-				c.onEnsemble(from, &c.message)
+			messages, hints := c.inbox.read(&r)
+			c.Prefetch(hints)
+			for i := range messages {
+				c.onEnsemble(from, &messages[i])
 			}
+			c.inbox.forget(len(messages))
 		case tagBeat:
 			if b := lease.ReadBeat(&r); r.Err() == nil {
 				c.env.Leases.Receive(c.env.Now, c.cfg.Clock.Wall(), from, b)
@@ -65,6 +69,46 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 		return fmt.Errorf("message from node %v: %w", from, err)
 	}
 	return nil
+}
+
+// inbox is room to decode several of the ensembles' messages before handling any.
+type inbox struct {
+	messages [lookahead]ensemble.Message
+	hints    []kv.Hint
+}
+
+// lookahead is about how many loads a processor can wait for at once.
+const lookahead = 16
+
+// read decodes the message whose tag has just been read, and some that follow it.
+func (in *inbox) read(r *codec.Reader) ([]ensemble.Message, []kv.Hint) {
+	hints, n := in.hints[:0], 0
+	for more := true; more; more = n < lookahead && r.Skip(tagEnsemble) {
+		m := &in.messages[n]
+		if m.Read(r); r.Err() != nil {
+			break
+		}
+		n++
+		if len(m.Changes) == 0 {
+			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Write: true})
+		}
+		for _, change := range m.Changes[:min(len(m.Changes), kv.HintsPerRequest)] {
+			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: kv.Hash(change.Key), Write: true})
+		}
+	}
+	in.hints = hints
+	return in.messages[:n], hints
+}
+
+// forget lets go of the payload, and of the room that a large message took.
+func (in *inbox) forget(used int) {
+	for i := range used {
+		m := &in.messages[i]
+		if clear(m.Changes); cap(m.Changes) > lookahead {
+			m.Changes = nil
+		}
+		m.Part.Buckets, m.Have.Digests = nil, nil
+	}
 }
 
 func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {

@@ -75,7 +75,9 @@ type Env struct {
 	// RepairedBytes counts what peers have pulled.
 	RepairedBytes uint64
 
-	txn kv.Txn
+	// Scratch space, so that a write allocates nothing.
+	txn        kv.Txn
+	write, ack Message
 }
 
 // Every timeout scales with the lease, the one setting that says how slow the fleet may be.

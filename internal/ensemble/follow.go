@@ -134,7 +134,8 @@ func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
 // acknowledge says that this peer holds all that the leader had written when it sent m, and
 // is bound to it for as long as the named generation of support lasts.
 func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
-	p.reply(to, m, &Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.env.Leases.Count(to)})
+	p.env.ack = Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.env.Leases.Count(to)}
+	p.reply(to, m, &p.env.ack)
 }
 
 func (p *Peer) follow(e quorum.Epoch) {

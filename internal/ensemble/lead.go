@@ -37,7 +37,7 @@ type leadership struct {
 	waiters    []waiter
 	answered   kv.Seq // no waiter is at or below this
 	undo       undo
-	erasures   kv.Erasures
+	erasures   *kv.Erasures
 	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
 	nextExpiry kv.Wall // no key expires before
 }
@@ -74,7 +74,7 @@ type progress struct {
 func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{epoch: c.epoch, inherited: c.inherited, stamped: p.Mark.Seq,
+	l := &leadership{epoch: c.epoch, inherited: c.inherited, stamped: p.Mark.Seq, erasures: new(kv.Erasures),
 		nextExpiry: p.Keys.NextExpiry(), worriedAt: p.env.Now}
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq
@@ -150,7 +150,8 @@ func (p *Peer) seal(f *follower, part Part) {
 // Reads may pass it until the given time.
 func (p *Peer) write(changes []kv.Entry, passable mono.Time) {
 	l, env := p.lead, p.env
-	m := &Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
+	m := &env.write
+	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
 	l.undo.record(&p.Keys, m.Seq, changes, passable)
 	for _, change := range changes {
@@ -172,6 +173,7 @@ func (p *Peer) write(changes []kv.Entry, passable mono.Time) {
 	}
 	p.setMark(Mark{l.epoch, m.Seq})
 	p.acknowledge(env.Self, m)
+	m.Changes = nil
 	p.writes++
 }
 

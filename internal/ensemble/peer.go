@@ -53,8 +53,8 @@ type Peer struct {
 }
 
 // NewPeer returns a peer with what its disk held, which may be nothing.
-func NewPeer(env *Env, id quorum.EnsembleID, d Durable) *Peer {
-	return &Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule()}
+func NewPeer(env *Env, id quorum.EnsembleID, d Durable) Peer {
+	return Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule()}
 }
 
 // Members returns the nodes of the peer's view, or nil if it is retired.

@@ -86,10 +86,12 @@ func (p *page) partOf(t tag) *part { return &p.parts[(t << p.depth).bucket(partB
 
 func (p *page) firstOfPart(i int) tag { return p.first | tag(i)<<(tagBits-partBits-p.depth) }
 
-// search returns the first slot at or after t, which must be in the page. Tags are spread
-// evenly, so a guess lands within a few slots.
+// guess lands within a few slots of t, which must be in the page, since tags are spread evenly.
+func (p *page) guess(t tag) int { return int(uint64(t<<p.depth) * uint64(len(p.slots)) >> tagBits) }
+
+// search returns the first slot at or after t, which must be in the page.
 func (p *page) search(t tag) int {
-	i := int(uint64(t<<p.depth) * uint64(len(p.slots)) >> tagBits)
+	i := p.guess(t)
 	for i > 0 && p.slots[i-1].tag >= t {
 		i--
 	}

@@ -14,6 +14,9 @@ func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 	return !n.restoring() && n.core.Read(n.owner(slot), tx, op)
 }
 
+// Prefetch prepares for requests that are about to be read or submitted.
+func (n *Node) Prefetch(hints []kv.Hint) { n.core.Prefetch(hints) }
+
 // Submit starts requests, in order. Any later Read or Submit of their keys takes effect after them.
 func (n *Node) Submit(requests []*kv.Request) {
 	n.mu.Lock()

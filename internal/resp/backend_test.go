@@ -96,6 +96,8 @@ func (n *fakeNode) basis(ensemble int) kv.Basis {
 	return kv.Basis{Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: fakeTimeOfDay}
 }
 
+func (n *fakeNode) Prefetch([]kv.Hint) {}
+
 func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -188,26 +188,26 @@ func (c *conn) setDeadline() {
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
+	ahead := newLookahead()
+	defer ahead.free()
 	rest := c.input
 	for !c.quitting {
-		limits := memberLimits
-		if c.role == auth.None {
-			limits = strangerLimits
+		size, err := c.parseAhead(ahead, rest)
+		for _, args := range ahead.requests {
+			if c.handle(args); c.out.Len() >= batchOutput {
+				c.breakBatch()
+			}
+			if c.quitting {
+				return nil
+			}
 		}
-		args, size, err := c.parser.Parse(rest, limits)
 		if err != nil {
 			return err
 		}
 		if size == 0 {
 			break
 		}
-		rest, c.progressed = rest[size:], true
-		if len(args) > 0 {
-			c.handle(args)
-		}
-		if c.out.Len() >= batchOutput {
-			c.breakBatch()
-		}
+		rest = rest[size:]
 	}
 	if len(rest) < len(c.input) {
 		c.input = append(c.input[:0], rest...)

@@ -30,6 +30,8 @@ type Backend interface {
 	Meta() *meta.State
 	// Routes returns the same pointer until something changes.
 	Routes() *meta.Routes
+	// Prefetch is told what the next few requests will use.
+	Prefetch(hints []kv.Hint)
 	// Read runs op at once, and reports whether it changed nothing and its result is final.
 	// Otherwise nothing has happened, and op must be submitted.
 	Read(slot int, tx *kv.Txn, op kv.Op) bool

@@ -2,9 +2,7 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -54,64 +52,6 @@ func (s *Store) readPosition() (p position, found bool, err error) {
 	return position{r.Uint(), uint32(r.Uint())}, true, r.Finish()
 }
 
-// sorted is one change in a checkpoint's image. It holds no pointer, so sorting is cheap.
-type sorted struct {
-	head       uint64 // the first bytes of the key, which settle most comparisons
-	at, keyEnd uint32 // where the change starts, which is also its age, and where its key ends
-	keyBytes   uint32
-}
-
-func (c sorted) key(image []byte) []byte { return image[c.keyEnd-c.keyBytes : c.keyEnd] }
-
-func (c sorted) change(image []byte) change {
-	r := codec.NewReader(image[c.at:])
-	return readChange(&r)
-}
-
-// index returns the changes of whole records: those of single keys, and those of ranges, each
-// in the order of their keys and then newest first.
-func index(image []byte, pace *pacer) (points, ranges []sorted, err error) {
-	const usualChangeBytes = 64
-	points = make([]sorted, 0, len(image)/usualChangeBytes)
-	end := 0
-	for _, record := range records(image) {
-		pace.breathe()
-		end += len(record)
-		r := codec.NewReader(record[headerBytes:])
-		for r.More() {
-			at := end - r.Len()
-			kind, key := changeKind(r.UintUpTo(int(removeRange))), r.Bytes()
-			var head [8]byte
-			copy(head[:], key)
-			c := sorted{binary.BigEndian.Uint64(head[:]), uint32(at), uint32(end - r.Len()), uint32(len(key))}
-			if value := r.Bytes(); kind != removeRange {
-				points = append(points, c)
-			} else if bytes.Compare(key, value) < 0 {
-				ranges = append(ranges, c)
-			}
-		}
-		if err := r.Err(); err != nil {
-			return nil, nil, err
-		}
-	}
-	compared := 0
-	order := func(a, b sorted) int {
-		if compared++; compared%1024 == 0 {
-			pace.breathe()
-		}
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
-		}
-		if c := bytes.Compare(a.key(image), b.key(image)); c != 0 {
-			return c
-		}
-		return cmp.Compare(b.at, a.at)
-	}
-	slices.SortFunc(points, order)
-	slices.SortFunc(ranges, order)
-	return points, ranges, nil
-}
-
 // checkpoint makes the records in an image durable in Pebble. They end with the given commit.
 func (s *Store) checkpoint(image []byte, commits uint64) error {
 	points, ranges, err := index(image, &s.checkpoints)
@@ -137,13 +77,7 @@ func (s *Store) checkpoint(image []byte, commits uint64) error {
 func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted, pace *pacer) error {
 	var covering []sorted
 	stored := []byte{dataPrefix}
-	for i, p := range points {
-		if i%64 == 0 {
-			pace.breathe()
-		}
-		if i > 0 && p.head == points[i-1].head && bytes.Equal(p.key(image), stored[1:]) {
-			continue
-		}
+	for p := range lastOfEachKey(image, points, pace) {
 		c := p.change(image)
 		stored = append(stored[:1], c.key...)
 		for len(ranges) > 0 && bytes.Compare(ranges[0].key(image), c.key) <= 0 {

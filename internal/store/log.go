@@ -93,7 +93,7 @@ func (l *logFile) append(number uint64, batch []byte) error {
 		to += min(to, maxGrowth)
 	}
 	if to > cap(l.image) {
-		l.image = append(aligned(max(to, min(2*to, logBytes+2*maxGrowth))), l.image...)
+		l.image = append(aligned(imageCapacity(to)), l.image...)
 	}
 	l.image = l.image[:end]
 	record := l.image[start:]
@@ -108,6 +108,16 @@ func (l *logFile) append(number uint64, batch []byte) error {
 	}
 	l.size = max(l.size, to)
 	return l.file.SyncData()
+}
+
+// imageCapacity grows in large steps, since each step copies the image while commits wait. It pauses
+// at what a log needs as long as checkpoints keep up.
+func imageCapacity(needed int) int {
+	const usual = logBytes + 2*maxGrowth
+	if needed <= usual {
+		return min(4*needed, usual)
+	}
+	return 2 * needed
 }
 
 // rewind starts the file again. Its records must be in a checkpoint.

@@ -195,7 +195,7 @@ func (s *Store) commit(batch []byte) error {
 			return err
 		}
 	}
-	if len(s.logs[0].image) >= logBytes { // still, so the other log's checkpoint is late
+	if len(s.logs[0].image) >= logBytes*3/4 { // If the other log's checkpoint is not done, it will be late.
 		s.checkpoints.hurry.Store(true)
 	}
 	s.commits++

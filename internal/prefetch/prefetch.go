@@ -1,0 +1,21 @@
+// Package prefetch asks the processor to start loading memory that will soon be used.
+//
+// A node's keys are far larger than its caches, so a request spends most of its time waiting for
+// one load after another. A processor can wait for a dozen at once, if it is told of them.
+// Nothing here has any effect but on speed, and no address is ever read.
+package prefetch
+
+import "unsafe"
+
+// Value prefetches all of *p.
+func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Slice prefetches the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
+// Next prefetches where an append of n elements to s would put them.
+func Next[T any](s []T, n int) { Slice(s[len(s):min(len(s)+n, cap(s))]) }

@@ -1,0 +1,91 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// lookahead is a few requests of a pipeline, parsed before any of them runs, so that the backend
+// can load all their keys from memory at once.
+type lookahead struct {
+	requests []command.Args
+	args     command.Args // of all the requests
+	hints    []kv.Hint
+}
+
+const aheadRequests, aheadArgs = 16, 256
+
+var lookaheads = sync.Pool{New: func() any { return &lookahead{args: make(command.Args, 0, aheadArgs)} }}
+
+func newLookahead() *lookahead { return lookaheads.Get().(*lookahead) }
+
+func (a *lookahead) reset() {
+	clear(a.requests)
+	clear(a.args)
+	a.requests, a.args, a.hints = a.requests[:0], a.args[:0], a.hints[:0]
+}
+
+func (a *lookahead) free() {
+	a.reset()
+	lookaheads.Put(a)
+}
+
+// parseAhead fills a with the requests that come before any error, and returns their size.
+func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error) {
+	a.reset()
+	limits, most := memberLimits, aheadRequests
+	if c.role == auth.None {
+		limits, most = strangerLimits, 1 // It may be AUTH, which changes the limits.
+	}
+	for len(a.requests) < most {
+		args, n, malformed := c.parser.Parse(input[size:], limits)
+		if err = malformed; n == 0 {
+			break
+		}
+		size, c.progressed = size+n, true
+		if len(args) > cap(a.args)-len(a.args) {
+			a.requests = append(a.requests, args) // which last until the next Parse
+			break
+		} else if len(args) > 0 {
+			a.args = append(a.args, args...)
+			a.requests = append(a.requests, a.args[len(a.args)-len(args):len(a.args):len(a.args)])
+		}
+	}
+	if len(a.requests) > 1 {
+		ensembles := c.server.Backend.Meta().Cluster.Ensembles
+		for _, args := range a.requests {
+			a.hint(args, ensembles)
+		}
+		c.server.Backend.Prefetch(a.hints)
+	}
+	return size, err
+}
+
+// hint notes the first keys of a request, which has not been checked yet.
+func (a *lookahead) hint(args command.Args, ensembles int) {
+	h := lookup(args[0])
+	if h != nil && h.Name == "tutti.by" && len(args) > 2 {
+		args, h = args[2:], lookup(args[2])
+	}
+	if h == nil || !h.Accepts(len(args)) {
+		return
+	}
+	hint, keys := kv.Hint{Write: h.Writes}, 0
+	call := command.Call{Spec: h.Spec, Args: args}
+	for key := range call.Keys() {
+		if keys == 0 {
+			hint.Ensemble = quorum.EnsembleID(slot.Ensemble(slot.Of(key), ensembles))
+		}
+		hint.Key = kv.Hash(key)
+		a.hints = append(a.hints, hint)
+		if keys++; keys == kv.HintsPerRequest {
+			break
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/slot"
 )
 
@@ -151,6 +152,7 @@ func (c *Call) Do(args ...string) {
 func (c *Call) describe(k kind, write bool, name string) {
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
 	c.request, c.Items = c.request[:0], c.Items[:0]
+	prefetch.Next(c.request, 256)
 	addArg(c, name)
 }
 

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/direct"
+	"github.com/brightgate/tutti/internal/prefetch"
 )
 
 const (
@@ -128,13 +131,13 @@ func (cn *conn) open() (net.Conn, *replyReader, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	socket := raw
+	socket := direct.Conn(raw)
 	if o.TLS != nil {
 		config := o.TLS.Clone()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(cn.node.addr)
 		}
-		socket = tls.Client(raw, config)
+		socket = tls.Client(socket, config)
 	}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	replies := &replyReader{from: socket}
@@ -325,6 +328,7 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 	}
 	calls = append(calls, cn.sent[:len(replies)]...)
 	cn.sent = dropFront(cn.sent, len(replies))
+	prefetchCalls(calls)
 	for i, call := range calls {
 		if call == clockProbe {
 			if reading, err := parseClock(replies[i]); err == nil {
@@ -389,4 +393,17 @@ func incurable(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, plain := errors.AsType[tls.RecordHeaderError](err)
 	return untrusted || plain
+}
+
+// prefetchCalls overlaps the waits for calls that another core touched last.
+func prefetchCalls(calls []*Call) {
+	for _, call := range calls {
+		prefetch.Value(call)
+	}
+	for _, call := range calls {
+		if call != nil && call != clockProbe {
+			prefetch.Slice(call.Items)
+			prefetch.Next(call.values[:0], 256)
+		}
+	}
 }

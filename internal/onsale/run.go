@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -102,6 +103,9 @@ func (s *sale) connect(ctx context.Context) error {
 
 func (s *sale) run(ctx context.Context) error {
 	c := &s.config
+	if c.Concurrency == 0 {
+		defer reserveMemory(c.Reads + c.Writes)()
+	}
 	if !wait.For(ctx, time.Until(c.StartAt)) {
 		return ctx.Err()
 	}
@@ -134,6 +138,21 @@ func (s *sale) run(ctx context.Context) error {
 	}
 	auditing.Wait()
 	return errors.Join(append(errs, ctx.Err())...)
+}
+
+// reserveMemory keeps the generator's own start out of an open loop's figures. A Go program begins
+// with a tiny heap, and at a high rate it would collect a dozen times in the first moments, and take
+// a page fault for all that it allocated.
+func reserveMemory(rate int) (release func()) {
+	const bytesPerRequestASecond, page = 200, 4 << 10
+	size := min(rate*bytesPerRequestASecond, 512<<20)
+	ballast := make([]byte, size) // never touched: it only puts off the next collection
+	room := make([]byte, size)
+	for i := 0; i < size; i += page {
+		room[i] = 1
+	}
+	runtime.GC()
+	return func() { runtime.KeepAlive(ballast) }
 }
 
 // watch gathers the workers' figures once a second until they have stopped sending.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/internal/prefetch"
 )
 
 // burst is how many requests are made under one hold of the lock.
@@ -111,6 +113,7 @@ func (w *worker) compose(n int, due int64) {
 	second := w.tally.at(due)
 	second.Lag.add(now-due, n)
 	w.settle(now)
+	prefetchOps(w.spare[max(len(w.spare)-n, 0):])
 	for range n {
 		if c.Concurrency == 0 && w.underWay >= maxUnderWay/c.Workers {
 			second.Dropped++
@@ -123,6 +126,17 @@ func (w *worker) compose(n int, due int64) {
 		}
 	}
 	w.mu.Unlock()
+}
+
+// prefetchOps overlaps the waits for operations that finished on another core.
+func prefetchOps(ops []*Op) {
+	for _, op := range ops {
+		prefetch.Value(op)
+	}
+	for _, op := range ops {
+		prefetch.Slice(op.Keys)
+		prefetch.Slice(op.Found)
+	}
 }
 
 func (w *worker) settle(now int64) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/direct"
 	"github.com/brightgate/tutti/internal/transport"
 )
 
@@ -31,7 +32,7 @@ func listen(at address.Address, credentials auth.Node) (*listeners, error) {
 		{"peers", at.Peer(), credentials.PeerTLS()},
 		{"HTTP", at.HTTP(), credentials.PublicTLS()},
 	} {
-		socket, err := net.Listen("tcp", port.addr)
+		socket, err := direct.Listen(port.addr)
 		if err != nil {
 			l.close()
 			return nil, fmt.Errorf("opening the port for %s (a node uses PORT, PORT+1 and PORT+2): %w", port.purpose, err)

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/brightgate/tutti/internal/direct"
 	"github.com/brightgate/tutti/internal/tcp"
 )
 
@@ -19,8 +19,8 @@ const readBufferBytes = 4 << 10
 type conn struct {
 	link    *link
 	stream  net.Conn
-	raw     syscall.RawConn // nil if the socket cannot be written to directly
-	dialled bool            // by this node
+	raw     direct.Trier // nil if the socket cannot be written to directly
+	dialled bool         // by this node
 	opened  time.Time
 	checked time.Time   // for a stall; guarded by the link's lock
 	used    atomic.Bool // since the last check for idleness
@@ -32,9 +32,7 @@ func newConn(l *link, stream net.Conn, dialled bool) *conn {
 	if peeked, ok := stream.(*peekedConn); ok {
 		stream = peeked.Conn
 	}
-	if s, ok := stream.(*net.TCPConn); ok {
-		c.raw, _ = s.SyscallConn()
-	}
+	c.raw, _ = stream.(direct.Trier)
 	return c
 }
 
@@ -86,7 +84,7 @@ func (c *conn) write(f *frame) {
 }
 
 // tryWrite is write without waiting. It reports whether that was enough.
-func (c *conn) tryWrite(f *frame) bool { return c.wrote(f, writeNow(c.raw, f.bytes)) }
+func (c *conn) tryWrite(f *frame) bool { return c.wrote(f, c.raw.TryWrite(f.bytes)) }
 
 // wrote counts n more bytes of a frame as sent, and releases it if that was all.
 func (c *conn) wrote(f *frame, n int) bool {

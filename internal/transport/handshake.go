@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/brightgate/tutti/internal/direct"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/tcp"
 )
@@ -32,7 +33,7 @@ func (l *link) dial(ctx context.Context) error {
 		return err
 	}
 	tune(stream, patience)
-	if t.cfg.TLS != nil {
+	if stream = direct.Conn(stream); t.cfg.TLS != nil {
 		stream = tls.Client(stream, forHost(t.cfg.TLS, node.PeerAddr))
 	}
 	err = greet(ctx, stream, 2*patience, func() error {

@@ -7,30 +7,41 @@ import (
 	"github.com/brightgate/tutti/internal/mono"
 )
 
-// A request that meets an expired key deletes it there and then (kv.Txn.Get). Sweeping only
-// frees the memory of keys that nobody asks for, so it can afford to wait and to batch.
+// A request that meets an expired key deletes it there and then (kv.Txn.Get). Where nobody asks for
+// such keys, sweeping only frees memory, so it waits and works in bulk. But a read that deletes must
+// wait for a commit, and so must every reply behind it. So once that has happened, keys are swept as
+// they expire, which costs no more writes than the reads would have made.
 const (
-	sweepDelay kv.Wall = kv.Grace + 1_000_000
-	sweepKeys          = 128
+	sweepKeys = 128
+	promptFor = time.Minute
 )
+
+// sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
+// rush of holds they would all sweep in the same moment, again and again.
+func (p *Peer) sweepDelay() kv.Wall {
+	if p.env.Now < p.lead.promptUntil {
+		return 0
+	}
+	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
+}
 
 func (p *Peer) tickExpiry() mono.Time {
 	l, env := p.lead, p.env
-	if l == nil || env.Wall == 0 || l.heir != 0 || !p.serving(env.Now) {
+	if l == nil || env.Wall == 0 || l.heir != 0 || l.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
 		return mono.Never
 	}
-	if wait := l.nextExpiry - (env.Wall - sweepDelay); wait > 0 {
-		if l.nextExpiry == kv.NoExpiry {
-			return mono.Never
-		}
+	if wait := l.nextExpiry - (env.Wall - p.sweepDelay()); wait > 0 {
 		return env.Now.Add(time.Duration(min(wait, 60_000_000)) * time.Microsecond)
 	}
 	if p.Mark.Seq-l.committed >= maxUncommitted/2 {
 		return env.Now.Add(env.retry())
 	}
 	var changes []kv.Entry
-	for e := range p.Keys.Expired(env.Wall - kv.Grace) {
-		if changes = append(changes, kv.Entry{Key: e.Key}); len(changes) == sweepKeys {
+	basis, inGrace := p.basis(env.Wall), false
+	for e := range p.Keys.Expired(env.Wall) {
+		if !basis.Ended(e) {
+			inGrace = true
+		} else if changes = append(changes, kv.Entry{Key: e.Key}); len(changes) == sweepKeys {
 			break
 		}
 	}
@@ -38,7 +49,10 @@ func (p *Peer) tickExpiry() mono.Time {
 		p.write(changes, mono.Never)
 	}
 	if len(changes) < sweepKeys {
-		l.nextExpiry = max(p.Keys.NextExpiry(), env.Wall-kv.Grace)
+		l.nextExpiry = max(p.Keys.NextExpiry(), env.Wall)
+	}
+	if inGrace && len(changes) == 0 {
+		return env.Now.Add(env.retry())
 	}
 	return env.Now
 }

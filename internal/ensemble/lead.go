@@ -40,6 +40,8 @@ type leadership struct {
 	erasures   *kv.Erasures
 	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
 	nextExpiry kv.Wall // no key expires before
+	// promptUntil is how long expired keys are swept without delay.
+	promptUntil mono.Time
 }
 
 // follower is what the leader knows of one member.

@@ -122,6 +122,9 @@ func (p *Peer) start(w waiter) bool {
 		p.finish(w, refusal, 0)
 		return true
 	} else {
+		if tx.MetExpired() {
+			l.promptUntil = env.Now.Add(promptFor)
+		}
 		p.write(changes, w.deadline())
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote

@@ -61,7 +61,7 @@ func (e *Erasures) Of(key []byte) *Seq { return &e[Hash(key)%uint64(len(e))] }
 // A Txn is reused through Begin.
 type Txn struct {
 	// MayPass lets the op take effect before writes that are under way. It is for a caller who
-	// has none outstanding, and Begin leaves it alone.
+	// has no request outstanding on the same keys, and Begin leaves it alone.
 	MayPass bool
 
 	basis      Basis
@@ -69,6 +69,7 @@ type Txn struct {
 	index      map[string]int // of changes, once there are too many to search
 	depends    Seq
 	needsClock bool
+	metExpired bool
 }
 
 const searchLimit = 16
@@ -96,6 +97,7 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 	tx.depends = max(tx.depends, e.Version)
 	if e.Expiry != 0 && tx.Now() != 0 && tx.basis.Ended(e) {
 		tx.change(Entry{Key: key})
+		tx.metExpired = true
 		return Entry{}, false
 	}
 	return e, true
@@ -154,6 +156,9 @@ func (tx *Txn) Changes() []Entry { return tx.changes }
 
 // Depends returns the seq that must be committed before the result may be shown.
 func (tx *Txn) Depends() Seq { return tx.depends }
+
+// MetExpired reports whether the transaction found a key that had expired.
+func (tx *Txn) MetExpired() bool { return tx.metExpired }
 
 // Valid reports whether the run had everything that it asked for.
 func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }

@@ -43,8 +43,8 @@ type conn struct {
 	id       uint64
 	replies  replies
 	counters counters
-	// outstanding counts the requests that are submitted and not finished.
-	outstanding atomic.Int32
+	// outstanding counts the requests that are submitted and not finished, by class of slot.
+	outstanding [32]atomic.Int32
 
 	input      []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan  loan
@@ -86,6 +86,10 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.replies.init(c)
 	c.resetSession()
 	return c
+}
+
+func (c *conn) outstandingNear(slot int) *atomic.Int32 {
+	return &c.outstanding[slot%len(c.outstanding)]
 }
 
 func (c *conn) resetSession() {

@@ -53,7 +53,7 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 	}
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
-	c.tx.MayPass = c.outstanding.Load() == 0 && (!writes || c.startBy != 0)
+	c.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
 	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark()}
 	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
 		c.out.Rewind(c.op.start)
@@ -81,7 +81,7 @@ func (c *conn) submit(slot int, s *submitted) {
 	s.conn, s.Slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
 	s.cost += submittedBytes
 	room := c.replies.enqueue(c.out, s)
-	c.outstanding.Add(1)
+	c.outstandingNear(slot).Add(1)
 	c.queued, c.unsent = true, append(c.unsent, &s.Request)
 	if !room {
 		c.breakBatch()
@@ -132,7 +132,7 @@ var spareSubmitted = sync.Pool{New: func() any {
 	s.Op, s.op.out = &s.op, &s.reply
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
 		s.outcome, s.leader = outcome, leader
-		s.conn.outstanding.Add(-1)
+		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
 	return s

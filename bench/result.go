@@ -29,6 +29,8 @@ type result struct {
 	// MemoryMB is the most that all the servers had resident.
 	MemoryMB  int64       `json:"memory_mb"`
 	Footprint []footprint `json:"footprint,omitempty"`
+	// Elections counts those that Tutti held during the sale, without handovers.
+	Elections int `json:"elections"`
 	// Problem says why the sale did not pass.
 	Problem string `json:"problem,omitempty"`
 
@@ -70,6 +72,7 @@ var columns = []struct {
 	}},
 	{"server CPU µs", "%.1f", func(r *result) float64 { return r.ServerMicros }},
 	{"load CPU µs", "%.1f", func(r *result) float64 { return r.LoadMicros }},
+	{"elections", "%.0f", func(r *result) float64 { return float64(r.Elections) }},
 	{"MB", "%.0f", func(r *result) float64 { return float64(r.MemoryMB) }},
 }
 

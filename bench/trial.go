@@ -25,6 +25,8 @@ type cluster struct {
 	pids []int
 	// restart, for Tutti, kills a node, starts it again and waits until it has caught up.
 	restart func(context.Context) error
+	// elections, for Tutti, returns how many its nodes have won since they started.
+	elections func(context.Context) (int, error)
 	// connect pipelines its requests, unless given a number of connections to spread them over.
 	connect func(connections int) connector
 }
@@ -110,10 +112,19 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 			fmt.Fprintf(os.Stderr, "%4.0fs %s\n", elapsed.Seconds(), s.Line())
 		}
 	}
+	before, err := t.elections(ctx)
+	if err != nil {
+		return err
+	}
 	report, err := onsale.Run(ctx, c)
 	if err != nil {
 		return err
 	}
+	after, err := t.elections(ctx)
+	if err != nil {
+		return err
+	}
+	r.Elections = after - before
 	r.Report, r.PerSecond = report, float64(answered(report.Summary))/report.Summary.Seconds
 	if requests > 0 {
 		r.ServerMicros = float64((last.servers - first.servers).Microseconds()) / float64(requests)
@@ -124,6 +135,13 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 	}
 	t.add(r)
 	return nil
+}
+
+func (t *trial) elections(ctx context.Context) (int, error) {
+	if t.cluster.elections == nil {
+		return 0, nil
+	}
+	return t.cluster.elections(ctx)
 }
 
 func answered(s onsale.Summary) int64 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -52,6 +53,9 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 		t.cluster.pids = append(t.cluster.pids, n.PID())
 	}
 	t.cluster.connect = func(connections int) connector { return connect(c.Addrs(), connections) }
+	if credentials == "" {
+		t.cluster.elections = func(ctx context.Context) (int, error) { return countElections(ctx, c.Nodes()) }
+	}
 	t.cluster.restart = func(ctx context.Context) error {
 		n := c.Nodes()[0]
 		n.Kill()
@@ -62,6 +66,24 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 		return c.WaitHealthy(ctx)
 	}
 	return c.WaitHealthy(ctx)
+}
+
+var electionsMetric = regexp.MustCompile(`(?m)^tutti_elections_total (\d+)$`)
+
+func countElections(ctx context.Context, nodes []*devcluster.Node) (total int, err error) {
+	for _, n := range nodes {
+		_, metrics, err := n.Get(ctx, "/metrics")
+		if err != nil {
+			return 0, err
+		}
+		match := electionsMetric.FindSubmatch(metrics)
+		if match == nil {
+			return 0, fmt.Errorf("%v does not report its elections", n)
+		}
+		count, _ := strconv.Atoi(string(match[1]))
+		total += count
+	}
+	return total, nil
 }
 
 // startSecureTutti uses TLS between all parties, and passwords.

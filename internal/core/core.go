@@ -119,7 +119,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
 	c.wall.start(cfg.Clock)
-	for _, p := range image.peers {
+	for _, p := range image.peers() {
 		c.host(p.id, p.Durable)
 	}
 	for rec := range state.Ensembles() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/ensemble"
@@ -97,8 +98,20 @@ type Image struct {
 	versioned bool
 	meta      meta.Delta
 	lost      quorum.List
-	peers     []*peerImage
+	// parts groups the peers by the first byte of their ids, as written in keys.
+	parts [slot.Count>>8 + 1][]*peerImage
 }
+
+// Splits returns the keys at which a disk may be divided, to be loaded on several goroutines.
+// What comes before the first must be loaded first.
+func Splits() (splits [][]byte) {
+	for part := range len(Image{}.parts) {
+		splits = append(splits, []byte{peerTag, byte(part)})
+	}
+	return append(splits, []byte{peerTag + 1})
+}
+
+func (im *Image) peers() []*peerImage { return slices.Concat(im.parts[:]...) }
 
 type peerImage struct {
 	ensemble.Durable
@@ -109,7 +122,8 @@ type peerImage struct {
 // Empty reports whether nothing has been loaded.
 func (im *Image) Empty() bool { return !im.versioned }
 
-// Load takes in one entry of the disk. Entries must come in the order of their keys.
+// Load takes in one entry of the disk. Between any two Splits, entries must come one at a time,
+// in the order of their keys.
 func (im *Image) Load(key, value []byte) error {
 	k, r := codec.NewReader(key), codec.NewReader(value)
 	tag := k.Byte()
@@ -138,12 +152,17 @@ func (im *Image) Load(key, value []byte) error {
 }
 
 func (im *Image) loadPeer(k, r *codec.Reader) {
-	id := quorum.EnsembleID(k.Byte())<<8 + quorum.EnsembleID(k.Byte()) - 1
-	r.Require(id < slot.Count)
-	if len(im.peers) == 0 || im.peers[len(im.peers)-1].id != id {
-		im.peers = append(im.peers, &peerImage{id: id})
+	part := k.Byte()
+	id := quorum.EnsembleID(part)<<8 + quorum.EnsembleID(k.Byte()) - 1
+	if r.Require(id < slot.Count && k.Err() == nil); r.Err() != nil {
+		return
 	}
-	switch p := im.peers[len(im.peers)-1]; k.Byte() {
+	peers := im.parts[part]
+	if len(peers) == 0 || peers[len(peers)-1].id != id {
+		peers = append(peers, &peerImage{id: id})
+		im.parts[part] = peers
+	}
+	switch p := peers[len(peers)-1]; k.Byte() {
 	case keyTag:
 		e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Wall(r.Int()), Value: r.Rest()}
 		if r.Require(!e.Deletes() && len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes); r.Err() == nil {
@@ -168,7 +187,7 @@ func (im *Image) finish() (*meta.State, error) {
 	if state.Cluster == nil || state.Ensemble(quorum.Root) == nil {
 		return nil, fmt.Errorf("%w: the cluster's settings are missing", ErrDamaged)
 	}
-	for _, p := range im.peers {
+	for _, p := range im.peers() {
 		if int(p.id) >= state.Cluster.Ensembles || p.View.Version == 0 || p.Promised.Less(p.Mark.Epoch) ||
 			!p.Mark.IsZero() && p.digest != p.Keys.Digest() {
 			return nil, fmt.Errorf("%w: the records of ensemble %d contradict each other", ErrDamaged, p.id)

@@ -125,7 +125,7 @@ func Start(cfg Config) (*Node, error) {
 
 func load(s *store.Store, genesis meta.Delta) (*core.Image, error) {
 	image := new(core.Image)
-	if err := s.Scan(image.Load); err != nil || !image.Empty() || len(genesis.Records) == 0 {
+	if err := s.Scan(image.Load, core.Splits()...); err != nil || !image.Empty() || len(genesis.Records) == 0 {
 		return image, err
 	}
 	batch := s.NewBatch()

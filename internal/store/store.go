@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -143,9 +145,12 @@ func (s *Store) unreadable(err error) error {
 	return fmt.Errorf("%w: %s: %v", ErrCorrupt, s.dir, err)
 }
 
-// Scan visits everything in key order, until visit fails. The slices are valid during the call.
-// It must not overlap with a Commit.
-func (s *Store) Scan(visit func(key, value []byte) error) error {
+// Scan visits everything, until visit fails. The slices are valid during the call. It must not
+// overlap with a Commit.
+//
+// The splits, which must ascend, divide the keys into ranges. Each is visited in key order: the
+// first alone, and then the others at the same time, on all cores.
+func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) error {
 	if len(s.logs[0].image) > 0 {
 		if err := s.switchLogs(); err != nil {
 			return err
@@ -155,7 +160,25 @@ func (s *Store) Scan(visit func(key, value []byte) error) error {
 		return err
 	}
 	s.spare <- struct{}{}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{dataPrefix}, UpperBound: []byte{dataPrefix + 1}})
+
+	bounds := [][]byte{{dataPrefix}}
+	for _, split := range splits {
+		bounds = append(bounds, append([]byte{dataPrefix}, split...))
+	}
+	bounds = append(bounds, []byte{dataPrefix + 1})
+	if err := s.scanRange(bounds[0], bounds[1], visit); err != nil {
+		return err
+	}
+	var others errgroup.Group
+	others.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range splits {
+		others.Go(func() error { return s.scanRange(bounds[i+1], bounds[i+2], visit) })
+	}
+	return others.Wait()
+}
+
+func (s *Store) scanRange(from, to []byte, visit func(key, value []byte) error) error {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return s.unreadable(err)
 	}

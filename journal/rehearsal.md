@@ -59,6 +59,23 @@ In its place, 240 processes on one machine went through the five events, once (`
 began on the machine about 23 s into the sale, and from then the generator could not keep its schedule. Median send lag was 7.3 s,
 and the median read 7.1 s, so requests waited before they reached the client. Until then hold p99 was 11–73 ms, second by second.
 
+## Two trials before the repeat
+
+Both went through all five events, with the commands of docs/rehearsal.md. No answer was wrong, and no view went backwards.
+
+| Commit | Two-core servers | Reads/s | Quiet hold p99, ms | Echo p99, ms | Longest outage, ms: freeze | root | zone | growth | all cut for 5 s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `52de5bc` | 15, and 2 added | 105,000 | 7.9 | 3.0 | 364 | 422 | 462 | 58 | 6,635 |
+| `63215c2` | 29, and 5 added | 1,500,000 | 53.8 | 21.5 | 793 | 573 | 809 | 3,154 | 11,416 |
+
+The second fleet was too small for its load, which came from eight generators: late in the sale its median machine used all of its
+cores. The rate was held, but the rebalance brought 90 needless elections, 207 writes of unknown outcome and 20 s of slow reads.
+It does not look like a regression: on 30 local nodes at an eighth of that load, the servers used 54.5 and 52.2 s of CPU in 15 s at
+`ae59d6f`, and 55.7 and 50.3 s at `63215c2`. Ten of those machines only just carried the full load (hold p99 975 ms, 165 not applied).
+
+At `52de5bc`, ten machines also had their power cut 54 times in 223 s, 12 times all together. Nothing acknowledged was lost, and the
+longest outage was 3.3 s.
+
 ## Left open
 
 - The rehearsal on the code as it is now. Until then, nothing shows that it still carries the full load on 200 machines.

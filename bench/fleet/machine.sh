@@ -38,8 +38,12 @@ collect) # SALE: copy every generator's record here
 	mkdir -p "$RECORDS/all"
 	for copy in "${!generators[@]}"; do
 		curl -sSf -o "$RECORDS/all/$2.$copy.rec" "http://${generators[copy]}:7391/$2.$copy.rec" &
+		transfers+=($!)
 	done
-	wait
+	# A bare wait would hide a failed transfer.
+	failed=0
+	for pid in "${transfers[@]}"; do wait "$pid" || failed=1; done
+	exit $failed
 	;;
 check) # SALE [FLAG...]: check every answer against every generator's writes
 	sale=$2

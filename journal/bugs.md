@@ -37,9 +37,8 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The root of three stuck with one empty peer and one lost** (simulator, seed 996826). The same F11 as above, and within the promised faults: one disk of three was lost. The wait had only made it rare, and a short `heal-after` cut the wait to 2 leases in this seed. The election took a founder that was never sealed for a second lost disk. A founding view that ends without an install now says so in every view that follows ([root.md](root.md)). `sim.TestRootFoundedWithoutAMemberSurvivesALostDisk`.
 - **Unexplained, once:** `fleet.TestTooManyLostDisksNeedAnOperator` under `-race`, at a load average of 200, could not connect to a live node over loopback within its 1 s. The kernel accepts such a connection without the node, so we suspect the starved test process. The test is unchanged.
 - **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`.
-- **Open: after a graceful stop, an ensemble took no write through the Go client for about 4 s** (`tutti chaos --seed 100 --duration 3m`, the `restart` at 89 s, just after two nodes were replaced). It showed as an outage of 3.6 and 3.9 s in two soaks, and failed "service goes on without a minority" at fe77527. No answer was wrong. The nodes' logs show every ensemble led within 1.5 s, so we suspect that the client kept a route to the stopped node because it already had that epoch. A script for one such cause, a retired peer that names an old heir, did not reproduce it.
 - **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports. An independent check found it as strict as before. `devcluster.TestTheNextOwnerOfAClustersPortsIsNotJudged`, `TestAPollUnderWayWhenAClusterEndsIsJudged`.
 - **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
 - **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.
-- **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports.
 - **The Go client left a healed network unused for over a second** (looked for after the rehearsal, whose 9.4 s it does not explain). It waited for the kernel's next retransmission or SYN. It now redials as the transport does; see [transport.md](transport.md#the-go-client). `client.TestAConnectionThatLosesEverythingIsReplacedBeforeASilentOne`.
+- **After a change of leader, sweeping could hold a node's lock nearly all the time** (an independent review). Where keys are swept as they expire, every tick looked again at all the inherited keys that were in their 600 ms of grace. In a trial of the tables alone, 20,000 expiries a second took 96% of a core in 13 ensembles, and 14% in 800. While there are such keys, sweeps are now a quarter of a lease apart, which took 15% and 7%. `ensemble.TestKeysInTheirGraceAreNotSweptAtEveryTick`.

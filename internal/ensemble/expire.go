@@ -50,9 +50,10 @@ func (p *Peer) tickExpiry() mono.Time {
 	}
 	if len(changes) < sweepKeys {
 		l.nextExpiry = max(p.Keys.NextExpiry(), env.Wall)
-	}
-	if inGrace && len(changes) == 0 {
-		return env.Now.Add(env.retry())
+		if inGrace {
+			// The next sweep looks at all of those again, so it must not come at the next tick.
+			l.nextExpiry += kv.Wall(env.retry().Microseconds())
+		}
 	}
 	return env.Now
 }

@@ -39,7 +39,7 @@ type leadership struct {
 	undo       undo
 	erasures   *kv.Erasures
 	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
-	nextExpiry kv.Wall // no key expires before
+	nextExpiry kv.Wall // no key is swept before
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
 }

@@ -102,7 +102,9 @@ against every episode that it touched. In all three reports the two episodes hav
 once seen for a stalled disk is the mirror image: the previous episode's gap, from 173.4 s, ended as the disk stalled at 175.96 s.
 
 A gap is still counted whole, and the limit is unchanged. But an episode that it overlaps by at most 100 ms is now spared, provided
-that another episode takes the blame. We should have read the history before the code.
+that another episode takes the blame, and began within 100 ms of the gap's start or before it. An independent check added that last
+condition: without it, an outage that began as one episode ended was excused by a fault that came much later. We should have read the
+history before the code.
 
 ## After both changes
 

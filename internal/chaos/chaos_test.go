@@ -128,3 +128,14 @@ func TestAnOutageCountsAgainstTheEpisodesThatItFellIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageThatBeganLongBeforeAFaultIsNotExcusedByIt(t *testing.T) {
+	const ms = time.Millisecond
+	first := &Record{Strikes: []*Strike{{From: 1000 * ms}}, Recovered: 5000 * ms}
+	second := &Record{Strikes: []*Strike{{From: 5700 * ms}}, Recovered: 9000 * ms}
+	r := &Result{Episodes: []*Record{first, second}}
+	r.measure(nil, []workload.Gap{{From: 4950 * ms, To: 8950 * ms}})
+	if first.Outage != 4000*ms || second.Outage != 4000*ms {
+		t.Errorf("a gap of 4 s counts as %v and %v", first.Outage, second.Outage)
+	}
+}

@@ -107,7 +107,8 @@ func (r *Result) measure(ops []*history.Op, gaps []workload.Gap) {
 
 // blame counts the whole of a gap against every episode that it overlaps, with one exception. A gap
 // starts at the last write before a fault and ends at the first after it, so it can reach into a
-// neighbouring episode by a probe's pause. That episode is spared, if another takes the blame.
+// neighbouring episode by a probe's pause. That episode is spared if another takes the blame, unless
+// the gap was already an outage when the other began.
 func (r *Result) blame(g workload.Gap) {
 	overlap := func(e *Record) time.Duration {
 		if len(e.Strikes) == 0 {
@@ -116,7 +117,9 @@ func (r *Result) blame(g workload.Gap) {
 		return min(g.To, e.Recovered) - max(g.From, e.Strikes[0].From)
 	}
 	var least time.Duration
-	if slices.ContainsFunc(r.Episodes, func(e *Record) bool { return overlap(e) > shortestGap }) {
+	if slices.ContainsFunc(r.Episodes, func(e *Record) bool {
+		return overlap(e) > shortestGap && e.Strikes[0].From-g.From <= shortestGap
+	}) {
 		least = shortestGap
 	}
 	for _, e := range r.Episodes {

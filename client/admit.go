@@ -4,10 +4,10 @@ package client
 // they were too late to start, and the node would spend itself on refusing them.
 //
 // A burst is let through. Only once the node's answers have stayed slow is the queue limited, to
-// as many writes as the node answered in half the time that a write has to start.
+// as many writes as the node served in half the time that a write has to start.
 type writeLimit struct {
 	since            instant // the start of the current period
-	current, earlier int     // answers in this period and the last
+	current, earlier int     // writes served in this period and the last
 	latest           instant // the last answer
 	slowSince        instant // the start of an unbroken run of slow answers, or zero
 	slow             bool
@@ -16,19 +16,26 @@ type writeLimit struct {
 // leastWriteLimit keeps a hiccup from being taken for overload.
 const leastWriteLimit = 256
 
-func (l *writeLimit) answered(now, waited, startWithin instant) {
+// answered notes a reply. A refusal is no sign of what the node can do, since it is cheap.
+func (l *writeLimit) answered(now, waited, startWithin instant, served bool) {
 	if now-l.since >= startWithin/2 {
 		l.since, l.current, l.earlier = now, 0, l.current
 	}
-	l.current++
-	// What piled up in a pause is answered late too, but all at once.
-	long := startWithin / 4
-	if waited < long {
-		l.slowSince = 0
-	} else if l.slowSince == 0 || now-l.latest >= long {
-		l.slowSince = now
+	if served {
+		l.current++
 	}
-	l.latest, l.slow = now, l.slowSince != 0 && now-l.slowSince >= long
+	// What piled up in a pause is answered late too, but all at once. So a gap starts the count
+	// again, although it does not end an overload: a swamped node answers in bursts.
+	long := startWithin / 4
+	switch {
+	case waited < long:
+		l.slowSince, l.slow = 0, l.slow && !served
+	case l.slowSince == 0 || now-l.latest >= long:
+		l.slowSince = now
+	case now-l.slowSince >= long:
+		l.slow = true
+	}
+	l.latest = now
 }
 
 func (l *writeLimit) exceeded(pending int) bool {

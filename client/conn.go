@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,6 +28,8 @@ const (
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
 )
+
+var tryAgain = []byte("-TRYAGAIN")
 
 // clockProbe stands in the list of sent calls for a TUTTI.CLOCK.
 var clockProbe = new(Call)
@@ -76,7 +79,7 @@ func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
 		return false, errClosed
 	case pending >= cn.client.options.MaxPending:
 		return false, errBusy
-	case call.lane() == laneWrite && cn.stalled == 0 && cn.limit.exceeded(pending):
+	case call.lane() == laneWrite && cn.limit.exceeded(pending):
 		return false, errBusy
 	case pending == 0:
 		cn.heard, cn.limit = now, writeLimit{}
@@ -337,7 +340,7 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 			cn.probed, cn.probing = now, false
 			cn.wake()
 		} else if call != nil && call.write {
-			cn.limit.answered(now, now-call.sent, instant(cn.client.options.StartWithin))
+			cn.limit.answered(now, now-call.sent, instant(cn.client.options.StartWithin), !bytes.HasPrefix(replies[i], tryAgain))
 		}
 	}
 	if cn.stalled != 0 {

@@ -262,7 +262,9 @@ func (p *poller) parseMap(reply any) (etag string, table routes, err error) {
 	if packed == "" {
 		return "", nil, errNoEnsembles
 	}
-	for entry := range slices.Chunk([]byte(packed), 8) {
+	table = make(routes, 0, len(packed)/8)
+	for ; packed != ""; packed = packed[8:] {
+		entry := []byte(packed[:8])
 		index := binary.BigEndian.Uint32(entry)
 		if index >= uint32(len(nodes)) {
 			return "", nil, errMalformed

@@ -28,8 +28,11 @@ type topology struct {
 	self    quorum.NodeID
 	masters []*master // ordered by id
 	byID    map[quorum.NodeID]*master
-	spans   []span // in order, with no gaps; empty until the ensembles exist
 
+	// spans are in order, with no gaps. The Go client never needs them, and while leaders are moving
+	// it asks for maps many times a second.
+	spans                          func() []span
+	leading                        func() int
 	slots, nodes, shards2, shards3 func() []byte
 	routeMap                       func() (etag string, reply []byte)
 }
@@ -40,7 +43,6 @@ type master struct {
 	id    string
 	host  string
 	port  int
-	spans []span
 }
 
 // span is a run of slots with one leader.
@@ -70,17 +72,8 @@ func newTopology(routes *meta.Routes, self quorum.NodeID) *topology {
 			t.masters, t.byID[n.ID] = append(t.masters, m), m
 		}
 	}
-	for ensemble := 0; ensemble < len(routes.Leaders) && t.byID[self] != nil; ensemble++ {
-		first, last := slot.Range(ensemble, len(routes.Leaders))
-		if n := len(t.spans); n > 0 && t.spans[n-1].leader == t.leader(ensemble) {
-			t.spans[n-1].last = last
-		} else {
-			t.spans = append(t.spans, span{first, last, t.leader(ensemble)})
-		}
-	}
-	for _, s := range t.spans {
-		s.leader.spans = append(s.leader.spans, s)
-	}
+	t.spans = sync.OnceValue(t.findSpans)
+	t.leading = sync.OnceValue(func() int { return len(t.spansByLeader()) })
 	once := func(resp3 bool, write func(*wire.Output)) func() []byte {
 		return sync.OnceValue(func() []byte { return wire.Encode(resp3, write) })
 	}
@@ -90,6 +83,33 @@ func newTopology(routes *meta.Routes, self quorum.NodeID) *topology {
 	return t
 }
 
+// empty reports whether there are no routes to give, as before the ensembles exist.
+func (t *topology) empty() bool { return len(t.routes.Leaders) == 0 || t.byID[t.self] == nil }
+
+func (t *topology) findSpans() (spans []span) {
+	if t.empty() {
+		return nil
+	}
+	for ensemble := range t.routes.Leaders {
+		first, last := slot.Range(ensemble, len(t.routes.Leaders))
+		if n := len(spans); n > 0 && spans[n-1].leader == t.leader(ensemble) {
+			spans[n-1].last = last
+		} else {
+			spans = append(spans, span{first, last, t.leader(ensemble)})
+		}
+	}
+	return spans
+}
+
+// spansByLeader has an entry for each master that leads anything.
+func (t *topology) spansByLeader() map[*master][]span {
+	led := make(map[*master][]span)
+	for _, s := range t.spans() {
+		led[s.leader] = append(led[s.leader], s)
+	}
+	return led
+}
+
 // leader falls back on this node while the leader's record has not arrived, because some
 // clients reject a map with gaps.
 func (t *topology) leader(ensemble int) *master {
@@ -97,8 +117,8 @@ func (t *topology) leader(ensemble int) *master {
 }
 
 func (t *topology) writeSlots(out *wire.Output) {
-	out.Array(len(t.spans))
-	for _, s := range t.spans {
+	out.Array(len(t.spans()))
+	for _, s := range t.spans() {
 		out.Array(3)
 		out.Int(int64(s.first))
 		out.Int(int64(s.last))
@@ -110,10 +130,11 @@ func (t *topology) writeSlots(out *wire.Output) {
 }
 
 func (t *topology) writeShards(out *wire.Output) {
+	led := t.spansByLeader()
 	out.Array(len(t.masters))
 	for _, m := range t.masters {
 		var slots []any
-		for _, s := range m.spans {
+		for _, s := range led[m] {
 			slots = append(slots, s.first, s.last)
 		}
 		health := "online"
@@ -130,6 +151,7 @@ func (t *topology) writeShards(out *wire.Output) {
 
 func (t *topology) writeNodes(out *wire.Output) {
 	var b []byte
+	led := t.spansByLeader()
 	for _, m := range t.masters {
 		flags, link := "master", "connected"
 		if m.ID == t.self {
@@ -139,7 +161,7 @@ func (t *topology) writeNodes(out *wire.Output) {
 		}
 		_, peerPort := hostPort(m.PeerAddr)
 		b = fmt.Appendf(b, "%s %s:%d@%d %s - 0 0 %d %s", m.id, m.host, m.port, peerPort, flags, m.index+1, link)
-		for _, s := range m.spans {
+		for _, s := range led[m] {
 			b = fmt.Appendf(b, " %d-%d", s.first, s.last)
 		}
 		b = append(b, '\n')
@@ -148,16 +170,13 @@ func (t *topology) writeNodes(out *wire.Output) {
 }
 
 func (t *topology) info() string {
-	state, assigned, leading := "fail", 0, 0
-	if len(t.spans) > 0 {
+	state, assigned := "fail", 0
+	if !t.empty() {
 		state, assigned = "ok", slot.Count
-	}
-	for _, m := range t.masters {
-		leading += min(len(m.spans), 1)
 	}
 	return fields("cluster_state", state, "cluster_slots_assigned", assigned, "cluster_slots_ok", assigned,
 		"cluster_slots_pfail", 0, "cluster_slots_fail", 0, "cluster_known_nodes", len(t.masters),
-		"cluster_size", leading, "cluster_current_epoch", t.routes.State.Revision)
+		"cluster_size", t.leading(), "cluster_current_epoch", t.routes.State.Revision)
 }
 
 func (t *topology) encodeRouteMap() (etag string, reply []byte) {
@@ -187,7 +206,7 @@ func (c *conn) cluster(args command.Args) *wire.Error {
 		c.out.Encoded(c.server.currentTopology().nodes())
 	case (sub == "slots" || sub == "shards") && n == 0:
 		switch t := c.server.currentTopology(); {
-		case len(t.spans) == 0:
+		case t.empty():
 			return errNoRoutes
 		case sub == "slots":
 			c.out.Encoded(t.slots())
@@ -207,7 +226,7 @@ func (c *conn) routeMap(args command.Args) *wire.Error {
 		return command.ErrArity(args[0])
 	}
 	t := c.server.currentTopology()
-	if len(t.spans) == 0 {
+	if t.empty() {
 		return errNoRoutes
 	}
 	if etag, reply := t.routeMap(); len(args) == 2 && string(args[1]) == etag {

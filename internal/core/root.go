@@ -18,8 +18,10 @@ import (
 var ErrNotRoot = errors.New("this node does not lead the root")
 
 // Every decision costs every node a sync, so larger clusters decide less often, in larger batches.
+// A plan keeps decisions flowing for many seconds, so its steps are batched further.
 const (
 	decisionGapPerNode = 750 * time.Microsecond
+	planGapPerNode     = 2500 * time.Microsecond
 	longestDecisionGap = 250 * time.Millisecond
 )
 
@@ -128,16 +130,30 @@ func (c *Core) decide(h *hosted) {
 	t, now, state := c.term, c.env.Now, c.Meta()
 	if now >= max(t.Due(), t.decideAt) {
 		hears := func(id quorum.NodeID) bool { return id == c.cfg.Self || c.env.Leases.Neighbour(id).Up }
-		if records := t.Decide(now, state, hears); len(records) > 0 {
+		records := t.Decide(now, state, hears)
+		if len(records) > 0 {
 			t.deciding = true
 			c.commit(h, records)
 		}
-		t.decideAt = now.Add(min(max(tickGap, time.Duration(len(state.Nodes()))*decisionGapPerNode), longestDecisionGap))
+		t.decideAt = now.Add(decisionGap(len(state.Nodes()), records))
 	}
 	if watching := t.Watching(); !slices.Equal(watching, t.watching) {
 		t.watching, c.regroup = slices.Clone(watching), true
 	}
 	t.due = max(t.Due(), t.decideAt)
+}
+
+// decisionGap returns how long to wait after a decision.
+func decisionGap(nodes int, decided []meta.Record) time.Duration {
+	planned := func(rec meta.Record) bool {
+		e, ok := rec.(*meta.Ensemble)
+		return ok && len(e.Target) > 0
+	}
+	perNode := decisionGapPerNode
+	if slices.ContainsFunc(decided, planned) {
+		perNode = planGapPerNode
+	}
+	return min(max(tickGap, time.Duration(nodes)*perNode), longestDecisionGap)
 }
 
 // commit writes records to the root's keys. The write may be held back, by a handover for one,

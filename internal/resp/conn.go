@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,11 @@ func (c *conn) serve() {
 	for fatal == nil && !c.quitting && !c.server.closing.Load() {
 		if fatal = c.read(); fatal == nil {
 			fatal = c.runBatch()
+		}
+		if c.filled {
+			// There is more, so the next read will not wait. Go would let this client run for 10 ms,
+			// and a few dozen like it would keep heartbeats waiting for as long as a lease.
+			runtime.Gosched()
 		}
 	}
 	if fatal != nil {

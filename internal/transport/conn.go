@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
@@ -11,9 +10,6 @@ import (
 	"github.com/brightgate/tutti/internal/direct"
 	"github.com/brightgate/tutti/internal/tcp"
 )
-
-// readBufferBytes is all the buffer that a quiet connection holds.
-const readBufferBytes = 4 << 10
 
 // A conn is a connection whose handshake is done.
 type conn struct {
@@ -48,26 +44,21 @@ func (c *conn) read() {
 	// An accepted connection is written to only once it has carried a frame. A node that
 	// wakes from a pause finds many that their diallers gave up long ago.
 	offered := c.dialled
-	deliver := func(payload []byte) {
+	err := readFrames(c.stream, func(payload []byte, frames int) bool {
 		// A removed node must dial again, and is then told why it was cut off.
 		if t.isRemoved(peer) {
-			c.close()
-			return
+			return false
 		}
 		if !offered {
 			offered = true
 			c.link.adopt(c)
 		}
 		c.used.Store(true)
-		t.receivedFrames.Add(1)
-		t.receivedBytes.Add(uint64(headerBytes + len(payload)))
+		t.receivedFrames.Add(uint64(frames))
+		t.receivedBytes.Add(uint64(frames*headerBytes + len(payload)))
 		t.cfg.Receive(peer, payload)
-	}
-	in := bufio.NewReaderSize(c.stream, readBufferBytes)
-	var err error
-	for err == nil && !c.closed.Load() {
-		err = readFrame(in, deliver)
-	}
+		return !c.closed.Load()
+	})
 	if errors.Is(err, errDamaged) {
 		t.damaged.Add(1)
 		t.cfg.Log.Warn("closed a connection that delivered damaged data", "node", c.link.name(), "lane", c.link.lane)

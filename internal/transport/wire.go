@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -168,30 +168,68 @@ func (f *frame) seal() []byte {
 	return f.bytes
 }
 
-// readFrame passes the contents of the next frame to deliver.
-func readFrame(in *bufio.Reader, deliver func([]byte)) error {
-	header, err := in.Peek(headerBytes)
-	if err != nil {
-		return err
-	}
-	length := binary.LittleEndian.Uint32(header[checksumBytes:])
-	if length > MaxPayload {
-		return errDamaged
-	}
-	size := headerBytes + int(length)
-	f := newFrame()
-	defer f.release()
-	// The length is not believed yet: memory grows only as bytes arrive.
-	for got := 0; got < size; got = len(f.bytes) {
-		next := min(size, max(2*got, cap(f.bytes), 64<<10))
-		f.bytes = slices.Grow(f.bytes[:got], next-got)[:next]
-		if _, err := io.ReadFull(in, f.bytes[got:]); err != nil {
+const (
+	// quietReadBytes is all the buffer that a quiet connection holds.
+	quietReadBytes = 4 << 10
+	// busyReadBytes is borrowed for as long as reads fill the buffer, or a frame needs it.
+	busyReadBytes = 128 << 10
+)
+
+var busyBuffers = sync.Pool{New: func() any { return new([busyReadBytes]byte) }}
+
+// readFrames delivers the contents of frames until the stream fails or deliver says no.
+//
+// Frames that have arrived together are delivered together. Each delivery is one turn at the node's
+// lock, so otherwise a follower would get one frame done while its leader's clients made many.
+func readFrames(in io.Reader, deliver func(payload []byte, frames int) bool) error {
+	quiet := make([]byte, 0, quietReadBytes)
+	var borrowed *[busyReadBytes]byte
+	for buffer := quiet; ; {
+		n, readErr := in.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+n]
+		payload, frames, rest, err := joinFrames(buffer)
+		if frames > 0 && !deliver(payload, frames) {
+			return nil
+		}
+		if err = cmp.Or(err, readErr); err != nil {
 			return err
 		}
+		switch filled := len(buffer) == cap(buffer); {
+		case filled && borrowed == nil:
+			borrowed = busyBuffers.Get().(*[busyReadBytes]byte)
+			buffer = append(borrowed[:0], rest...)
+		case filled && frames == 0:
+			// A frame's length is not believed: memory grows only as bytes arrive.
+			buffer = slices.Grow(buffer, len(buffer))
+		case !filled && len(rest) == 0 && borrowed != nil:
+			busyBuffers.Put(borrowed)
+			buffer, borrowed = quiet, nil
+		case frames > 0:
+			buffer = append(buffer[:0], rest...)
+		}
 	}
-	if binary.LittleEndian.Uint32(f.bytes) != checksum(f.bytes[checksumBytes:]) {
-		return errDamaged
+}
+
+// joinFrames checks the whole frames at the start of b, and closes up the headers between them.
+func joinFrames(b []byte) (payload []byte, frames int, rest []byte, err error) {
+	for rest = b; len(rest) >= headerBytes; frames++ {
+		length := binary.LittleEndian.Uint32(rest[checksumBytes:])
+		if length > MaxPayload {
+			return payload, frames, nil, errDamaged
+		}
+		size := headerBytes + int(length)
+		if size > len(rest) {
+			break
+		}
+		if binary.LittleEndian.Uint32(rest) != checksum(rest[checksumBytes:size]) {
+			return payload, frames, nil, errDamaged
+		}
+		if frames == 0 {
+			payload = rest[headerBytes:size]
+		} else {
+			payload = append(payload, rest[headerBytes:size]...)
+		}
+		rest = rest[size:]
 	}
-	deliver(f.bytes[headerBytes:size:size])
-	return nil
+	return slices.Clip(payload), frames, rest, nil
 }

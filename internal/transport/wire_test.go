@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
+	"io"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -18,10 +19,45 @@ func framed(payload []byte) []byte {
 
 // reframed reads frames, a byte at a time, until one fails, and encodes them again.
 func reframed(stream []byte) (again []byte) {
-	in := bufio.NewReader(iotest.OneByteReader(bytes.NewReader(stream)))
-	for readFrame(in, func(payload []byte) { again = append(again, framed(payload)...) }) == nil {
-	}
+	_ = readFrames(iotest.OneByteReader(bytes.NewReader(stream)), func(payload []byte, _ int) bool {
+		again = append(again, framed(payload)...)
+		return true
+	})
 	return again
+}
+
+// choppy returns as much as a seed decides.
+type choppy struct {
+	io.Reader
+	random *rand.Rand
+}
+
+func (c choppy) Read(b []byte) (int, error) {
+	return c.Reader.Read(b[:min(len(b), 1+c.random.IntN(1<<c.random.IntN(20)))])
+}
+
+func TestFramesAreJoinedWholeAndInOrderUpToAnyDamage(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var stream, want, got []byte
+		ends := map[int]int{} // how many frames make up each length of want
+		for i := range 40 {
+			payload := bytes.Repeat([]byte{byte(i)}, 1+random.IntN(1<<random.IntN(20)))
+			stream, want = append(stream, framed(payload)...), append(want, payload...)
+			ends[len(want)] = i + 1
+		}
+		stream = append(append(stream, framed([]byte("damaged"))...), framed([]byte("after"))...)
+		stream[len(stream)-headerBytes-len("after")-1]++
+
+		total := 0
+		err := readFrames(choppy{bytes.NewReader(stream), random}, func(payload []byte, frames int) bool {
+			got, total = append(got, payload...), total+frames
+			return ends[len(got)] == total
+		})
+		if err != errDamaged || !bytes.Equal(got, want) {
+			t.Fatalf("seed %d: %d frames, %d bytes of %d, and then %v", seed, total, len(got), len(want), err)
+		}
+	}
 }
 
 func TestEveryFlippedBitIsNoticed(t *testing.T) {

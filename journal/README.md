@@ -14,6 +14,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 |---|---|
 | [storage](storage.md), [key-table](key-table.md), [transport](transport.md) | the disk, the keys in memory, the sockets |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
+| [node-lock](node-lock.md), [expiry](expiry.md) | twice the writes through the same lock; when to sweep |
 
 | Clients and operators | |
 |---|---|

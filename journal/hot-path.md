@@ -83,7 +83,7 @@ With 9.9M keys a node had 1.7 GB live and 3.4 GB resident, because Go lets the h
 - **Huge pages for the heap,** by `madvise`: 114,000 writes/s against 101,000. Not kept: it needs the addresses of Go's heap, and a page fault can then
   stall on compaction of memory, which is why Go stopped doing it.
 
-## What is left
+## What was left
 
-In the final comparison, on a contended host, the peak of writes was no higher than the baseline's: 88,400 against 87,600. It uses 10 to 11 of 16 cores, so the node's one lock is probably the limit. The cure would be several cores of decisions in
-a node, each with a share of the ensembles, and one group commit across them. We did not build it.
+At 5413593, on a contended host, the peak of writes was no higher than the baseline's: 88,400 against 87,600. It used 10 to 11 of 16 cores, and we
+thought that the cure was several cores of decisions in a node. [The node's lock](node-lock.md) says what it turned out to be.

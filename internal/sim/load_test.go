@@ -64,6 +64,41 @@ func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
 	})
 }
 
+func TestSweepGivesInheritedHoldsTheirGrace(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		const ttl, step = 5 * time.Second, 10 * time.Millisecond
+		keys := cast[2].peer(0).Keys.Len
+		before := keys()
+		submit(cast[0], bulk{count: 10, ttl: ttl}, map[kv.Outcome]int{})
+		s.pass(step)
+		cast[0].crash()
+		for waited := step; waited < ttl+time.Duration(kv.Grace)*time.Microsecond; waited += step {
+			s.require(keys() == before+10, "a hold of %v is swept after %v", ttl, waited)
+			s.pass(step)
+		}
+	})
+}
+
+// peek reads the first of bulk's keys.
+type peek struct{}
+
+func (peek) Run(tx *kv.Txn) { tx.Get([]byte("b\x00\x00\x00\x00")) }
+
+func TestSweepsArePromptOnceAReadHasHadToDelete(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		const ttl, soon = 100 * time.Millisecond, 250 * time.Millisecond
+		keys := cast[0].peer(0).Keys.Len
+		before := keys()
+		submit(cast[0], bulk{count: 10, ttl: ttl}, map[kv.Outcome]int{})
+		s.pass(soon)
+		s.require(keys() == before+10, "keys that nobody asks for were swept without waiting")
+		submit(cast[0], peek{}, map[kv.Outcome]int{})
+		submit(cast[0], bulk{first: 10, count: 10, ttl: ttl}, map[kv.Outcome]int{})
+		s.pass(soon)
+		s.require(keys() == before, "%d expired keys are left for reads to delete", keys()-before)
+	})
+}
+
 func TestLargeCopyOvertakesWrites(t *testing.T) {
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		const keys = 8000

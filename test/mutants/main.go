@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -29,7 +30,7 @@ type edit struct{ pkg, from, to string }
 
 var (
 	only  = flag.String("run", "", "apply only the bugs whose names match")
-	tests = flag.String("tests", "", "run only the simulator's tests whose names match")
+	tests = flag.String("tests", "", "run only the tests whose names match")
 	seeds = flag.Int("seeds", 0, "how many seeds to try, instead of the fixed slice")
 )
 
@@ -46,15 +47,17 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if failure, err := try(mutant{}); err != nil || failure != "" {
-		return errors.Join(errors.New("the tests must pass without a bug first; "+failure), err)
+	for _, pkg := range append([]string{"core"}, unsimulated...) {
+		if failure, err := try(mutant{}, suiteFor(pkg)); err != nil || failure != "" {
+			return errors.Join(errors.New("the tests must pass without a bug first; "+failure), err)
+		}
 	}
 	applied, caught := 0, 0
 	for _, m := range catalog {
 		if !wanted.MatchString(m.name) {
 			continue
 		}
-		failure, err := try(m)
+		failure, err := try(m, suiteFor(m.edits[0].pkg))
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
 		}
@@ -76,8 +79,19 @@ var (
 	complaint  = regexp.MustCompile(`_test.go:\d+: (.*)`)
 )
 
-// try runs the simulator's tests with a bug, and returns the first failure, if there is one.
-func try(m mutant) (string, error) {
+// unsimulated is the packages whose bugs their own tests must catch.
+var unsimulated = []string{"resp", "store"}
+
+// suiteFor returns the arguments of go test for a bug in a package.
+func suiteFor(pkg string) []string {
+	if slices.Contains(unsimulated, pkg) {
+		return []string{"./internal/" + pkg}
+	}
+	return []string{"./internal/sim", "-failures=1", fmt.Sprint("-seeds=", *seeds)}
+}
+
+// try runs tests with a bug, and returns the first failure, if there is one.
+func try(m mutant, suite []string) (string, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
@@ -91,8 +105,7 @@ func try(m mutant) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=40s", "-run", *tests,
-		"./internal/sim", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=40s", "-run", *tests}, suite...)...)
 	cmd.Dir = root
 	out, err := cmd.CombinedOutput()
 	if err == nil {

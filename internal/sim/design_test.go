@@ -35,6 +35,24 @@ func TestOldDisksCannotOutvoteAWrite(t *testing.T) {
 	}
 }
 
+func TestAnOldSealDoesNotProveANewBoot(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		seals := s.tap(all(kind(ensemble.Seal), from(cast[0]), to(cast[2])))
+		cast[2].crash()
+		cast[2].boot()
+		s.await("a seal proves the boot", func() bool { return cast[2].peer(0).Status().Proven })
+		s.settle()
+		restore := s.backup(cast[2])
+		s.write(cast[0], 0)
+		s.drop(all(heartbeats, between(cast[2], cast...)))
+		s.drop(all(messages, from(cast[2])))
+		restore()
+		s.require(len(*seals) > 0, "the story has no seal to replay")
+		s.replay(*seals)
+		s.never(2, "a disk that lacks a write is proven", func() bool { return cast[2].peer(0).Status().Proven })
+	})
+}
+
 func TestEmptyMajorityRefusesService(t *testing.T) {
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()

@@ -27,25 +27,12 @@ func (p *Peer) tickHandover() mono.Time {
 	if heir == 0 {
 		return due
 	}
-	if !env.Handovers.take(env.Now, p.handoverCost(heir)) {
+	if !env.Handovers.take(env.Now, 1) {
 		return env.Now
 	}
 	l.handover = handover{heir, env.Now.Add(env.retry())}
 	p.finishHandover()
 	return l.until
-}
-
-// leisurelyCost slows the handovers that only even out the leaders. Many nodes make those at once,
-// all to the one that has just returned or joined, and at full speed its clients would queue
-// behind the elections.
-const leisurelyCost = 10
-
-// handoverCost returns what a handover costs the throttle.
-func (p *Peer) handoverCost(heir quorum.NodeID) int {
-	if !p.env.Health.Fit || p.outgoing() || heir == p.env.Self {
-		return 1
-	}
-	return leisurelyCost
 }
 
 // chooseHeir returns the peer that should lead instead, or else when to think again.

@@ -29,4 +29,44 @@ that, but this is an inference: taking the disk away, with `/dev/shm`, did not h
 would slow every real cluster's news for the sake of this one machine.
 
 **Rolling restarts** miss their 50 ms at peak: 65 ms at 49,869 writes/s, and 27 ms at 10,000. The longest waits seemed to come as the node returned, so
-we tried repairing eight times fewer ensembles a second (`pullBytes` of 32 KB). Two runs gave 265 and 204 ms, and it was dropped. The cause is not known.
+we tried repairing eight times fewer ensembles a second (`pullBytes` of 32 KB). Two runs gave 265 and 204 ms, and it was dropped. See below.
+
+## A second look, with traces
+
+A temporary build logged long holds of the node's lock, slow syncs, slow calls with their redirections, and the generator's lag. All runs here
+had 22 cores (`taskset -c 0-21`) of a machine that was busy with other work. Old and new ran in turn.
+
+**The rolling restart.** The longest waits were reads, in the 150 ms after a node returned. Two bursts meet there. The node is sealed and proven in all
+4,096 ensembles, and the node restarted *before* it, now settled, is handed back its 819 leaderships by the others at up to 1,500 a second each.
+A read that waits for an election or for the node's lock holds up all behind it on its connection. Giving leaderships up caused no long wait.
+
+| `tutti scenario restart` | Longest wait, ms | Elections |
+|---|---|---|
+| a35362d | 131 | 0 |
+| 48b0b99, three runs; 8f521f9, two | 50.3, 57, 35; 108, 66 | 0 |
+| the same with handbacks ten times slower (fc839d9) and the two changes below | 36, 27, 30; **457, 448** | 0, 0, 0; **2, 1** |
+
+The first three runs looked like a cure, and it was merged. But slow handbacks are still going on when the next node stops. In two more such
+runs (of four, at 12,000 writes/s, three clusters at once) the logs put the election 456 and 477 ms after that node's exit, and the longest wait was 451 and
+473 ms. The likely reason, from reading the code: once a candidate is confirming it may add no promises, so if a promiser exits
+just then, the ensemble waits a lease and a turn. **It was reverted.** The weakness remains for any election that coincides with an exit.
+Not tried: holding handbacks while a member is leaving, which heartbeats cannot yet tell from being unfit; or preparing again at once.
+
+Slower repair (`pullBytes` of 24 KB) did not help either: 50 ms with slow handbacks, against 32 without it. Alone, in one traced run, reads fell 1.1 s behind
+for seconds and 115,181 requests failed or were dropped. Tracing every slow call may have kept that backlog going; that was not confirmed.
+
+**The rebalance.** No single cause was found. At 48 nodes the moves added about a core. Among the costs were maps for clients, and
+27 decisions a second. In the worst seconds the generator's own lag was half of the p99 or more. So ed1cefc builds less for each map, and c7ed83a
+spaces a plan's decisions by 2.5 ms a node instead of 0.75, still 250 ms at most. With almost no load, 100 nodes gaining 20 took 162 CPU-seconds
+before, 167 with the first and 153 with both, start-up included (one run each).
+
+| `tutti scenario rebalance` | Hold p99 before, ms → times that during |
+|---|---|
+| 8f521f9 | 16 → 2.5, 13 → 5.5, 10 → 4.7 |
+| e059ef2 | 15 → 2.4, 19 → 2.3, 11 → 3.3 |
+| 8f521f9, `--nodes 100 --add 20` | 16 → 2.3, 65 → 2.7 (one election), 14 → 1.6 |
+| e059ef2, the same | 13 → 2.1, 17 → 1.9, 22 → 1.5 |
+
+That is weak evidence of a gain: a bad quiet figure flatters a ratio, and e059ef2 also had the slow handbacks. One traced run at 100 nodes, without c7ed83a, gave 9.1.
+**A wrong guess:** the generator collects garbage for 60 to 100 ms every few seconds, which seemed to match the bad seconds. With its
+collector's target at 2,000%, the ratios at 200 nodes were 3.1 and 3.2.

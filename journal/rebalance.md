@@ -45,6 +45,7 @@ A read that waits for an election or for the node's lock holds up all behind it 
 | a35362d | 131 | 0 |
 | 48b0b99, three runs; 8f521f9, two | 50.3, 57, 35; 108, 66 | 0 |
 | the same with handbacks ten times slower (fc839d9) and the two changes below | 36, 27, 30; **457, 448** | 0, 0, 0; **2, 1** |
+| 62bc6a5, with that reverted; not in turn with the others | 36, 38, 64 | 0 |
 
 The first three runs looked like a cure, and it was merged. But slow handbacks are still going on when the next node stops. In two more such
 runs (of four, at 12,000 writes/s, three clusters at once) the logs put the election 456 and 477 ms after that node's exit, and the longest wait was 451 and

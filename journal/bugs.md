@@ -44,3 +44,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **After a change of leader, sweeping could hold a node's lock nearly all the time** (an independent review). Where keys are swept as they expire, every tick looked again at all the inherited keys that were in their 600 ms of grace. In a trial of the tables alone, 20,000 expiries a second took 96% of a core in 13 ensembles, and 14% in 800. While there are such keys, sweeps are now a quarter of a lease apart, which took 15% and 7%. `ensemble.TestKeysInTheirGraceAreNotSweptAtEveryTick`.
 - **A flood of writes collapsed the Go client's useful work** (the `overload` benchmark, run again after the fix for rolling restarts above: 65% of the peak, a median wait of 1.8 s and 49,588 unknown outcomes). Its limit counted a node's quick refusals as work done, and was lifted by any gap in the answers, which a swamped node has all the time. `client.TestNeitherRefusalsNorAGapLiftTheLimit`.
 - **A log whose checkpoint was late was copied whole for every 256 KiB that it grew,** while commits waited (an allocation profile). `store.TestALogThatOverrunsIsSeldomCopied`.
+- **An outbid leader could wait for ever** (simulator, seed 499338 of a million at dc542bd; no answer was wrong). A peer promised a straggling request from an earlier boot of its own leader, and so refused that leader's writes while still supporting its lease. The leader meant to hand over to itself once its writes had committed, but with another peer down they needed the one that refused. It now steps down when that wait runs out. `sim.TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit`.

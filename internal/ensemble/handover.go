@@ -19,6 +19,11 @@ func (p *Peer) tickHandover() mono.Time {
 	if env.Now < l.until {
 		return l.until
 	}
+	if l.heir != 0 && l.outbid {
+		// The writes in flight may need the very peer that refuses this epoch.
+		p.stop(env.Self)
+		return env.Now
+	}
 	if l.heir != 0 {
 		l.handover = handover{until: env.Now.Add(env.stall())}
 		return l.until

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 func TestTimeoutComesInTimeAtDefaultSettings(t *testing.T) {
@@ -79,5 +81,23 @@ func TestAPartOnItsWayIsNotSentAgain(t *testing.T) {
 		s.require(parts == 1, "the part was sent %d times", parts)
 		s.mend(slow)
 		s.await("the follower is repaired", func() bool { return follower.peer(0).Mark == leader.peer(0).Mark })
+	})
+}
+
+// A peer is bound to its leader's node, not its boot, so it may promise what an earlier boot asked.
+func TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a, b := cast[0], cast[1]
+		cast[2].crash()
+		s.pass(s.leases(2))
+		leading := a.peer(0).Promised
+		late := ensemble.Message{Kind: ensemble.Prepare, View: s.view(),
+			Epoch: quorum.Epoch{Number: leading.Number, Node: a.id, Boot: leading.Boot + 1}}
+		const tagEnsemble = 2
+		s.replay([]*packet{{a, b, core.DataTraffic, late.Append([]byte{tagEnsemble})}})
+		s.await("the peer promises", func() bool { return b.peer(0).Promised == late.Epoch })
+		submit(a, bulk{count: 1}, map[kv.Outcome]int{})
+		s.await("the leader has a higher epoch", func() bool { return a.serves(0) && late.Epoch.Less(a.peer(0).Promised) })
+		s.write(a, 0)
 	})
 }

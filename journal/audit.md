@@ -287,3 +287,53 @@ a write (37 rounds, 916 trials, 238,242 reads), six resends and two losses of th
 a skipped decision ends as `Done`, but its term is stopped before it can be acknowledged. Both cases of its test fail without it.
 
 Not tested: the stale decision on real processes, which nothing shows that the harness reaches; later commits; otherwise as in the fifth audit.
+
+# A seventh audit
+
+An independent audit at dc542bd, with a new harness and its own list of promises. **No acknowledged write was lost, no read was stale and
+no seat was sold twice. It found that the seats of a hold expire one by one,** which [guarantees.md](../docs/guarantees.md#known-gaps) now says.
+
+A run has five processes, then seven, and 16 episodes: kills, freezes, three shapes of partition, a rolling restart, kills of all, old and empty
+disks, overload, and a rebalance and a drain under faults. Pipelined sockets, the Go client, go-redis and rueidis write 0.5 to 1 GiB, which
+is many checkpoints, in values of up to 1 MiB and with timers from 1 ms. Runs come in pairs, one with TLS, at 64 to 4,096 ensembles.
+Each ends with a kill of all and a read of 40,000 groups of keys.
+
+| Pair | Seed | Requests recorded | Result |
+|---|---|--:|---|
+| 1 | 1 | 2,683,447 | **failed:** seven groups showed half of a pair of keys, and one was undecided |
+| 2, with a timer for each key | 1 | 2,712,714 | pass |
+| 3 | 2 | 2,716,912 | **failed:** one group was undecided |
+| 4 and 5, with a better search | 1, 2 | 5,228,266 | pass: all 160,000 groups, each run's in under 5 s |
+
+Pairs 4 and 5 had 6,849 final timeouts, 112,305 writes on connections that broke, 75,476 reads within 10 ms of an expiry, 42,727 pairs of
+seats sold by stock clients, 3.3 million counted increments under overload and 2,388 samples of views. Nothing was answered without a majority,
+the 2,649 `TIMEOUT`s there came within 1.5 s, and rolling restarts failed no call of the Go client. Expiry was exact before the first fault.
+The checker rejected all 400 errors, of ten kinds, planted in those records. A build whose checkpoints keep a key's oldest change
+failed at the first restart.
+
+**Found: half a hold.** A request deletes only the expired keys that it meets, and a new leader gives the rest 600 ms of grace. Pairs 4 and 5
+saw it in 34 reads. It is within the promise for each key, and the confirm is refused:
+
+```
+CAS.SET {r}a 0 hold:ann {r}b 0 hold:ann PX 100    1
+CAS.GET {r}b                                      absent, at 110 ms; then SIGTERM to the leader
+CAS.GET {r}a {r}b                                 hold:ann, absent
+CAS.SET {r}a 1 sold:ann {r}b 1 sold:ann           null
+```
+
+**The checker changed twice, and nobody else has checked that.** It first assumed that a pair expires at once. It now lets one key go first, as
+`internal/history` does, but only once the timer is due and after the first fault. And Porcupine ran out of time on two groups with over 30
+writes on broken connections. A search with the same rules, which tries few such writes first, finds both saved histories linearizable.
+
+**The second audit's harness** passed four of its five parts. On five nodes one group of 24 was undecided after 60 s, as in the sixth audit;
+that audit's faster checker finds its 5,371 requests linearizable. Five `TIMEOUT`s took over 1.5 s in that run, which freezes nodes.
+
+| Change by others | Verdict |
+|---|---|
+| `Result.blame`, 126a05e against 52de5bc | As strict for real outages. In 2,000,000 random timelines, every overlap of over 100 ms counted whole, and no gap lost all blame. It spares only an episode that a gap touches for at most 100 ms. |
+| `test/mutants`, since 52de5bc | As strict. Every suite must first pass without a bug, and a timeout is still not a catch. Three new bugs were tried, and each was caught by the test meant for it. |
+| `readFrames`, fec9393 | Read; no bug. A buffer that grew for a large frame stays while the stream is busy, so one turn at the lock can then exceed 128 KiB. |
+| The client's limit on writes, 8f521f9 | Read; nothing unsafe. Only `TRYAGAIN` counts as a refusal, so `MOVED` and `CLUSTERDOWN` still lift the limit. If an overloaded node stalls, new writes get `ErrBusy` instead of waiting for its heir. |
+
+Not tested by the new harness: loss of unsynced data, clocks, memory and disk limits, damaged disks, backups, `recover`, `remove`, roles,
+redis-py and ioredis, and more than seven nodes.

@@ -327,6 +327,9 @@ writes on broken connections. A search with the same rules, which tries few such
 
 **The second audit's harness** passed four of its five parts. On five nodes one group of 24 was undecided after 60 s, as in the sixth audit;
 that audit's faster checker finds its 5,371 requests linearizable. Five `TIMEOUT`s took over 1.5 s in that run, which freezes nodes.
+On seven nodes one backup failed: it could not reach a node as an episode that loses one began.
+
+**Again at d0400a2,** one pair with seed 1 passed: 2,698,077 requests, 80,000 groups and 200 planted errors.
 
 | Change by others | Verdict |
 |---|---|

@@ -328,7 +328,7 @@ writes on broken connections. A search with the same rules, which tries few such
 **An independent check of both changes** found the search sound (it agreed with Porcupine on 143,058 random histories, 26,713 of them illegal), and
 that half a hold breaks no promise, since timers and their 1 s of grace were always stated for each key. But the model was too lax: a write on a broken
 connection, or a slow read, could fire a timer before it was due, which hid planted early expiries and, since the change, torn pairs; `internal/history`
-still misses a live hold that an abandoned one takes over. With that gap closed in the audit's model, all 16 kinds of planted error were rejected, and a
+also missed a live hold that an abandoned one takes over, and no longer does. With that gap closed in the audit's model, all 16 kinds of planted error were rejected, and a
 further pair at d0400a2 passed (seed 1, 2,600,603 requests), as did one with the model unchanged (2,566,019).
 
 **The second audit's harness** passed four of its five parts. On five nodes one group of 24 was undecided after 60 s, as in the sixth audit;

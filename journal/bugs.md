@@ -45,3 +45,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A flood of writes collapsed the Go client's useful work** (the `overload` benchmark, run again after the fix for rolling restarts above: 65% of the peak, a median wait of 1.8 s and 49,588 unknown outcomes). Its limit counted a node's quick refusals as work done, and was lifted by any gap in the answers, which a swamped node has all the time. `client.TestNeitherRefusalsNorAGapLiftTheLimit`.
 - **A log whose checkpoint was late was copied whole for every 256 KiB that it grew,** while commits waited (an allocation profile). `store.TestALogThatOverrunsIsSeldomCopied`.
 - **An outbid leader could wait for ever** (simulator, seed 499338 of a million at dc542bd; no answer was wrong). A peer promised a straggling request from an earlier boot of its own leader, and so refused that leader's writes while still supporting its lease. The leader meant to hand over to itself once its writes had committed, but with another peer down they needed the one that refused. It now steps down when that wait runs out. `sim.TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit`.
+- **Not a bug in the system: the history checker let a slow request fire a timer early for another** (an independent review). An abandoned hold, which may take effect at any time, could end a live hold in the model, and a read long before that hold was due could then see the result. The model now remembers that the time must have come. `history.TestCheck`, "an early end behind...".

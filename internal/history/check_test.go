@@ -85,6 +85,15 @@ func TestCheck(t *testing.T) {
 		"an end before its time of day": {[]*Op{
 			op(0, 1, Done, until("a", "x", 5000)), op(4000, 4001, Done, saw("a", "")),
 		}, []string{Linearizable, NoEarlyExpiry}},
+		"an early end behind an abandoned hold": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 6000)), op(100, 101, Abandoned, hold("a", "bob", 6000)), op(200, 201, Done, saw("a", "bob")),
+		}, []string{Linearizable}},
+		"an end on time behind an abandoned hold": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 6000)), op(100, 101, Abandoned, hold("a", "bob", 6000)), op(6001, 6002, Done, saw("a", "bob")),
+		}},
+		"an early end behind a slow read": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 6000)), op(100, 7000, Done, saw("a", "")), op(200, 201, Done, saw("a", "")),
+		}, []string{Linearizable, NoEarlyExpiry}},
 		"a key that outlives its time of day": {[]*Op{
 			op(0, 1, Done, until("a", "x", 5000)), op(7000, 7001, Done, saw("a", "x")),
 		}, []string{NoLateExpiry}},

@@ -23,8 +23,12 @@ type cell struct {
 }
 
 // state has a cell for each key of a group, and then one for each connection with overlapping
-// requests, whose version counts those that have taken effect.
+// requests, whose version counts those that have taken effect. The last cell is for reached.
 type state []cell
+
+// reached is a time that must have come, since a timer has fired. Without it, a slow request could
+// fire a timer for the benefit of another that ended before the timer was due.
+func (s state) reached() *time.Duration { return &s[len(s)-1].mayEnd }
 
 // rules is the sequential specification of a group of keys. It is nondeterministic: timers
 // may or may not have fired, and unanswered writes may or may not have applied.
@@ -78,7 +82,7 @@ func newRules(group []*Op, o Options) rules {
 
 func (r rules) model() porcupine.Model {
 	m := porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{make(state, r.cells)} },
+		Init:  func() []any { return []any{make(state, r.cells+1)} },
 		Step:  func(s, op, _ any) []any { return r.step(s.(state), op.(*Op)) },
 		Equal: func(a, b any) bool { return slices.Equal(a.(state), b.(state)) },
 	}
@@ -96,6 +100,9 @@ func (r rules) step(s state, op *Op) (next []any) {
 	if !op.Answered() {
 		next = append(next, s)
 	}
+	if op.latest() < *s.reached() {
+		return next
+	}
 	for _, s := range r.expiries(s, op) {
 		if r.run(s, op) {
 			next = append(next, s)
@@ -107,6 +114,9 @@ func (r rules) step(s state, op *Op) (next []any) {
 // expiries returns a copy of s for each way that the timers of op's keys can stand.
 func (r rules) expiries(s state, op *Op) []state {
 	states := []state{slices.Clone(s)}
+	if op.Start >= *s.reached() {
+		*states[0].reached() = 0 // It says nothing any more, and would keep equal states apart.
+	}
 	for _, a := range op.Keys {
 		i := r.index[a.Key]
 		if !s[i].timer || op.latest() < s[i].mayEnd {
@@ -116,7 +126,9 @@ func (r rules) expiries(s state, op *Op) []state {
 			if op.Start <= s[i].mustEnd {
 				states = append(states, slices.Clone(ended))
 			}
-			ended[i] = cell{version: s[i].version}
+			if ended[i] = (cell{version: s[i].version}); s[i].mayEnd > op.Start {
+				*ended.reached() = max(*ended.reached(), s[i].mayEnd)
+			}
 		}
 	}
 	return states

@@ -346,3 +346,7 @@ On seven nodes one backup failed: it could not reach a node as an episode that l
 
 Not tested by the new harness: loss of unsynced data, clocks, memory and disk limits, damaged disks, backups, `recover`, `remove`, roles,
 redis-py and ioredis, and more than seven nodes.
+
+**The stricter models were checked in turn.** On 153,652 random histories `internal/history` (9f582a2) accepted nothing that it had rejected before, rejected none of
+the 69,183 correct ones, and caught 1,038 more faulty ones; the audit's model did likewise on 37,966. Both still count the timer of a slow or unanswered write from when it
+was sent, and so would miss such a hold's ending early. The README's commands were followed from a clean clone, and did what it says.

@@ -76,10 +76,44 @@ It does not look like a regression: on 30 local nodes at an eighth of that load,
 At `52de5bc`, ten machines also had their power cut 54 times in 223 s, 12 times all together. Nothing acknowledged was lost, and the
 longest outage was 3.3 s.
 
+## The repeat
+
+The 256 machines could be had later, and the sale ran twice on them: at `dc542bd`, and again at `d0400a2` because the simulator had meanwhile found a bug.
+[docs/rehearsal.md](../docs/rehearsal.md) publishes the second, which is the final code and had the worse tail. The 9.4 s after the heal did not come back
+(172 and 265 ms), nor did the slow `rebalance --wait`.
+
+**A scare.** Five eight-core machines had carried the full load with a hold p99 of 5.8 ms at `ae59d6f`. Now they gave 40, just after a round of speed work that had
+been measured on one machine only. We suspected the raw socket calls. So we ran both commits alternately on the same five machines, each with its own generator:
+
+| | Reads/s | Hold p50 / p99, ms |
+|---|--:|--:|
+| `ae59d6f` | 672,000; 781,000; 648,000 | 279 / 2,621; 266 / 3,310; 279 / 1,622 |
+| `d0400a2` | 1,499,000 each time | 7.5 / 32; 11.6 / 36; 10.2 / 33 |
+
+It was the machines, which were waiting 7 to 27% of the time for their hosts. Figures from two sets of VMs cannot be compared.
+
+For the record, the first run, at `ae59d6f`:
+
+| Phase | s | Reads/s | Writes/s | Holds won/s | Hold p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Not applied | Unknown | Longest outage, ms | Elections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| cold start | 11 | 1,487,582 | 62,478 | 23,092 | 9.2 / 43.0 / 77 | 10.8 / 21.5 / 65 | 0 | 0 | 513 | 0 |
+| quiet | 29 | 1,500,000 | 63,000 | 20,423 | 9.0 / 15.5 / 22 | 10.8 / 17.7 / 25 | 0 | 0 | 265 | 0 |
+| a leader of 103 ensembles frozen for 8 s | 23 | 1,500,007 | 62,996 | 20,353 | 9.0 / 15.4 / 23 | 10.8 / 17.2 / 28 | 0 | 79 | 514 | 103 |
+| the root's leader without power for 8 s | 20 | 1,500,004 | 62,999 | 20,371 | 8.7 / 14.7 / 20 | 10.5 / 16.6 / 25 | 0 | 35 | 593 | 22 |
+| a zone cut off | 15 | 1,500,169 | 62,915 | 20,339 | 8.3 / 14.5 / 262 | 9.3 / 18.2 / 549 | 0 | 1,267 | 1,233 | 792 |
+| the zone healed | 18 | 1,497,540 | 62,948 | 20,397 | 8.8 / 17.4 / 39 | 10.5 / 19.5 / 2,589 | 45,212 | 0 | 9,416 | 0 |
+| 40 machines added | 53 | 1,500,000 | 63,000 | 20,361 | 9.6 / 18.9 / 27 | 12.0 / 21.8 / 29 | 0 | 0 | 659 | 0 |
+| all 240 without power for 5 s | 13 | 1,251,145 | 53,021 | 13,505 | 15.6 / 4,981 / 5,112 | 129 / 5,440 / 5,964 | 3,383,424 | 18,562 | 9,857 | 4,178 |
+| resumed | 29 | 1,489,377 | 62,554 | 20,103 | 10.4 / 25.3 / 46 | 13.2 / 27.6 / 44 | 0 | 0 | 355 | 0 |
+| *bare echo* | 10 | | | | *6.2 / 11.9 / 19* | | | | *230* | |
+
+Besides the one generator's 9.4 s, some links between servers never came back after the heal, as a bare TCP connection confirmed. That left 19 ensembles a peer short, and
+`tutti rebalance --wait` took 65 s, waiting for handovers that could not finish.
+
 ## Left open
 
-- The rehearsal on the code as it is now. Until then, nothing shows that it still carries the full load on 200 machines.
 - A healed node takes its leaderships back when its peers can reach it, whether or not clients can. Waiting longer would have hidden
   this network's 10 s, but not a lasting cut. Only forwarding cures that, and it was not built.
-- Overload is not shed evenly: on five or seven two-core machines some rows got no answer in 30 s, while others were served.
+- Past the limit, waits are uneven: on seven two-core machines the median read took 30 ms, and the p99 3.5 s.
+- After a power cut of everything, the generators need 4 to 6 s longer than the servers. We did not find out how much of that is the Go client.
 - `tutti rebalance --wait` is slow to give up on handovers across a broken link.

@@ -46,3 +46,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A log whose checkpoint was late was copied whole for every 256 KiB that it grew,** while commits waited (an allocation profile). `store.TestALogThatOverrunsIsSeldomCopied`.
 - **An outbid leader could wait for ever** (simulator, seed 499338 of a million at dc542bd; no answer was wrong). A peer promised a straggling request from an earlier boot of its own leader, and so refused that leader's writes while still supporting its lease. The leader meant to hand over to itself once its writes had committed, but with another peer down they needed the one that refused. It now steps down when that wait runs out. `sim.TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit`.
 - **Not a bug in the system: the history checker let a slow request fire a timer early for another** (an independent review). An abandoned hold, which may take effect at any time, could end a live hold in the model, and a read long before that hold was due could then see the result. The model now remembers that the time must have come. `history.TestCheck`, "an early end behind...".
+- **Not a bug in the system: the history checker ran out of time in 2 of 44 seeds** (`tutti chaos --seed 100 --seeds 44`, seeds 127 and 135, at 9f582a2), which counts as a failure. Each group had ten abandoned writes, and defeated the model of before 9f582a2 too. When a search is slow it now tries leaving most of those writes out, which can only find orders that are valid for the whole. Both saved histories are linearizable. `history.TestManyAbandonedWritesNeitherSwampNorExcuse`.
+- **Not a bug in the system:** `transport.TestQueueLimits` failed once under `-race` on a loaded machine. Its reader can take over a second to make room for 64 MiB (we measured up to 1.3 s), and the sender gives up a connection that is stuck for one. Growing the buffer less did not shorten the pause. The test now uses a long lease; its assertions are unchanged.

@@ -189,6 +189,21 @@ func TestRunningOutOfTimeIsNoPass(t *testing.T) {
 	}
 }
 
+func TestManyAbandonedWritesNeitherSwampNorExcuse(t *testing.T) {
+	ops := []*Op{op(0, 1, Done, set("a", "first"))}
+	for i := range 20 {
+		ops = append(ops, op(2, 3, Abandoned, set("a", fmt.Sprint(i))))
+	}
+	ops = append(ops, op(4, 5, Done, saw("a", "first")), op(6, 7, Done, saw("a", "7")), op(8, 9, Done, saw("a", "3")))
+	o := Options{Late: time.Second, Patience: time.Minute}
+	if !explainedByFew(ops, o, time.Now().Add(o.Patience)) {
+		t.Error("two of the writes explain this history")
+	}
+	if explainedByFew(append(ops, op(10, 11, Done, saw("a", "7"))), o, time.Now().Add(200*ms)) {
+		t.Error("a write was allowed to apply twice")
+	}
+}
+
 // A pipeline that waits out a timed-out hold, and sees it end, once took the search over a minute.
 func TestLongPipelinesAreQuickToCheck(t *testing.T) {
 	ops := []*Op{op(0, 1200, TimedOut, hold("a", "ann", 400)), op(1, 1300, Done, saw("a", ""))}

@@ -159,6 +159,13 @@ func TestOneFlushIsOneFrame(t *testing.T) {
 
 func TestQueueLimits(t *testing.T) {
 	a, b := newPair(t)
+	// Making room for this payload can take a reader over a second under the race detector. At the
+	// usual lease its sender would rightly give the connection up, and the payload with it.
+	patient, _ := a.meta.Load().Merge(meta.Delta{Records: []meta.Record{&meta.Cluster{Lease: 30 * time.Second}}})
+	a.meta.Store(patient)
+	if a.patience() != time.Minute {
+		t.Fatal("the sender's patience is", a.patience())
+	}
 	serve(b)
 	huge := bytes.Repeat([]byte("0123456"), MaxPayload/7+1)
 	a.Send(b.id, Data, huge[:MaxPayload+1])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"time"
 )
@@ -14,10 +15,20 @@ const (
 	// BlockNodes is how many nodes fit in a PortBlock.
 	BlockNodes = 21
 	blockPorts = BlockNodes*portsPerNode + 1
-	// Blocks lie below the range from which kernels pick the ports of outgoing connections, so
-	// a dead node's ports are still free when it comes back.
-	firstBlockPort, endBlockPort = 20480, 32768
+	blocks     = 192
 )
+
+// firstBlockPort puts the blocks below the range from which the kernel picks the ports of outgoing
+// connections, so that a dead node's ports are still free when it comes back. It is given that range
+// as Linux shows it, or nothing.
+func firstBlockPort(outgoing string) int {
+	const usual, privileged = 32768, 1024
+	var low int
+	if _, err := fmt.Sscan(outgoing, &low); err != nil || low > usual || low < privileged+blocks*blockPorts {
+		low = usual
+	}
+	return low - blocks*blockPorts
+}
 
 // PortBlock is a run of free loopback ports. Listening on the port after them keeps other
 // processes that use this package away, and needs no cleaning up after a crash.
@@ -28,9 +39,10 @@ type PortBlock struct {
 
 // ReservePorts finds a block with room for BlockNodes nodes.
 func ReservePorts() (*PortBlock, error) {
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 search:
-	for _, i := range rand.Perm((endBlockPort - firstBlockPort) / blockPorts) {
-		first := firstBlockPort + i*blockPorts
+	for _, i := range rand.Perm(blocks) {
+		first := firstBlockPort(string(outgoing)) + i*blockPorts
 		last := first + blockPorts - 1
 		lock, err := net.Listen("tcp", loopback(last))
 		if err != nil {

@@ -49,3 +49,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: the history checker ran out of time in 2 of 44 seeds** (`tutti chaos --seed 100 --seeds 44`, seeds 127 and 135, at 9f582a2), which counts as a failure. Each group had ten abandoned writes, and defeated the model of before 9f582a2 too. When a search is slow it now tries leaving most of those writes out, which can only find orders that are valid for the whole. Both saved histories are linearizable. `history.TestManyAbandonedWritesNeitherSwampNorExcuse`.
 - **Not a bug in the system:** `transport.TestQueueLimits` failed once under `-race` on a loaded machine. Its reader can take over a second to make room for 64 MiB (we measured up to 1.3 s), and the sender gives up a connection that is stuck for one. Growing the buffer less did not shorten the pause. The test now uses a long lease; its assertions are unchanged.
 - **`tutti chaos` could not start its nodes on machines whose outgoing ports begin at 16384** (nearly all of 44 seeds, on 11 VMs: "address already in use"). It took ports below 32768 for safe. It now asks the kernel. `devcluster.TestBlocksLieBelowThePortsOfOutgoingConnections`.
+- **A node that was shutting down told a new client "max number of clients reached"** (`tutti chaos`, seed 120 at e8dea3f; one reply in 16 million, and nothing was applied). It now says `CLUSTERDOWN`, on which clients go elsewhere. `resp.TestAClientAcceptedDuringShutdownIsToldSo`.

@@ -183,8 +183,8 @@ func TestRunningOutOfTimeIsNoPass(t *testing.T) {
 	for i := range 40 {
 		ops = append(ops, op(0, 1, Done, set("a", fmt.Sprint(i))))
 	}
-	ops = append(ops, op(2, 3, Done, saw("a", "0")), op(4, 5, Done, saw("a", "1")))
-	if err := Check(ops, Options{Patience: 10 * ms}).Err(); err == nil || !strings.Contains(err.Error(), "ran out of time") {
+	ops = append(ops, op(2, 3, Done, saw("a", "0")), op(4, 5, Done, saw("a", "1")), op(0, 1, Abandoned, del("a")))
+	if err := Check(ops, Options{Patience: 100 * ms}).Err(); err == nil || !strings.Contains(err.Error(), "ran out of time") {
 		t.Errorf("got %v", err)
 	}
 }

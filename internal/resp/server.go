@@ -118,9 +118,13 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) admit(socket net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closing.Load() || len(s.conns) >= s.MaxConnections {
+	if s.closing.Load() {
+		go reject(socket, "-CLUSTERDOWN this node is shutting down\r\n")
+		return
+	}
+	if len(s.conns) >= s.MaxConnections {
 		s.past.Rejected++
-		go reject(socket)
+		go reject(socket, "-ERR max number of clients reached\r\n")
 		return
 	}
 	s.past.Accepted++
@@ -135,10 +139,10 @@ func (s *Server) admit(socket net.Conn) {
 	})
 }
 
-func reject(socket net.Conn) {
+func reject(socket net.Conn, reply string) {
 	defer socket.Close()
 	socket.SetDeadline(time.Now().Add(100 * time.Millisecond))
-	socket.Write([]byte("-ERR max number of clients reached\r\n"))
+	socket.Write([]byte(reply))
 }
 
 // Shutdown stops reading, answers every request that has been read, and closes the

@@ -350,3 +350,10 @@ redis-py and ioredis, and more than seven nodes.
 **The stricter models were checked in turn.** On 153,652 random histories `internal/history` (9f582a2) accepted nothing that it had rejected before, rejected none of
 the 69,183 correct ones, and caught 1,038 more faulty ones; the audit's model did likewise on 37,966. Both still count the timer of a slow or unanswered write from when it
 was sent, and so would miss such a hold's ending early. The README's commands were followed from a clean clone, and did what it says.
+
+# An eighth audit
+
+At bb6c7fa, **no promise that was checked was broken.** The seventh audit's harness with its stricter model (seed 1, plain and TLS, one run each) passed: 2,675,287 requests, 80,000 groups, 200 of 200 planted errors caught. What it does not test is listed above.
+A new test opened 599,970 connections, plain and TLS, through 77 graceful stops of one, two or all five nodes. Every error had a documented code, and 32 connections got the new `CLUSTERDOWN`. All 332,767 acknowledged writes were found, and none of 2,553,642 "not applied" or 276,680 unanswered ones; 392 timed out, and all of those had applied.
+The changes since d0400a2 were read, and no bug was found. The ports of e8dea3f loosen no check, and its test fails without the fix. `TestRunningOutOfTimeIsNoPass` is as strict as before, and fails if either the partial or the last search takes running out of time for a pass.
+One test is weak: `resp.TestAClientAcceptedDuringShutdownIsToldSo` rejects the old reply, but passes if the node hangs up without any.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -55,13 +56,15 @@ type InitResult struct {
 	Absent []address.Address `json:"absent"`
 }
 
-// Settings returns the record of the cluster that r asks for. root.Genesis checks the rest.
+// Settings returns the record of the cluster that r asks for, with a new secret. root.Genesis checks the rest.
 func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	if r.Lease < minLease || r.Lease > maxLease {
 		return meta.Cluster{}, rpc.Refuse("the lease must be from %v to %v", minLease, maxLease)
 	}
+	var secret meta.Secret
+	cryptorand.Read(secret[:])
 	return meta.Cluster{
-		ID: id, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
+		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
 		Generation: r.Generation, Restoring: r.Restoring,
 	}, nil
 }

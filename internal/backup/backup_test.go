@@ -25,7 +25,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func describe(e kv.Entry) string { return fmt.Sprint(len(e.Value), e.Digest()) }
+func describe(e kv.Entry) string { return fmt.Sprint(len(e.Value), checksum(e)) }
 
 // save backs up four ensembles, each of whose first stream breaks off, and returns their keys.
 func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]string) {

@@ -14,14 +14,20 @@ import (
 )
 
 // An ensemble's keys are one stream, on the wire and in its file: chunks of entries, each after
-// its length; an empty chunk; and the digest that the leader had for them. So the digest checks
-// the whole way from the leader's memory, and shows that a stream was not cut short.
+// its length; an empty chunk; and a checksum of the entries, which also shows that the stream was not
+// cut short. The leader ends a stream only if its entries match the digest that it had for them, so the
+// whole way from its memory is checked. That digest cannot be the checksum, since it needs the
+// cluster's secret, which stays out of backups.
 const (
 	lengthBytes   = 4
 	digestBytes   = 8
 	chunkBytes    = 64 << 10
 	maxChunkBytes = chunkBytes + 2*kv.MaxValueBytes
 )
+
+var errMismatch = errors.New("its keys do not match their digest")
+
+func checksum(e kv.Entry) kv.Digest { return kv.Hasher{}.Digest(e) }
 
 // Write sends a snapshot to w, a chunk at a time.
 func Write(w io.Writer, s kv.Snapshot) error {
@@ -32,7 +38,10 @@ func Write(w io.Writer, s kv.Snapshot) error {
 		chunk = chunk[:lengthBytes]
 		return err
 	}
+	var digest, sum kv.Digest
 	for e := range s.All() {
+		digest += s.Hasher().Digest(e)
+		sum += checksum(e)
 		if len(chunk) >= chunkBytes {
 			if err := flush(); err != nil {
 				return err
@@ -40,12 +49,15 @@ func Write(w io.Writer, s kv.Snapshot) error {
 		}
 		chunk = e.Append(chunk)
 	}
+	if digest != s.Digest() {
+		return errMismatch
+	}
 	if len(chunk) > lengthBytes {
 		if err := flush(); err != nil {
 			return err
 		}
 	}
-	_, err := w.Write(codec.AppendFixed(make([]byte, lengthBytes), s.Digest()))
+	_, err := w.Write(codec.AppendFixed(make([]byte, lengthBytes), sum))
 	return err
 }
 
@@ -54,7 +66,7 @@ func Write(w io.Writer, s kv.Snapshot) error {
 func read(r io.Reader, visit func(kv.Entry) error) error {
 	var (
 		buffer []byte
-		digest kv.Digest
+		sum    kv.Digest
 	)
 	next := func(n int) error {
 		buffer = slices.Grow(buffer[:0], n)[:n]
@@ -76,15 +88,15 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 		if err := next(int(length)); err != nil {
 			return err
 		}
-		if err := Entries(buffer, func(e kv.Entry) error { digest += e.Digest(); return visit(e) }); err != nil {
+		if err := Entries(buffer, func(e kv.Entry) error { sum += checksum(e); return visit(e) }); err != nil {
 			return err
 		}
 	}
 	if err := next(digestBytes); err != nil {
 		return err
 	}
-	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != digest {
-		return errors.New("its keys do not match their digest")
+	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != sum {
+		return errMismatch
 	}
 	if next(1) == nil {
 		return errors.New("it goes on after its end")

@@ -74,6 +74,7 @@ type Core struct {
 	cfg    Config
 	env    ensemble.Env
 	gossip *gossip.Gossip
+	hasher kv.Hasher
 
 	peers  []atomic.Pointer[hosted] // indexed by id+1
 	hosted []*hosted
@@ -110,6 +111,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
+	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
 		Leases:    lease.New(cfg.Boot, state.Cluster.Lease, now),
@@ -205,6 +207,10 @@ func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable) *hosted {
 	return h
 }
 
+func (c *Core) hostEmpty(id quorum.EnsembleID) *hosted {
+	return c.host(id, ensemble.Durable{Keys: kv.NewTable(c.hasher)})
+}
+
 // learn passes a record to its peer, which it creates if the view names this node.
 func (c *Core) learn(rec *meta.Ensemble) {
 	if h := c.peer(rec.ID); h != nil {
@@ -212,7 +218,7 @@ func (c *Core) learn(rec *meta.Ensemble) {
 		h.Learn(rec)
 		c.release(h, c.env.Now)
 	} else if rec.View.Has(c.cfg.Self) && int(rec.ID)+1 < len(c.peers) {
-		c.host(rec.ID, ensemble.Durable{})
+		c.hostEmpty(rec.ID)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // The disk is an ordered map:
 //
-//	a                 the version of this layout
+//	a                 the version of this layout, and the cluster's secret, without which no key can be loaded
 //	e <id> k <key>    a key's version, expiry and value
 //	e <id> m          a peer's mark, and the digest of its keys
 //	e <id> s          a peer's standing: promised and view
@@ -24,7 +24,7 @@ import (
 //	m <record's key>  a record of the metadata
 //	r                 the metadata's revision
 const (
-	layoutVersion = 1
+	layoutVersion = 2
 
 	layoutTag   = 'a'
 	peerTag     = 'e'
@@ -78,7 +78,11 @@ func (c *Core) dropKeys(id quorum.EnsembleID) {
 
 // Seed writes a node's first metadata, from init or from joining, to an empty disk.
 func Seed(disk Disk, d meta.Delta) {
-	disk.Set([]byte{layoutTag}, codec.AppendUint(nil, layoutVersion))
+	for _, rec := range d.Records {
+		if cluster, ok := rec.(*meta.Cluster); ok {
+			disk.Set([]byte{layoutTag}, codec.AppendBytes(codec.AppendUint(nil, layoutVersion), cluster.Secret[:]))
+		}
+	}
 	writeMeta(disk, d.Records, d.To)
 }
 
@@ -96,6 +100,7 @@ func writeMeta(disk Disk, records []meta.Record, revision meta.Revision) (bytes 
 // Image is a disk's contents, being read back. The zero Image is an empty disk.
 type Image struct {
 	versioned bool
+	secret    meta.Secret
 	meta      meta.Delta
 	lost      quorum.List
 	// parts groups the peers by the first byte of their ids, as written in keys.
@@ -134,6 +139,7 @@ func (im *Image) Load(key, value []byte) error {
 			return fmt.Errorf("the data has layout %d and this program reads layout %d: run the release that wrote it", version, layoutVersion)
 		}
 		im.versioned = true
+		im.secret = meta.ReadSecret(&r)
 	case peerTag:
 		im.loadPeer(&k, &r)
 	case lostTag:
@@ -159,7 +165,7 @@ func (im *Image) loadPeer(k, r *codec.Reader) {
 	}
 	peers := im.parts[part]
 	if len(peers) == 0 || peers[len(peers)-1].id != id {
-		peers = append(peers, &peerImage{id: id})
+		peers = append(peers, &peerImage{id: id, Durable: ensemble.Durable{Keys: kv.NewTable(kv.NewHasher(im.secret))}})
 		im.parts[part] = peers
 	}
 	switch p := peers[len(peers)-1]; k.Byte() {
@@ -184,7 +190,7 @@ func (im *Image) finish() (*meta.State, error) {
 		return nil, ErrNoCluster
 	}
 	state, _ := new(meta.State).Merge(im.meta)
-	if state.Cluster == nil || state.Ensemble(quorum.Root) == nil {
+	if state.Cluster == nil || state.Ensemble(quorum.Root) == nil || state.Cluster.Secret != im.secret {
 		return nil, fmt.Errorf("%w: the cluster's settings are missing", ErrDamaged)
 	}
 	for _, p := range im.peers() {

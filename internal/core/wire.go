@@ -39,7 +39,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 	for r.More() {
 		switch tag := r.Byte(); tag {
 		case tagEnsemble:
-			messages, hints := c.inbox.read(&r)
+			messages, hints := c.inbox.read(&r, c.hasher)
 			c.Prefetch(hints)
 			for i := range messages {
 				c.onEnsemble(from, &messages[i])
@@ -81,7 +81,7 @@ type inbox struct {
 const lookahead = 16
 
 // read decodes the message whose tag has just been read, and some that follow it.
-func (in *inbox) read(r *codec.Reader) ([]ensemble.Message, []kv.Hint) {
+func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []kv.Hint) {
 	hints, n := in.hints[:0], 0
 	for more := true; more; more = n < lookahead && r.Skip(tagEnsemble) {
 		m := &in.messages[n]
@@ -93,7 +93,7 @@ func (in *inbox) read(r *codec.Reader) ([]ensemble.Message, []kv.Hint) {
 			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Write: true})
 		}
 		for _, change := range m.Changes[:min(len(m.Changes), kv.HintsPerRequest)] {
-			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: kv.Hash(change.Key), Write: true})
+			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: hasher.Hash(change.Key), Write: true})
 		}
 	}
 	in.hints = hints
@@ -120,7 +120,7 @@ func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
 		if !m.HasLists() || int(m.Ensemble)+1 >= len(c.peers) {
 			return
 		}
-		h = c.host(m.Ensemble, ensemble.Durable{})
+		h = c.hostEmpty(m.Ensemble)
 	}
 	h.mu.Lock()
 	c.release(h, h.Receive(from, m))

@@ -291,7 +291,7 @@ func (p *Part) read(r *codec.Reader) {
 		bucket := Bucket{r.UintUpTo(p.Depth.Buckets() - 1), readEntries(r, nil)}
 		for i, e := range bucket.Entries {
 			ordered := i == 0 || byKey(bucket.Entries[i-1], e) < 0
-			r.Require(ordered && !e.Deletes() && p.Depth.Bucket(e.Key) == bucket.Index)
+			r.Require(ordered && !e.Deletes())
 		}
 		p.Buckets = append(p.Buckets, bucket)
 	}

@@ -206,7 +206,7 @@ func (p *Peer) clearKeys() {
 	if p.Keys.Len() > 0 {
 		p.env.DropKeys(p.id)
 	}
-	p.Keys = kv.Table{}
+	p.Keys = kv.NewTable(p.Keys.Hasher())
 }
 
 // send sends a message with this peer's whole view.

@@ -137,6 +137,10 @@ func (p *Peer) stage(part *Part) {
 	r := p.repair
 	received := 0
 	for _, b := range part.Buckets {
+		misplaced := func(e kv.Entry) bool { return p.Keys.Hasher().Bucket(part.Depth, e.Key) != b.Index }
+		if slices.ContainsFunc(b.Entries, misplaced) {
+			continue // Only a damaged message has such a bucket.
+		}
 		received += sizeOf(b.Entries)
 		if p.Mark.IsZero() {
 			p.replace(part.Depth, b.Index, b.Entries)
@@ -145,7 +149,7 @@ func (p *Peer) stage(part *Part) {
 		staged := stagedBucket{entries: b.Entries}
 		for i, e := range b.Entries {
 			staged.entries[i].Key, staged.entries[i].Value = bytes.Clone(e.Key), bytes.Clone(e.Value)
-			staged.digest += e.Digest()
+			staged.digest += p.Keys.Hasher().Digest(e)
 		}
 		r.staged[b.Index] = staged
 	}
@@ -171,13 +175,14 @@ func (p *Peer) stagedDigests() []kv.Digest {
 // replace makes one bucket hold exactly the given entries, saving only those that differ.
 func (p *Peer) replace(depth kv.Depth, index int, entries []kv.Entry) {
 	p.Keys.Deepen(depth)
+	hasher := p.Keys.Hasher()
 	for _, old := range slices.Collect(p.Keys.Bucket(depth, index)) {
 		if _, kept := slices.BinarySearchFunc(entries, old, byKey); !kept {
 			p.change(kv.Entry{Key: old.Key})
 		}
 	}
 	for _, e := range entries {
-		if old, ok := p.Keys.Get(e.Key); !ok || old.Digest() != e.Digest() {
+		if old, ok := p.Keys.Get(e.Key); !ok || hasher.Digest(old) != hasher.Digest(e) {
 			p.change(e)
 		}
 	}

@@ -13,7 +13,7 @@ func fillBucket(p *Peer, depth kv.Depth) (admitted []kv.Entry) {
 	value := make([]byte, kv.MaxValueBytes)
 	for n, offered := int64(0), 0; offered < 70; n++ {
 		var name [20]byte
-		if key := strconv.AppendInt(name[:0], n, 10); depth.Bucket(key) == 0 {
+		if key := strconv.AppendInt(name[:0], n, 10); p.Keys.Hasher().Bucket(depth, key) == 0 {
 			offered++
 			e := kv.Entry{Key: []byte(string(key)), Value: value, Version: 1}
 			if p.admit(waiter{Request: new(kv.Request)}, []kv.Entry{e}) == kv.Done {

@@ -185,7 +185,7 @@ func (p *Peer) crowds(changes []kv.Entry) bool {
 	}
 	growth := make(map[int]int)
 	for _, change := range changes {
-		growth[kv.MaxDepth.Bucket(change.Key)] += p.growth(change)
+		growth[p.Keys.Hasher().Bucket(kv.MaxDepth, change.Key)] += p.growth(change)
 	}
 	for bucket, total := range growth {
 		if total <= 0 {

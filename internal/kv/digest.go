@@ -1,25 +1,70 @@
 package kv
 
 import (
-	"math/bits"
+	"encoding/binary"
 
-	"github.com/zeebo/xxh3"
+	"github.com/dchest/siphash"
+	"github.com/minio/highwayhash"
 )
 
-// Hash places a key in its bucket. It is part of the wire format.
-func Hash(key []byte) uint64 { return xxh3.Hash(key) }
+// Hasher computes the hashes of keys and the digests of entries, under a cluster's secret. Both
+// are pseudorandom functions: somebody who chooses names and values, but lacks the secret, can
+// neither crowd one bucket nor make two states look equal. All the peers of an ensemble must use
+// the same Hasher. The zero Hasher has no secret, and serves only as a checksum.
+type Hasher struct {
+	// SCAN's order reveals the top bits of the keys' hashes, so digests have a key of their own.
+	names, digests sipKey
+}
 
-// Digest summarises a set of entries: it is the sum of their hashes, so it can be kept up
+type sipKey struct{ k0, k1 uint64 }
+
+func (k sipKey) hash(b []byte) uint64 { return siphash.Hash(k.k0, k.k1, b) }
+
+// NewHasher returns the Hasher for a secret, which must be random.
+func NewHasher(secret [32]byte) Hasher {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(secret[8*i:]) }
+	return Hasher{names: sipKey{word(0), word(1)}, digests: sipKey{word(2), word(3)}}
+}
+
+// Hash places a key in its bucket.
+func (h Hasher) Hash(key []byte) uint64 { return h.names.hash(key) }
+
+// Bucket returns the bucket of a key at the given depth.
+func (h Hasher) Bucket(depth Depth, key []byte) int { return int(h.Hash(key) >> (64 - depth)) }
+
+// Digest summarises a set of entries: it is the sum of their digests, so it can be kept up
 // to date write by write. Equal digests are taken to mean equal sets.
 type Digest uint64
 
 // Digest returns the digest of the set that holds only e.
-func (e Entry) Digest() Digest { return e.digest(Hash(e.Key)) }
+func (h Hasher) Digest(e Entry) Digest { return h.digest(e, h.Hash(e.Key)) }
 
-func (e Entry) digest(keyHash uint64) Digest {
-	const odd = 0x9e3779b97f4a7c15
-	seed := (keyHash^uint64(e.Version))*odd ^ bits.RotateLeft64(uint64(e.Expiry)*odd, 32)
-	return Digest(xxh3.HashSeed(e.Value, seed))
+// shortValueBytes is about where HighwayHash, which is slow to start, overtakes SipHash.
+const shortValueBytes = 192
+
+// digest hashes the key's hash, the version, the expiry, and then the value if it is short, or else
+// a hash of the value. One byte says which, so that no two entries give the same input.
+func (h Hasher) digest(e Entry, keyHash uint64) Digest {
+	const shortValue, longValue = 0, 1
+	var room [3*8 + 1 + shortValueBytes]byte
+	b := binary.LittleEndian.AppendUint64(room[:0], keyHash)
+	b = binary.LittleEndian.AppendUint64(b, uint64(e.Version))
+	b = binary.LittleEndian.AppendUint64(b, uint64(e.Expiry))
+	if len(e.Value) <= shortValueBytes {
+		b = append(append(b, shortValue), e.Value...)
+	} else {
+		b = binary.LittleEndian.AppendUint64(append(b, longValue), h.hashLongValue(e.Value))
+	}
+	return Digest(h.digests.hash(b))
+}
+
+func (h Hasher) hashLongValue(value []byte) uint64 {
+	// No entry's input is one byte long, so this key is unrelated to every digest.
+	var key [highwayhash.Size]byte
+	for i := range len(key) / 8 {
+		binary.LittleEndian.PutUint64(key[8*i:], h.digests.hash([]byte{byte(i)}))
+	}
+	return highwayhash.Sum64(value, key[:])
 }
 
 // Depth says how finely keys are split for comparison: into 2^Depth buckets, by the top
@@ -31,6 +76,3 @@ const MaxDepth Depth = 16
 
 // Buckets returns the number of buckets at this depth.
 func (d Depth) Buckets() int { return 1 << d }
-
-// Bucket returns the bucket of a key.
-func (d Depth) Bucket(key []byte) int { return int(Hash(key) >> (64 - d)) }

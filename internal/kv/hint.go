@@ -7,7 +7,7 @@ import (
 
 // Hint says that an ensemble is about to be used. It affects nothing but speed.
 type Hint struct {
-	// Key is the Hash of a key, or zero if none is concerned.
+	// Key is the hash of a key, or zero if none is concerned.
 	Key      uint64
 	Ensemble quorum.EnsembleID
 	Write    bool

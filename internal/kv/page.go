@@ -134,11 +134,11 @@ func (p *page) entry(s slot) Entry {
 }
 
 // digest returns the digest of e, the entry of slot s.
-func (p *page) digest(s slot, e Entry, keyHash uint64) Digest {
+func (p *page) digest(h Hasher, s slot, e Entry, keyHash uint64) Digest {
 	if s.at < 0 {
 		return p.large[^s.at].digest
 	}
-	return e.digest(keyHash)
+	return h.digest(e, keyHash)
 }
 
 // fill puts an entry in vacant slot i. It keeps the slices of a large one.
@@ -203,34 +203,34 @@ func (p *page) compact(more int) {
 	p.records = fresh
 }
 
-func (p *page) split() (low, high page) {
+func (p *page) split(h Hasher) (low, high page) {
 	middle := p.first.last(p.depth+1) + 1
 	room := p.live * 2 / 3
 	low, high = newPage(p.first, p.depth+1, room), newPage(middle, p.depth+1, room)
 	i := p.search(middle)
-	low.take(p, p.slots[:i])
-	high.take(p, p.slots[i:])
+	low.take(h, p, p.slots[:i])
+	high.take(h, p, p.slots[i:])
 	return low, high
 }
 
-func merge(low, high *page) page {
+func merge(h Hasher, low, high *page) page {
 	p := newPage(low.first, low.depth-1, low.live+high.live+recordExtra)
-	p.take(low, low.slots)
-	p.take(high, high.slots)
+	p.take(h, low, low.slots)
+	p.take(h, high, high.slots)
 	return p
 }
 
 // take adds entries of another page, whose tags must come after all of p's.
-func (p *page) take(from *page, slots []slot) {
+func (p *page) take(h Hasher, from *page, slots []slot) {
 	p.slots = slices.Grow(p.slots, len(slots))
 	for _, s := range slots {
 		e := from.entry(s)
 		p.slots = append(p.slots, slot{s.tag, vacant})
-		p.fill(len(p.slots)-1, e, from.digest(s, e, Hash(e.Key)))
+		p.fill(len(p.slots)-1, e, from.digest(h, s, e, h.Hash(e.Key)))
 	}
 }
 
-func (p *page) addDigests(digests []Digest, depth Depth) {
+func (p *page) addDigests(h Hasher, digests []Digest, depth Depth) {
 	if depth <= p.depth+partBits {
 		for i, part := range p.parts {
 			digests[p.firstOfPart(i).bucket(depth)] += part.digest
@@ -239,7 +239,7 @@ func (p *page) addDigests(digests []Digest, depth Depth) {
 	}
 	for _, s := range p.slots {
 		e := p.entry(s)
-		digests[s.tag.bucket(depth)] += p.digest(s, e, Hash(e.Key))
+		digests[s.tag.bucket(depth)] += p.digest(h, s, e, h.Hash(e.Key))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 // Snapshot is a table as it was at one instant. It may be read on any goroutine, without a
 // lock, while the table goes on changing.
 type Snapshot struct {
+	hasher Hasher
 	pages  []page
 	digest Digest
 }
@@ -18,7 +19,7 @@ func (t *Table) Snapshot() Snapshot {
 	for i := range t.pages {
 		t.pages[i].shared = true
 	}
-	return Snapshot{slices.Clone(t.pages), t.digest}
+	return Snapshot{t.hasher, slices.Clone(t.pages), t.digest}
 }
 
 // Snapshot returns all the keys, expired ones too, without this transaction's own changes.
@@ -30,6 +31,9 @@ func (tx *Txn) Snapshot() Snapshot {
 
 // Digest returns the digest that the table had.
 func (s Snapshot) Digest() Digest { return s.digest }
+
+// Hasher returns the Hasher of that digest.
+func (s Snapshot) Hasher() Hasher { return s.hasher }
 
 // All yields every entry.
 func (s Snapshot) All() iter.Seq[Entry] {

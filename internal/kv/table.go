@@ -23,12 +23,14 @@ const (
 )
 
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
-// peers can find what differs without reading what does not. The zero Table is empty.
+// peers can find what differs without reading what does not. The zero Table is empty, and has
+// the zero Hasher.
 // Methods that change nothing may run concurrently.
 //
 // It grows by linear hashing, on the hash's top bits so that every page and every bucket is
 // a range of tags. Page i holds the tags that begin with the bits of i, reversed.
 type Table struct {
+	hasher Hasher
 	pages  []page // none if there are no keys
 	depth  Depth
 	keys   int
@@ -38,6 +40,12 @@ type Table struct {
 	// Writes lower it, and Expired raises it.
 	soonest Wall
 }
+
+// NewTable returns an empty table.
+func NewTable(h Hasher) Table { return Table{hasher: h} }
+
+// Hasher returns what the table hashes its keys and entries with.
+func (t *Table) Hasher() Hasher { return t.hasher }
 
 // Len returns the number of keys.
 func (t *Table) Len() int { return t.keys }
@@ -59,7 +67,7 @@ func (t *Table) Get(key []byte) (Entry, bool) {
 	if t.keys == 0 {
 		return Entry{}, false
 	}
-	tag := tagOf(Hash(key))
+	tag := tagOf(t.hasher.Hash(key))
 	_, e, ok := t.pageOf(tag).find(tag, key)
 	return e, ok
 }
@@ -69,13 +77,13 @@ func (t *Table) Apply(change Entry) {
 	if t.pages == nil {
 		t.pages, t.soonest = []page{newPage(0, 0, 0)}, NoExpiry
 	}
-	hash := Hash(change.Key)
+	hash := t.hasher.Hash(change.Key)
 	tag := tagOf(hash)
 	p := t.pageOf(tag)
 	p.unshare()
 	i, old, found := p.find(tag, change.Key)
 	if found {
-		digest := p.digest(p.slots[i], old, hash)
+		digest := p.digest(t.hasher, p.slots[i], old, hash)
 		p.vacate(i, digest)
 		t.count(old, digest, -1)
 	} else {
@@ -87,7 +95,7 @@ func (t *Table) Apply(change Entry) {
 		if change.isLarge() {
 			change.Key, change.Value = slices.Clip(bytes.Clone(change.Key)), slices.Clip(bytes.Clone(change.Value))
 		}
-		digest := change.digest(hash)
+		digest := t.hasher.digest(change, hash)
 		p.fill(i, change, digest)
 		t.count(change, digest, +1)
 		t.soonest = min(t.soonest, p.soonest)
@@ -100,7 +108,7 @@ func (t *Table) Apply(change Entry) {
 func (t *Table) Digests(depth Depth) []Digest {
 	digests := make([]Digest, depth.Buckets())
 	for i := range t.pages {
-		t.pages[i].addDigests(digests, depth)
+		t.pages[i].addDigests(t.hasher, digests, depth)
 	}
 	return digests
 }
@@ -205,12 +213,12 @@ func (t *Table) resize() {
 	case t.keys == 0:
 		t.pages = nil
 	case t.keys > n*splitKeys && n < maxPages:
-		low, high := t.pages[sibling(n)].split()
+		low, high := t.pages[sibling(n)].split(t.hasher)
 		t.pages[sibling(n)] = low
 		t.pages = append(t.pages, high)
 	case t.keys < n*mergeKeys && n > 1:
 		low := &t.pages[sibling(n-1)]
-		*low = merge(low, &t.pages[n-1])
+		*low = merge(t.hasher, low, &t.pages[n-1])
 		if t.pages = slices.Delete(t.pages, n-1, n); 4*n < cap(t.pages) {
 			t.pages = slices.Clone(t.pages)
 		}

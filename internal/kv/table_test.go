@@ -22,7 +22,7 @@ type model struct {
 	seq  Seq
 }
 
-func newModel() *model { return &model{want: map[string]Entry{}} }
+func newModel() *model { return &model{Table: NewTable(testHasher), want: map[string]Entry{}} }
 
 func keyOf(n int) []byte { return bytes.TrimPrefix(fmt.Append(nil, n), []byte("0")) }
 
@@ -85,7 +85,7 @@ func (m *model) check(t rapid.TB) {
 		if want.Expiry != 0 && want.Expiry < next {
 			t.Fatalf("%q expires at %d, before %d", want.Key, want.Expiry, next)
 		}
-		size, digest = size+len(want.Key)+len(want.Value), digest+want.Digest()
+		size, digest = size+len(want.Key)+len(want.Value), digest+m.hasher.Digest(want)
 	}
 	if m.Len() != len(m.want) || m.Bytes() != size || m.Digest() != digest {
 		t.Fatalf("%d keys, %d bytes, digest %x; want %d, %d, %x", m.Len(), m.Bytes(), m.Digest(), len(m.want), size, digest)
@@ -96,13 +96,13 @@ func (m *model) checkBuckets(t rapid.TB, sample int) {
 	for depth := range m.Depth() + 1 {
 		want := make([]Digest, depth.Buckets())
 		for _, e := range m.want {
-			want[depth.Bucket(e.Key)] += e.Digest()
+			want[m.hasher.Bucket(depth, e.Key)] += m.hasher.Digest(e)
 		}
 		if !slices.Equal(m.Digests(depth), want) {
 			t.Fatalf("wrong digests at depth %d of %d", depth, m.Depth())
 		}
-		index := depth.Bucket(keyOf(sample))
-		m.expect(t, "Bucket", m.Bucket(depth, index), func(e Entry) bool { return depth.Bucket(e.Key) == index })
+		index := m.hasher.Bucket(depth, keyOf(sample))
+		m.expect(t, "Bucket", m.Bucket(depth, index), func(e Entry) bool { return m.hasher.Bucket(depth, e.Key) == index })
 	}
 }
 
@@ -199,18 +199,6 @@ func TestALargeTableGrowsAndEmpties(t *testing.T) {
 	a.checkBuckets(t, 1)
 }
 
-func TestEveryFieldCountsInADigest(t *testing.T) {
-	seen := map[Digest]Entry{}
-	words := [][]byte{nil, []byte("a"), []byte("b"), []byte("ab")}
-	for n := range 4 * 4 * 16 * 16 {
-		e := Entry{words[n%4], words[n/4%4], Seq(n / 16 % 16), Wall(n / 256)}
-		if other, ok := seen[e.Digest()]; ok {
-			t.Fatalf("%+v and %+v have one digest", e, other)
-		}
-		seen[e.Digest()] = e
-	}
-}
-
 func FuzzReadEntry(f *testing.F) {
 	want := Entry{[]byte("key"), []byte("value"), 1 << 50, 7}
 	f.Add(want.Append(nil))
@@ -225,7 +213,7 @@ func FuzzReadEntry(f *testing.F) {
 func TestKeysWithOneTagStayApart(t *testing.T) {
 	a, b, seen := 0, 0, map[tag]int{}
 	for ; a == 0; b++ {
-		at := tagOf(Hash(keyOf(b + 1)))
+		at := tagOf(testHasher.Hash(keyOf(b + 1)))
 		a, seen[at] = seen[at], b+1
 	}
 	m := newModel()

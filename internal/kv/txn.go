@@ -1,6 +1,10 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
 
 // Basis is what a leader lends to a transaction.
 type Basis struct {
@@ -53,8 +57,9 @@ func (b *Basis) Ended(e Entry) bool {
 // tombstones, this is how a leader knows that a key's absence is not committed yet.
 type Erasures [64]Seq
 
-// Of returns the seq at or after the last delete of key.
-func (e *Erasures) Of(key []byte) *Seq { return &e[Hash(key)%uint64(len(e))] }
+// Of returns the seq at or after the last delete of key. The classes need no secret: there
+// are so few that keys share one all the time.
+func (e *Erasures) Of(key []byte) *Seq { return &e[xxh3.Hash(key)%uint64(len(e))] }
 
 // Txn collects what an Op reads and writes. It changes nothing itself: the leader applies
 // its changes as one write, and shows its result once everything it read is committed.

@@ -21,6 +21,21 @@ type ClusterID uint64
 
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// Secret keys the hashes of the cluster's keys and values (kv.Hasher). It is random, is made at init,
+// and never changes. It is no credential, but only the nodes may learn it.
+type Secret [32]byte
+
+// String keeps the secret out of logs.
+func (Secret) String() string { return "(secret)" }
+
+// ReadSecret decodes a secret that codec.AppendBytes wrote.
+func ReadSecret(r *codec.Reader) (s Secret) {
+	b := r.Bytes()
+	r.Require(len(b) == len(s))
+	copy(s[:], b)
+	return s
+}
+
 // Record is a *Cluster, a *Node or an *Ensemble. Records are never deleted, and never
 // modified once they are in a State: to change one, copy it.
 type Record interface {
@@ -35,6 +50,7 @@ type Record interface {
 type Cluster struct {
 	Revision Revision
 	ID       ClusterID
+	Secret   Secret
 	// Ensembles, Peers and Lease are fixed at init. With fewer nodes than Peers, every node
 	// is a peer of every ensemble.
 	Ensembles, Peers int
@@ -144,6 +160,7 @@ func ReadRecord(r *codec.Reader) Record {
 
 func (c *Cluster) appendBody(b []byte) []byte {
 	b = codec.AppendFixed(append(b, clusterTag), c.ID)
+	b = codec.AppendBytes(b, c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
 	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
@@ -152,6 +169,7 @@ func (c *Cluster) appendBody(b []byte) []byte {
 
 func (c *Cluster) readBody(r *codec.Reader) {
 	c.ID = ClusterID(r.Fixed())
+	c.Secret = ReadSecret(r)
 	c.Ensembles, c.Peers = r.UintUpTo(slot.Count), r.UintUpTo(quorum.MaxPeers)
 	c.Lease, c.Generation = time.Duration(r.Int()), quorum.ReadGeneration(r)
 	c.HealAfter, c.MaxMoves, c.Restoring = time.Duration(r.Int()), r.UintUpTo(slot.Count), r.Uint()

@@ -58,9 +58,10 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		}
 	}
 	if len(a.requests) > 1 {
-		ensembles := c.server.Backend.Meta().Cluster.Ensembles
+		cluster := c.server.Backend.Meta().Cluster
+		hasher := kv.NewHasher(cluster.Secret)
 		for _, args := range a.requests {
-			a.hint(args, ensembles)
+			a.hint(args, cluster.Ensembles, hasher)
 		}
 		c.server.Backend.Prefetch(a.hints)
 	}
@@ -68,7 +69,7 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 }
 
 // hint notes the first keys of a request, which has not been checked yet.
-func (a *lookahead) hint(args command.Args, ensembles int) {
+func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
 	h := lookup(args[0])
 	if h != nil && h.Name == "tutti.by" && len(args) > 2 {
 		args, h = args[2:], lookup(args[2])
@@ -82,7 +83,7 @@ func (a *lookahead) hint(args command.Args, ensembles int) {
 		if keys == 0 {
 			hint.Ensemble = quorum.EnsembleID(slot.Ensemble(slot.Of(key), ensembles))
 		}
-		hint.Key = kv.Hash(key)
+		hint.Key = hasher.Hash(key)
 		a.hints = append(a.hints, hint)
 		if keys++; keys == kv.HintsPerRequest {
 			break

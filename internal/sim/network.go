@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
-	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -47,7 +48,7 @@ func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 	if w.unplugged {
 		return
 	}
-	w.result.Fingerprint = w.result.Fingerprint*31 + kv.Hash(payload) + uint64(w.now) + uint64(to)
+	w.result.Fingerprint = w.result.Fingerprint*31 + xxh3.Hash(payload) + uint64(w.now) + uint64(to)
 	if to == 0 || int(to) > len(w.nodes) {
 		w.fail("%v sends to node %d, which does not exist", n, to)
 	}

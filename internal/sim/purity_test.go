@@ -15,7 +15,8 @@ import (
 func TestDecidingPackagesDoNoIO(t *testing.T) {
 	deciding := strings.Fields("codec core ensemble gossip kv lease meta mono placement prefetch quorum root slot")
 	harmless := strings.Fields(`bytes cmp container/heap context encoding/binary errors fmt iter log/slog maps math math/bits
-		math/rand/v2 slices sort strconv strings sync sync/atomic time unsafe github.com/zeebo/xxh3`)
+		math/rand/v2 slices sort strconv strings sync sync/atomic time unsafe github.com/zeebo/xxh3
+		github.com/dchest/siphash github.com/minio/highwayhash`)
 	// Of these packages, only types and constants may be named.
 	onlyNames := map[string][]string{
 		"time":    strings.Fields("Duration Microsecond Millisecond Second Minute Hour"),

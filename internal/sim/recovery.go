@@ -105,6 +105,8 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 			}
 		case p == nil || !p.Status().Proven:
 			return fmt.Sprintf("has not proven %v", n)
+		case p.Keys.Hasher() != kv.NewHasher(secret):
+			return fmt.Sprintf("is hashed by %v without the cluster's secret", n)
 		case p.View.Version != rec.View.Version || p.Mark != want.Mark || p.Keys.Digest() != want.Keys.Digest():
 			return fmt.Sprintf("has left %v behind", n)
 		case p.Route().Node != leader.id:

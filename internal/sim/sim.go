@@ -94,7 +94,7 @@ func (w *world) found() {
 	for i := range w.founders {
 		records = append(records, w.newNode(fmt.Sprint("n", i+1)).record())
 	}
-	cluster := meta.Cluster{ID: 1, Ensembles: w.ensembles, Peers: w.peers, Lease: w.lease, HealAfter: w.healAfter}
+	cluster := meta.Cluster{ID: 1, Secret: secret, Ensembles: w.ensembles, Peers: w.peers, Lease: w.lease, HealAfter: w.healAfter}
 	genesis, err := root.Genesis(cluster, records)
 	w.require(err == nil, "init: %v", err)
 	for _, n := range w.nodes {
@@ -102,6 +102,9 @@ func (w *world) found() {
 		n.boot()
 	}
 }
+
+// secret is that of every simulated cluster.
+var secret = meta.Secret{1, 31: 2}
 
 // violation is how a checker ends a run.
 type violation string

@@ -13,6 +13,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.Promised = e p.env.SaveStanding(p.id, &p.Durable)", "p.Promised = e"}}},
 	{"minority-commit", "one of three, or two of five, count as a majority",
 		[]edit{{"quorum", "2*(list&of).size() > list.size()", "2*(list&of).size() >= list.size()-1"}}},
+	{"digests-without-secret", "keys are hashed without the cluster's secret",
+		[]edit{{"core", "kv.NewHasher(state.Cluster.Secret)", "kv.Hasher{}"}, {"core", "kv.NewHasher(im.secret)", "kv.Hasher{}"}}},
 
 	// Elections.
 	{"no-confirm", "a candidate seals without confirming its promises (F1)",

@@ -1,0 +1,124 @@
+package auth
+
+import (
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// A source may be wrong freeGuesses times at once, and after that once in each guessInterval.
+	freeGuesses   = 10
+	guessInterval = 20 * time.Millisecond
+	// guessQueues bounds both the limiter's memory and the guesses of all sources together.
+	guessQueues = 256
+	// guessLogInterval is the least time between two lines in the log.
+	guessLogInterval = 10 * time.Second
+)
+
+// GuessLimiter slows down the guessing of passwords, and logs it.
+//
+// Attempts wait in a queue that is chosen by their source, and each wrong password delays the
+// next attempt in that queue. The wait comes before the check: if only wrong passwords waited, a
+// guesser would take any delay for a "no". A right password costs its queue nothing, and no
+// attempt is ever refused, so a client that shares an address with a guesser is delayed but not
+// locked out.
+type GuessLimiter struct {
+	log    *slog.Logger
+	seed   maphash.Seed
+	queues [guessQueues]guessQueue
+
+	mu       sync.Mutex
+	quiet    bool // a line was logged less than guessLogInterval ago
+	unlogged int
+	latest   string // the address of the latest wrong password
+}
+
+type guessQueue struct {
+	// turn is full while an attempt is at the head of the queue. That attempt owns paidOff.
+	turn chan struct{}
+	// paidOff is when the queue will have waited guessInterval for each wrong password so far.
+	paidOff time.Time
+}
+
+// NewGuessLimiter returns a limiter that reports wrong passwords to log.
+func NewGuessLimiter(log *slog.Logger) *GuessLimiter {
+	g := &GuessLimiter{log: log, seed: maphash.MakeSeed()}
+	for i := range g.queues {
+		g.queues[i].turn = make(chan struct{}, 1)
+	}
+	return g
+}
+
+// Attempt waits for the turn of the caller at remoteAddr, which is HOST:PORT, and returns what
+// authenticate returns. None counts as a wrong password. If ctx ends first, it returns ctx's
+// error and has checked nothing. The caller must bound how many attempts wait at once.
+func (g *GuessLimiter) Attempt(ctx context.Context, remoteAddr string, authenticate func() Role) (Role, error) {
+	queue := &g.queues[maphash.Comparable(g.seed, Source(remoteAddr))%guessQueues]
+	select {
+	case queue.turn <- struct{}{}:
+		defer func() { <-queue.turn }()
+	case <-ctx.Done():
+		return None, ctx.Err()
+	}
+	delay := time.Until(queue.paidOff.Add(-(freeGuesses - 1) * guessInterval))
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return None, ctx.Err()
+		}
+	}
+	role := authenticate()
+	if role == None {
+		if now := time.Now(); queue.paidOff.Before(now) {
+			queue.paidOff = now
+		}
+		queue.paidOff = queue.paidOff.Add(guessInterval)
+		g.noteWrong(remoteAddr)
+	}
+	return role, nil
+}
+
+func (g *GuessLimiter) noteWrong(remoteAddr string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unlogged++
+	g.latest = remoteAddr
+	if !g.quiet {
+		g.logWrong()
+	}
+}
+
+// logWrong reports the wrong passwords since the last line, if any. It is called with mu held.
+// The user name is left out, since it may be a misplaced password.
+func (g *GuessLimiter) logWrong() {
+	g.quiet = g.unlogged > 0
+	if !g.quiet {
+		return
+	}
+	g.log.Warn("wrong passwords", "count", g.unlogged, "latest_from", g.latest)
+	g.unlogged = 0
+	time.AfterFunc(guessLogInterval, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.logWrong()
+	})
+}
+
+// Source returns what stands for one machine among callers: the address of HOST:PORT or, since
+// a machine may use any address of its IPv6 network, that network. All addresses that are not
+// IP addresses are one source.
+func Source(remoteAddr string) netip.Addr {
+	const ipv6NetworkBits = 64
+	hostPort, _ := netip.ParseAddrPort(remoteAddr)
+	host := hostPort.Addr().Unmap()
+	if host.Is6() {
+		network, _ := host.Prefix(ipv6NetworkBits)
+		return network.Addr()
+	}
+	return host
+}

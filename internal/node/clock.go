@@ -15,23 +15,29 @@ type clock struct {
 	start      time.Time
 	startSlept time.Duration
 	wallOffset func() time.Duration
+	// timeSuspended is the costly question to the system.
+	timeSuspended func() time.Duration
 
 	// seen is how far the wall clock had run ahead of Go's when slept was last measured.
 	seen, slept atomic.Int64
 }
 
 func newClock() *clock {
-	return &clock{start: time.Now(), startSlept: timeSuspended()}
+	return &clock{start: time.Now(), startSlept: timeSuspended(), timeSuspended: timeSuspended}
 }
 
 // Now implements core.Clock.
 func (c *clock) Now() mono.Time {
-	const noticed = int64(time.Millisecond)
 	now := time.Now()
-	awake := int64(now.Sub(c.start))
-	ahead := now.UnixNano() - c.start.UnixNano() - awake
+	return c.at(int64(now.Sub(c.start)), now.UnixNano()-c.start.UnixNano())
+}
+
+// at returns the time, given how far Go's monotonic clock and the wall clock have moved since the start.
+func (c *clock) at(awake, wall int64) mono.Time {
+	const noticed = int64(time.Millisecond)
+	ahead := wall - awake
 	if change := ahead - c.seen.Load(); change > noticed || change < -noticed {
-		slept := int64(timeSuspended() - c.startSlept)
+		slept := int64(c.timeSuspended() - c.startSlept)
 		for old := c.slept.Load(); slept > old+noticed && !c.slept.CompareAndSwap(old, slept); {
 			old = c.slept.Load()
 		}

@@ -23,12 +23,21 @@ type clock struct {
 	drift          time.Duration
 	bootedAt       time.Duration // a reading
 	step           time.Duration // added to the time of day
+	// interrupt, if set, happens once, between the next reading of the clock and its use.
+	interrupt func()
 }
 
 func (c *clock) read() time.Duration { return c.reading + (c.w.now-c.since)*(1000+c.drift)/1000 }
 
 // Now implements core.Clock. Like the real one, it starts from an hour in every boot.
-func (c *clock) Now() mono.Time { return mono.Time(time.Hour + c.read() - c.bootedAt) }
+func (c *clock) Now() mono.Time {
+	now := mono.Time(time.Hour + c.read() - c.bootedAt)
+	if interrupt := c.interrupt; interrupt != nil {
+		c.interrupt = nil
+		interrupt()
+	}
+	return now
+}
 
 // Wall implements core.Clock.
 func (c *clock) Wall() kv.Wall { return dawn + kv.Wall((c.read() + c.step).Microseconds()) }

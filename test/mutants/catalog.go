@@ -16,6 +16,14 @@ var catalog = []mutant{
 	{"digests-without-secret", "keys are hashed without the cluster's secret",
 		[]edit{{"core", "kv.NewHasher(state.Cluster.Secret)", "kv.Hasher{}"}, {"core", "kv.NewHasher(im.secret)", "kv.Hasher{}"}}},
 
+	// Readings of the clock.
+	{"read-clock-before-lock", "a read checks the lease as of before it waited for the ensemble's lock",
+		[]edit{{"core", "h.mu.Lock() defer h.mu.Unlock() now := c.cfg.Clock.Now() return h.Read(", "now := c.cfg.Clock.Now(); h.mu.Lock(); defer h.mu.Unlock(); return h.Read("}}},
+	{"deadline-by-old-reading", "a write's deadline is checked as of before readers were excluded",
+		[]edit{{"ensemble", "env.Clock() >= w.StartBy", "env.Now >= w.StartBy"}}},
+	{"suspend-not-counted", "the monotonic clock stands still while the machine is suspended",
+		[]edit{{"node", "awake + c.slept.Load())", "awake)"}}},
+
 	// Elections.
 	{"no-confirm", "a candidate seals without confirming its promises (F1)",
 		[]edit{{"ensemble", "p.enter(confirming)", "p.takeHighest()"}}},

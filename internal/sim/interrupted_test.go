@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// In a seeded run, every event takes no time. On a real machine a goroutine can be held up anywhere,
+// while others read the same ensemble. These stories let time pass in the middle of an event.
+
+// seatOp reads one seat, and takes it if told to.
+type seatOp struct{ take, found bool }
+
+func (op *seatOp) Run(tx *kv.Txn) {
+	seat := []byte("seat")
+	_, op.found = tx.Get(seat)
+	if op.take {
+		tx.Set(seat, []byte("ann"), 0)
+	}
+}
+
+func TestAWriteHeldUpPastItsDeadlineDoesNotFollowARead(t *testing.T) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		const timeout = 10 * time.Millisecond
+		outcome := kv.Unknown
+		write := &kv.Request{Op: &seatOp{take: true}, StartBy: leader.clock.Now().Add(timeout),
+			Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome = o }}
+
+		// The node has noted the time, but not yet locked the ensemble, when the client gives up and looks.
+		leader.clock.interrupt = func() {
+			leader.clock.reading += 2 * timeout
+			var look seatOp
+			s.require(leader.core.Read(0, new(kv.Txn), &look) && !look.found, "the seat cannot be read as free")
+		}
+		leader.step(func() { leader.core.Submit(0, write) })
+		s.pass(s.lease)
+
+		var look seatOp
+		s.require(leader.core.Read(0, new(kv.Txn), &look), "the seat cannot be read")
+		s.require(!look.found && outcome == kv.Late, "a write that timed out and was read as absent ends %q", outcomeNames[outcome])
+	})
+}
+
+func TestAReadHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		answered := make(chan bool)
+		locked := leader.core.Inspect(0, func(kv.Basis) {
+			go func() { answered <- leader.core.Read(0, new(kv.Txn), new(seatOp)) }()
+			// Should the reader be slower than this to reach the lock, the test shows less, but still passes.
+			time.Sleep(100 * time.Millisecond)
+			leader.clock.reading += 2 * s.lease
+		})
+		s.require(locked, "the leader is not serving")
+		s.require(!<-answered, "a read is answered after the lease has run out")
+	})
+}

@@ -116,9 +116,7 @@ func (op *importOp) Run(tx *kv.Txn) {
 		return
 	}
 	op.err = backup.Entries(op.Entries, func(e kv.Entry) error {
-		if _, present := tx.Get(e.Key); !present {
-			tx.Set(e.Key, e.Value, e.Expiry)
-		}
+		tx.Restore(e)
 		return nil
 	})
 }

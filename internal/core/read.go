@@ -22,22 +22,6 @@ func (c *Core) Read(id quorum.EnsembleID, tx *kv.Txn, op kv.Op) bool {
 	return h.Read(now, c.wall.at(now), tx, op)
 }
 
-// Inspect shows f an ensemble's keys, uncommitted writes included, if this node is serving it.
-func (c *Core) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
-	h := c.peer(id)
-	if h == nil {
-		return false
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	now := c.cfg.Clock.Now()
-	basis, ok := h.Inspect(now, c.wall.at(now))
-	if ok {
-		f(basis)
-	}
-	return ok
-}
-
 // Meta returns this node's metadata. All of it is on disk.
 func (c *Core) Meta() *meta.State { return c.state.Load() }
 

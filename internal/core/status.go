@@ -75,7 +75,7 @@ func (c *Core) Stats() Stats {
 	for _, h := range c.hosted {
 		if h.Members() != nil {
 			s.Hosted++
-			s.Keys += h.Keys.Len()
+			s.Keys += h.Keys.ClientKeys()
 		}
 		if !h.Committed().IsZero() {
 			s.Leading++

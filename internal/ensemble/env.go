@@ -75,6 +75,10 @@ type Env struct {
 	// RepairedBytes counts what peers have pulled.
 	RepairedBytes uint64
 
+	// sweptWork is how much the peers have swept in the round of ticks that began at sweptAt.
+	sweptAt   mono.Time
+	sweptWork int
+
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
 	write, ack Message

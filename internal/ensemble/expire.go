@@ -1,20 +1,84 @@
 package ensemble
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 )
 
-// A request that meets an expired key deletes it there and then (kv.Txn.Get). Where nobody asks for
-// such keys, sweeping only frees memory, so it waits and works in bulk. But a read that deletes must
-// wait for a commit, and so must every reply behind it. So once that has happened, keys are swept as
-// they expire, which costs no more writes than the reads would have made.
+// Keys end when a write advances the ensemble's horizon (kv.Horizon). A request that meets a key
+// whose time is up makes that write there and then (kv.Txn.Get).
+//
+// A sweep is a write that advances the horizon and deletes keys that have ended. Where nobody asks
+// for such keys it only frees memory, so it waits and works in bulk. But a read that advances the
+// horizon must wait for a commit, and so must every reply behind it. So once that has happened, keys
+// are swept as they expire, which costs no more writes than the reads would have made.
 const (
-	sweepKeys = 128
 	promptFor = time.Minute
+
+	// The work of sweeping is counted in keys deleted. One call of kv.Table.Expired costs searchWork.
+	searchWork = 8
+	// tickWork is how much sweeping a node does in one round of ticks, in all its ensembles
+	// together. It bounds how long the node's lock is held.
+	tickWork = 1024
+	// Writers could set timers faster than ticks sweep them. So while a sweep is due, each timer
+	// that is set adds workPerTimer to a debt, which is paid off whenever it reaches debtLimit.
+	workPerTimer = 2
+	debtLimit    = 256
+	// sweepsInFlight is how many sweeps may be uncommitted before ticks start no more.
+	sweepsInFlight = 8
 )
+
+// expiring is a leader's part in ending keys.
+type expiring struct {
+	// stamped is the last seq whose timer another clock may have stamped.
+	stamped kv.Seq
+	// horizon is the one in the peer's keys, and committedHorizon the last that is committed.
+	// uncommittedHorizons lists all that come after the latter, oldest first.
+	horizon, committedHorizon *kv.Horizon
+	uncommittedHorizons       []*kv.Horizon
+
+	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
+	nextExpiry kv.Wall
+	// cursor is how far that pass has come, and sparedSome whether it has met a key whose time is
+	// up but for the skew allowance.
+	cursor     int
+	sparedSome bool
+	// promptUntil is how long expired keys are swept without delay.
+	promptUntil mono.Time
+	debt        int
+	// lastSweeps holds the seqs of the latest sweeps, oldest first.
+	lastSweeps [sweepsInFlight]kv.Seq
+}
+
+// newExpiring takes over a state. Its horizon counts as committed, as its keys do: nothing is
+// served before a quorum holds them.
+func newExpiring(p *Peer) expiring {
+	horizon := p.Keys.Horizon()
+	return expiring{stamped: p.Mark.Seq, horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
+}
+
+// noteChange follows every change that the leader makes, other than a delete.
+func (x *expiring) noteChange(change kv.Entry) {
+	if change.Expiry != 0 {
+		x.nextExpiry = min(x.nextExpiry, change.Expiry)
+		x.debt = min(x.debt+workPerTimer, tickWork+debtLimit)
+	} else if kv.IsHorizon(change.Key) {
+		x.horizon = kv.ReadHorizon(change)
+		x.uncommittedHorizons = append(x.uncommittedHorizons, x.horizon)
+	}
+}
+
+func (x *expiring) noteCommit(committed kv.Seq) {
+	done := 0
+	for done < len(x.uncommittedHorizons) && x.uncommittedHorizons[done].Seq <= committed {
+		x.committedHorizon = x.uncommittedHorizons[done]
+		done++
+	}
+	x.uncommittedHorizons = slices.Delete(x.uncommittedHorizons, 0, done)
+}
 
 // sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
 // rush of holds they would all sweep in the same moment, again and again.
@@ -25,35 +89,84 @@ func (p *Peer) sweepDelay() kv.Wall {
 	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
 }
 
-func (p *Peer) tickExpiry() mono.Time {
+// nextSweep returns when a sweep is due.
+func (p *Peer) nextSweep() mono.Time {
 	l, env := p.lead, p.env
 	if l == nil || env.Wall == 0 || l.heir != 0 || l.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
 		return mono.Never
 	}
-	if wait := l.nextExpiry - (env.Wall - p.sweepDelay()); wait > 0 {
-		return env.Now.Add(time.Duration(min(wait, 60_000_000)) * time.Microsecond)
+	const minute = 60_000_000
+	wait := l.nextExpiry - (env.Wall - p.sweepDelay())
+	return env.Now.Add(time.Duration(min(max(wait, 0), minute)) * time.Microsecond)
+}
+
+func (p *Peer) tickExpiry() mono.Time {
+	l, env := p.lead, p.env
+	if due := p.nextSweep(); due > env.Now {
+		return due
 	}
-	if p.Mark.Seq-l.committed >= maxUncommitted/2 {
-		return env.Now.Add(env.retry())
+	if env.sweptAt != env.Now {
+		env.sweptAt = env.Now
+		env.sweptWork = 0
 	}
-	var changes []kv.Entry
-	basis, inGrace := p.basis(env.Wall), false
-	for e := range p.Keys.Expired(env.Wall) {
-		if !basis.Ended(e) {
-			inGrace = true
-		} else if changes = append(changes, kv.Entry{Key: e.Key}); len(changes) == sweepKeys {
-			break
-		}
-	}
-	if len(changes) > 0 {
-		p.write(changes, mono.Never)
-	}
-	if len(changes) < sweepKeys {
-		l.nextExpiry = max(p.Keys.NextExpiry(), env.Wall)
-		if inGrace {
-			// The next sweep looks at all of those again, so it must not come at the next tick.
-			l.nextExpiry += kv.Wall(env.retry().Microseconds())
-		}
+	congested := l.lastSweeps[0] > l.committed || p.Mark.Seq-l.committed >= maxUncommitted/2
+	if !congested && env.sweptWork < tickWork {
+		env.sweptWork += p.sweep(tickWork - env.sweptWork)
 	}
 	return env.Now
+}
+
+// payDebt follows a client's write.
+func (p *Peer) payDebt() {
+	l := p.lead
+	if l.debt < debtLimit {
+		return
+	}
+	if p.nextSweep() <= p.env.Now {
+		p.sweep(l.debt)
+	}
+	l.debt = 0
+}
+
+// sweep carries on the pass over the table until it has done about the given work, and returns
+// how much it did.
+func (p *Peer) sweep(allowed int) (work int) {
+	l, env := p.lead, p.env
+	basis := p.basis(env.Wall)
+	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
+	var ending, ended []kv.Entry
+	collect := func(e kv.Entry) (deleted bool) {
+		switch {
+		case l.committedHorizon.Ends(e):
+			ended = append(ended, kv.Entry{Key: e.Key})
+		case l.horizon.Ends(e) || basis.Due(e):
+			ending = append(ending, kv.Entry{Key: e.Key})
+		default:
+			l.sparedSome = true
+			return false
+		}
+		work++
+		return true
+	}
+	for complete := false; !complete && work < allowed; complete = l.cursor == 0 {
+		l.cursor = p.Keys.Expired(env.Wall, l.cursor, collect)
+		work += searchWork
+	}
+	if len(ending)+len(ended) > 0 {
+		// Deleting some of a hold's keys must end the rest of them too.
+		ending = append(ending, basis.Advance())
+		l.undo.record(&p.Keys, basis.Next, ending, mono.Never)
+		p.replicate(append(ended, ending...))
+		copy(l.lastSweeps[:], l.lastSweeps[1:])
+		l.lastSweeps[sweepsInFlight-1] = p.Mark.Seq
+	}
+	if l.cursor == 0 {
+		l.nextExpiry = p.Keys.NextExpiry()
+		if l.sparedSome {
+			// The next pass looks at all of those again, so it must not come at the next tick.
+			l.nextExpiry = max(l.nextExpiry, env.Wall) + kv.Wall(env.retry().Microseconds())
+		}
+		l.sparedSome = false
+	}
+	return work
 }

@@ -30,10 +30,11 @@ func TestKeysInTheirGraceAreNotSweptAtEveryTick(t *testing.T) {
 	p.lead = newLeadership(&p, new(campaign))
 	p.lead.leasedUntil, p.lead.promptUntil = mono.Never, mono.Never
 
-	for ; p.Keys.Len() > 0; env.Now, env.Wall = env.Now.Add(tick), env.Wall+step {
+	for ; p.Keys.ClientKeys() > 0; env.Now, env.Wall = env.Now.Add(tick), env.Wall+step {
 		p.tickExpiry()
-		ended := int(max(env.Wall-first-kv.Grace+step, 0) / step)
-		if gone := keys - p.Keys.Len(); gone > ended || gone < ended-int(env.retry()/tick) {
+		p.lead.committed = p.Mark.Seq
+		ended := int(max(env.Wall-first-kv.SkewAllowance+step, 0) / step)
+		if gone := keys - p.Keys.ClientKeys(); gone > ended || gone < ended-int(env.retry()/tick) {
 			t.Fatalf("%d keys have ended, and %d are gone", ended, gone)
 		}
 	}

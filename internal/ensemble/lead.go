@@ -34,14 +34,11 @@ type leadership struct {
 	outbid  bool
 	handover
 
-	waiters    []waiter
-	answered   kv.Seq // no waiter is at or below this
-	undo       undo
-	erasures   *kv.Erasures
-	stamped    kv.Seq  // the last seq whose expiry another clock may have stamped
-	nextExpiry kv.Wall // no key is swept before
-	// promptUntil is how long expired keys are swept without delay.
-	promptUntil mono.Time
+	waiters  []waiter
+	answered kv.Seq // no waiter is at or below this
+	undo     undo
+	erasures *kv.Erasures
+	expiring
 }
 
 // follower is what the leader knows of one member.
@@ -76,8 +73,7 @@ type progress struct {
 func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{epoch: c.epoch, inherited: c.inherited, stamped: p.Mark.Seq, erasures: new(kv.Erasures),
-		nextExpiry: p.Keys.NextExpiry(), worriedAt: p.env.Now}
+	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq
 	}
@@ -147,21 +143,25 @@ func (p *Peer) seal(f *follower, part Part) {
 	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals, Part: part})
 }
 
-// write applies a write here, gives it the next seq and sends it out. The leader's own disk
-// works alongside its followers', and counts like any of them.
-// Reads may pass it until the given time.
+// write replicates a write that reads may pass until the given time.
 func (p *Peer) write(changes []kv.Entry, passable mono.Time) {
+	p.lead.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable)
+	p.replicate(changes)
+}
+
+// replicate applies a write here, gives it the next seq and sends it out. The leader's own disk
+// works alongside its followers', and counts like any of them.
+func (p *Peer) replicate(changes []kv.Entry) {
 	l, env := p.lead, p.env
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
-	l.undo.record(&p.Keys, m.Seq, changes, passable)
 	for _, change := range changes {
 		p.change(change)
 		if change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
-		} else if change.Expiry != 0 {
-			l.nextExpiry = min(l.nextExpiry, change.Expiry)
+		} else {
+			l.noteChange(change)
 		}
 	}
 	for i := range l.followers {
@@ -272,6 +272,7 @@ func (p *Peer) advance() {
 		p.env.Notify(p.id, Installed)
 	}
 	l.undo.forget(l.committed)
+	l.noteCommit(l.committed)
 	p.finishCommitted()
 	p.finishHandover()
 	p.unpark()

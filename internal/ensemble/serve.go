@@ -89,7 +89,8 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (p *Peer) basis(wall kv.Wall) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: p.lead.erasures, Settled: p.lead.committed == p.Mark.Seq,
-		Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped}
+		Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped,
+		Horizon: p.lead.horizon, CommittedHorizon: p.lead.committedHorizon}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.
@@ -122,12 +123,13 @@ func (p *Peer) start(w waiter) bool {
 		p.finish(w, refusal, 0)
 		return true
 	} else {
-		if tx.MetExpired() {
+		if tx.Advances() {
 			l.promptUntil = env.Now.Add(promptFor)
 		}
 		p.write(changes, w.deadline())
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
+		p.payDebt()
 	}
 	if w.seq <= l.committed {
 		p.finish(w, kv.Done, 0)
@@ -169,6 +171,9 @@ func (p *Peer) grows(changes []kv.Entry) bool {
 }
 
 func (p *Peer) growth(change kv.Entry) (n int) {
+	if kv.IsHorizon(change.Key) {
+		return 0 // Holds must end even when there is no room.
+	}
 	if old, ok := p.Keys.Get(change.Key); ok {
 		n -= size(old)
 	}

@@ -30,7 +30,7 @@ type Status struct {
 func (p *Peer) Status() Status {
 	env := p.env
 	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven, Marked: !p.Mark.IsZero(),
-		Seq: p.Mark.Seq, Keys: p.Keys.Len(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
+		Seq: p.Mark.Seq, Keys: p.Keys.ClientKeys(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
 	switch l := p.lead; {
 	case l != nil:
 		s.Leader, s.Leading = l.epoch, l.established

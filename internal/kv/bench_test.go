@@ -97,8 +97,7 @@ func BenchmarkPauses(b *testing.B) {
 	slowest("µs/insert", keys, func(n int) { t.Apply(seat(&buf, n)) })
 	slowest("µs/digests", 10, func(int) { t.Digests(t.Depth()) })
 	slowest("µs/expired", 10, func(n int) {
-		for range t.Expired(seat(&buf, n).Expiry) {
-		}
+		t.Expired(seat(&buf, n).Expiry, 0, func(Entry) bool { return false })
 	})
 	slowest("µs/delete", keys-100, func(n int) { t.Apply(Entry{Key: seat(&buf, n).Key}) })
 	b.ReportMetric((liveHeap()-empty)/1024, "KiB-for-last-100")

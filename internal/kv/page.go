@@ -243,27 +243,27 @@ func (p *page) addDigests(h Hasher, digests []Digest, depth Depth) {
 	}
 }
 
-// expired reads only the parts that may have something to yield. It reports whether it got
-// to the end.
-func (p *page) expired(now Wall, yield func(Entry) bool) bool {
-	soonest := NoExpiry
+// expired is Table.Expired for one page. It reads only the parts that may have something to
+// visit, and returns how many entries that was.
+func (p *page) expired(now Wall, visit func(Entry) (deletes bool)) (read int) {
+	p.soonest = NoExpiry
 	for i := range p.parts {
-		if part := &p.parts[i]; part.soonest <= now {
-			first, next := p.firstOfPart(i), NoExpiry
+		part := &p.parts[i]
+		if part.soonest <= now {
+			part.soonest = NoExpiry
+			first := p.firstOfPart(i)
 			for _, s := range p.between(first, first.last(p.depth+partBits)) {
+				read++
 				e := p.entry(s)
 				if e.Expiry == 0 {
 					continue
 				}
-				if e.Expiry <= now && !yield(e) {
-					return false
+				if e.Expiry > now || !visit(e) {
+					part.soonest = min(part.soonest, e.Expiry)
 				}
-				next = min(next, e.Expiry)
 			}
-			part.soonest = next
 		}
-		soonest = min(soonest, p.parts[i].soonest)
+		p.soonest = min(p.soonest, part.soonest)
 	}
-	p.soonest = soonest
-	return true
+	return read
 }

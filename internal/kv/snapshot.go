@@ -8,9 +8,10 @@ import (
 // Snapshot is a table as it was at one instant. It may be read on any goroutine, without a
 // lock, while the table goes on changing.
 type Snapshot struct {
-	hasher Hasher
-	pages  []page
-	digest Digest
+	hasher  Hasher
+	pages   []page
+	digest  Digest
+	horizon *Horizon
 }
 
 // Snapshot counts as a change of the table. It copies no entry: a page's records are never
@@ -19,14 +20,27 @@ func (t *Table) Snapshot() Snapshot {
 	for i := range t.pages {
 		t.pages[i].shared = true
 	}
-	return Snapshot{t.hasher, slices.Clone(t.pages), t.digest}
+	return Snapshot{t.hasher, slices.Clone(t.pages), t.digest, t.Horizon()}
 }
 
-// Snapshot returns all the keys, expired ones too, without this transaction's own changes.
-// The transaction has then read everything, so its result waits for every write so far.
+// Snapshot returns the table, without this transaction's own changes.
 func (tx *Txn) Snapshot() Snapshot {
-	tx.depends = tx.basis.Next - 1
-	return tx.basis.Keys.Snapshot()
+	s := tx.basis.Keys.Snapshot()
+	s.horizon = tx.readEverything()
+	return s
+}
+
+// readEverything makes the result wait for every write so far, and returns the horizon that goes
+// with the keys. It advances the horizon if the time of any key may be up.
+func (tx *Txn) readEverything() *Horizon {
+	b := &tx.basis
+	tx.depends = b.Next - 1
+	soonest := b.Keys.NextExpiry()
+	if soonest == NoExpiry || tx.Now() < soonest&^foreignClockBit {
+		return b.Horizon
+	}
+	tx.advance()
+	return ReadHorizon(b.Advance())
 }
 
 // Digest returns the digest that the table had.
@@ -35,7 +49,10 @@ func (s Snapshot) Digest() Digest { return s.digest }
 // Hasher returns the Hasher of that digest.
 func (s Snapshot) Hasher() Hasher { return s.hasher }
 
-// All yields every entry.
+// Present reports whether one of the entries is a key that clients could see.
+func (s Snapshot) Present(e Entry) bool { return !s.horizon.Ends(e) && !IsHorizon(e.Key) }
+
+// All yields every entry that was stored, Present or not.
 func (s Snapshot) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for i := range s.pages {
@@ -46,6 +63,42 @@ func (s Snapshot) All() iter.Seq[Entry] {
 			}
 		}
 	}
+}
+
+// Census is the number of keys that were present at one instant, still to be worked out. Any number
+// of keys may have ended and not be swept yet, so they are not counted under a lock.
+type Census struct {
+	stored int
+	// doubtful has the pages that may hold keys that have ended.
+	doubtful Snapshot
+}
+
+// Census counts the keys that are present, without this transaction's own changes.
+func (tx *Txn) Census() Census {
+	t := tx.basis.Keys
+	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: tx.readEverything()}}
+	latest := c.doubtful.horizon.latest()
+	if t.NextExpiry() > latest {
+		return c
+	}
+	for i := range t.pages {
+		if p := &t.pages[i]; p.soonest <= latest {
+			p.shared = true
+			c.doubtful.pages = append(c.doubtful.pages, *p)
+		}
+	}
+	return c
+}
+
+// Count may be called on any goroutine, without a lock.
+func (c Census) Count() int {
+	count := c.stored
+	for e := range c.doubtful.All() {
+		if c.doubtful.horizon.Ends(e) {
+			count--
+		}
+	}
+	return count
 }
 
 func (p *page) unshare() {

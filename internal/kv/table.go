@@ -144,7 +144,7 @@ func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
 }
 
 // NextExpiry returns a time before which no key expires. Keys that are gone may hold it back
-// until Expired has next run to its end.
+// until Expired has next come to its end.
 func (t *Table) NextExpiry() Wall {
 	if t.keys == 0 {
 		return NoExpiry
@@ -152,23 +152,34 @@ func (t *Table) NextExpiry() Wall {
 	return t.soonest
 }
 
-// Expired yields the entries whose expiry is at or before now. It counts as a change of the
-// table, which must not otherwise change meanwhile.
-func (t *Table) Expired(now Wall) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
-		if now < t.NextExpiry() {
-			return
-		}
-		soonest := NoExpiry
-		for i := range t.pages {
-			p := &t.pages[i]
-			if p.soonest <= now && !p.expired(now, yield) {
-				return
-			}
-			soonest = min(soonest, p.soonest)
-		}
-		t.soonest = soonest
+// One call of Expired stops after reading this many entries, or passing this many pages.
+const (
+	expiredEntries = 256
+	expiredPages   = 1024
+)
+
+// Expired visits some of the entries whose expiry is at or before now, and returns the cursor from
+// which to go on, or zero at the end. A pass from zero to zero visits them all, unless the table
+// shrinks meanwhile; NextExpiry then shows that some are left. If visit returns true, the caller
+// must delete that key. A call counts as a change of the table.
+func (t *Table) Expired(now Wall, cursor int, visit func(Entry) (deletes bool)) (next int) {
+	if now < t.NextExpiry() {
+		return 0
 	}
+	read := 0
+	for i := cursor; i < len(t.pages); i++ {
+		if read >= expiredEntries || i-cursor >= expiredPages {
+			return i
+		}
+		if p := &t.pages[i]; p.soonest <= now {
+			read += p.expired(now, visit)
+		}
+	}
+	t.soonest = NoExpiry
+	for i := range t.pages {
+		t.soonest = min(t.soonest, t.pages[i].soonest)
+	}
+	return 0
 }
 
 func (t *Table) count(e Entry, digest Digest, sign int) {

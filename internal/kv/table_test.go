@@ -130,16 +130,24 @@ func TestTableMatchesAMap(t *testing.T) {
 			},
 			"expire": func(t *rapid.T) {
 				now := Wall(rapid.IntRange(0, 1000).Draw(t, "now"))
-				for range m.Expired(now) {
-					break
+				pass := func(deletes bool) (visited []Entry) {
+					visit := func(e Entry) bool {
+						visited = append(visited, e)
+						return deletes
+					}
+					for cursor := m.Expired(now, 0, visit); cursor != 0; {
+						cursor = m.Expired(now, cursor, visit)
+					}
+					return visited
 				}
-				expired := slices.Collect(m.Expired(now))
-				m.expect(t, "Expired", slices.Values(expired), func(e Entry) bool { return e.Expiry != 0 && e.Expiry <= now })
+				pass(false)
 				m.check(t)
+				expired := pass(true)
+				m.expect(t, "Expired", slices.Values(expired), func(e Entry) bool { return e.Expiry != 0 && e.Expiry <= now })
 				for _, e := range expired {
 					m.delete(e.Key)
 				}
-				if slices.Collect(m.Expired(now)) != nil || m.NextExpiry() <= now {
+				if pass(false) != nil || m.NextExpiry() <= now {
 					t.Fatalf("nothing is left to expire at %d, but NextExpiry is %d", now, m.NextExpiry())
 				}
 			},

@@ -21,18 +21,11 @@ type Basis struct {
 	Next Seq
 	// Now is the time of day, or zero if this node's clock cannot be trusted.
 	Now Wall
-	// Inherited is the last seq that another clock may have stamped. Such keys get Grace.
+	// Inherited is the last seq whose timer another clock may have stamped.
 	Inherited Seq
+	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
+	Horizon, CommittedHorizon *Horizon
 }
-
-// Grace is how much longer a key lives when another clock stamped its expiry. Two trusted
-// clocks differ by less, so a hold never ends early.
-const Grace Wall = 600_000
-
-// carried is the lowest bit of an expiry. It is set when a rewrite keeps an expiry that another
-// clock stamped, which the new version no longer shows. So a key gets Grace once, however many
-// leaders rewrite it.
-const carried Wall = 1
 
 func (b *Basis) get(key []byte) (Entry, bool) {
 	for _, old := range b.Replaced {
@@ -41,16 +34,6 @@ func (b *Basis) get(key []byte) (Entry, bool) {
 		}
 	}
 	return b.Keys.Get(key)
-}
-
-func (b *Basis) foreign(e Entry) bool { return e.Version <= b.Inherited || e.Expiry&carried != 0 }
-
-// Ended reports whether e has expired. Now must be set.
-func (b *Basis) Ended(e Entry) bool {
-	if b.foreign(e) {
-		return e.Expiry != 0 && b.Now-Grace >= e.Expiry&^carried
-	}
-	return e.Expiry != 0 && b.Now >= e.Expiry
 }
 
 // Erasures remembers the seq of the last delete in each of a few classes of keys. With no
@@ -74,7 +57,7 @@ type Txn struct {
 	index      map[string]int // of changes, once there are too many to search
 	depends    Seq
 	needsClock bool
-	metExpired bool
+	advances   bool
 }
 
 const searchLimit = 16
@@ -85,9 +68,8 @@ func (tx *Txn) Begin(b Basis) {
 	*tx = Txn{MayPass: tx.MayPass, basis: b, changes: tx.changes[:0]}
 }
 
-// Get returns a key's entry, as this transaction has left it so far. An expired key is
-// absent and is deleted, so that nobody sees it free before that is committed. The entry's
-// slices stay valid for ever.
+// Get returns a key's entry, as this transaction has left it so far. A key whose time is up is
+// absent. The entry's slices stay valid for ever.
 func (tx *Txn) Get(key []byte) (Entry, bool) {
 	if i := tx.find(key); i >= 0 {
 		return tx.changes[i], !tx.changes[i].Deletes()
@@ -100,12 +82,50 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 		return Entry{}, false
 	}
 	tx.depends = max(tx.depends, e.Version)
-	if e.Expiry != 0 && tx.Now() != 0 && tx.basis.Ended(e) {
-		tx.change(Entry{Key: key})
-		tx.metExpired = true
+	if e.Expiry != 0 && tx.ended(e) {
 		return Entry{}, false
 	}
 	return e, true
+}
+
+// ended reports whether the timer of a stored key has run out. Nobody may see that before a
+// horizon that says so is committed, or the next leader could show the key again.
+func (tx *Txn) ended(e Entry) bool {
+	b := &tx.basis
+	switch {
+	case b.CommittedHorizon.Ends(e):
+	case b.Horizon.Ends(e):
+		tx.depends = max(tx.depends, b.Horizon.Seq)
+	case tx.Now() != 0 && b.Due(e):
+		tx.advance()
+	default:
+		return false
+	}
+	return true
+}
+
+// advance makes the transaction's write end every key whose time is up.
+func (tx *Txn) advance() {
+	if !tx.advances {
+		tx.advances = true
+		tx.change(tx.basis.Advance())
+	}
+}
+
+// Scan is Table.Scan over the keys that are present, without this transaction's own changes. Keys
+// that have ended count towards the limit; left is what remains of it. The result waits for every
+// write so far.
+func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+	tx.depends = tx.basis.Next - 1
+	left = limit
+	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
+		left--
+		present := e.Expiry == 0 || !tx.ended(e)
+		if present && !IsHorizon(e.Key) {
+			visit(e)
+		}
+	})
+	return next, left
 }
 
 // Stamp returns a number that differs between two transactions if the key was written
@@ -113,6 +133,10 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 func (tx *Txn) Stamp(key []byte) Seq {
 	if e, ok := tx.Get(key); ok {
 		return e.Version
+	}
+	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
+	if _, stored := tx.basis.get(key); stored && tx.find(key) < 0 {
+		tx.change(Entry{Key: key})
 	}
 	const absent = 1 << 63
 	if tx.find(key) >= 0 {
@@ -126,15 +150,32 @@ func (tx *Txn) Stamp(key []byte) Seq {
 // Set writes a key. The slices must stay unchanged until the request finishes. The expiry is
 // rounded up to an even microsecond.
 func (tx *Txn) Set(key, value []byte, expiry Wall) {
-	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry + expiry&carried})
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry + expiry&foreignClockBit})
 }
 
 // Replace is Set with the timer of old, which is what Get returned for the key.
 func (tx *Txn) Replace(key, value []byte, old Entry) {
-	if old.Expiry != 0 && tx.basis.foreign(old) {
-		old.Expiry |= carried
+	if old.Expiry != 0 && isForeign(old, tx.basis.Inherited) {
+		old.Expiry |= foreignClockBit
 	}
 	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: old.Expiry})
+}
+
+// Restore writes a key from a backup, unless it is present. Another clock stamped its timer.
+func (tx *Txn) Restore(e Entry) {
+	if _, present := tx.Get(e.Key); present || IsHorizon(e.Key) {
+		return
+	}
+	if e.Expiry != 0 {
+		e.Expiry |= foreignClockBit
+	}
+	// The other keys of its hold may have come in an earlier batch, and have ended since.
+	if tx.basis.Horizon.Ends(Entry{Expiry: e.Expiry}) {
+		tx.depends = max(tx.depends, tx.basis.Horizon.Seq)
+		return
+	}
+	e.Version = tx.basis.Next
+	tx.change(e)
 }
 
 // Delete removes a key, and reports whether it was there.
@@ -162,8 +203,8 @@ func (tx *Txn) Changes() []Entry { return tx.changes }
 // Depends returns the seq that must be committed before the result may be shown.
 func (tx *Txn) Depends() Seq { return tx.depends }
 
-// MetExpired reports whether the transaction found a key that had expired.
-func (tx *Txn) MetExpired() bool { return tx.metExpired }
+// Advances reports whether the transaction's write advances the horizon.
+func (tx *Txn) Advances() bool { return tx.advances }
 
 // Valid reports whether the run had everything that it asked for.
 func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }

@@ -15,6 +15,8 @@ func commit(b *Basis, tx *Txn) {
 		}
 	}
 	b.Next++
+	b.Horizon = b.Keys.Horizon()
+	b.CommittedHorizon = b.Horizon
 }
 
 func newBasis(entries ...Entry) Basis {
@@ -83,20 +85,20 @@ func TestExpiry(t *testing.T) {
 		inherited Seq
 		lives     bool
 	}{
-		"just before":                 {end - 1, 9, true},
-		"on time":                     {end, 9, false},
-		"another clock, within grace": {end + Grace - 1, 10, true},
-		"another clock, after grace":  {end + Grace, 10, false},
-		"no clock":                    {0, 9, true},
+		"just before":                         {end - 1, 9, true},
+		"on time":                             {end, 9, false},
+		"another clock, within the allowance": {end + SkewAllowance - 1, 10, true},
+		"another clock, after the allowance":  {end + SkewAllowance, 10, false},
+		"no clock":                            {0, 9, true},
 	} {
 		b := newBasis(hold)
 		b.Now, b.Inherited = c.now, c.inherited
 		var tx Txn
 		tx.Begin(b)
 		_, lives := tx.Get(hold.Key)
-		deleted := len(tx.Changes()) == 1 && tx.Changes()[0].Deletes()
-		if lives != c.lives || deleted == lives || tx.Valid() != (c.now != 0) || tx.Depends() != hold.Version {
-			t.Errorf("%s: lives %v, deleted %v, valid %v, depends on %d", name, lives, deleted, tx.Valid(), tx.Depends())
+		ended := len(tx.Changes()) == 1 && ReadHorizon(tx.Changes()[0]).Ends(hold)
+		if lives != c.lives || ended == lives || tx.Valid() != (c.now != 0) || tx.Depends() != hold.Version {
+			t.Errorf("%s: lives %v, ended %v, valid %v, depends on %d", name, lives, ended, tx.Valid(), tx.Depends())
 		}
 	}
 }

@@ -30,11 +30,6 @@ func (n *Node) Submit(requests []*kv.Request) {
 	n.unlock()
 }
 
-// Inspect shows f an ensemble's keys, if this node is serving it. f must not change them.
-func (n *Node) Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool {
-	return !n.restoring() && n.core.Inspect(id, f)
-}
-
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }
 

@@ -156,15 +156,6 @@ func (n *fakeNode) run(r fakeRequest) kv.Outcome {
 	return kv.Done
 }
 
-func (n *fakeNode) Inspect(id quorum.EnsembleID, f func(kv.Basis)) (ok bool) {
-	n.with(func() {
-		if ok = n.outcome == kv.Done; ok {
-			f(n.basis(int(id)))
-		}
-	})
-	return ok
-}
-
 // fixture is a server on a fake node.
 type fixture struct {
 	*Server

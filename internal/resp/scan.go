@@ -4,35 +4,76 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
 )
 
 // maxScanCount bounds the work of one SCAN, much of which is done under a lock.
 const maxScanCount = 1000
 
-// inspect shows f the keys of an ensemble, unless it is another node's. If clients are being
-// sent here for it, its keys must not be left out silently.
-func (c *conn) inspect(routes *meta.Routes, ensemble int, f func(kv.Basis)) *wire.Error {
-	b := c.server.Backend
-	if routes.Leaders[ensemble].Node != b.Self() || b.Inspect(quorum.EnsembleID(ensemble), f) {
-		return nil
+// survey is a read of a whole ensemble. It is a request like any other, so that SCAN and DBSIZE
+// agree with other commands on which keys have ended.
+type survey struct {
+	ensemble int
+	read     func(*kv.Txn)
+	outcome  kv.Outcome
+}
+
+// Run implements kv.Op.
+func (s *survey) Run(tx *kv.Txn) { s.read(tx) }
+
+// survey runs surveys side by side, and reports whether any had to wait for a commit. Clients are
+// being sent here for their ensembles, so one that fails must not be left out silently.
+func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire.Error) {
+	var requests []*kv.Request
+	var finished sync.WaitGroup
+	c.tx.MayPass = false
+	for _, s := range surveys {
+		first, _ := slot.Range(s.ensemble, ensembles)
+		if c.server.Backend.Read(first, &c.tx, s) {
+			continue
+		}
+		finished.Add(1)
+		requests = append(requests, &kv.Request{Op: s, Slot: first, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {
+			s.outcome = outcome
+			finished.Done()
+		}})
 	}
-	return wire.Errorf(wire.TryAgain, "ensemble %d has no leader at the moment", ensemble)
+	for batch := range slices.Chunk(requests, submitBatch) {
+		c.server.Backend.Submit(batch)
+	}
+	finished.Wait()
+	for _, s := range surveys {
+		if s.outcome != kv.Done {
+			return true, wire.Errorf(wire.TryAgain, "ensemble %d is not being served at the moment", s.ensemble)
+		}
+	}
+	return len(requests) > 0, nil
 }
 
 func (c *conn) dbsize(command.Args) *wire.Error {
 	c.settle()
-	routes, keys := c.server.Backend.Routes(), 0
-	count := func(b kv.Basis) { keys += b.Keys.Len() }
-	for ensemble := range routes.Leaders {
-		if err := c.inspect(routes, ensemble, count); err != nil {
-			return err
+	leaders := c.server.Backend.Routes().Leaders
+	var surveys []*survey
+	var censuses []kv.Census
+	for ensemble, leader := range leaders {
+		if leader.Node == c.server.Backend.Self() {
+			i := len(censuses)
+			censuses = append(censuses, kv.Census{})
+			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
 		}
+	}
+	if _, err := c.survey(len(leaders), surveys...); err != nil {
+		return err
+	}
+	keys := 0
+	for _, census := range censuses {
+		keys += census.Count()
 	}
 	c.out.Int(int64(keys))
 	return nil
@@ -83,16 +124,19 @@ func (c *conn) scan(args command.Args) *wire.Error {
 	routes, places := c.server.Backend.Routes(), uint64(kv.MaxDepth.Buckets())
 	end := uint64(len(routes.Leaders)) * places
 	var keys [][]byte
-	for left := o.count; left > 0 && cursor < end; {
+	// A call may return few keys, so it stops at the first ensemble for which it has had to wait.
+	for left, waited := o.count, false; left > 0 && cursor < end && !waited; {
 		ensemble, next := cursor/places, 0
-		if err := c.inspect(routes, int(ensemble), func(b kv.Basis) {
-			next = b.Keys.Scan(int(cursor%places), left, func(e kv.Entry) {
-				if left--; b.Now == 0 || !b.Ended(e) {
-					keys = append(keys, e.Key)
-				}
-			})
-		}); err != nil {
-			return err
+		if routes.Leaders[ensemble].Node == c.server.Backend.Self() {
+			limit, earlier := left, len(keys)
+			read := func(tx *kv.Txn) {
+				keys = keys[:earlier]
+				next, left = tx.Scan(int(cursor%places), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
+			}
+			waited, err = c.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
+			if err != nil {
+				return err
+			}
 		}
 		if cursor = ensemble*places + uint64(next); next == 0 {
 			cursor += places

@@ -37,8 +37,6 @@ type Backend interface {
 	Read(slot int, tx *kv.Txn, op kv.Op) bool
 	// Submit starts requests, in order. A later Read or Submit of the same keys takes effect after them.
 	Submit(requests []*kv.Request)
-	// Inspect shows f an ensemble's keys, if this node leads it and has a lease.
-	Inspect(id quorum.EnsembleID, f func(kv.Basis)) bool
 }
 
 // Config is what a Server needs. All but Backend may be left zero.

@@ -46,17 +46,22 @@ func TestAWriteHeldUpPastItsDeadlineDoesNotFollowARead(t *testing.T) {
 	})
 }
 
+// underLock is an op that reads nothing, and calls a function while its ensemble is locked.
+type underLock func()
+
+func (f underLock) Run(*kv.Txn) { f() }
+
 func TestAReadHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
 		answered := make(chan bool)
-		locked := leader.core.Inspect(0, func(kv.Basis) {
+		locked := leader.core.Read(0, new(kv.Txn), underLock(func() {
 			go func() { answered <- leader.core.Read(0, new(kv.Txn), new(seatOp)) }()
 			// Should the reader be slower than this to reach the lock, the test shows less, but still passes.
 			time.Sleep(100 * time.Millisecond)
 			leader.clock.reading += 2 * s.lease
-		})
+		}))
 		s.require(locked, "the leader is not serving")
 		s.require(!<-answered, "a read is answered after the lease has run out")
 	})

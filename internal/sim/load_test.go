@@ -48,31 +48,31 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 		s.require(refused > 0 && outcomes[kv.TooLarge] == 1, "the outcomes so far are %v", outcomes)
 		s.mend(slow)
 		s.settle()
-		stored := cast[0].peer(0).Keys.Len() - 2
+		stored := cast[0].peer(0).Keys.ClientKeys() - 2
 		s.require(outcomes[kv.Done] == requests-refused && stored == outcomes[kv.Done], "%d keys after outcomes %v", stored, outcomes)
 	})
 }
 
 func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
-		before := cast[2].peer(0).Keys.Len()
+		before := cast[2].peer(0).Keys.ClientKeys()
 		submit(cast[0], bulk{count: 1000, ttl: time.Second}, map[kv.Outcome]int{})
 		s.pass(s.lease)
 		cast[0].crash()
-		s.never(4, "a hold is swept early", func() bool { return cast[2].peer(0).Keys.Len() != before+1000 })
-		s.await("all are swept", func() bool { return cast[2].peer(0).Keys.Len() == before })
+		s.never(4, "a hold is swept early", func() bool { return cast[2].peer(0).Keys.ClientKeys() != before+1000 })
+		s.await("all are swept", func() bool { return cast[2].peer(0).Keys.ClientKeys() == before })
 	})
 }
 
 func TestSweepGivesInheritedHoldsTheirGrace(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, step = 5 * time.Second, 10 * time.Millisecond
-		keys := cast[2].peer(0).Keys.Len
+		keys := cast[2].peer(0).Keys.ClientKeys
 		before := keys()
 		submit(cast[0], bulk{count: 10, ttl: ttl}, map[kv.Outcome]int{})
 		s.pass(step)
 		cast[0].crash()
-		for waited := step; waited < ttl+time.Duration(kv.Grace)*time.Microsecond; waited += step {
+		for waited := step; waited < ttl+time.Duration(kv.SkewAllowance)*time.Microsecond; waited += step {
 			s.require(keys() == before+10, "a hold of %v is swept after %v", ttl, waited)
 			s.pass(step)
 		}
@@ -87,7 +87,7 @@ func (peek) Run(tx *kv.Txn) { tx.Get([]byte("b\x00\x00\x00\x00")) }
 func TestSweepsArePromptOnceAReadHasHadToDelete(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, soon = 100 * time.Millisecond, 250 * time.Millisecond
-		keys := cast[0].peer(0).Keys.Len
+		keys := cast[0].peer(0).Keys.ClientKeys
 		before := keys()
 		submit(cast[0], bulk{count: 10, ttl: ttl}, map[kv.Outcome]int{})
 		s.pass(soon)

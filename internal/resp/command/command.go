@@ -103,6 +103,7 @@ var (
 	ErrCrossSlot = wire.Errorf(wire.CrossSlot, "Keys in request don't hash to the same slot")
 
 	errKeySize   = wire.Errorf(wire.Err, "a key may hold at most %d bytes", kv.MaxKeyBytes)
+	errKeyName   = wire.Errorf(wire.Err, "Tutti keeps that key's name for itself; use another")
 	errValueSize = wire.Errorf(wire.Err, "a value may hold at most %d bytes", kv.MaxValueBytes)
 	errKeyCount  = wire.Errorf(wire.Err, "invalid numkeys value")
 )
@@ -139,6 +140,9 @@ func (c *Call) Slot() (int, *wire.Error) {
 	for key := range c.Keys() {
 		if len(key) > kv.MaxKeyBytes {
 			return NoSlot, errKeySize
+		}
+		if kv.IsHorizon(key) {
+			return NoSlot, errKeyName
 		}
 		if len(tagged) > 0 && bytes.HasPrefix(key, tagged) {
 			continue

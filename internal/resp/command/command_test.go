@@ -42,11 +42,12 @@ func (l *leader) run(line string) string {
 		l.t.Fatalf("%s: replied %q, with error %v", line, reply, err)
 	}
 	for _, change := range tx.Changes() {
-		if old, _ := l.Keys.Get(change.Key); (err != nil || !call.Spec.Writes) && !l.Ended(old) {
+		if (err != nil || !call.Spec.Writes) && !kv.IsHorizon(change.Key) {
 			l.t.Fatalf("%s: changed %s, with error %v", line, change.Key, err)
 		}
 		l.Keys.Apply(change)
 	}
+	l.Horizon = l.Keys.Horizon()
 	if l.Next += kv.Seq(min(len(tx.Changes()), 1)); err != nil {
 		return err.String()
 	}
@@ -133,7 +134,7 @@ var scripts = map[string]string{
 		wait 300ms
 		PTTL a => :0
 		INCR b => :2
-		wait 399ms
+		wait 299ms
 		GET a => 1
 		GET b => 2
 		wait 1ms
@@ -150,13 +151,54 @@ var scripts = map[string]string{
 		SET b 3 KEEPTTL => +OK
 		INCR a => :4
 		PTTL a => :100
-		wait 699ms
+		wait 599ms
 		GET a => 4
 		PEXPIRE b 10 => :1
 		wait 1ms
 		GET a => _
 		wait 9ms
 		GET b => _`,
+	"a hold ends whole": `
+		CAS.SET {r}a 0 ann {r}b 0 ann PX 100 => :1
+		MSETEX 2 {r}c 1 {r}d 1 PX 100 => :1
+		INCR {r}c => :2
+		wait 100ms
+		GET {r}b => _
+		failover
+		wait -400ms
+		MGET {r}a {r}b {r}c {r}d => _ _ _ _
+		PEXPIRE {r}a 1000 => :0
+		SET {r}c 3 IFEQ 2 => _
+		PTTL {r}d => :-2`,
+	"a new leader's timers are exact, and end no others": `
+		MSETEX 2 {r}a 1 {r}b 1 PX 100 => :1
+		failover
+		INCR {r}a => :2
+		SET c 1 PX 200 => +OK
+		SET d 1 PXAT 1000200 => +OK
+		wait 199ms
+		PTTL c => :1
+		wait 1ms
+		GET c => _
+		MGET {r}a {r}b => 2 1
+		failover
+		GET d => _
+		MGET {r}a {r}b => 2 1
+		PEXPIREAT {r}a 1000100 LT => :0
+		wait 400ms
+		GET {r}a => _
+		failover
+		wait -500ms
+		GET {r}b => _`,
+	"no timer is born ended": `
+		SET a 1 PX 1 => +OK
+		wait 1s
+		GET a => _
+		wait -10s
+		SET b 1 PX 100 => +OK
+		GET a => _
+		GET b => 1`,
+	"the horizon is nobody's key": "SET \x00tutti\x00horizon 1 => ERR Tutti keeps that key's name for itself; use another",
 	"counters": `
 		INCRBY a 9223372036854775807 => :9223372036854775807
 		INCR a => ERR increment or decrement would overflow

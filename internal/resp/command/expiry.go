@@ -11,7 +11,7 @@ import (
 const (
 	millisecond kv.Wall = 1000
 	second              = 1000 * millisecond
-	// maxAmount is about 73,000 years. It leaves room to add the time of day, and any grace.
+	// maxAmount is about 73,000 years. It leaves room to add the time of day, and the skew allowance.
 	maxAmount kv.Wall = math.MaxInt64 / 4
 )
 
@@ -56,7 +56,7 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Wall, 
 }
 
 // put sets a key, or deletes it if its time has already come. Stored, it could come back to
-// life in the grace that the next leader gives.
+// life in the skew allowance that the next leader gives.
 func put(tx *kv.Txn, key, value []byte, expiry kv.Wall) {
 	if expiry != 0 && expiry <= tx.Now() {
 		tx.Delete(key)
@@ -73,8 +73,8 @@ func ttl(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 		case e.Expiry == 0:
 			out.Int(-1)
 		default:
-			// A key in its grace has no time left, but is still there.
-			out.Int(int64((max(e.Expiry-tx.Now(), 0) + unit/2) / unit))
+			// A key in its skew allowance has no time left, but is still there.
+			out.Int(int64((max(e.ExpiresAt()-tx.Now(), 0) + unit/2) / unit))
 		}
 		return nil
 	}
@@ -126,7 +126,7 @@ func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 			return err
 		}
 		e, ok := tx.Get(args[1])
-		if ok = ok && o.allow(e.Expiry, end); ok {
+		if ok = ok && o.allow(e.ExpiresAt(), end); ok {
 			put(tx, args[1], e.Value, end)
 		}
 		out.Flag(ok)

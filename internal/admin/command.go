@@ -167,7 +167,10 @@ func (s *Server) Join(ctx context.Context, joiner meta.Node, ousts quorum.NodeID
 
 func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 	if c.DryRun {
-		state := s.node.Load().Meta()
+		state, confirmed := s.metadata()
+		if !confirmed {
+			return nil, errUnconfirmed
+		}
 		summary, err := root.DryRun(state, c.forRoot())
 		return planOf(state, summary), asRefusal(err)
 	}

@@ -34,7 +34,10 @@ const (
 // A picture is one gathering of reports, shared by every browser until it is stale.
 type picture struct {
 	*assessment
-	staleAt           time.Time
+	// earlier is the gathering before this one, from which rates are worked out, or nil.
+	earlier           *assessment
+	at, staleAt       time.Time
+	every             time.Duration
 	plain, compressed []byte
 }
 
@@ -44,31 +47,50 @@ type gallery struct {
 	latest *picture
 }
 
-func (g *gallery) current(self string, gather func() *assessment) *picture {
+// current returns a picture whose reports are recent and whose metadata is the latest. Only the
+// reports may be kept, because the node may have shown a newer view since they were gathered.
+func (g *gallery) current(self string, gather func() *assessment, reassess func(*assessment) *assessment) *picture {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var earlier *assessment
-	if p := g.latest; p != nil && time.Now().Before(p.staleAt) {
-		return p
-	} else if p != nil && time.Since(p.staleAt) < maxRateGap {
-		earlier = p.assessment
+	last := g.latest
+	var next picture
+	if last != nil && time.Now().Before(last.staleAt) {
+		next = *last
+		next.assessment = reassess(last.assessment)
+		if next.assessment == last.assessment {
+			return last
+		}
+	} else {
+		if last != nil && time.Since(last.staleAt) < maxRateGap {
+			next.earlier = last.assessment
+		}
+		next.at = time.Now()
+		next.assessment = gather()
+		next.every = max(minRefresh, time.Duration(len(next.Nodes))*refreshPerNode)
+		next.staleAt = time.Now().Add(next.every)
 	}
-	at, a := time.Now(), gather()
-	every := max(minRefresh, time.Duration(len(a.Nodes))*refreshPerNode)
-	o := a.overview(earlier)
-	o.Self, o.At, o.Every = self, at.UTC(), every.Milliseconds()
-	plain, _ := json.Marshal(o)
+	next.encode(self)
+	g.latest = &next
+	return g.latest
+}
+
+func (p *picture) encode(self string) {
+	o := p.overview(p.earlier)
+	o.Self = self
+	o.At = p.at.UTC()
+	o.Every = p.every.Milliseconds()
+	p.plain, _ = json.Marshal(o)
 	var compressed bytes.Buffer
 	z, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-	_, _ = z.Write(plain)
+	_, _ = z.Write(p.plain)
 	_ = z.Close()
-	g.latest = &picture{a, time.Now().Add(every), plain, compressed.Bytes()}
-	return g.latest
+	p.compressed = compressed.Bytes()
 }
 
 // picture is not bound to any request, because others may be waiting for it.
 func (s *Server) picture() *picture {
-	return s.gallery.current(s.cfg.Self.Name, func() *assessment { return s.survey(context.Background()) })
+	gather := func() *assessment { return s.survey(context.Background()) }
+	return s.gallery.current(s.cfg.Self.Name, gather, s.reassess)
 }
 
 func (s *Server) overview(w http.ResponseWriter, r *http.Request) {
@@ -106,7 +128,9 @@ func (s *Server) inspect(r *http.Request) (*Inspection, error) {
 		return nil, &rpc.Error{Code: http.StatusNotFound, Message: "there is no such ensemble"}
 	}
 	found.EnsembleStatus = p.Details[i]
-	found.Target = names(p.state, p.state.Ensemble(found.ID).Target)
+	if p.Confirmed {
+		found.Target = names(p.state, p.state.Ensemble(found.ID).Target)
+	}
 	for _, outage := range p.Unavailable {
 		if slices.Contains(outage.Ensembles, quorum.EnsembleID(id)) {
 			found.Outage = outage

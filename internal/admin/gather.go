@@ -69,10 +69,11 @@ type election struct {
 func (s *Server) report() *report {
 	n := s.node.Load()
 	status := n.Status()
+	state, confirmed := s.metadata()
 	r := &report{
-		ID: n.Self(), Version: s.cfg.Version, Revision: n.Meta().Revision, Confirmed: n.Confirmed(),
+		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
-		Restoring: n.Meta().Cluster.Restoring != 0,
+		Restoring: state.Cluster.Restoring != 0,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}
@@ -109,16 +110,35 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 func (s *Server) survey(ctx context.Context) *assessment {
 	n := s.node.Load()
 	reports := s.gather(ctx, n.Meta().Nodes())
-	a := assess(n.Meta(), reports)
+	a := s.assess(reports)
 	// Nodes answer at different moments, so during a handover neither may be seen to lead.
 	// A vote that is on its way looks like a cut.
 	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
 	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && wait.For(ctx, lookAgainAfter); look++ {
 		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
 		reports = combine(reports, s.gather(ctx, answered))
-		a = assess(n.Meta(), reports)
+		a = s.assess(reports)
 	}
 	return a
+}
+
+// assess judges reports by this node's metadata as it is now, and keeps only what may be shown.
+func (s *Server) assess(reports map[quorum.NodeID]*report) *assessment {
+	state, confirmed := s.metadata()
+	a := assess(state, reports)
+	if !confirmed {
+		a.withholdViews()
+	}
+	return a
+}
+
+// reassess returns a itself, unless this node's metadata has changed since a was made.
+func (s *Server) reassess(a *assessment) *assessment {
+	state, confirmed := s.metadata()
+	if state == a.state && confirmed == a.Confirmed {
+		return a
+	}
+	return s.assess(a.reports)
 }
 
 // combine returns the later reports, in which an ensemble counts as led if it was in either round.

@@ -45,7 +45,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if n != nil {
 		m.protocol(n)
 		m.peers(n)
-		m.metadata(n)
+		m.metadata(c.metadata())
 		m.clients(c.front.Stats())
 	}
 }
@@ -88,8 +88,11 @@ func (m sink) peers(n *node.Node) {
 	m.gauge("disk_stalled", "Whether a sync is overdue.", truth(s.DiskStalled))
 }
 
-func (m sink) metadata(n *node.Node) {
-	state := n.Meta()
+func (m sink) metadata(state *meta.State, confirmed bool) {
+	m.gauge("metadata_confirmed", "Whether the root has confirmed the metadata since this start.", truth(confirmed))
+	if !confirmed {
+		return
+	}
 	var joint, down float64
 	var nodes [meta.Removed]float64
 	for e := range state.Ensembles() {
@@ -102,7 +105,6 @@ func (m sink) metadata(n *node.Node) {
 		}
 	}
 	m.gauge("metadata_revision", "The root commit up to which this node has every change.", float64(state.Revision))
-	m.gauge("metadata_confirmed", "Whether the root has confirmed the metadata since this start.", truth(n.Confirmed()))
 	m.gauge("cluster_joint_views", "Ensembles in a joint view, by this node's metadata.", joint)
 	m.gauge("cluster_nodes_down", "Nodes recorded as down, by this node's metadata.", down)
 	for i, count := range nodes {

@@ -88,7 +88,8 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 	}
 	for _, detail := range a.Details {
 		e := a.state.Ensemble(detail.ID)
-		if e.View.Joint() && !e.View.Founding() && len(o.Moves) < listedMoves {
+		moving := e.View.Joint() && !e.View.Founding()
+		if a.Confirmed && moving && len(o.Moves) < listedMoves {
 			o.Moves = append(o.Moves, Move{e.ID, names(a.state, e.View.Old.Without(e.View.New...)), names(a.state, e.View.New.Without(e.View.Old...))})
 		}
 		if e.ID != quorum.Root && detail.Serving {

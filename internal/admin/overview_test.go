@@ -63,6 +63,8 @@ func TestTheOverviewHasOneOutageForEachReason(t *testing.T) {
 	}
 }
 
+func unchanged(a *assessment) *assessment { return a }
+
 func TestBrowsersShareOneGathering(t *testing.T) {
 	var (
 		g          gallery
@@ -72,7 +74,7 @@ func TestBrowsersShareOneGathering(t *testing.T) {
 	began := time.Now()
 	for range 100 {
 		browsers.Go(func() {
-			g.current("n0", func() *assessment { gatherings++; return assess(fleet(5, 3, 1, 0)) })
+			g.current("n0", func() *assessment { gatherings++; return assess(fleet(5, 3, 1, 0)) }, unchanged)
 		})
 	}
 	if browsers.Wait(); gatherings > 1+int(time.Since(began)/minRefresh) {
@@ -84,7 +86,7 @@ func BenchmarkLargestOverview(b *testing.B) {
 	state, reports := fleet(1000, slot.Count, 1, 0)
 	var p *picture
 	for b.Loop() {
-		p = new(gallery).current("n0", func() *assessment { return assess(state, reports) })
+		p = new(gallery).current("n0", func() *assessment { return assess(state, reports) }, unchanged)
 	}
 	b.ReportMetric(float64(len(p.plain)), "bytes")
 	b.ReportMetric(float64(len(p.compressed)), "compressed-bytes")

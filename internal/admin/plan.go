@@ -34,7 +34,10 @@ type Load struct {
 }
 
 func (s *Server) plan(*http.Request) (*Plan, error) {
-	state := s.node.Load().Meta()
+	state, confirmed := s.metadata()
+	if !confirmed {
+		return nil, errUnconfirmed
+	}
 	return planOf(state, root.Plan(state)), nil
 }
 

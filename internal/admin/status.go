@@ -15,8 +15,12 @@ const recentElections = 32
 
 // Status is the state of a whole cluster, as its nodes report it.
 type Status struct {
-	Cluster   string        `json:"cluster"`
-	Revision  meta.Revision `json:"revision"`
+	Cluster string `json:"cluster"`
+	// Confirmed says that the root has confirmed the answering node's metadata since that node
+	// started. Until then Revision and the ensembles' views are left out, and the nodes' states,
+	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
+	Confirmed bool          `json:"confirmed"`
+	Revision  meta.Revision `json:"revision,omitzero"`
 	Peers     int           `json:"peers"`
 	Lease     string        `json:"lease"`
 	HealAfter string        `json:"heal_after"`
@@ -65,8 +69,8 @@ type NodeStatus struct {
 	// Keys and Bytes are those of the ensembles that it leads.
 	Keys  int `json:"keys"`
 	Bytes int `json:"bytes"`
-	// Revision is how far gossip has brought its metadata.
-	Revision meta.Revision `json:"revision"`
+	// Revision is how far gossip has brought its metadata. It is left out until that is confirmed.
+	Revision meta.Revision `json:"revision,omitzero"`
 	Warnings []string      `json:"warnings,omitempty"`
 }
 
@@ -118,7 +122,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	a := &assessment{
 		Status: &Status{
 			Cluster: c.ID.String(), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
-			Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
+			Confirmed: true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
 		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{},
@@ -142,6 +146,24 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	slices.SortFunc(a.Elections, func(e, f Election) int { return f.At.Compare(e.At) })
 	a.Elections = a.Elections[:min(len(a.Elections), recentElections)]
 	return a
+}
+
+// withholdViews leaves out all that would show a view of metadata that is not confirmed. What
+// remains is mostly first-hand, and is enough to tell why the root cannot confirm it.
+func (a *assessment) withholdViews() {
+	a.Confirmed = false
+	a.Healthy = false
+	a.Revision = 0
+	for i := range a.Details {
+		detail := &a.Details[i]
+		firstHand := View{ID: detail.ID, Slots: detail.Slots}
+		if detail.Serving {
+			firstHand.Leader = detail.Leader
+			firstHand.Epoch = detail.Epoch
+		}
+		detail.View = firstHand
+		detail.Behind = nil
+	}
 }
 
 func (a *assessment) index(r *report) {
@@ -177,7 +199,11 @@ func (a *assessment) addNode(n *meta.Node) {
 	if r == nil {
 		return
 	}
-	status.Up, status.Version, status.Revision = true, r.Version, r.Revision
+	status.Up = true
+	status.Version = r.Version
+	if r.Confirmed {
+		status.Revision = r.Revision
+	}
 	warn := func(when bool, what string) {
 		if when {
 			status.Warnings = append(status.Warnings, what)

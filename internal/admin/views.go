@@ -18,21 +18,30 @@ type Views struct {
 type View struct {
 	ID quorum.EnsembleID `json:"id"`
 	// Slots is the first and the last. The root has none.
-	Slots   []int          `json:"slots,omitempty"`
-	Version quorum.Version `json:"version"`
+	Slots []int `json:"slots,omitempty"`
+	// Version and Lists are left out of a Status that is not confirmed.
+	Version quorum.Version `json:"version,omitzero"`
 	// Lists has the old list and then, in a joint view, the new. The old is empty at founding.
-	Lists  [][]string `json:"lists"`
+	Lists  [][]string `json:"lists,omitempty"`
 	Leader string     `json:"leader"`
 	Epoch  uint64     `json:"epoch"`
 }
 
-func (s *Server) views(*http.Request) (Views, error) {
+// metadata returns the node's metadata, and whether its views may be shown. Until the root has
+// confirmed them they may come from an old disk, and so be older than views that this node
+// showed before it restarted. Whatever shows a view or a revision must get it from here.
+func (s *Server) metadata() (state *meta.State, confirmed bool) {
 	n := s.node.Load()
-	// In this order: metadata read before the confirmation could be from an old disk.
-	if !n.Confirmed() {
+	// In this order: metadata read before the confirmation could still be the old disk's.
+	confirmed = n.Confirmed()
+	return n.Meta(), confirmed
+}
+
+func (s *Server) views(*http.Request) (Views, error) {
+	state, confirmed := s.metadata()
+	if !confirmed {
 		return Views{}, errUnconfirmed
 	}
-	state := n.Meta()
 	views := Views{Revision: state.Revision}
 	for e := range state.Ensembles() {
 		views.Ensembles = append(views.Ensembles, viewOf(state, e))

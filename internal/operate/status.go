@@ -91,7 +91,13 @@ func (o Operator) printSummary(s *admin.Status) {
 	if idle > 0 && e.Moving+e.Queued == 0 && e.Total*s.Peers >= len(s.Nodes) && s.Available {
 		o.say("             %d without peers; to use them: tutti rebalance", idle)
 	}
-	o.say("  root       led by %s, revision %d", cmp.Or(s.RootLeader, "nobody"), s.Revision)
+	if s.Confirmed {
+		o.say("  root       led by %s, revision %d", cmp.Or(s.RootLeader, "nobody"), s.Revision)
+	} else {
+		o.say("  root       led by %s", cmp.Or(s.RootLeader, "nobody"))
+		o.say("  views      not shown: the node that answered has restarted, and the root has not confirmed that its")
+		o.say("             disk is current. Its idea of which nodes hold which peers may be out of date.")
+	}
 	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
 }
@@ -122,7 +128,11 @@ func (o Operator) printEnsembles(s *admin.Status) {
 		for _, list := range e.Lists {
 			lists = append(lists, strings.Join(list, ","))
 		}
-		rows = append(rows, row(ensembleName(e.ID), slots(e.View), e.Version, strings.Join(lists, " -> "),
+		version, peers := fmt.Sprint(e.Version), strings.Join(lists, " -> ")
+		if !s.Confirmed {
+			version, peers = "?", "?"
+		}
+		rows = append(rows, row(ensembleName(e.ID), slots(e.View), version, peers,
 			cmp.Or(e.Leader, "-"), e.Epoch, e.Keys, strings.Join(e.Behind, ",")))
 	}
 	o.table(row("ENSEMBLE", "SLOTS", "VIEW", "PEERS", "LEADER", "EPOCH", "KEYS", "BEHIND"), rows)

@@ -60,6 +60,8 @@ func newFakeNode() *fakeNode {
 	return &fakeNode{routes: &meta.Routes{State: state, Leaders: slices.Repeat([]meta.Route{{Node: self, Epoch: 1}}, fakeEnsembles)}}
 }
 
+func (n *fakeNode) Confirmed() bool { return true }
+
 func (n *fakeNode) with(f func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

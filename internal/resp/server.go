@@ -28,6 +28,9 @@ type Backend interface {
 	Self() quorum.NodeID
 	Now() mono.Time
 	Meta() *meta.State
+	// Confirmed reports whether Meta, read afterwards, is known not to come from an old disk.
+	// Until then neither its views nor its revision may be shown.
+	Confirmed() bool
 	// Routes returns the same pointer until something changes.
 	Routes() *meta.Routes
 	// Prefetch is told what the next few requests will use.

@@ -176,7 +176,16 @@ func (t *topology) info() string {
 	}
 	return fields("cluster_state", state, "cluster_slots_assigned", assigned, "cluster_slots_ok", assigned,
 		"cluster_slots_pfail", 0, "cluster_slots_fail", 0, "cluster_known_nodes", len(t.masters),
-		"cluster_size", t.leading(), "cluster_current_epoch", t.routes.State.Revision)
+		"cluster_size", t.leading())
+}
+
+// clusterInfo gives the revision of the metadata as the epoch, once that may be shown.
+func (s *Server) clusterInfo() string {
+	info := s.currentTopology().info()
+	if s.Backend.Confirmed() {
+		info += fields("cluster_current_epoch", s.Backend.Meta().Revision)
+	}
+	return info
 }
 
 func (t *topology) encodeRouteMap() (etag string, reply []byte) {
@@ -201,7 +210,7 @@ func (c *conn) cluster(args command.Args) *wire.Error {
 	case (sub == "myid" || sub == "myshardid") && n == 0:
 		c.out.Text(redisID(c.server.Backend.Self()))
 	case sub == "info" && n == 0:
-		c.out.Text(c.server.currentTopology().info())
+		c.out.Text(c.server.clusterInfo())
 	case sub == "nodes" && n == 0:
 		c.out.Encoded(c.server.currentTopology().nodes())
 	case (sub == "slots" || sub == "shards") && n == 0:
@@ -241,6 +250,10 @@ func (c *conn) peers(args command.Args) *wire.Error {
 	at, ok := wire.ParseInt(args[1])
 	if !ok || at < 0 || at >= slot.Count {
 		return wire.Errorf(wire.Err, "Invalid or out of range slot")
+	}
+	if !c.server.Backend.Confirmed() {
+		c.out.Array(0)
+		return nil
 	}
 	state := c.server.Backend.Meta()
 	if state.Cluster == nil {

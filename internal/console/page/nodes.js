@@ -7,8 +7,8 @@ const mostCards = 30;
 // Each node has its index, its requests a second, and its lag: the root's commits that gossip
 // has brought to some other node and not to it.
 export function describeNodes(o) {
-  const newest = o.nodes.reduce((most, n) => Math.max(most, n.revision), 0);
-  const nodes = o.nodes.map((n, index) => ({...n, index, load: 0, lag: n.up ? newest - n.revision : 0}));
+  const newest = o.nodes.reduce((most, n) => Math.max(most, n.revision ?? 0), 0);
+  const nodes = o.nodes.map((n, index) => ({...n, index, load: 0, lag: n.revision ? newest - n.revision : 0}));
   o.map.leaders.forEach((leader, id) => { if (leader >= 0) nodes[leader].load += o.map.load[id]; });
   return nodes;
 }
@@ -52,6 +52,6 @@ export function drawNodes(o, nodes) {
       h('p', zone && h('b', `${zone} `), h('span.dim', facts, dense && ` · gossip lag ${short(lag)}`)),
       h('div.tiles', members.map(n => pointing((dense ? square : card)(n, mostLeads), {node: n.index}))));
   }));
-  const root = o.root_leader ? h('button.dim', `Root led by ${o.root_leader}, at revision ${whole(o.revision)}`) : h('button.bad.toned', 'The root has no leader');
+  const root = o.root_leader ? h('button.dim', `Root led by ${o.root_leader}`, o.confirmed && `, at revision ${whole(o.revision)}`) : h('button.bad.toned', 'The root has no leader');
   fill($('root'), pointing(root, {ensemble: -1}));
 }

@@ -46,7 +46,7 @@ export function drawInspector(e, o) {
   const up = new Set(o.nodes.filter(n => n.up).map(n => n.name));
   const tone = name => !up.has(name) ? 'bad' : e.behind?.includes(name) ? 'warn' : name === e.leader ? 'good' : 'calm';
   const peers = (label, names) => h('p', h('span.dim', `${label} `), names.map(name => h(`span.chip.${tone(name)}`, name)));
-  const [old, next] = e.lists, close = h('button.dim', '✕');
+  const [old, next] = e.lists ?? [[]], close = h('button.dim', '✕');
   close.id = close.ariaLabel = 'close';
   fill($('inspector'),
     h('div.pair', h('h2', e.id < 0 ? 'The root' : `Ensemble ${e.id}`), close),
@@ -54,5 +54,5 @@ export function drawInspector(e, o) {
     e.serving ? h('p', h('b.good.toned', `Led by ${e.leader}`), ` in epoch ${e.epoch}`) : h('p', h('b.bad.toned', 'Not serving')),
     e.outage && [h('p', sentence(e.outage.why)), h('p', advice(e.outage.remedy))],
     old.length && peers('Peers', old), next && peers('Becoming', next), !next && e.target && peers('Planned', e.target),
-    h('p.dim', e.slots && `Slots ${e.slots.join('–')} · `, `view ${e.version}`, e.serving && ` · ${count(e.keys, 'key')} · ${bytes(e.bytes)}`));
+    h('p.dim', e.slots && `Slots ${e.slots.join('–')} · `, e.version ? `view ${e.version}` : 'view not confirmed by the root', e.serving && ` · ${count(e.keys, 'key')} · ${bytes(e.bytes)}`));
 }

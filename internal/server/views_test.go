@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+)
+
+// showsView matches every form in which a node shows a view or a revision.
+var showsView = regexp.MustCompile(`"(version|revision)": ?\d|"(lists|target|from)"|revision \d|_current_epoch|n\d,n\d|\*[1-9]\r\n\$`)
+
+// outputs returns all that a node will say about its cluster, by the request that asks for it.
+func outputs(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) map[string]string {
+	ctx := devtest.Context(t)
+	said := map[string]string{}
+	for _, path := range []string{"/v1/views", "/v1/status?ensembles", "/v1/plan", "/v1/overview", "/v1/ensemble?id=0", "/metrics"} {
+		_, body, err := n.Get(ctx, path)
+		must(t, err)
+		said[path] = string(body)
+	}
+	dryRun, err := http.Post(n.URL+"/v1/command", "application/json", strings.NewReader(`{"verb": "rebalance", "dry_run": true}`))
+	must(t, err)
+	defer dryRun.Body.Close()
+	body, err := io.ReadAll(dryRun.Body)
+	must(t, err)
+	said["a dry run"] = string(body)
+
+	for _, command := range []string{"status", "status --details", "status --details --json"} {
+		out, err := c.Exec(ctx, append(strings.Fields(command), "--addr", n.Addr)...)
+		said[command] = fmt.Sprint(out, err)
+	}
+	for _, command := range []string{"CLUSTER INFO", "TUTTI.PEERS 0"} {
+		conn, err := net.Dial("tcp", n.Addr)
+		must(t, err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "%s\r\nECHO #\r\n", command)
+		said[command], err = bufio.NewReader(conn).ReadString('#')
+		must(t, err)
+	}
+	return said
+}
+
+func TestNothingShowsTheViewsOfAnOldDisk(t *testing.T) {
+	t.Parallel()
+	ctx := devtest.Context(t)
+	c := devtest.Start(t, devcluster.Config{Nodes: 6, Ensembles: 4})
+	must(t, c.WaitHealthy(ctx))
+	n := c.Node("n0")
+	old, err := n.Snapshot()
+	must(t, err)
+	_, err = c.Admin(ctx, "drain", "n5")
+	must(t, err)
+	must(t, c.WaitHealthy(ctx))
+	for request, said := range outputs(t, c, n) {
+		if !showsView.MatchString(said) {
+			t.Errorf("%s shows no view even when it may, so this test is blind to it:\n%s", request, said)
+		}
+	}
+
+	devcluster.Kill(c.Nodes()...)
+	must(t, n.Restore(old))
+	must(t, n.Start(ctx))
+	eventually(t, func() error {
+		_, err := statusAt(t, n.Addr)
+		return err
+	})
+	all := outputs(t, c, n)
+	for request, said := range all {
+		if found := showsView.FindString(said); found != "" {
+			t.Errorf("%s shows %q from an old disk", request, found)
+		}
+	}
+	if !strings.Contains(all["status"], "no majority of the peers is up") {
+		t.Errorf("status no longer explains the outage:\n%s", all["status"])
+	}
+}
+
+// The console shares one survey of the nodes for a second, but must not share its views.
+func TestTheConsoleIsNeverBehindTheViews(t *testing.T) {
+	t.Parallel()
+	ctx := devtest.Context(t)
+	c := devtest.Start(t, devcluster.Config{Nodes: 6, Ensembles: 4})
+	must(t, c.WaitHealthy(ctx))
+	n := c.Node("n0")
+	get := func(path string, into any) {
+		_, body, err := n.Get(ctx, path)
+		must(t, err)
+		must(t, json.Unmarshal(body, into))
+	}
+	drained := make(chan error, 1)
+	go func() {
+		_, err := c.Admin(ctx, "drain", "n5")
+		drained <- err
+	}()
+	for len(drained) == 0 {
+		var views admin.Views
+		get("/v1/views", &views)
+		var overview admin.Overview
+		get("/v1/overview", &overview)
+		if overview.Revision < views.Revision {
+			t.Fatalf("the console shows revision %d after %d", overview.Revision, views.Revision)
+		}
+		for _, view := range views.Ensembles {
+			var inspected admin.Inspection
+			get(fmt.Sprint("/v1/ensemble?id=", view.ID), &inspected)
+			if inspected.Version < view.Version {
+				t.Fatalf("the console shows view %d of ensemble %d after %d", inspected.Version, view.ID, view.Version)
+			}
+		}
+	}
+	must(t, <-drained)
+}

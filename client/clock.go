@@ -10,9 +10,10 @@ const (
 	clockRefresh = 100 * time.Millisecond
 )
 
-// nodeClock is a lower bound on a node's monotonic clock. It belongs to one connection, and so
-// to one boot. A reading was taken before it arrived, so the network can only weaken the bound.
+// nodeClock is a lower bound on a node's monotonic clock. A reading was taken before it arrived, so the network can only weaken the bound.
 type nodeClock struct {
+	// id names the clock. Each run of each node has its own, and refuses deadlines on any other.
+	id      string
 	reading int64
 	arrived instant
 }
@@ -25,9 +26,10 @@ func (k nodeClock) atLeast(t instant) int64 {
 }
 
 // observe keeps the better of two bounds: a reading that was held up on its way is the worse.
-func (k *nodeClock) observe(reading int64, now instant) {
-	if reading > k.atLeast(now) {
-		*k = nodeClock{reading, now}
+// The clock can change within a connection only if a proxy has moved to another node.
+func (k *nodeClock) observe(latest nodeClock) {
+	if latest.id != k.id || latest.reading > k.atLeast(latest.arrived) {
+		*k = latest
 	}
 }
 

@@ -144,7 +144,7 @@ func (cn *conn) open() (net.Conn, *replyReader, error) {
 	}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	replies := &replyReader{from: socket}
-	reading, err := greet(socket, replies, o)
+	clock, err := greet(socket, replies, o)
 	if !stop() {
 		err = errSilent
 	}
@@ -157,11 +157,12 @@ func (cn *conn) open() (net.Conn, *replyReader, error) {
 	defer cn.mu.Unlock()
 	now := cn.client.now()
 	cn.socket, cn.trouble, cn.heard, cn.stalled = raw, nil, now, 0
-	cn.clock, cn.probed, cn.probing = nodeClock{reading, now}, now, false
+	clock.arrived = now
+	cn.clock, cn.probed, cn.probing = clock, now, false
 	return socket, replies, nil
 }
 
-func greet(socket net.Conn, replies *replyReader, o *Options) (clock int64, err error) {
+func greet(socket net.Conn, replies *replyReader, o *Options) (nodeClock, error) {
 	var request []byte
 	owed := 1
 	if o.Password != "" && o.User != "" {
@@ -170,30 +171,33 @@ func greet(socket net.Conn, replies *replyReader, o *Options) (clock int64, err 
 		request, owed = appendCommand(nil, "AUTH", o.Password), 2
 	}
 	if _, err := socket.Write(appendCommand(request, "TUTTI.CLOCK")); err != nil {
-		return 0, err
+		return nodeClock{}, err
 	}
 	for {
 		got, err := replies.read()
 		for _, reply := range got {
 			if refusal, ok := replyError(reply); ok {
-				return 0, refusal
+				return nodeClock{}, refusal
 			}
 			if owed--; owed == 0 {
 				return parseClock(reply)
 			}
 		}
 		if err != nil {
-			return 0, err
+			return nodeClock{}, err
 		}
 	}
 }
 
-func parseClock(reply []byte) (int64, error) {
+// parseClock reads a reply to TUTTI.CLOCK. The caller must note when it arrived.
+func parseClock(reply []byte) (nodeClock, error) {
 	p := parser{rest: reply}
-	if reading := p.number(':'); !p.bad {
-		return reading, nil
+	p.array(2)
+	clock := nodeClock{id: string(p.bulk()), reading: p.number(':')}
+	if p.bad {
+		return nodeClock{}, errMalformed
 	}
-	return 0, errMalformed
+	return clock, nil
 }
 
 // serve writes until the socket fails, and returns why.
@@ -278,7 +282,8 @@ func (cn *conn) beginWrite(out []byte, call *Call, now instant) (_ []byte, ready
 	}
 	if ready {
 		call.sent, call.startBy = now, min(now+window+margin, call.deadline)
-		out = appendBulk(appendHeader(out, '*', call.argc+2), "TUTTI.BY")
+		out = appendBulk(appendHeader(out, '*', call.argc+3), "TUTTI.BY")
+		out = appendBulk(out, cn.clock.id)
 		out = appendBulkNumber(out, cn.clock.atLeast(call.startBy))
 	}
 	return out, ready
@@ -334,8 +339,9 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 	prefetchCalls(calls)
 	for i, call := range calls {
 		if call == clockProbe {
-			if reading, err := parseClock(replies[i]); err == nil {
-				cn.clock.observe(reading, now)
+			if clock, err := parseClock(replies[i]); err == nil {
+				clock.arrived = now
+				cn.clock.observe(clock)
 			}
 			cn.probed, cn.probing = now, false
 			cn.wake()

@@ -189,8 +189,11 @@ func (n *fakeNode) handle(args []string) string {
 	f := n.cluster
 	var startBy int64
 	if args[0] == "TUTTI.BY" {
-		startBy, _ = strconv.ParseInt(args[1], 10, 64)
-		args = args[2:]
+		if args[1] != n.addr {
+			return "-ERR the deadline is on another node's clock"
+		}
+		startBy, _ = strconv.ParseInt(args[2], 10, 64)
+		args = args[3:]
 	}
 	f.mu.Lock()
 	n.seen[args[0]]++
@@ -220,7 +223,7 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	}
 	switch {
 	case args[0] == "TUTTI.CLOCK":
-		return fmt.Sprint(":", n.clock())
+		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
 	case args[0] == "TUTTI.PEERS":
 		return addrs
 	case args[0] == "TUTTI.MAP":

@@ -155,7 +155,7 @@ func (p *Peer) sweep(allowed int) (work int) {
 	if len(ending)+len(ended) > 0 {
 		// Deleting some of a hold's keys must end the rest of them too.
 		ending = append(ending, basis.Advance())
-		l.undo.record(&p.Keys, basis.Next, ending, mono.Never)
+		l.undo.record(&p.Keys, basis.Next, ending, mono.Never, nil)
 		p.replicate(append(ended, ending...))
 		copy(l.lastSweeps[:], l.lastSweeps[1:])
 		l.lastSweeps[sweepsInFlight-1] = p.Mark.Seq

@@ -34,6 +34,10 @@ type leadership struct {
 	outbid  bool
 	handover
 
+	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
+	// this leader ran it or an earlier one.
+	lastArrival mono.Time
+
 	waiters  []waiter
 	answered kv.Seq // no waiter is at or below this
 	undo     undo
@@ -74,6 +78,7 @@ func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round),
 
 func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
+	l.lastArrival = p.env.Now
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq
 	}
@@ -143,9 +148,10 @@ func (p *Peer) seal(f *follower, part Part) {
 	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals, Part: part})
 }
 
-// write replicates a write that reads may pass until the given time.
-func (p *Peer) write(changes []kv.Entry, passable mono.Time) {
-	p.lead.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable)
+// write replicates a write that reads may pass until the given time, or until its sender, if it
+// has one, hangs up.
+func (p *Peer) write(changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+	p.lead.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable, sender)
 	p.replicate(changes)
 }
 

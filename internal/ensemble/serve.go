@@ -1,7 +1,9 @@
 package ensemble
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
@@ -51,6 +53,10 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
+	if !p.lead.undo.sendersWait(now, tx.Passed()) {
+		return false
+	}
+	p.lead.lastArrival = now
 	p.reads++
 	return true
 }
@@ -126,11 +132,12 @@ func (p *Peer) start(w waiter) bool {
 		if tx.Advances() {
 			l.promptUntil = env.Now.Add(promptFor)
 		}
-		p.write(changes, w.deadline())
+		p.write(changes, w.deadline(), w.Sender)
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
 		p.payDebt()
 	}
+	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
 	if w.seq <= l.committed {
 		p.finish(w, kv.Done, 0)
 	} else {
@@ -149,6 +156,10 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		// The clock is read afresh, with readers excluded. So a read that follows the
 		// client's timeout either waits for this write or comes after its refusal.
 		return kv.Late
+	case w.StartBy != 0 && w.Incarnation != env.Boot:
+		return kv.Late
+	case w.Sender != nil && !p.senderWaits(w.Sender):
+		return kv.HungUp
 	case sizeOf(changes) > kv.MaxWriteBytes:
 		return kv.TooLarge
 	case p.crowds(changes):
@@ -160,6 +171,19 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.Full
 	}
 	return kv.Done
+}
+
+// senderTrust is how long a sender that was seen connected is taken to be so, if nothing has
+// happened that would make a mistake visible.
+const senderTrust = time.Millisecond
+
+// senderWaits reports whether a write may start as far as its sender is concerned. If the sender
+// was connected after every request that has run had arrived, then none of those followed its
+// hang-up, and any that does will see this write. That is the usual case, since connections are
+// asked just before they submit. Otherwise the connection is asked again, with readers excluded.
+func (p *Peer) senderWaits(sender *kv.Sender) bool {
+	since := max(p.lead.lastArrival, p.env.Now.Add(-senderTrust))
+	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
 }
 
 func (p *Peer) grows(changes []kv.Entry) bool {

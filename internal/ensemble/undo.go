@@ -13,6 +13,7 @@ import (
 //
 // A read may pass a write only while the write's client cannot have been told of a timeout. From
 // then on it must wait, or it could show a timed-out write absent that a later read shows present.
+// A client that has hung up has timed out by its own clock, so the same holds for its writes.
 type undo struct {
 	replaced []kv.Entry // oldest first; a key that was absent has version zero
 	writes   []undoWrite
@@ -23,19 +24,20 @@ type undo struct {
 type undoWrite struct {
 	seq      kv.Seq
 	keys     int
-	passable mono.Time // until
+	passable mono.Time  // until
+	sender   *kv.Sender // or nil
 }
 
 // maxUndoKeys keeps the search short. Beyond it, reads wait.
 const maxUndoKeys = 64
 
 // record must come before the write is applied to keys.
-func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time) {
+func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
 	if len(u.replaced)+len(changes) > maxUndoKeys {
 		u.skipped = seq
 		return
 	}
-	u.writes = append(u.writes, undoWrite{seq, len(changes), passable})
+	u.writes = append(u.writes, undoWrite{seq, len(changes), passable, sender})
 	for _, change := range changes {
 		old, ok := keys.Get(change.Key)
 		if !ok {
@@ -60,4 +62,27 @@ func (u *undo) passable(now mono.Time, committed kv.Seq) []kv.Entry {
 		return nil
 	}
 	return u.replaced
+}
+
+// maxSendersAsked bounds the system calls that one read makes to pass writes. Beyond it, the read waits.
+const maxSendersAsked = 4
+
+// sendersWait reports whether the senders of the writes that a read has passed are all still
+// connected. The read must have begun by now, and passed is its kv.Txn.Passed.
+func (u *undo) sendersWait(now mono.Time, passed int) bool {
+	var previous *kv.Sender
+	asked := 0
+	for i := len(u.writes) - 1; passed > 0; i-- {
+		w := &u.writes[i]
+		passed -= w.keys
+		if w.sender == nil || w.sender == previous {
+			continue
+		}
+		if asked == maxSendersAsked || !w.sender.Connected(now) {
+			return false
+		}
+		previous = w.sender
+		asked++
+	}
+	return true
 }

@@ -28,6 +28,8 @@ const (
 	Overloaded
 	// Late means that the request's deadline passed, or that it sat out a pause of this node.
 	Late
+	// HungUp means that the write's sender closed its connection before the write started.
+	HungUp
 	// NoQuorum means that too few of the ensemble's peers can be reached.
 	NoQuorum
 	// Full means that the write would grow a store that has no room.
@@ -50,6 +52,13 @@ type Request struct {
 	Slot int
 	// StartBy, unless zero, is the time on this node's clock after which Op must not write.
 	StartBy mono.Time
+	// Incarnation is the run of a node whose clock StartBy is on. Every run's clock starts afresh,
+	// so for any other the deadline counts as passed.
+	Incarnation quorum.Boot
+	// Sender, unless nil, is the connection whose hang-up calls the write off.
+	Sender *Sender
+	// Arrived, unless zero, is a time by which the request had reached this node.
+	Arrived mono.Time
 	// Finish is called exactly once, perhaps before the submission returns, perhaps under
 	// locks. It must not block or submit. The leader is set for Moved.
 	Finish func(outcome Outcome, leader quorum.NodeID)

@@ -25,11 +25,15 @@ type Basis struct {
 	Inherited Seq
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
+
+	// passed counts the elements of Replaced from the oldest that has been read to the end.
+	passed int
 }
 
 func (b *Basis) get(key []byte) (Entry, bool) {
-	for _, old := range b.Replaced {
+	for i, old := range b.Replaced {
 		if bytes.Equal(old.Key, key) {
+			b.passed = max(b.passed, len(b.Replaced)-i)
 			return old, !old.Deletes()
 		}
 	}
@@ -205,6 +209,10 @@ func (tx *Txn) Depends() Seq { return tx.depends }
 
 // Advances reports whether the transaction's write advances the horizon.
 func (tx *Txn) Advances() bool { return tx.advances }
+
+// Passed returns how many of the last changes in Basis.Replaced the transaction must be ordered
+// before: the oldest that it looked behind, and all that follow it.
+func (tx *Txn) Passed() int { return tx.basis.passed }
 
 // Valid reports whether the run had everything that it asked for.
 func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }

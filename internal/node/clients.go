@@ -33,6 +33,9 @@ func (n *Node) Submit(requests []*kv.Request) {
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }
 
+// Incarnation tells this run of this node, and so the clock that Now reads, from every other.
+func (n *Node) Incarnation() quorum.Boot { return n.incarnation }
+
 // Ensembles returns how many ensembles share the slots.
 func (n *Node) Ensembles() int { return n.ensembles }
 

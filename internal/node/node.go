@@ -66,10 +66,11 @@ type Faults interface {
 
 // Node is one running node.
 type Node struct {
-	cfg       Config
-	ensembles int
-	clock     *clock
-	transport *transport.Transport
+	cfg         Config
+	ensembles   int
+	incarnation quorum.Boot
+	clock       *clock
+	transport   *transport.Transport
 
 	mu    sync.Mutex
 	core  *core.Core
@@ -98,13 +99,14 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, clock: newClock(), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
+	n.incarnation = quorum.Boot(rand.Uint64() | 1)
 	receive := n.receive
 	var gossipMode func() gossip.Mode
 	if cfg.Faults != nil {
 		n.clock.wallOffset, receive, gossipMode = cfg.Faults.WallOffset, n.receiveThroughFaults, cfg.Faults.GossipMode
 	}
 	n.core, err = core.New(core.Config{
-		Self: cfg.Self, Boot: quorum.Boot(rand.Uint64() | 1), Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
+		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, GossipMode: gossipMode,
 	}, image)
 	if err != nil {

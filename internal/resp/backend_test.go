@@ -22,11 +22,12 @@ import (
 )
 
 const (
-	self, other    quorum.NodeID = 1, 2
-	fakeEnsembles                = 4
-	fakeNow        mono.Time     = 1000
-	fakeTimeOfDay  kv.Wall       = 1_800_000_000_000_000
-	patienceOfTest               = 30 * time.Second
+	self, other     quorum.NodeID = 1, 2
+	fakeEnsembles                 = 4
+	fakeNow         mono.Time     = 1000
+	fakeIncarnation quorum.Boot   = 0xabcdef0123456789
+	fakeTimeOfDay   kv.Wall       = 1_800_000_000_000_000
+	patienceOfTest                = 30 * time.Second
 )
 
 // fakeNode is a node that commits by itself, when flushed, unless it is stalled.
@@ -85,9 +86,10 @@ func (n *fakeNode) pending() (count int) {
 	return count
 }
 
-func (n *fakeNode) Self() quorum.NodeID { return self }
-func (n *fakeNode) Now() mono.Time      { return fakeNow }
-func (n *fakeNode) Meta() *meta.State   { return n.Routes().State }
+func (n *fakeNode) Self() quorum.NodeID      { return self }
+func (n *fakeNode) Now() mono.Time           { return fakeNow }
+func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
+func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
 
 func (n *fakeNode) Routes() (r *meta.Routes) {
 	n.with(func() { r = n.routes })
@@ -141,8 +143,10 @@ func (n *fakeNode) run(r fakeRequest) kv.Outcome {
 		return n.outcome
 	case n.routes.Leaders[ensemble].Node != self:
 		return kv.Moved
-	case r.StartBy != 0 && r.StartBy < fakeNow:
+	case r.StartBy != 0 && (r.StartBy < fakeNow || r.Incarnation != fakeIncarnation):
 		return kv.Late
+	case r.Sender != nil && !r.Sender.Connected(fakeNow):
+		return kv.HungUp
 	}
 	var tx kv.Txn
 	for range 2 {

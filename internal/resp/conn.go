@@ -12,8 +12,10 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 const (
@@ -37,13 +39,14 @@ var (
 	errSilent   = wire.Errorf(wire.NoAuth, "Authentication took too long.")
 )
 
-// conn is one client. Apart from replies, counters and outstanding, it belongs to the goroutine in serve.
+// conn is one client. Apart from replies, counters, sender and outstanding, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
 	id       uint64
 	replies  replies
 	counters counters
+	sender   kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
 
@@ -65,8 +68,10 @@ type conn struct {
 	op      operation
 	tx      kv.Txn
 	startBy mono.Time
-	kind    Kind
-	queued  bool // it was submitted, and will be counted when it finishes
+	// incarnation is that of startBy's clock, or zero if it is not this one.
+	incarnation quorum.Boot
+	kind        Kind
+	queued      bool // it was submitted, and will be counted when it finishes
 
 	session
 }
@@ -76,7 +81,7 @@ type session struct {
 	role     auth.Role
 	name     string
 	resp3    bool
-	hasClock bool // it has read this boot's clock
+	hasClock bool // it has read the clock, and so understands GOODBYE
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
@@ -84,6 +89,7 @@ type session struct {
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
+	c.sender.HungUp = tcp.HangUpProbe(socket)
 	c.replies.init(c)
 	c.resetSession()
 	return c
@@ -161,7 +167,11 @@ func (c *conn) read() *wire.Error {
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
 	switch {
 	case err == nil || n > 0:
-	case !errors.Is(err, os.ErrDeadlineExceeded) || c.server.closing.Load():
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		// TLS can say that it has finished without closing the socket.
+		c.sender.Leave()
+		c.quitting = true
+	case c.server.closing.Load():
 		c.quitting = true
 	case c.role == auth.None:
 		return errSilent

@@ -68,7 +68,7 @@ func init() {
 	handlers["unwatch"].run = (*conn).unwatch
 
 	add("tutti.clock", 1, (*conn).clock, 0)
-	add("tutti.by", -3, (*conn).by, immediate)
+	add("tutti.by", -4, (*conn).by, immediate)
 	add("tutti.map", -1, (*conn).routeMap, 0)
 	add("tutti.peers", 2, (*conn).peers, 0)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
@@ -76,7 +76,6 @@ func init() {
 
 var (
 	errNoAuth  = wire.Errorf(wire.NoAuth, "Authentication required.")
-	errNoClock = wire.Errorf(wire.Err, "TUTTI.BY needs TUTTI.CLOCK first, on the same connection")
 	errCaching = wire.Errorf(wire.Err, "Tutti does not support client-side caching, since a cached read can be stale")
 )
 
@@ -139,23 +138,28 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 
 func (c *conn) clock(command.Args) *wire.Error {
 	c.hasClock = true
+	c.out.Array(2)
+	c.out.Text(c.server.clockID)
 	c.out.Int(int64(c.server.Backend.Now()))
 	return nil
 }
 
-// by runs a command that must not write after a deadline on this node's clock.
+// by serves TUTTI.BY clock deadline command, which runs a command that must not write after a
+// deadline on the named clock.
 func (c *conn) by(args command.Args) *wire.Error {
 	var err *wire.Error
-	switch deadline, ok := wire.ParseInt(args[1]); {
-	case !c.hasClock:
-		err = errNoClock
+	switch deadline, ok := wire.ParseInt(args[2]); {
 	case !ok || deadline <= 0:
 		err = command.ErrInteger
-	case c.startBy != 0 || c.inMulti() && !wire.Is(args[2], "exec"):
+	case c.startBy != 0 || c.inMulti() && !wire.Is(args[3], "exec"):
 		err = wire.Errorf(wire.Err, "TUTTI.BY cannot be nested or queued; in a transaction, put it before EXEC")
 	default:
 		c.startBy = mono.Time(deadline)
-		return c.dispatch(args[2:])
+		c.incarnation = 0
+		if string(args[1]) == c.server.clockID {
+			c.incarnation = c.server.Backend.Incarnation()
+		}
+		return c.dispatch(args[3:])
 	}
 	if c.inMulti() {
 		c.multi.failed = true

@@ -71,8 +71,8 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 // hint notes the first keys of a request, which has not been checked yet.
 func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
 	h := lookup(args[0])
-	if h != nil && h.Name == "tutti.by" && len(args) > 2 {
-		args, h = args[2:], lookup(args[2])
+	if h != nil && h.Name == "tutti.by" && len(args) > 3 {
+		args, h = args[3:], lookup(args[3])
 	}
 	if h == nil || !h.Accepts(len(args)) {
 		return

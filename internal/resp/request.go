@@ -79,6 +79,10 @@ func (c *conn) runCall(slot int) *wire.Error {
 // submit lines s up for the backend, and keeps its place among the replies.
 func (c *conn) submit(slot int, s *submitted) {
 	s.conn, s.Slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
+	s.Incarnation = c.incarnation
+	if s.op.writes && s.StartBy == 0 {
+		s.Sender = &c.sender
+	}
 	s.cost += submittedBytes
 	room := c.replies.enqueue(c.out, s)
 	c.outstandingNear(slot).Add(1)
@@ -94,10 +98,21 @@ func (c *conn) submit(slot int, s *submitted) {
 const submitBatch = 64
 
 func (c *conn) submitUnsent() {
-	if len(c.unsent) > 0 {
-		c.server.Backend.Submit(c.unsent)
-		c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
+	if len(c.unsent) == 0 {
+		return
 	}
+	backend := c.server.Backend
+	arrived, needsSender := backend.Now(), false
+	for _, req := range c.unsent {
+		req.Arrived = arrived
+		needsSender = needsSender || req.Sender != nil
+	}
+	if needsSender {
+		// The sender remembers the answer, which usually spares the backend from asking under its lock.
+		c.sender.Connected(backend.Now())
+	}
+	backend.Submit(c.unsent)
+	c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
 }
 
 // submitted is a request that the backend has been given.
@@ -180,6 +195,7 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
+	s.Sender = nil
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
 	spareSubmitted.Put(s)
 }
@@ -187,7 +203,8 @@ func (s *submitted) recycle() {
 var failures = [...]*wire.Error{
 	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader"),
 	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
-	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time"),
+	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time, or its deadline is on another clock"),
+	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),

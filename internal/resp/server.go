@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -26,7 +27,9 @@ import (
 // Backend is the node behind the server.
 type Backend interface {
 	Self() quorum.NodeID
+	// Now reads a clock that starts afresh in each Incarnation, which is one run of one node.
 	Now() mono.Time
+	Incarnation() quorum.Boot
 	Meta() *meta.State
 	// Confirmed reports whether Meta, read afterwards, is known not to come from an old disk.
 	// Until then neither its views nor its revision may be shown.
@@ -64,6 +67,7 @@ type Config struct {
 type Server struct {
 	Config
 	started  time.Time
+	clockID  string // the backend's incarnation, as clients see it
 	budget   budget
 	topology atomic.Pointer[topology]
 	closing  atomic.Bool
@@ -85,6 +89,7 @@ func NewServer(c Config) *Server {
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{})}
+	s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	s.budget.limit = c.BufferBytes
 	return s
 }

@@ -60,14 +60,14 @@ func TestRoles(t *testing.T) {
 	f.dial().script(`
 		GET a => NOAUTH ...
 		CLUSTER SLOTS => NOAUTH ...
-		TUTTI.BY 1 GET a => NOAUTH ...
+		TUTTI.BY abcdef0123456789 1 GET a => NOAUTH ...
 		HELLO 3 => NOAUTH ...
 		AUTH w => WRONGPASS ...
 		AUTH r => OK
 		GET a => nil
 		SET a 1 => NOPERM ...
-		TUTTI.CLOCK => 1000
-		TUTTI.BY 2000 SET a 1 => NOPERM ...
+		TUTTI.CLOCK => [abcdef0123456789 1000]
+		TUTTI.BY abcdef0123456789 2000 SET a 1 => NOPERM ...
 		MULTI => OK
 		DEL a => NOPERM ...
 		EXEC => EXECABORT ...
@@ -91,7 +91,7 @@ func TestOutcomes(t *testing.T) {
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
-		kv.Unknown: "TIMEOUT ...",
+		kv.HungUp: "ERR ...", kv.Unknown: "TIMEOUT ...",
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET a 1 => " + want + "\nWATCH a => " + want + "\nDBSIZE => TRYAGAIN ...")
@@ -100,19 +100,20 @@ func TestOutcomes(t *testing.T) {
 
 func TestDeadlines(t *testing.T) {
 	start(t, Config{}).dial().script(`
-		TUTTI.BY 2000 SET a 1 => ERR TUTTI.BY needs TUTTI.CLOCK...
-		TUTTI.CLOCK => 1000
-		TUTTI.BY 0 SET a 1 => ERR ...
-		TUTTI.BY 999 SET a 1 => TRYAGAIN ...
-		TUTTI.BY 999 TUTTI.BY 2000 SET a 1 => ERR ...
+		TUTTI.CLOCK => [abcdef0123456789 1000]
+		TUTTI.BY 1bcdef0123456789 2000 SET a 1 => TRYAGAIN ...
+		TUTTI.BY 2000 SET a 1 => ERR ...
+		TUTTI.BY abcdef0123456789 0 SET a 1 => ERR ...
+		TUTTI.BY abcdef0123456789 999 SET a 1 => TRYAGAIN ...
+		TUTTI.BY abcdef0123456789 999 TUTTI.BY abcdef0123456789 2000 SET a 1 => ERR ...
 		MULTI => OK
 		SET a 1 => QUEUED
-		TUTTI.BY 999 EXEC => TRYAGAIN ...
+		TUTTI.BY abcdef0123456789 999 EXEC => TRYAGAIN ...
 		MULTI => OK
-		TUTTI.BY 999 SET a 1 => ERR ...
+		TUTTI.BY abcdef0123456789 999 SET a 1 => ERR ...
 		EXEC => EXECABORT ...
 		GET a => nil
-		TUTTI.BY 2000 SET a 1 => OK
+		TUTTI.BY abcdef0123456789 2000 SET a 1 => OK
 		SET a 2 => OK`)
 }
 
@@ -267,7 +268,7 @@ func TestWhichRequestsMayPassWritesUnderWay(t *testing.T) {
 	expect("a read", true)
 	c.script("SET a 2 NX => nil")
 	expect("a write that may be a resend", false)
-	c.script(fmt.Sprintf("TUTTI.CLOCK => %d\nTUTTI.BY %[1]d SET a 2 NX => nil", fakeNow))
+	c.script(fmt.Sprintf("TUTTI.CLOCK => [abcdef0123456789 %d]\nTUTTI.BY abcdef0123456789 %[1]d SET a 2 NX => nil", fakeNow))
 	expect("a write with a deadline", true)
 
 	f.node.stall(true)
@@ -338,7 +339,7 @@ func TestShutdownSaysGoodbyeToTheGoClient(t *testing.T) {
 	go f.Shutdown(context.Background())
 	f.await("the shutdown has begun", f.closing.Load)
 	f.node.stall(false)
-	c.expect("1000", "OK", "GOODBYE...", "closed")
+	c.expect("[abcdef0123456789 1000]", "OK", "GOODBYE...", "closed")
 }
 
 // discard is a socket whose client is infinitely quick.
@@ -354,9 +355,8 @@ func batchRunner(t testing.TB, rounds int) func() {
 	batch := slices.Repeat(slices.Concat(
 		encode("GET", "{row}:1"), encode("MGET", "{row}:1", "{row}:2"), encode("CAS.GET", "{row}:1"),
 		encode("SET", "{row}:1", "hold:bob", "NX", "GET", "PX", "1000"),
-		encode("TUTTI.BY", "5000", "CAS.SET", "{row}:1", "0", "hold:bob", "PX", "1000")), rounds)
+		encode("TUTTI.BY", "abcdef0123456789", "5000", "CAS.SET", "{row}:1", "0", "hold:bob", "PX", "1000")), rounds)
 	served := newConn(f.Server, discard{c.Conn}, 0)
-	served.hasClock = true
 	return func() {
 		served.input = append(served.input, batch...)
 		served.runBatch()
@@ -384,7 +384,7 @@ func FuzzServer(f *testing.F) {
 		f.Add([]byte(name + "\n" + name + " 1\n" + name + " 1 2\n" + name + " 1 2 3\n"))
 	}
 	f.Add([]byte("WATCH a\nMULTI\nSET a 1 EX 5\nPING\nEXEC\nSCAN 0 MATCH [a-z]* COUNT 5\nHELLO 3\nCLUSTER SHARDS\nINFO\nCOMMAND\n"))
-	f.Add(append(encode("TUTTI.CLOCK"), encode("TUTTI.BY", "5000", "MSETEX", "1", "a", "b", "NX")...))
+	f.Add(append(encode("TUTTI.CLOCK"), encode("TUTTI.BY", "abcdef0123456789", "5000", "MSETEX", "1", "a", "b", "NX")...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := NewServer(Config{Backend: newFakeNode()})
 		ours, theirs := net.Pipe()

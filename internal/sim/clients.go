@@ -39,6 +39,12 @@ type request struct {
 	ttl      time.Duration
 	// mayPass is set if it comes from a connection with no write outstanding.
 	mayPass bool
+	// hangsUp is set if it comes from a stock client, which sends no deadline and times out by
+	// hanging up. It then waits lockWait between its socket's being asked and its submission.
+	hangsUp  bool
+	lockWait time.Duration
+	// submission is what the node is handed.
+	submission *kv.Request
 
 	// What the last run saw and did. seen and left have one entry for each key: the versions
 	// before and after, zero for absent.
@@ -155,6 +161,9 @@ func (w *world) shop() {
 		if w.chance(0.4) {
 			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))
 		}
+		if timeout != 0 && r.id%3 == 0 {
+			r.hangsUp, r.lockWait = true, w.upTo(2*timeout)
+		}
 		delay := w.upTo(w.latency)
 		if w.chance(w.straggling) {
 			delay = w.upTo(w.lease)
@@ -165,6 +174,7 @@ func (w *world) shop() {
 
 // send starts a request on its way. With a timeout, it is what the Go client would send: the
 // client stops waiting when the node's clock has passed the deadline, and takes that as final.
+// A client that hangs up takes that as final instead, from when the hang-up reaches the node.
 func (w *world) send(r *request, delay, timeout time.Duration) {
 	n, l := r.node, w.ledger(r.ensemble)
 	l.requests, w.pending = append(l.requests, r), append(w.pending, r)
@@ -175,8 +185,12 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		}
 		w.finish(r, outcome)
 	}}
-	if timeout != 0 {
-		req.StartBy = n.clock.Now().Add(timeout)
+	r.submission = req
+	if r.hangsUp {
+		req.Sender = &kv.Sender{HungUp: func() bool { return r.ended != 0 }}
+		w.after(timeout, func() { w.finish(r, kv.Unknown) })
+	} else if timeout != 0 {
+		req.StartBy, req.Incarnation = n.clock.Now().Add(timeout), n.bootID
 		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
 	}
 	n.later(delay, func() {
@@ -184,6 +198,10 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
 			w.finish(r, kv.Done)
+		} else if r.hangsUp {
+			req.Arrived = n.clock.Now()
+			req.Sender.Connected(n.clock.Now())
+			n.later(r.lockWait, func() { n.core.Submit(r.ensemble, req) })
 		} else {
 			n.core.Submit(r.ensemble, req)
 		}
@@ -192,7 +210,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
 	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large", kv.Crowded: "crowded",
-	kv.Unknown: "unknown"}
+	kv.HungUp: "hung up", kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {

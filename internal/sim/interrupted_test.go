@@ -28,7 +28,7 @@ func TestAWriteHeldUpPastItsDeadlineDoesNotFollowARead(t *testing.T) {
 		leader := s.leader(0)
 		const timeout = 10 * time.Millisecond
 		outcome := kv.Unknown
-		write := &kv.Request{Op: &seatOp{take: true}, StartBy: leader.clock.Now().Add(timeout),
+		write := &kv.Request{Op: &seatOp{take: true}, StartBy: leader.clock.Now().Add(timeout), Incarnation: leader.bootID,
 			Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome = o }}
 
 		// The node has noted the time, but not yet locked the ensemble, when the client gives up and looks.

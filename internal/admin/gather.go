@@ -34,8 +34,10 @@ type report struct {
 	Version                                             string
 	Revision                                            meta.Revision
 	Confirmed, Leaving, ClockTrusted, DiskStalled, Full bool
-	Lost                                                quorum.List
-	Restoring                                           bool `json:",omitzero"`
+	// Aside says why the node is set aside, if it is.
+	Aside     string
+	Lost      quorum.List
+	Restoring bool `json:",omitzero"`
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
 	// followers. Those are the great majority, and are left out.
 	Leads     []lead
@@ -74,6 +76,7 @@ func (s *Server) report() *report {
 		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0,
+		Aside:     status.Aside,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}

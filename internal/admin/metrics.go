@@ -54,6 +54,7 @@ func (m sink) protocol(n *node.Node) {
 	s, t := n.Stats(), n.Traffic()
 	m.counter("elections_total", "Elections that this node has won, not counting handovers.", s.Elections)
 	m.counter("handovers_total", "Leaderships that have been handed over to this node.", s.Handovers)
+	m.counter("set_aside_total", "Times that this node has been set aside.", s.SetAside)
 	m.counter("gossip_sent_bytes_total", "Bytes of gossip sent.", s.GossipSentBytes)
 	m.counter("lease_sent_bytes_total", "Bytes of heartbeats sent.", s.LeaseSentBytes)
 	m.counter("data_sent_bytes_total", "Bytes of ensembles' messages sent.", s.DataSentBytes)
@@ -85,6 +86,7 @@ func (m sink) peers(n *node.Node) {
 	m.gauge("neighbours_silent", "Neighbours that this node cannot hear.", float64(len(s.Silent)))
 	m.gauge("clock_trusted", "Whether the wall clock agrees with the neighbours'.", truth(s.ClockTrusted))
 	m.gauge("full", "Whether growth is refused, for want of memory or of disk space.", truth(s.Full))
+	m.gauge("set_aside", "Whether the node is kept from leading because it could not commit where a neighbour could.", truth(s.Aside != ""))
 	m.gauge("disk_stalled", "Whether a sync is overdue.", truth(s.DiskStalled))
 }
 

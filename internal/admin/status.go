@@ -212,6 +212,8 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(r.Leaving, "stopping")
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
+	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
+	a.Healthy = a.Healthy && r.Aside == ""
 	warn(!r.ClockTrusted, "clock not trusted: its neighbours disagree, or too few answer")
 	warn(!r.Confirmed, "metadata not confirmed by the root")
 	warn(n.Down, "recorded as down")

@@ -66,6 +66,8 @@ type hosted struct {
 	due       mono.Time // mono.Never unless in Core.active
 	bytes     int64     // as counted in Core.keyBytes
 	markDirty bool
+	// listedStuck is set while it is in Core.stuck.
+	listedStuck bool
 	reporting
 }
 
@@ -90,6 +92,7 @@ type Core struct {
 
 	outbox
 	health
+	aside
 	reporter
 	term *term
 
@@ -117,6 +120,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Leases:    lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
+		Probes:    ensemble.Throttle{PerSecond: probeBytesPerSecond},
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
@@ -152,6 +156,7 @@ func (c *Core) Tick() {
 		c.regroup = false
 		env.Leases.Want(env.Now, c.neighbours())
 	}
+	c.tickAside()
 	changed := c.checkHealth()
 	env.Leases.Tick(env.Now, c.cfg.Clock.Wall(), env.Health, c.sendBeat)
 	if env.Leases.Changed() || changed {

@@ -49,6 +49,9 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	case ensemble.Elected, ensemble.Inherited:
 		c.countElection(c.peer(id), event == ensemble.Inherited)
 		c.reportSoon(c.peer(id))
+		c.onElected()
+	case ensemble.Stuck:
+		c.noteStuck(c.peer(id))
 	case ensemble.Installed:
 		c.reportSoon(c.peer(id))
 	}

@@ -48,9 +48,11 @@ func (c *Core) checkHealth() bool {
 		Stalled: c.cutAt != 0 && env.Now >= max(c.cutAt.Add(2*period), env.WokeUntil),
 		Full:    c.diskFull || c.cfg.MemoryLimit > 0 && c.keyBytes >= c.cfg.MemoryLimit,
 	}
+	health.Aside = c.cause != nil
 	self := c.Meta().Node(c.cfg.Self)
 	health.Fit = trusted && !health.Stalled && !health.Full && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
+	health.Fit = health.Fit && !health.Aside
 	if health.Stalled && !env.Health.Stalled {
 		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(c.cutAt))
 	}

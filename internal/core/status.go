@@ -13,6 +13,8 @@ import (
 // Status is what a node can tell an operator.
 type Status struct {
 	Leaving, ClockTrusted, DiskStalled, Full bool
+	// Aside says why the node is set aside, and is empty if it is not.
+	Aside string
 	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
 	Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
@@ -36,6 +38,8 @@ type Stats struct {
 	Elections, Handovers                           uint64
 	GossipSentBytes, LeaseSentBytes, DataSentBytes uint64
 	RepairBytes, Syncs                             uint64
+	// SetAside counts the times that the node has been set aside.
+	SetAside uint64
 
 	// Waiting is the number of clients' requests that the node holds.
 	Waiting int
@@ -54,6 +58,7 @@ func (c *Core) Status() Status {
 	env := &c.env
 	s := Status{Leaving: c.leaving, ClockTrusted: env.Wall != 0, DiskStalled: env.Health.Stalled, Full: env.Health.Full,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
+	s.Aside = c.asideReason()
 	_, s.Silent = env.Leases.Neighbours(env.Now)
 	c.begin()
 	for _, h := range c.hosted {

@@ -18,8 +18,11 @@ const (
 	tagBeat byte = iota + 1
 	tagEnsemble
 	tagGossip
-	tagReport  // a meta.Report, and the sender's boot if it wants its metadata confirmed
-	tagConfirm // that boot, and the revision that it must reach
+	tagReport    // a meta.Report, and the sender's boot if it wants its metadata confirmed
+	tagConfirm   // that boot, and the revision that it must reach
+	tagStalls    // the size of a probe, and some of the sender's stuck leaders
+	tagObjection // one of the receiver's stalls, in which the sender would do better
+	tagCheckRoot // asks the root's leader to check its links
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -61,6 +64,14 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 			if boot, revision := quorum.Boot(r.Fixed()), meta.Revision(r.Uint()); r.Err() == nil {
 				c.onConfirm(from, boot, revision)
 			}
+		case tagStalls:
+			c.onStalls(from, &r)
+		case tagObjection:
+			if stall := readStall(&r); r.Err() == nil {
+				c.onObjection(from, stall)
+			}
+		case tagCheckRoot:
+			c.onCheckRoot()
 		default:
 			r.Require(false)
 		}
@@ -130,7 +141,7 @@ func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
 func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
 func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
-	c.buf = b.Append(c.start(tagBeat))
+	c.buf = append(b.Append(c.start(tagBeat)), c.stalls...)
 	c.transmit(to, LeaseTraffic, c.buf)
 }
 

@@ -24,10 +24,12 @@ type campaign struct {
 	inherited bool
 	ballots   map[quorum.NodeID]ballot
 
-	source     quorum.NodeID // the promiser with the highest mark, once fetching
-	progressAt mono.Time
-	askAt      mono.Time
-	asked      int // times in this phase
+	source quorum.NodeID // the promiser with the highest mark, once fetching
+	// silentSource is an earlier source that sent nothing, or zero.
+	silentSource quorum.NodeID
+	progressAt   mono.Time
+	askAt        mono.Time
+	asked        int // times in this phase
 }
 
 // ballot is one peer's answer to the poll or, later, its promise.
@@ -48,6 +50,15 @@ func (p *Peer) tickCampaign() mono.Time {
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
 		return env.Now
+	}
+	if env.Health.Aside && env.Now < p.rumourUntil {
+		// There is a leader after all. Polling on would put this peer first when that one fails.
+		p.concede()
+		return env.Now
+	}
+	if p.sourceIsSilent() {
+		c.silentSource = c.source
+		p.prepare()
 	}
 	if env.Now >= c.askAt {
 		p.ask()
@@ -77,6 +88,7 @@ func (p *Peer) ask() {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
 			p.send(id, &Message{Kind: Poll, Released: p.released})
+		case c.phase == preparing && p.shuns(id):
 		case c.phase == preparing && !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
 		case c.phase == confirming && answered && !b.confirmed, c.phase == fetching && answered:

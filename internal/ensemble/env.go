@@ -43,6 +43,8 @@ const (
 	Inherited
 	// Installed means that the root may finish the joint view.
 	Installed
+	// Stuck means that Peer.Stuck has become true.
+	Stuck
 )
 
 // Env is what all the peers of one node share. The node keeps it current.
@@ -72,6 +74,8 @@ type Env struct {
 	Waiting, WaitingBytes int
 	// Repairs paces the bytes that peers pull, and Handovers the leaderships given away.
 	Repairs, Handovers Throttle
+	// Probes paces the bytes of probes.
+	Probes Throttle
 	// RepairedBytes counts what peers have pulled.
 	RepairedBytes uint64
 
@@ -102,6 +106,9 @@ func (e *Env) patience() time.Duration {
 
 // settling is how long a node must have been fit before it is handed back its leaderships.
 func (e *Env) settling() time.Duration { return min(4*e.Leases.Period(), 5*time.Second) }
+
+// LastResort is how long an ensemble must be without a leader before a node that is set aside stands.
+func (e *Env) LastResort() time.Duration { return 8 * e.Leases.Period() }
 
 // neighbour is Leases.Neighbour, extended to this node.
 func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {

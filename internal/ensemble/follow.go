@@ -11,8 +11,11 @@ type following struct {
 	// leader is the epoch that this peer last acknowledged. The peer is bound to it while
 	// this node supports the leader's, unless it equals released.
 	leader, released quorum.Epoch
+	// boundBy is the generation of support that this peer's last acknowledgement named.
+	boundBy uint64
 	// heir is the peer that the released leader named.
-	heir quorum.NodeID
+	heir  quorum.NodeID
+	heirs heirRecord
 
 	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
 	// can hear that leader has vouched for it.
@@ -84,7 +87,9 @@ func (p *Peer) mayPromise(candidate quorum.NodeID) bool {
 	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.leased(env.Now) {
 		return false
 	}
-	bound := p.leader != p.released && p.leader.Node != candidate && env.Leases.Supports(p.leader.Node, env.Now)
+	// No lease rests on a generation that has ended, but a leader that is back may keep its followers.
+	relied := env.Leases.Count(p.leader.Node) == p.boundBy || p.led()
+	bound := p.leader != p.released && p.leader.Node != candidate && relied && env.Leases.Supports(p.leader.Node, env.Now)
 	if bound && env.Now >= p.queriedAt.Add(env.retry()) {
 		p.queriedAt = env.Now
 		p.send(p.leader.Node, &Message{Kind: Query, Epoch: p.leader, Promised: p.Promised})
@@ -134,12 +139,14 @@ func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
 // acknowledge says that this peer holds all that the leader had written when it sent m, and
 // is bound to it for as long as the named generation of support lasts.
 func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
-	p.env.ack = Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.env.Leases.Count(to)}
+	p.boundBy = p.env.Leases.Count(to)
+	p.env.ack = Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.boundBy}
 	p.reply(to, m, &p.env.ack)
 }
 
 func (p *Peer) follow(e quorum.Epoch) {
 	if p.leader != e {
+		p.noteSuccessor(e.Node)
 		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
 	}
 }
@@ -161,7 +168,8 @@ func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
 		return
 	}
 	p.heir, p.orphanedAt = heir, p.env.Now
-	if heir == p.env.Self && !p.retired() {
+	p.heirs.named = heir
+	if heir == p.env.Self && !p.retired() && !p.env.Health.Aside {
 		p.campaign = &campaign{inherited: true}
 		p.prepare()
 	}
@@ -195,6 +203,9 @@ func (p *Peer) tickFollow() mono.Time {
 	}
 	_, rank := p.succession()
 	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
+	if env.Health.Aside {
+		start = start.Add(env.LastResort())
+	}
 	if env.neighbour(p.Promised.Node).Up {
 		start = max(start, p.courtedUntil)
 	}
@@ -257,6 +268,8 @@ func (p *Peer) findRoute() meta.Route {
 	env := p.env
 	route := meta.Route{Epoch: max(p.leader.Number, p.rumour.Number)}
 	rumoured := env.neighbour(p.rumour.Node)
+	// The polls of a node that is set aside may fail for its own fault alone.
+	electable := !p.campaign.hopeless() || env.Health.Aside
 	switch {
 	case p.retired():
 		route.Node = p.heir
@@ -269,7 +282,7 @@ func (p *Peer) findRoute() meta.Route {
 	case p.rumour.Node != env.Self && p.rumour != p.released &&
 		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Up && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node
-	case p.quorumInReach() && !p.campaign.hopeless():
+	case p.quorumInReach() && electable:
 		route.Node, _ = p.succession()
 	}
 	return route

@@ -1,6 +1,9 @@
 package ensemble
 
 import (
+	"cmp"
+
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -12,6 +15,66 @@ type handover struct {
 	heir quorum.NodeID // zero unless writes are being held back
 	// until is when to give up on the heir or, without one, when to try again.
 	until mono.Time
+	// timeouts counts the attempts that ran out of time.
+	timeouts int
+}
+
+// pace is how well a follower keeps up with the quorum. It is measured against the commit, not
+// against the write, so when everybody is slow nobody is.
+type pace struct {
+	// lacks is a seq that was committed without this follower, at lacksSince; zero if there is none.
+	lacks      kv.Seq
+	lacksSince mono.Time
+	// slowUntil is how long the follower is passed over as an heir.
+	slowUntil mono.Time
+}
+
+// heirRecord remembers an heir that was named and did not become the leader. Every peer keeps
+// one, since any of them may lead next, and would otherwise hand over to that heir again at once.
+type heirRecord struct {
+	// named is the heir of the handover under way, or zero.
+	named    quorum.NodeID
+	failed   quorum.NodeID
+	failures int
+	retryAt  mono.Time
+}
+
+// maxBackoff is how many times the pause before an heir is tried again may double.
+const maxBackoff = 7
+
+// noteSuccessor compares a new leader with the heir that the last one named.
+func (p *Peer) noteSuccessor(leader quorum.NodeID) {
+	r := &p.heirs
+	switch {
+	case leader == r.failed:
+		*r = heirRecord{}
+	case r.named != 0 && r.named != leader:
+		if r.failed != r.named {
+			*r = heirRecord{failed: r.named}
+		}
+		r.failures = min(r.failures+1, maxBackoff)
+		r.retryAt = p.env.Now.Add(p.env.settling() << r.failures)
+	}
+	r.named = 0
+}
+
+// timeFollowers notes who trails the commit by more than a handover would wait.
+func (p *Peer) timeFollowers() {
+	l, env := p.lead, p.env
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.lacks != 0 && env.Now.Sub(f.lacksSince) > env.retry() {
+			f.slowUntil = max(f.slowUntil, env.Now.Add(env.settling()))
+		}
+		if f.acked.seq >= f.lacks {
+			f.lacks = 0
+		}
+		// A follower that is being repaired is not slow, and is no heir until it is in step anyway.
+		if f.lacks == 0 && f.acked.seq < l.committed && f.streaming && f.proven {
+			f.lacks = l.committed
+			f.lacksSince = env.Now
+		}
+	}
 }
 
 func (p *Peer) tickHandover() mono.Time {
@@ -25,7 +88,7 @@ func (p *Peer) tickHandover() mono.Time {
 		return env.Now
 	}
 	if l.heir != 0 {
-		l.handover = handover{until: env.Now.Add(env.stall())}
+		p.giveUpOnHeir()
 		return l.until
 	}
 	heir, due := p.chooseHeir()
@@ -35,30 +98,52 @@ func (p *Peer) tickHandover() mono.Time {
 	if !env.Handovers.take(env.Now, 1) {
 		return env.Now
 	}
-	l.handover = handover{heir, env.Now.Add(env.retry())}
+	wait := env.retry()
+	if p.mustLeave() {
+		// Perhaps every disk is slow. Writes then wait longer, but the leader gets away.
+		wait = min(wait<<l.timeouts, env.stall())
+	}
+	l.heir = heir
+	l.until = env.Now.Add(wait)
 	p.finishHandover()
 	return l.until
+}
+
+// giveUpOnHeir lets writes go on, and passes the heir over for longer with each attempt.
+func (p *Peer) giveUpOnHeir() {
+	l, env := p.lead, p.env
+	slow := l.follower(l.heir)
+	slow.slowUntil = env.Now.Add(env.settling() << l.timeouts)
+	l.handover = handover{until: env.Now.Add(env.stall()), timeouts: min(l.timeouts+1, maxBackoff)}
+	if p.mustLeave() {
+		l.until = env.Now.Add(env.retry())
+	}
+}
+
+// mustLeave reports whether any heir is better than this leader.
+func (p *Peer) mustLeave() bool { return p.outgoing() || !p.env.Health.Fit }
+
+// ready reports whether a member is in step, and willing to lead.
+func (p *Peer) ready(id quorum.NodeID) bool {
+	f := p.lead.follower(id)
+	return f != nil && f.streaming && f.proven && p.env.neighbour(id).Fit
+}
+
+// doubtedUntil returns how long a member is thought to make a slow or a failing heir.
+func (p *Peer) doubtedUntil(id quorum.NodeID) mono.Time {
+	until := p.lead.follower(id).slowUntil
+	if id == p.heirs.failed {
+		until = max(until, p.heirs.retryAt)
+	}
+	return until
 }
 
 // chooseHeir returns the peer that should lead instead, or else when to think again.
 func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 	l, env := p.lead, p.env
-	ready := func(id quorum.NodeID) bool {
-		f := l.follower(id)
-		return f != nil && f.streaming && f.proven && env.neighbour(id).Fit
-	}
-	if outgoing := p.outgoing(); outgoing || !env.Health.Fit {
-		var incoming quorum.NodeID
-		for id := range meta.Succession(p.id, p.members, p.preferred) {
-			if ready(id) && p.stays(id) {
-				return id, 0
-			}
-			if ready(id) && outgoing && p.View.New.Has(id) {
-				incoming = id
-			}
-		}
-		if incoming != 0 {
-			return incoming, 0
+	if p.mustLeave() {
+		if heir := p.bestHeir(); heir != 0 {
+			return heir, 0
 		}
 	}
 	// A higher epoch can have led despite this lease only before the ensemble was founded again.
@@ -66,13 +151,36 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 	if l.outbid || l.epoch.Less(p.rumour) {
 		return env.Self, 0
 	}
-	if p.preferred == env.Self || !ready(p.preferred) || !p.stays(p.preferred) {
+	if p.preferred == env.Self || !p.ready(p.preferred) || !p.stays(p.preferred) {
 		return 0, mono.Never
 	}
-	if settled := env.Leases.FitSince(p.preferred).Add(env.settling()); env.Now < settled {
+	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), p.doubtedUntil(p.preferred))
+	if env.Now < settled {
 		return 0, settled
 	}
 	return p.preferred, 0
+}
+
+// bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is
+// least in doubt, and of those the first in the succession. A member that the change of view is
+// adding comes into question only if this peer is on its way out, and no other will do.
+func (p *Peer) bestHeir() quorum.NodeID {
+	var best, incoming quorum.NodeID
+	leastDoubt := mono.Never
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		if !p.ready(id) {
+			continue
+		}
+		doubt := max(p.doubtedUntil(id), p.env.Now)
+		if p.stays(id) && doubt < leastDoubt {
+			best = id
+			leastDoubt = doubt
+		}
+		if p.outgoing() && p.View.New.Has(id) {
+			incoming = id
+		}
+	}
+	return cmp.Or(best, incoming)
 }
 
 func (p *Peer) finishHandover() {

@@ -67,6 +67,8 @@ type follower struct {
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
 	asked     int // times since it last answered
+
+	pace
 }
 
 type progress struct {
@@ -98,6 +100,7 @@ func (p *Peer) leadUnderView() {
 		followers[i].id = id
 		if old := l.follower(id); old != nil {
 			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
+			followers[i].slowUntil = old.slowUntil
 		}
 	}
 	l.followers, l.installed, l.handover, l.leasedUntil = followers, false, handover{}, 0
@@ -162,6 +165,7 @@ func (p *Peer) replicate(changes []kv.Entry) {
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
+	p.largestWrite = max(p.largestWrite, sizeOf(changes))
 	for _, change := range changes {
 		p.change(change)
 		if change.Deletes() {
@@ -256,6 +260,7 @@ func (p *Peer) advance() {
 		seq := f.counted.seq
 		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
 			l.committed = seq
+			p.waitingSince = 0
 		}
 		// The round shows that this epoch was still the latest after that boot began, so
 		// the boot now holds everything that its disk may have forgotten.
@@ -266,6 +271,7 @@ func (p *Peer) advance() {
 	}
 	if !l.established {
 		l.established, l.worriedAt = true, 0
+		p.waitingSince = 0
 		if l.inherited {
 			p.env.Notify(p.id, Inherited)
 		} else {
@@ -277,6 +283,7 @@ func (p *Peer) advance() {
 		l.installed = true
 		p.env.Notify(p.id, Installed)
 	}
+	p.timeFollowers()
 	l.undo.forget(l.committed)
 	l.noteCommit(l.committed)
 	p.finishCommitted()
@@ -309,6 +316,10 @@ func (p *Peer) tickLead() mono.Time {
 	l, env := p.lead, p.env
 	due := mono.Never
 	l.stirred = false
+	if p.mustGiveWay() {
+		p.stop(0)
+		return env.Now
+	}
 	if env.Wall == 0 {
 		l.stamped = p.Mark.Seq
 	}

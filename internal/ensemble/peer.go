@@ -43,6 +43,7 @@ type Peer struct {
 	proven bool
 
 	following
+	watchdog
 	campaign *campaign   // nil unless standing
 	lead     *leadership // nil unless sealing or leading; never both
 	repair   *repair     // nil unless catching up
@@ -76,6 +77,13 @@ func (p *Peer) Learn(rec *meta.Ensemble) {
 
 // Receive handles a message, and returns by when Tick must be called.
 func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
+	if m.isProbe() {
+		p.onProbe(from, m)
+		return mono.Never
+	}
+	if m.Part.Left > 0 {
+		p.copiedAt = p.env.Now
+	}
 	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
 	steady := m.View.Version <= p.View.Version && m.Epoch == p.leader &&
 		(m.Kind == Write || m.Kind == Ack && p.lead != nil && p.lead.established)
@@ -125,7 +133,7 @@ func (p *Peer) Tick() mono.Time {
 		due = min(p.tickFollow(), p.tickRepair())
 	}
 	p.reroute()
-	return min(due, p.expireRequests())
+	return min(due, p.expireRequests(), p.tickWatchdog())
 }
 
 func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }

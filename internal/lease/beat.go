@@ -42,10 +42,12 @@ type Health struct {
 	Stalled bool
 	// Full means that it has no room to grow.
 	Full bool
+	// Aside means that a neighbour has shown it to be a poor leader. It then asks for no support.
+	Aside bool
 }
 
-func (b *Beat) flags() [6]*bool {
-	return [...]*bool{&b.Wants, &b.Hears, &b.Ahead, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full}
+func (b *Beat) flags() [7]*bool {
+	return [...]*bool{&b.Wants, &b.Hears, &b.Ahead, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full, &b.Health.Aside}
 }
 
 // Append encodes b.

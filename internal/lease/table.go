@@ -33,8 +33,8 @@ const (
 type Neighbour struct {
 	// Up means that heartbeats pass both ways and that its disk works.
 	Up bool
-	// Fit and Full are from its Health, and false unless it is Up.
-	Fit, Full bool
+	// Fit, Full and Aside are from its Health, and false unless it is Up.
+	Fit, Full, Aside bool
 	// Supported means that this node supports it.
 	Supported bool
 	Boot      quorum.Boot
@@ -111,7 +111,7 @@ func (t *Table) Receive(now mono.Time, wall kv.Wall, from quorum.NodeID, b Beat)
 	// sender makes the same test of us, and reports it in Ahead.
 	l.ahead = b.Wall-wall > Skew
 
-	if b.Hears && !b.Health.Stalled {
+	if l.deservesSupport(b, now) {
 		if now >= l.supportUntil {
 			t.count++
 			l.echo.Count = t.count
@@ -125,6 +125,15 @@ func (t *Table) Receive(now mono.Time, wall kv.Wall, from quorum.NodeID, b Beat)
 		g.until.Store(int64(max(g.End(), b.Echo.Sent.Add(t.period-t.period/driftDivisor))))
 	}
 	t.observe(l, now)
+}
+
+// deservesSupport reports whether a heartbeat wins support. Withholding it is always safe, and
+// frees this node's peers from the sender's leaders within a period, without the sender's help.
+func (l *link) deservesSupport(b Beat, now mono.Time) bool {
+	asks := b.Hears && !b.Health.Stalled && !b.Health.Aside
+	// A generation is for one boot. Otherwise a restarted node would keep its old followers bound.
+	otherBootHasIt := b.Boot != l.echo.Boot && now < l.supportUntil
+	return asks && !otherBootHasIt
 }
 
 // Tick sends the heartbeats that are due, and notices silences.
@@ -274,7 +283,7 @@ func (t *Table) hears(l *link, now mono.Time) bool {
 func (t *Table) observe(l *link, now mono.Time) {
 	up := t.hears(l, now) && l.last.Hears && !l.last.Health.Stalled
 	belief := Neighbour{Up: up, Fit: up && l.last.Health.Fit, Full: up && l.last.Health.Full,
-		Supported: now < l.supportUntil, Boot: l.last.Boot, Grant: l.grants.current(now)}
+		Aside: up && l.last.Health.Aside, Supported: now < l.supportUntil, Boot: l.last.Boot, Grant: l.grants.current(now)}
 	if belief == l.belief {
 		return
 	}

@@ -71,7 +71,8 @@ func TestADecisionThatTimesOutIsNotTakenForCommitted(t *testing.T) {
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader, answered := s.leader(quorum.Root), false
-		lost := s.drop(all(ofRoot, from(leader)))
+		// Every peer loses them, or the leader would give way to one that does not.
+		lost := s.drop(ofRoot)
 		leader.submit(root.SetHealAfter(time.Hour), func(err error) { answered = err == nil })
 		s.never(20, "a decision gets out that only the root's leader has", func() bool { return answered || s.latest.Cluster.HealAfter != 0 })
 		s.require(leader.serves(quorum.Root), "the story needs a leader that keeps its lease")

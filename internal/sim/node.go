@@ -25,6 +25,8 @@ type node struct {
 	disk  disk
 	// No sync ends before stalledUntil.
 	stalledUntil time.Duration
+	// syncLag is added to every sync.
+	syncLag time.Duration
 	// lost is set once an operator has given the node up, and gone once it can never run again.
 	lost, gone bool
 
@@ -251,7 +253,7 @@ func (n *node) sync() {
 		b.peers, b.reached = append(b.peers, standingOf(n.peer(l.id))), append(b.reached, n.reached[l.id+1])
 	}
 	n.open, n.syncing = batch{}, &b
-	n.later(max(n.stalledUntil-w.now, 0)+w.upTo(w.syncTime), func() {
+	n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+w.upTo(w.syncTime), func() {
 		w.say(n, "synced")
 		n.commit()
 		n.core.Synced()

@@ -65,6 +65,8 @@ func (w *world) unhealed() string {
 			return fmt.Sprintf("%v has revision %d of %d, confirmed=%t", n, n.meta.Revision, w.latest.Revision, n.core.Confirmed())
 		case n.core.Stats().Waiting != 0:
 			return fmt.Sprintf("%v still counts requests as waiting", n)
+		case n.core.Status().Aside != "":
+			return fmt.Sprintf("%v is still set aside", n)
 		case rec.Down:
 			return fmt.Sprintf("%v is recorded as down", n)
 		case n.clock.step != 0 || n.stalledUntil > w.now || n.core.Status().Leaving || n.core.Status().Full:

@@ -110,7 +110,7 @@ var catalog = []mutant{
 	{"never-ask-for-release", "a peer whose release was lost stays bound (F9)",
 		[]edit{{"ensemble", "if bound && env.Now >=", "if false && env.Now >="}}},
 	{"deaf-leader-binds", "a leader that cannot hear keeps its followers bound",
-		[]edit{{"lease", "if b.Hears && !b.Health.Stalled", "if !b.Health.Stalled"}}},
+		[]edit{{"lease", "b.Hears && !b.Health.Stalled", "!b.Health.Stalled"}}},
 	{"read-uncommitted", "a read shows a write that is not committed",
 		[]edit{{"ensemble", "|| tx.Depends() > p.lead.committed", ""}}},
 	{"read-uncommitted-delete", "a read shows a delete that is not committed",

@@ -1,0 +1,104 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// A probe finds out whether a peer could commit a write, without its leading. It is a Write of
+// no epoch, which changes nothing, and each member answers it with an Ack of no epoch. It is
+// not a message of its own kind because it must take a write's path and share a write's fate:
+// the same connection, the same size, the same queue for the disk.
+
+// MinProbeBytes is more than a jumbo frame, since small writes travel together in large packets.
+const MinProbeBytes = 16 << 10
+
+// padding fills probes. It is never written to.
+var padding [kv.MaxValueBytes]byte
+
+// probe is one attempt to reach a quorum. The zero value is an attempt that has not begun.
+type probe struct {
+	// began is when it was first sent. Answers echo it, so those of an earlier attempt do not count.
+	began, sentAt mono.Time
+	// without is a member that is not asked, or zero.
+	without  quorum.NodeID
+	answered quorum.List
+	// passedAt is when a quorum had answered, and zero before.
+	passedAt mono.Time
+}
+
+// sendProbe asks the members that have not answered yet, once in each lease at most.
+func (p *Peer) sendProbe(pr *probe, bytes int) {
+	env := p.env
+	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period())
+	if pr.passedAt != 0 || askedLately {
+		return
+	}
+	bytes = max(bytes, MinProbeBytes)
+	if !env.Probes.take(env.Now, bytes*(len(p.members)-len(pr.answered))) {
+		return
+	}
+	if pr.began == 0 {
+		pr.began = env.Now
+	}
+	pr.sentAt = env.Now
+	m := &Message{Kind: Write, Round: uint64(pr.began)}
+	for left := bytes; left > 0; left -= len(padding) {
+		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
+	}
+	for _, id := range p.members {
+		if id != pr.without && !pr.answered.Has(id) && env.neighbour(id).Up {
+			p.send(id, m)
+		}
+	}
+}
+
+// isProbe reports whether m is a probe or its answer.
+func (m *Message) isProbe() bool {
+	return m.Epoch.IsZero() && (m.Kind == Write || m.Kind == Ack)
+}
+
+func (p *Peer) onProbe(from quorum.NodeID, m *Message) {
+	if m.Kind == Ack {
+		p.countAnswer(&p.challenge.probe, from, m)
+		p.countAnswer(&p.selfTest, from, m)
+		return
+	}
+	// A peer in the middle of a long repair could acknowledge no leader's write.
+	copying := p.repair != nil && p.copiedAt != 0 && p.env.Now < p.copiedAt.Add(p.env.stall())
+	if !p.retired() && !copying {
+		p.reply(from, m, &Message{Kind: Ack, Round: m.Round})
+	}
+}
+
+func (p *Peer) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
+	awaited := pr.began != 0 && pr.passedAt == 0 && m.Round == uint64(pr.began)
+	if !awaited || !m.Proven || from == pr.without || pr.answered.Has(from) {
+		return
+	}
+	pr.answered = append(pr.answered, from)
+	if p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return pr.answered.Has(id) })) {
+		pr.passedAt = p.env.Now
+	}
+}
+
+// TestSelf finds out whether this peer could commit a write of the given size. The caller
+// repeats the call until done is set, and may then start the next test.
+func (p *Peer) TestSelf(bytes int) (passed, done bool) {
+	env, pr := p.env, &p.selfTest
+	// The allowance is for a link of 8 Mbit/s, the slowest that can carry every repair.
+	limit := env.Leases.Period() + time.Duration(bytes*len(p.members))*time.Microsecond
+	if pr.began == 0 {
+		p.sendProbe(pr, bytes)
+	}
+	passed = pr.passedAt != 0 && pr.passedAt.Sub(pr.began) <= limit
+	expired := pr.began != 0 && env.Now.Sub(pr.began) > limit
+	if !passed && !expired {
+		return false, false
+	}
+	*pr = probe{}
+	return passed, true
+}

@@ -1,0 +1,140 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Heartbeats keep a lease alive, but they are small and have a connection of their own, so they
+// say nothing of whether the leader can commit. A leader that has got nowhere for a whole lease
+// is stuck. It cannot tell whether the fault is its own or everybody's, so it only says that it
+// is stuck, beside its heartbeats. Each follower then probes the others (probe.go). One that
+// reaches a quorum without the leader, long before the leader does, objects, and the leader's
+// node sets itself aside (core/aside.go). When everybody is slow the probes are too, and
+// nothing moves.
+//
+// None of this bears on safety: it only decides when a leader stops.
+
+// Stall names one stretch of time in which a leader has got nowhere.
+type Stall struct {
+	Ensemble quorum.EnsembleID
+	// Since is on the leader's clock.
+	Since mono.Time
+}
+
+// watchdog is a peer's part in noticing stuck leaders, itself included.
+type watchdog struct {
+	// waitingSince is when this peer, as leader, began to wait for a quorum, or zero. It outlasts
+	// a leadership, or a peer could win and fail again and again without ever being stuck.
+	waitingSince mono.Time
+	// largestWrite is the size of the largest write since this peer last waited for nothing.
+	largestWrite int
+	// roundAskedAt is when the last round was started at a follower's request.
+	roundAskedAt mono.Time
+	// copiedAt is when this peer last received a part of a repair that has more to come.
+	copiedAt mono.Time
+
+	challenge challenge
+	selfTest  probe
+}
+
+// challenge is a follower's attempt to do better than its stuck leader.
+type challenge struct {
+	leader quorum.Epoch
+	stall  Stall
+	probe
+}
+
+// waiting reports whether this peer's followers may be waiting for it in vain. That includes a
+// peer that has stopped leading and has heard of no successor, since its release may be lost.
+func (p *Peer) waiting() bool {
+	l := p.lead
+	if l == nil {
+		return p.leader.Node == p.env.Self
+	}
+	roundAnswered := p.rule.Met(l.where(func(f *follower) bool { return f.counted.round == l.round }))
+	return l.committed < p.Mark.Seq || !roundAnswered || l.worriedAt != 0
+}
+
+// tickWatchdog tells the node when this peer is stuck.
+func (p *Peer) tickWatchdog() mono.Time {
+	env := p.env
+	if !p.waiting() {
+		p.waitingSince, p.largestWrite = 0, 0
+		return mono.Never
+	}
+	// A pause of this node says nothing about its links.
+	if p.waitingSince == 0 || env.Now < env.WokeUntil {
+		p.waitingSince = env.Now
+	}
+	if stuckAt := p.waitingSince.Add(env.Leases.Period()); env.Now < stuckAt {
+		return stuckAt
+	}
+	env.Notify(p.id, Stuck)
+	return mono.Never
+}
+
+// Stuck reports whether this peer is stuck, and the size of its largest write that may be the cause.
+func (p *Peer) Stuck() (stall Stall, bytes int, stuck bool) {
+	period, waited := p.env.Leases.Period(), p.env.Now.Sub(p.waitingSince)
+	// A retired peer never hears of a successor, so it gives its followers ample time and no more.
+	forgotten := p.retired() && waited > 16*period
+	if p.waitingSince == 0 || waited < period || forgotten {
+		return Stall{}, 0, false
+	}
+	return Stall{p.id, p.waitingSince}, p.largestWrite, true
+}
+
+// Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
+// with each of its heartbeats. It reports whether this peer has shown that it could do better.
+func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
+	env, c := p.env, &p.challenge
+	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
+	if !following || p.retired() || env.Health.Aside {
+		return false
+	}
+	if c.leader != p.leader || c.stall != stall {
+		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from}}
+	}
+	p.sendProbe(&c.probe, bytes)
+	if c.passedAt == 0 {
+		return false
+	}
+	// The probe left after the leader's write, and waited for the same disks. If the leader is
+	// still stuck well after it has passed, they did not merely both come to the end of a hiccup.
+	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*c.passedAt.Sub(c.began)))
+}
+
+// CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.
+func (p *Peer) CheckLinks() {
+	env := p.env
+	if p.lead != nil && !p.waiting() && env.Now >= p.roundAskedAt.Add(env.stall()) {
+		p.roundAskedAt = env.Now
+		p.startRound()
+	}
+}
+
+// mustGiveWay reports whether this leader should stop at once, since a handover needs its writes
+// to commit first.
+func (p *Peer) mustGiveWay() bool {
+	if !p.env.Health.Aside || !p.lead.established {
+		return false
+	}
+	_, _, stuck := p.Stuck()
+	return stuck
+}
+
+// shuns reports whether the candidate should, for now, try to do without a member's promise. A
+// member that cannot send its state may well have the highest mark, by a write that nobody else
+// received. Any quorum has every committed write, so one without that member is as good.
+func (p *Peer) shuns(id quorum.NodeID) bool {
+	c, env := p.campaign, p.env
+	suspect := env.neighbour(id).Aside || id == c.silentSource
+	return suspect && id != env.Self && env.Now < c.progressAt.Add(env.Leases.Period()/2)
+}
+
+// sourceIsSilent reports whether a fetch has got nothing for a lease, for the first time in this campaign.
+func (p *Peer) sourceIsSilent() bool {
+	c, env := p.campaign, p.env
+	return c.phase == fetching && c.silentSource == 0 && env.Now >= c.progressAt.Add(env.Leases.Period())
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// Scripts about leaders that heartbeat but cannot commit, and heirs that are slow.
+
+// atDefaultLease is onStage for five peers, with the times that the documents promise.
+func atDefaultLease(t *testing.T, script func(s *story, cast []*node)) {
+	t.Helper()
+	p := calm(7, 1)
+	p.lease = admin.DefaultLease
+	tell(t, p, func(s *story) {
+		s.settle()
+		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
+		s.move(0, cast[:5]...)
+		s.crown(cast[0])
+		s.write(cast[0], 1)
+		script(s, cast)
+		s.recoverAndAudit()
+	})
+}
+
+func data(p *packet, _ *ensemble.Message) bool { return p.class != core.LeaseTraffic }
+
+func large(p *packet, _ *ensemble.Message) bool { return len(p.payload) > 1500 }
+
+func touching(n *node) filter {
+	return func(p *packet, _ *ensemble.Message) bool { return p.from == n || p.to == n }
+}
+
+var largeWrite = bulk{count: 1, value: make([]byte, 2000)}
+
+func TestALeaderThatCannotCommitGivesWayUntilItIsWell(t *testing.T) {
+	for name, lost := range map[string]func(*node) filter{
+		"data out":         func(n *node) filter { return all(data, from(n)) },
+		"data in":          func(n *node) filter { return all(data, to(n)) },
+		"data both ways":   func(n *node) filter { return all(data, touching(n)) },
+		"large packets":    func(n *node) filter { return all(large, touching(n)) },
+		"large ones out":   func(n *node) filter { return all(large, from(n)) },
+		"one ensemble":     func(n *node) filter { return all(messages, from(n)) },
+		"acknowledgements": func(n *node) filter { return all(kind(ensemble.Ack), to(n)) },
+		"writes and pulls": func(n *node) filter { return all(kind(ensemble.Write, ensemble.Pull), touching(n)) },
+		"writes, seals and releases": func(n *node) filter {
+			return all(kind(ensemble.Write, ensemble.Seal, ensemble.Release), from(n))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				sick, began := cast[0], s.now
+				cut := s.drop(lost(sick))
+				submit(sick, largeWrite, map[kv.Outcome]int{})
+				next := s.successor(sick)
+				s.write(next, 0)
+				t.Logf("the next write is acknowledged after %v", s.now-began)
+				s.require(s.now-began < 2*time.Second, "the leader gave way after %v", s.now-began)
+				epoch := next.peer(0).Promised
+				s.never(200, "the leadership moves again", func() bool { return next.peer(0).Promised != epoch })
+				s.require(sick.core.Status().Aside != "", "the node does not say that it is set aside")
+				s.mend(cut)
+				s.await("the node leads again", func() bool { return sick.serves(0) })
+			})
+		})
+	}
+}
+
+func TestNothingMovesWhenNoPeerCouldDoBetter(t *testing.T) {
+	slowDisks := func(lag time.Duration, first int) func(*story, []*node) {
+		return func(_ *story, cast []*node) {
+			for _, n := range cast[first:] {
+				n.syncLag = lag
+			}
+		}
+	}
+	for name, fault := range map[string]func(*story, []*node){
+		"every disk is slow":           slowDisks(650*time.Millisecond, 0),
+		"most disks are slow":          slowDisks(650*time.Millisecond, 2),
+		"all data is lost":             func(s *story, _ []*node) { s.drop(messages) },
+		"all large packets are lost":   func(s *story, _ []*node) { s.drop(all(messages, large)) },
+		"most followers get no data":   func(s *story, cast []*node) { s.drop(all(messages, to(cast[2:]...))) },
+		"all data is held for seconds": func(s *story, _ []*node) { s.holdInSpells(messages, 3*time.Second, 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				leader := cast[0]
+				epoch := leader.peer(0).Promised
+				fault(s, cast)
+				for range 300 {
+					submit(leader, largeWrite, map[kv.Outcome]int{})
+					s.pass(100 * time.Millisecond)
+					s.require(leader.peer(0).Committed().Epoch == epoch && leader.core.Stats().SetAside == 0, "the leader has given way")
+				}
+				slowDisks(0, 0)(s, cast)
+			})
+		})
+	}
+}
+
+// holdInSpells holds packets, and lets them all through at the end of each spell.
+func (s *story) holdInSpells(matches filter, spell time.Duration, spells int) {
+	if spells == 0 {
+		return
+	}
+	c := s.hold(matches)
+	s.after(spell, func() {
+		s.mend(c)
+		s.after(time.Millisecond, func() { s.holdInSpells(matches, spell, spells-1) })
+	})
+}
+
+// The root's leader hears no reports, so it has nothing to write that could get stuck.
+func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		sick := s.leader(quorum.Root)
+		other := s.anyNode(func(n *node) bool { return n != sick && (n.serves(0) || n.serves(1)) })
+		s.drop(all(data, to(sick)))
+		other.crash()
+		s.await("the root records the crash", func() bool { return s.latest.Node(other.id).Down })
+		s.order(root.SetHealAfter(time.Hour))
+		s.recoverAndAudit()
+	})
+}
+
+// The node's heartbeats resume before its followers' support has run out, and it can release nobody.
+func TestARestartedLeaderBindsNobody(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(data, touching(cast[0])))
+		cast[0].crash()
+		cast[0].boot()
+		s.write(s.successor(cast[0]), 0)
+	})
+}
+
+func TestANodeThatIsSetAsideLeadsIfNobodyElseCan(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		sick := cast[0]
+		s.drop(all(large, from(sick)))
+		submit(sick, largeWrite, map[kv.Outcome]int{})
+		s.write(s.successor(sick), 0)
+		s.pass(s.leases(10))
+		s.drop(all(not(touching(sick)), from(cast[:5]...), to(cast[:5]...)))
+		s.await("the only node that reaches the others leads", func() bool { return sick.serves(0) })
+		s.write(sick, 0)
+	})
+}
+
+// Probes pass, since they are writes. But the node can never be elected.
+func TestAnHeirThatFailsIsTriedEverMoreSeldom(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cut := s.drop(all(kind(ensemble.Prepare), from(cast[1])))
+		before := cast[0].peer(0).Promised.Number
+		s.prefer(cast[1])
+		s.pass(time.Minute)
+		epochs := cast[0].peer(0).Promised.Number - before
+		s.require(epochs <= 10, "a minute took %d epochs", epochs)
+		s.mend(cut)
+		s.require(s.within(2*time.Minute, func() bool { return cast[1].serves(0) }), "the heir is never tried again")
+	})
+}
+
+// writeSteadily runs 50 writes a second until done holds, for d at most, and returns their latencies.
+func (s *story) writeSteadily(d time.Duration, done func() bool) (took []time.Duration) {
+	for end := s.now + d; s.now < end && !done(); s.pass(20 * time.Millisecond) {
+		n, began := s.leader(0), s.now
+		if n == nil {
+			continue
+		}
+		finish := func(kv.Outcome, quorum.NodeID) { took = append(took, s.now-began) }
+		n.step(func() { n.core.Submit(0, &kv.Request{Op: bulk{count: 1}, Finish: finish}) })
+	}
+	return took
+}
+
+func notYet() bool { return false }
+
+func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
+	for _, slow := range [][]int{{1}, {2}, {3}, {4}, {0, 1, 2, 3, 4}} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			for _, i := range slow {
+				cast[i].syncLag = 200 * time.Millisecond
+			}
+			s.writeSteadily(time.Second, notYet)
+			cast[0].step(cast[0].core.Leave)
+			began, limit := s.now, 100*time.Millisecond
+			if len(slow) > 1 {
+				limit = 2 * time.Second
+			}
+			s.writeSteadily(limit, func() bool { return !cast[0].serves(0) })
+			t.Logf("with peers %v slow, the leader left after %v", slow, s.now-began)
+			s.require(!cast[0].serves(0), "with peers %v slow, the leaving node still leads after %v", slow, limit)
+			for _, n := range cast {
+				n.syncLag = 0
+			}
+			cast[0].crash()
+		})
+	}
+}
+
+func TestASlowPreferredNodeHoldsNoWriteBack(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cast[1].syncLag = 200 * time.Millisecond
+		s.writeSteadily(time.Second, notYet)
+		s.prefer(cast[1])
+		for _, took := range s.writeSteadily(time.Minute, notYet) {
+			s.require(took < 20*time.Millisecond, "a write took %v", took)
+		}
+		cast[1].syncLag = 0
+		s.writeSteadily(3*time.Second, notYet)
+		s.require(cast[1].serves(0), "the preferred node is well, and does not lead")
+	})
+}

@@ -98,7 +98,8 @@ type Command struct {
 	DryRun bool `json:"dry_run,omitzero"`
 }
 
-func (c Command) forRoot() root.Command {
+// forRoot is given a way to read the fleet's time, since this node's system clock may be wrong.
+func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 	switch c.Verb {
 	case Drain:
 		return root.Drain(c.Node)
@@ -119,7 +120,13 @@ func (c Command) forRoot() root.Command {
 	case Prefer:
 		return root.Prefer(c.Node, c.Count)
 	case AcceptLoss:
-		return root.AcceptLoss(c.Ensembles, uint32(time.Now().Unix()))
+		return func(s *meta.State) ([]meta.Record, error) {
+			generation, err := unixSecond()
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", err, root.ErrBusy)
+			}
+			return root.AcceptLoss(c.Ensembles, generation)(s)
+		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
 	case SetHealAfter:
@@ -136,9 +143,9 @@ type petition struct {
 	Ousts quorum.NodeID `json:",omitzero"`
 }
 
-func (p petition) forRoot() root.Command {
+func (p petition) forRoot(unixSecond func() (uint32, error)) root.Command {
 	if p.Join == nil {
-		return p.Command.forRoot()
+		return p.Command.forRoot(unixSecond)
 	}
 	return func(s *meta.State) ([]meta.Record, error) {
 		if owner := Owner(s, p.Join.Name); owner != nil && owner.ID != p.Join.ID && owner.ID != p.Ousts {
@@ -171,7 +178,7 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 		if !confirmed {
 			return nil, errUnconfirmed
 		}
-		summary, err := root.DryRun(state, c.forRoot())
+		summary, err := root.DryRun(state, c.forRoot(s.node.Load().UnixSecond))
 		return planOf(state, summary), asRefusal(err)
 	}
 	if c.Verb == AcceptLoss {
@@ -233,7 +240,8 @@ func (s *Server) guessRoot(attempt int) *meta.Node {
 
 // decide runs on the root's leader, and returns a revision that includes the decision.
 func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) {
-	n, command := s.node.Load(), p.forRoot()
+	n := s.node.Load()
+	command := p.forRoot(n.UnixSecond)
 	err := n.Command(ctx, func(state *meta.State) ([]meta.Record, error) {
 		records, err := command(state)
 		return records, asRefusal(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/wait"
 )
@@ -30,10 +31,11 @@ const (
 
 // report is what one node knows first-hand.
 type report struct {
-	ID                                                  quorum.NodeID
-	Version                                             string
-	Revision                                            meta.Revision
-	Confirmed, Leaving, ClockTrusted, DiskStalled, Full bool
+	ID                                    quorum.NodeID
+	Version                               string
+	Revision                              meta.Revision
+	Confirmed, Leaving, DiskStalled, Full bool
+	Clock                                 wallclock.Status
 	// Aside says why the node is set aside, if it is.
 	Aside     string
 	Lost      quorum.List
@@ -74,7 +76,7 @@ func (s *Server) report() *report {
 	state, confirmed := s.metadata()
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
-		Leaving: status.Leaving, ClockTrusted: status.ClockTrusted, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
+		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0,
 		Aside:     status.Aside,
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/slot"
@@ -23,7 +24,7 @@ func fleet(nodes, ensembles, seconds int, reads uint64) (*meta.State, map[quorum
 	for i := range nodes {
 		id := quorum.NodeID(i + 1)
 		records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", i)})
-		reports[id] = &report{ID: id, Confirmed: true, ClockTrusted: true, Counters: counters{At: mono.Time(seconds) * 1e9}}
+		reports[id] = &report{ID: id, Confirmed: true, Clock: wallclock.Status{Known: true}, Counters: counters{At: mono.Time(seconds) * 1e9}}
 		reports[id].Counters.Commands[resp.Read].Counts[1] = reads
 	}
 	for id := quorum.Root; int(id) < ensembles; id++ {

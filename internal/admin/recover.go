@@ -66,6 +66,10 @@ func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, er
 		defer cancel()
 		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, done, nil)
 	}
+	// The survivors count their clocks afresh after each loss, which takes a moment.
+	if _, err := n.UnixSecond(); err != nil {
+		return done, err
+	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
 	return done, n.RefoundRoot(ctx, members)
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -214,7 +215,8 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(r.DiskStalled, "disk stalled")
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
 	a.Healthy = a.Healthy && r.Aside == ""
-	warn(!r.ClockTrusted, "clock not trusted: its neighbours disagree, or too few answer")
+	warn(!r.Clock.Known, "does not know the time: too few nodes answer, or their clocks disagree")
+	warn(r.Clock.SystemError != 0, fmt.Sprintf("system clock is off by %v; using the fleet's time", r.Clock.SystemError.Round(time.Millisecond)))
 	warn(!r.Confirmed, "metadata not confirmed by the root")
 	warn(n.Down, "recorded as down")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -39,7 +40,7 @@ func stage(change func(scene)) (*meta.State, map[quorum.NodeID]*report) {
 	}
 	for _, id := range view.Old {
 		records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id))})
-		s.reports[id] = &report{ID: id, Confirmed: true, ClockTrusted: true}
+		s.reports[id] = &report{ID: id, Confirmed: true, Clock: wallclock.Status{Known: true}}
 	}
 	s.reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}}
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}

@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -29,7 +30,8 @@ var ErrNoCluster = errors.New("this node is not part of a cluster yet")
 // Clock tells the time. Now may be called on any goroutine.
 type Clock interface {
 	Now() mono.Time
-	Wall() kv.Wall
+	// Read reads all of the machine's clocks, within a millisecond of each other.
+	Read() wallclock.Reading
 }
 
 // Config is a Core's surroundings.
@@ -76,6 +78,7 @@ type Core struct {
 	cfg    Config
 	env    ensemble.Env
 	gossip *gossip.Gossip
+	wall   *wallclock.Clock
 	hasher kv.Hasher
 
 	peers  []atomic.Pointer[hosted] // indexed by id+1
@@ -84,17 +87,15 @@ type Core struct {
 	active   []*hosted
 	peersDue mono.Time
 	// regroup is set when the set of neighbours may have changed.
-	regroup bool
-	// fellows counts the other nodes in its ensembles. It leaves out those that the root merely
-	// watches, or leading the root could be what makes a node unfit to lead.
-	fellows  int
+	regroup  bool
 	keyBytes int64
 
 	outbox
 	health
 	aside
 	reporter
-	term *term
+	term     *term
+	wallNews wallNews
 
 	// What other goroutines may read.
 	state     atomic.Pointer[meta.State]
@@ -124,7 +125,9 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
-	c.wall.start(cfg.Clock)
+	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
+		wallclock.RosterOf(state, image.lost))
+	c.wallNews.unknownSince = now
 	for _, p := range image.peers() {
 		c.host(p.id, p.Durable)
 	}
@@ -158,7 +161,7 @@ func (c *Core) Tick() {
 	}
 	c.tickAside()
 	changed := c.checkHealth()
-	env.Leases.Tick(env.Now, c.cfg.Clock.Wall(), env.Health, c.sendBeat)
+	env.Leases.Tick(env.Now, env.Health, c.sendBeat)
 	if env.Leases.Changed() || changed {
 		c.neighboursChanged()
 	}
@@ -174,7 +177,7 @@ func (c *Core) Tick() {
 
 // Due returns when Tick must next be called. Any call may bring it forward.
 func (c *Core) Due() mono.Time {
-	due := min(c.env.Leases.Due(), c.peersDue, c.gossip.Due(), c.reportDue)
+	due := min(c.env.Leases.Due(), c.peersDue, c.gossip.Due(), c.wall.Due(), c.reportDue)
 	if c.term != nil {
 		due = min(due, c.term.due)
 	}
@@ -190,7 +193,11 @@ func (c *Core) begin() {
 		c.cfg.Log.Warn("this node was paused", "for", now.Sub(env.Now).Round(time.Millisecond))
 		env.WokeUntil = now.Add(period / 2)
 	}
-	env.Now, env.Wall = now, c.wall.at(now)
+	env.Now = now
+	env.Wall = c.wall.At(now)
+	if env.Wall == 0 {
+		c.wallNews.lapsed = true
+	}
 }
 
 func (c *Core) peer(id quorum.EnsembleID) *hosted {
@@ -277,6 +284,7 @@ func (c *Core) neighboursChanged() {
 	env := &c.env
 	up, _ := env.Leases.Neighbours(env.Now)
 	c.gossip.Meet(up)
+	c.wall.Meet(up)
 	env.AnyFull = env.Health.Full
 	for _, id := range up {
 		env.AnyFull = env.AnyFull || env.Leases.Neighbour(id).Full
@@ -302,7 +310,6 @@ func (c *Core) neighbours() quorum.List {
 	for _, h := range c.hosted {
 		add(h.Members())
 	}
-	c.fellows = len(list)
 	if c.term != nil {
 		add(c.term.watching)
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/kv"
@@ -73,6 +75,7 @@ func (e *effects) SaveLost(lost quorum.List) {
 	c := e.core()
 	c.set([]byte{lostTag}, lost.Append(nil))
 	c.env.Lost, c.reportDue = lost, 0
+	c.updateRoster()
 }
 
 func (e *effects) Learned(news []meta.Record) {
@@ -84,6 +87,9 @@ func (e *effects) Learned(news []meta.Record) {
 		if rec, ok := rec.(*meta.Ensemble); ok {
 			c.learn(rec)
 		}
+	}
+	if slices.ContainsFunc(news, isNode) {
+		c.updateRoster()
 	}
 	c.checkConfirmed()
 	if c.term != nil {

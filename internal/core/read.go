@@ -19,7 +19,7 @@ func (c *Core) Read(id quorum.EnsembleID, tx *kv.Txn, op kv.Op) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := c.cfg.Clock.Now()
-	return h.Read(now, c.wall.at(now), tx, op)
+	return h.Read(now, c.wall.At(now), tx, op)
 }
 
 // Meta returns this node's metadata. All of it is on disk.

@@ -225,8 +225,12 @@ func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
 	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers {
 		return fmt.Errorf("cannot refound the root on %v from node %v", members, c.cfg.Self)
 	}
+	second, err := c.UnixSecond()
+	if err != nil {
+		return err
+	}
 	// The root commits so seldom that even the next generation is well clear of this one.
-	generation := max(uint32(c.cfg.Clock.Wall()/1e6), rec.View.Generation+1)
+	generation := max(second, rec.View.Generation+1)
 	// The old root may have decided a few views that no survivor heard of.
 	const unheardViews = 1000
 	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: generation}

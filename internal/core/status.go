@@ -7,12 +7,14 @@ import (
 
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // Status is what a node can tell an operator.
 type Status struct {
-	Leaving, ClockTrusted, DiskStalled, Full bool
+	Leaving, DiskStalled, Full bool
+	Clock                      wallclock.Status
 	// Aside says why the node is set aside, and is empty if it is not.
 	Aside string
 	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
@@ -56,7 +58,7 @@ const recentElections = 128
 // Status describes the node.
 func (c *Core) Status() Status {
 	env := &c.env
-	s := Status{Leaving: c.leaving, ClockTrusted: env.Wall != 0, DiskStalled: env.Health.Stalled, Full: env.Health.Full,
+	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Full,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
 	s.Aside = c.asideReason()
 	_, s.Silent = env.Leases.Neighbours(env.Now)
@@ -109,5 +111,5 @@ func (c *Core) countElection(h *hosted, handover bool) {
 	if len(c.elections) == 2*recentElections {
 		c.elections = slices.Delete(c.elections, 0, recentElections)
 	}
-	c.elections = append(c.elections, Election{h.id, h.Committed().Epoch, micros(c.env.Now) + c.wall.offset, handover})
+	c.elections = append(c.elections, Election{h.id, h.Committed().Epoch, c.roughTime(), handover})
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // A payload is any number of messages, each a tag and a body that delimits itself. The
 // transport's handshake carries the version of all this.
 const (
-	tagBeat byte = iota + 1
+	tagBeat byte = iota + 1 // a lease.Beat, and the version of the sender's wallclock.Roster
 	tagEnsemble
 	tagGossip
 	tagReport    // a meta.Report, and the sender's boot if it wants its metadata confirmed
@@ -23,6 +24,8 @@ const (
 	tagStalls    // the size of a probe, and some of the sender's stuck leaders
 	tagObjection // one of the receiver's stalls, in which the sender would do better
 	tagCheckRoot // asks the root's leader to check its links
+	tagTimeQuestion
+	tagTimeAnswer
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -49,8 +52,17 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 			}
 			c.inbox.forget(len(messages))
 		case tagBeat:
-			if b := lease.ReadBeat(&r); r.Err() == nil {
-				c.env.Leases.Receive(c.env.Now, c.cfg.Clock.Wall(), from, b)
+			if b, roster := lease.ReadBeat(&r), r.Uint(); r.Err() == nil {
+				c.heardRoster(roster)
+				c.env.Leases.Receive(c.env.Now, from, b)
+			}
+		case tagTimeQuestion:
+			if q := wallclock.ReadQuestion(&r); r.Err() == nil {
+				c.answerTime(from, q)
+			}
+		case tagTimeAnswer:
+			if a := wallclock.ReadAnswer(&r); r.Err() == nil {
+				c.wall.Receive(c.cfg.Clock.Read(), a)
 			}
 		case tagGossip:
 			if m := gossip.ReadMessage(&r); r.Err() == nil {
@@ -141,7 +153,8 @@ func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
 func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
 func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
-	c.buf = append(b.Append(c.start(tagBeat)), c.stalls...)
+	c.buf = codec.AppendUint(b.Append(c.start(tagBeat)), c.wall.RosterVersion())
+	c.buf = append(c.buf, c.stalls...)
 	c.transmit(to, LeaseTraffic, c.buf)
 }
 

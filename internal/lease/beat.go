@@ -2,7 +2,6 @@ package lease
 
 import (
 	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -12,7 +11,6 @@ import (
 type Beat struct {
 	Boot   quorum.Boot
 	Sent   mono.Time
-	Wall   kv.Wall
 	Health Health
 
 	// Wants is set if the sender wants heartbeats back.
@@ -20,8 +18,6 @@ type Beat struct {
 	// Hears is set if the sender has heard the receiver lately. Otherwise it asks for no
 	// support: a leader that can send but not hear must not bind its followers for ever.
 	Hears bool
-	// Ahead is set if the receiver's wall clock is ahead of the sender's by more than Skew.
-	Ahead bool
 
 	// Echo is the last request for support that the sender granted.
 	Echo Echo
@@ -46,8 +42,8 @@ type Health struct {
 	Aside bool
 }
 
-func (b *Beat) flags() [7]*bool {
-	return [...]*bool{&b.Wants, &b.Hears, &b.Ahead, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full, &b.Health.Aside}
+func (b *Beat) flags() [6]*bool {
+	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full, &b.Health.Aside}
 }
 
 // Append encodes b.
@@ -58,14 +54,14 @@ func (b Beat) Append(out []byte) []byte {
 			flags |= 1 << i
 		}
 	}
-	out = codec.AppendInt(codec.AppendInt(codec.AppendFixed(append(out, flags), b.Boot), b.Sent), b.Wall)
+	out = codec.AppendInt(codec.AppendFixed(append(out, flags), b.Boot), b.Sent)
 	return codec.AppendUint(codec.AppendInt(codec.AppendFixed(out, b.Echo.Boot), b.Echo.Sent), b.Echo.Count)
 }
 
 // ReadBeat decodes what Beat.Append wrote.
 func ReadBeat(r *codec.Reader) Beat {
 	flags := r.Byte()
-	b := Beat{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Wall: kv.Wall(r.Int())}
+	b := Beat{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int())}
 	b.Echo = Echo{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Count: r.Uint()}
 	for i, set := range b.flags() {
 		*set = flags&(1<<i) != 0

@@ -6,14 +6,13 @@
 // so it always stops counting first. Package ensemble ties support to ensembles: a peer
 // promises nobody else while it supports the leader that it last acknowledged.
 //
-// The same heartbeats say who is alive and fit to lead, and compare wall clocks.
+// The same heartbeats say who is alive and fit to lead.
 package lease
 
 import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -24,9 +23,6 @@ const (
 	beatsPerPeriod = 8
 	// driftDivisor gives up a tenth of each period, so two clocks may differ that much in rate.
 	driftDivisor = 10
-
-	// Skew is how far a wall clock may be from its neighbours' and still be trusted.
-	Skew kv.Wall = 250_000
 )
 
 // Neighbour is what a node believes about another. Nothing in it is relied on for safety.
@@ -50,7 +46,6 @@ type link struct {
 
 	last    Beat
 	heardAt mono.Time
-	ahead   bool // its wall clock is ahead of ours
 
 	supportUntil mono.Time
 	echo         Echo
@@ -98,7 +93,7 @@ func (t *Table) Want(now mono.Time, ids []quorum.NodeID) {
 }
 
 // Receive handles a heartbeat.
-func (t *Table) Receive(now mono.Time, wall kv.Wall, from quorum.NodeID, b Beat) {
+func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	l := t.link(now, from)
 	if b.Boot == l.last.Boot && b.Sent <= l.last.Sent {
 		return
@@ -107,9 +102,6 @@ func (t *Table) Receive(now mono.Time, wall kv.Wall, from quorum.NodeID, b Beat)
 		t.owe(l)
 	}
 	l.last, l.heardAt = b, now
-	// Delay can only make the sender seem behind, so this test never accuses falsely. The
-	// sender makes the same test of us, and reports it in Ahead.
-	l.ahead = b.Wall-wall > Skew
 
 	if l.deservesSupport(b, now) {
 		if now >= l.supportUntil {
@@ -137,7 +129,7 @@ func (l *link) deservesSupport(b Beat, now mono.Time) bool {
 }
 
 // Tick sends the heartbeats that are due, and notices silences.
-func (t *Table) Tick(now mono.Time, wall kv.Wall, health Health, send func(quorum.NodeID, Beat)) {
+func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat)) {
 	all := now >= t.beatAt || health != t.health
 	if all {
 		t.health, t.beatAt = health, now.Add(t.period/beatsPerPeriod)
@@ -150,8 +142,8 @@ func (t *Table) Tick(now mono.Time, wall kv.Wall, health Health, send func(quoru
 			return true
 		}
 		if (all || l.owed) && (l.wanted || l.last.Wants) {
-			send(l.id, Beat{Boot: t.boot, Sent: now, Wall: wall, Health: health,
-				Wants: l.wanted, Hears: t.hears(l, now), Ahead: l.ahead, Echo: l.echo})
+			send(l.id, Beat{Boot: t.boot, Sent: now, Health: health,
+				Wants: l.wanted, Hears: t.hears(l, now), Echo: l.echo})
 		}
 		l.owed = false
 		if l.supportUntil > now {
@@ -233,35 +225,6 @@ func (t *Table) Neighbours(now mono.Time) (up, silent quorum.List) {
 		}
 	}
 	return up, silent
-}
-
-// ClockAgrees reports whether this node's wall clock agrees with most of those that it
-// hears, itself included.
-func (t *Table) ClockAgrees(now mono.Time) bool {
-	votes := 1
-	for _, l := range t.links {
-		switch {
-		case !t.hears(l, now):
-		case l.ahead || l.last.Ahead:
-			votes--
-		default:
-			votes++
-		}
-	}
-	return votes > 0
-}
-
-// ClockWitnesses counts the nodes, this one included, that have lately compared clocks with it
-// and agree. A grant shows that the comparison is recent, which a heartbeat alone does not: it
-// may have waited out a partition in a socket.
-func (t *Table) ClockWitnesses(now mono.Time) int {
-	agreeing := 1
-	for _, l := range t.links {
-		if l.grants.current(now) != nil && !l.ahead && !l.last.Ahead {
-			agreeing++
-		}
-	}
-	return agreeing
 }
 
 func (t *Table) link(now mono.Time, id quorum.NodeID) *link {

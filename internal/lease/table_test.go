@@ -7,7 +7,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -22,7 +21,6 @@ type side struct {
 	*Table
 	id     quorum.NodeID
 	now    mono.Time
-	skew   kv.Wall
 	health Health
 	sent   []Beat
 }
@@ -40,10 +38,8 @@ func (s *side) start(boot quorum.Boot, other quorum.NodeID) {
 	s.Want(s.now, quorum.List{other})
 }
 
-func (s *side) wall() kv.Wall { return kv.Wall(s.now/1000) + s.skew }
-
 func (s *side) tick() {
-	s.Tick(s.now, s.wall(), s.health, func(_ quorum.NodeID, b Beat) {
+	s.Tick(s.now, s.health, func(_ quorum.NodeID, b Beat) {
 		r := codec.NewReader(b.Append(nil))
 		s.sent = append(s.sent, ReadBeat(&r))
 	})
@@ -64,7 +60,7 @@ func (s *side) sendTo(o *side, heard bool) {
 	}
 	for _, b := range s.sent {
 		if heard {
-			o.Receive(o.now, o.wall(), s.id, b)
+			o.Receive(o.now, s.id, b)
 		}
 	}
 }
@@ -81,7 +77,7 @@ func TestGrantNeverOutlastsSupport(t *testing.T) {
 			return func(t *rapid.T) {
 				if from.tick(); len(from.sent) > 0 {
 					age := rapid.IntRange(0, len(from.sent)-1).Draw(t, "age")
-					to.Receive(to.now, to.wall(), from.id, from.sent[len(from.sent)-1-age])
+					to.Receive(to.now, from.id, from.sent[len(from.sent)-1-age])
 				}
 			}
 		}
@@ -147,16 +143,6 @@ func TestEchoOfAnEarlierBootGrantsNothing(t *testing.T) {
 	talk(leader, follower, period/4, false, true)
 	if leader.Neighbour(followerID).Grant != nil {
 		t.Error("a restarted node counts on support that its last boot won")
-	}
-}
-
-func TestBothSidesNoticeASkewedClock(t *testing.T) {
-	for skew, agree := range map[kv.Wall]bool{Skew / 2: true, -Skew / 2: true, 2 * Skew: false, -2 * Skew: false} {
-		a, b := newPair()
-		a.skew = skew
-		if talk(a, b, period, true, true); a.ClockAgrees(a.now) != agree || b.ClockAgrees(b.now) != agree {
-			t.Errorf("skew %d: agreement is %t and %t", skew, a.ClockAgrees(a.now), b.ClockAgrees(b.now))
-		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
 // clock is a monotonic clock that counts suspend. Go's own does not, and the system's that
@@ -47,11 +48,20 @@ func (c *clock) at(awake, wall int64) mono.Time {
 	return mono.Time(int64(time.Hour) + awake + c.slept.Load())
 }
 
-// Wall implements core.Clock.
-func (c *clock) Wall() kv.Wall {
-	now := time.Now()
-	if c.wallOffset != nil {
-		now = now.Add(c.wallOffset())
+// Read implements core.Clock.
+func (c *clock) Read() wallclock.Reading {
+	for {
+		r := wallclock.Reading{Now: c.Now()}
+		r.Steady = oscillator() + time.Duration(c.slept.Load())
+		system := time.Now()
+		if c.Now().Sub(r.Now) > time.Millisecond {
+			// The thread was interrupted, so these are not of one moment.
+			continue
+		}
+		if c.wallOffset != nil {
+			system = system.Add(c.wallOffset())
+		}
+		r.System = kv.Wall(system.UnixMicro())
+		return r
 	}
-	return kv.Wall(now.UnixMicro())
 }

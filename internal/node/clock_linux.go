@@ -20,3 +20,13 @@ func timeSuspended() time.Duration {
 	}
 	return least
 }
+
+// oscillator reads the one clock that a time daemon cannot slew. A daemon that follows a wrong
+// server drags Go's monotonic clock along with the time of day, by up to a twelfth.
+func oscillator() time.Duration {
+	var raw unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw); err != nil {
+		panic("node: cannot read CLOCK_MONOTONIC_RAW: " + err.Error())
+	}
+	return time.Duration(raw.Nano())
+}

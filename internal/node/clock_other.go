@@ -12,3 +12,6 @@ func timeSuspended() time.Duration {
 	now := time.Now()
 	return now.Round(0).Sub(processStart.Round(0)) - now.Sub(processStart)
 }
+
+// oscillator should be a clock that no time daemon slews. Go's is the nearest that is portable.
+func oscillator() time.Duration { return time.Since(processStart) }

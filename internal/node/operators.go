@@ -20,6 +20,9 @@ func (n *Node) Meta() *meta.State { return n.core.Meta() }
 // Confirmed reports whether the root has confirmed Meta since the node started.
 func (n *Node) Confirmed() bool { return n.core.Confirmed() }
 
+// UnixSecond returns the fleet's time of day, or core.ErrTimeUnknown.
+func (n *Node) UnixSecond() (uint32, error) { return n.core.UnixSecond() }
+
 // Status describes the node and each of its peers.
 func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
 

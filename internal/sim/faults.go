@@ -6,24 +6,26 @@ import (
 
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // faults is what can happen to a running node.
 var faults = map[string]func(*node){
-	"crash":            (*node).restart,
-	"old disk":         (*node).restartFromBackup,
-	"empty disk":       (*node).wipe,
-	"power cut":        (*node).cutPower,
-	"graceful restart": (*node).leave,
-	"pause":            func(n *node) { n.pause(n.w.while()) },
-	"stalled disk":     func(n *node) { n.stalledUntil = n.w.now + n.w.while() },
-	"full disk":        (*node).fillDisk,
-	"wall clock step":  (*node).stepClock,
-	"partition":        func(n *node) { n.cutOff(true, true) },
-	"one-way cut":      func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
-	"partial cut":      (*node).cutSomeLinks,
-	"data lane cut":    (*node).cutData,
+	"crash":             (*node).restart,
+	"old disk":          (*node).restartFromBackup,
+	"empty disk":        (*node).wipe,
+	"power cut":         (*node).cutPower,
+	"graceful restart":  (*node).leave,
+	"pause":             func(n *node) { n.pause(n.w.while()) },
+	"stalled disk":      func(n *node) { n.stalledUntil = n.w.now + n.w.while() },
+	"full disk":         (*node).fillDisk,
+	"wall clock step":   (*node).stepClock,
+	"shared wrong time": (*node).shareWrongTime,
+	"partition":         func(n *node) { n.cutOff(true, true) },
+	"one-way cut":       func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
+	"partial cut":       (*node).cutSomeLinks,
+	"data lane cut":     (*node).cutData,
 }
 
 // suffer runs clients and operators while faults strike.
@@ -42,6 +44,7 @@ func (w *world) suffer() {
 	})
 	for _, n := range w.nodes {
 		if w.drift {
+			n.clock.bias = pick[time.Duration](w.rand, -1, 0, 1) * (wallclock.Tolerance - time.Millisecond)
 			n.wander()
 		}
 	}
@@ -176,18 +179,6 @@ func (n *node) pause(d time.Duration) {
 func (n *node) fillDisk() {
 	n.core.SetDiskFull(true)
 	n.later(n.w.while(), func() { n.core.SetDiskFull(false) })
-}
-
-// stepClock sets a wall clock wrong for a while. Only its neighbours can tell a node so, and only
-// if most of them are right; so one clock is wrong at a time, and never without neighbours.
-func (n *node) stepClock() {
-	w := n.w
-	if w.peers < 3 || w.founders < 3 || slices.ContainsFunc(w.nodes, func(o *node) bool { return o.clock.step != 0 }) {
-		return
-	}
-	n.clock.step = pick(w.rand, 100*time.Millisecond, 220*time.Millisecond, 2*time.Second, time.Hour) * pick[time.Duration](w.rand, -1, 1)
-	w.say(n, "wall clock is off by %v", n.clock.step)
-	w.after(w.while()+w.while(), func() { n.clock.step = 0 })
 }
 
 // nodeSet has a bit for each node's id.

@@ -65,6 +65,7 @@ func (t *timer) stop() { *t = timer{due: mono.Never, at: -1} }
 func (w *world) newNode(name string) *node {
 	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w},
 		shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
+	n.clock.steadyDrift = time.Duration(n.id%2)*2 - 1
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -219,6 +220,7 @@ func (n *node) stepped() {
 		n.crash()
 		return
 	}
+	n.w.checkTime(n)
 	if n.core.NeedsSync() {
 		n.sync()
 	}

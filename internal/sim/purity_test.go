@@ -4,7 +4,6 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,7 +12,7 @@ import (
 
 // A seed replays a run only because the packages that decide can reach nothing but their arguments.
 func TestDecidingPackagesDoNoIO(t *testing.T) {
-	deciding := strings.Fields("codec core ensemble gossip kv lease meta mono placement prefetch quorum root slot")
+	deciding := strings.Fields("codec core ensemble gossip kv lease meta mono placement prefetch protocol/wallclock quorum root slot")
 	harmless := strings.Fields(`bytes cmp container/heap context encoding/binary errors fmt iter log/slog maps math math/bits
 		math/rand/v2 slices sort strconv strings sync sync/atomic time unsafe github.com/zeebo/xxh3
 		github.com/dchest/siphash github.com/minio/highwayhash`)
@@ -40,7 +39,8 @@ func TestDecidingPackagesDoNoIO(t *testing.T) {
 					t.Errorf("%s starts a goroutine", name)
 				case *ast.ImportSpec:
 					imported := strings.Trim(n.Path.Value, `"`)
-					ours := strings.Contains(imported, "/tutti/internal/") && slices.Contains(deciding, path.Base(imported))
+					_, within, _ := strings.Cut(imported, "/tutti/internal/")
+					ours := slices.Contains(deciding, within)
 					if !ours && !slices.Contains(harmless, imported) {
 						t.Errorf("%s imports %s", name, imported)
 					}

@@ -67,6 +67,8 @@ func (w *world) unhealed() string {
 			return fmt.Sprintf("%v still counts requests as waiting", n)
 		case n.core.Status().Aside != "":
 			return fmt.Sprintf("%v is still set aside", n)
+		case !n.core.Status().Clock.Known:
+			return fmt.Sprintf("%v does not know the time", n)
 		case rec.Down:
 			return fmt.Sprintf("%v is recorded as down", n)
 		case n.clock.step != 0 || n.stalledUntil > w.now || n.core.Status().Leaving || n.core.Status().Full:
@@ -200,6 +202,7 @@ func (w *world) refoundRoot() {
 			members = append(members, o.id)
 		}
 	}
+	w.require(w.within(time.Minute, func() bool { return n.core.TimeOfDay() != 0 }), "no recovery: %v never knows the time", n)
 	n.step(func() {
 		err := n.core.RefoundRoot(members, func() { w.note(n, "refound root", members) })
 		w.require(err == nil, "cannot refound the root: %v", err)

@@ -68,6 +68,9 @@ type world struct {
 	clients
 	// stormy is set while faults are being made.
 	stormy bool
+	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go
+	// beyond what is assumed of clocks, and turns the check of the time off.
+	misleads, anyTime bool
 	// ambushes is how many more faults may be set off by a message.
 	ambushes int
 	// chores counts what operators are still trying to get done.

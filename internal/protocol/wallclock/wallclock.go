@@ -1,0 +1,250 @@
+// Package wallclock works out the time of day from the system clocks of the whole fleet, so that
+// no minority of wrong clocks can mislead any node, however the network is cut.
+//
+// It has three parts.
+//
+//   - Each node watches its own system clock, and keeps a sample of it. Nodes pass on all the
+//     samples that they have. Samples of half the fleet, at one instant, must include a right
+//     clock, so they bound the true time. That is a census (census.go).
+//   - A node carries those bounds forward on its steady clock, which nothing sets or slews, and
+//     widens them for that clock's drift. Bounds are passed on too, so a node that has just
+//     started needs only one answer from a node that has them (exchange.go).
+//   - A node tells a time only while the bounds prove it to be within MaxError of the truth. It
+//     tells it as the monotonic clock plus a constant, so the time never jumps (this file).
+//
+// docs/guarantees.md lists the assumptions.
+package wallclock
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// MaxError is how far from the true time a time that is told may be.
+	MaxError = 250 * time.Millisecond
+	// Tolerance is how far from the true time a system clock may be, and still count as right.
+	Tolerance = 50 * time.Millisecond
+	// DriftDivisor is how good a steady clock must be: it gains or loses one part in so many at most.
+	DriftDivisor = 5000
+
+	// monoDriftDivisor is the same for the monotonic clock, which a time daemon may slew by a
+	// twelfth. It is a little less than the leases allow, to cover the steady clock as well.
+	monoDriftDivisor = 8
+	// leastSlack is the part of MaxError that is kept for that drift between two ticks.
+	leastSlack = 10 * time.Millisecond
+	// pause is how long no time is told, before a different one is.
+	pause = 5 * time.Millisecond
+)
+
+// Reading is a machine's three clocks at one moment.
+type Reading struct {
+	Now mono.Time
+	// Steady counts from any fixed moment, at the rate of the machine's oscillator.
+	Steady time.Duration
+	// System is what the machine believes the time of day to be.
+	System kv.Wall
+}
+
+// system returns the system clock as a time since 1970, which is the form of all times of day here.
+func (r Reading) system() time.Duration { return time.Duration(r.System) * time.Microsecond }
+
+// Config is a Clock's surroundings.
+type Config struct {
+	Self quorum.NodeID
+	Boot quorum.Boot
+	// Lease sets the pace at which a node asks for the time when it is in a hurry.
+	Lease time.Duration
+	Rand  *rand.Rand
+	// Ask sends a question to another node, which is to be given to its Answer.
+	Ask func(to quorum.NodeID, q Question)
+}
+
+// Clock is what one node knows of the time of day. Calls must not overlap, except those of At.
+type Clock struct {
+	cfg Config
+	census
+	partners
+
+	// known holds the true time, if knows is set. It is never wider than twice MaxError.
+	known knowledge
+	knows bool
+	// outdatedUntil is in the future while a neighbour has a later roster than this node.
+	outdatedUntil mono.Time
+
+	// offset is the time that is told less the monotonic clock, or zero if none is told. It never
+	// goes from one value to another without being zero from one tick to a later one.
+	offset atomic.Int64
+	// goodUntil is the mono.Time up to which offset is certain to be within MaxError.
+	goodUntil atomic.Int64
+	// pausedUntil is when a time may be told again, or mono.Never if the pause has yet to start.
+	pausedUntil mono.Time
+
+	status Status
+	due    mono.Time
+}
+
+// Status is what a node can say of its clocks.
+type Status struct {
+	// Known is set if the node knows the time. It stays set through the pause before a correction.
+	Known bool
+	// Uncertainty is how far the time that it tells may be from the truth.
+	Uncertainty time.Duration
+	// SystemError is how far its system clock is ahead of that time, or zero unless the system
+	// clock is certainly wrong.
+	SystemError time.Duration
+}
+
+// New returns the clock of a node that has just started. It knows nothing, not even its own
+// system clock's time.
+func New(cfg Config, roster Roster) *Clock {
+	c := &Clock{cfg: cfg}
+	c.SetRoster(roster, false)
+	return c
+}
+
+// At returns the time of day at an instant, or zero if it is not known. Any goroutine may call it.
+func (c *Clock) At(now mono.Time) kv.Wall {
+	offset := c.offset.Load()
+	if offset == 0 || int64(now) >= c.goodUntil.Load() {
+		return 0
+	}
+	return kv.Wall((int64(now) + offset) / int64(time.Microsecond))
+}
+
+// Status describes the clock as of the last Tick.
+func (c *Clock) Status() Status { return c.status }
+
+// Due returns when Tick must next be called. Any call may bring it forward.
+func (c *Clock) Due() mono.Time { return c.due }
+
+// SetRoster says who the fleet is. Confirmed means that the root has vouched for this node's
+// metadata since it started. Until then the last roster may have come from an old disk, and have
+// been a small part of the real fleet, so nothing that was learned under it is kept.
+func (c *Clock) SetRoster(roster Roster, confirmed bool) {
+	sameMembers := c.samples != nil && roster.digest == c.roster.digest
+	c.roster = roster
+	if sameMembers {
+		return
+	}
+	c.samples = make([]sample, len(roster.members))
+	c.contacts = nil
+	c.due = 0
+	// Any census of the new roster outranks those of the old.
+	c.known.countedAt = longAgo
+	if !confirmed {
+		c.forget()
+	}
+}
+
+// Members returns the nodes whose clocks count. Do not modify the result.
+func (c *Clock) Members() quorum.List { return c.roster.members }
+
+// RosterVersion returns what a heartbeat must carry, for the receiver's HeardRoster.
+func (c *Clock) RosterVersion() uint64 { return c.roster.version }
+
+// HeardRoster notes the version of the roster in a neighbour's heartbeat. Every lease rests on
+// heartbeats of the last period, so a leader cannot use a roster that its quorum knows to be old.
+func (c *Clock) HeardRoster(now mono.Time, version uint64, confirmed bool) {
+	if version <= c.roster.version {
+		return
+	}
+	c.outdatedUntil = now.Add(c.cfg.Lease)
+	if !confirmed {
+		c.forget()
+	}
+}
+
+func (c *Clock) forget() {
+	if c.knows {
+		c.knows = false
+		c.withdraw()
+	}
+}
+
+// withdraw stops telling the time. The pause before the next one starts at a tick, so that whoever
+// ticks this clock sees it.
+func (c *Clock) withdraw() {
+	if c.offset.Swap(0) != 0 {
+		c.pausedUntil = mono.Never
+	}
+	c.due = 0
+}
+
+// Tick does whatever is due. It may be called at any time.
+func (c *Clock) Tick(r Reading) {
+	c.observe(r)
+	if r.Now >= c.nextAsk() {
+		c.ask(r)
+		c.recount = true
+	}
+	if c.recount && r.Now >= c.outdatedUntil {
+		c.recount = false
+		c.takeCensus(r.Steady)
+	}
+	c.due = min(c.tell(r), c.nextAsk())
+}
+
+// observe takes in a reading of this node's own clocks.
+func (c *Clock) observe(r Reading) {
+	c.watch(r)
+	c.known.advance(r.Steady)
+	if c.known.width() > 2*MaxError {
+		c.forget()
+	}
+}
+
+// tell decides what At returns, and until when. It returns when it must decide again.
+func (c *Clock) tell(r Reading) mono.Time {
+	c.status = Status{}
+	truth := c.known.shifted(r.Steady)
+	offset := time.Duration(c.offset.Load())
+	told := time.Duration(r.Now) + offset
+	// A time that is good enough is kept, since every correction makes holds last longer.
+	goodEnough := offset != 0 && slack(told, truth) >= leastSlack && truth.widened(Tolerance).holds(told)
+	if !goodEnough {
+		c.withdraw()
+		told = choose(r.system(), truth)
+	}
+	if c.pausedUntil == mono.Never {
+		c.pausedUntil = r.Now.Add(pause)
+	}
+	if !c.knows {
+		return mono.Never
+	}
+	if !goodEnough && slack(told, truth) < 2*leastSlack {
+		return mono.Never
+	}
+	c.status = Status{Known: true, Uncertainty: MaxError - slack(told, truth)}
+	if !truth.widened(Tolerance).holds(r.system()) {
+		c.status.SystemError = r.system() - told
+	}
+	if r.Now < c.pausedUntil {
+		return c.pausedUntil
+	}
+	lasts := slack(told, truth) * monoDriftDivisor
+	c.goodUntil.Store(int64(r.Now.Add(lasts)))
+	c.offset.Store(int64(told - time.Duration(r.Now)))
+	return r.Now.Add(lasts / 2)
+}
+
+// choose picks the time to tell. The system clock is preferred, since a right one is far more
+// exact than the bounds can show.
+func choose(system time.Duration, truth interval) time.Duration {
+	middle := truth.earliest + truth.width()/2
+	nearlyAsSafe := slack(system, truth) >= max(slack(middle, truth)*3/4, 2*leastSlack)
+	if truth.holds(system) && nearlyAsSafe {
+		return system
+	}
+	return middle
+}
+
+// slack returns how much further a time could stray, and still be within MaxError of the truth.
+func slack(told time.Duration, truth interval) time.Duration {
+	return MaxError - max(told-truth.earliest, truth.latest-told)
+}

@@ -163,8 +163,12 @@ func TestAnAnswerThatWasHeldUpTellsNoOldTime(t *testing.T) {
 		n := s.nodes[0]
 		held := s.hold(to(n))
 		reboot(n)
+		s.pass(s.lease)
+		mute := s.drop(from(n))
 		s.pass(s.leases(10))
 		s.mend(held)
+		s.never(2, "it goes by old answers", n.knowsTime)
+		s.mend(mute)
 		s.await("it knows the time", n.knowsTime)
 	})
 }

@@ -9,6 +9,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [leases](leases.md), [lease-length](lease-length.md) | one heartbeat for each pair of nodes; why 350 ms |
 | [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
 | [identity](identity.md) | what a node is; `init` and joining |
+| [lost-by-mistake](lost-by-mistake.md) | nodes that start before their volumes are mounted; wiping a node that is leaving |
 | [old-views](old-views.md) | what a node may show while its disk could be an old one |
 
 | A node | |

@@ -119,7 +119,9 @@ func explain(reason Reason, nodes []string) (why, remedy string) {
 	case reason == NoMajority:
 		return "waiting for " + who + ": no majority of the peers is up", startOrRecover
 	case reason == DataLost:
-		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer", "To go on from what survives: tutti recover --accept-data-loss"
+		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer",
+			"If those disks still exist, as when nodes have started before their volumes were mounted, stop those nodes and start them on " +
+				"their original data directories: that loses nothing. Otherwise, to go on from what survives: tutti recover --accept-data-loss"
 	}
 	return "electing a leader", "Wait a moment."
 }

@@ -23,6 +23,7 @@ type Plan struct {
 // Load is what a node holds now, and will hold when the plan is done.
 type Load struct {
 	Name           string          `json:"name"`
+	ID             string          `json:"id"`
 	Addr           address.Address `json:"addr"`
 	State          string          `json:"state"`
 	Peers          int             `json:"peers"`
@@ -45,7 +46,7 @@ func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
 	for _, l := range s.Nodes {
 		p.Nodes = append(p.Nodes, Load{
-			Name: l.Node.Name, Addr: address.Of(l.Node), State: l.Node.State.String(),
+			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),
 			Peers: l.Peers, PlannedPeers: l.PlannedPeers, Leaders: l.Leaders, PlannedLeaders: l.PlannedLeaders,
 			InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
 		})

@@ -25,8 +25,10 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error
 	owner := Owner(state, req.Node)
 	if owner == nil {
 		// A name that is already lost or removed is as good as done.
-		_, err := root.Remove(req.Node)(state)
-		return struct{}{}, asRefusal(err)
+		if slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == req.Node }) {
+			return struct{}{}, nil
+		}
+		return struct{}{}, rpc.Refuse("%s: %v", req.Node, root.ErrNoSuchNode)
 	}
 	if s.ask(ctx, owner, reportTimeout) != nil {
 		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)

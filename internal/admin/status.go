@@ -34,6 +34,8 @@ type Status struct {
 	Ensembles   Totals        `json:"ensembles"`
 	Nodes       []*NodeStatus `json:"nodes"`
 	Unavailable []*Outage     `json:"unavailable"`
+	// Returned is left out unless a node that is recorded as lost is running.
+	Returned *Returned `json:"returned,omitempty"`
 	// Elections are the most recent, newest first.
 	Elections []Election `json:"elections"`
 	// Details has every ensemble, root first, if the request had the parameter "ensembles".
@@ -138,6 +140,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	for id := quorum.Root; int(id) < c.Ensembles; id++ {
 		a.addEnsemble(id)
 	}
+	a.Returned = a.findReturned()
 	a.Available = len(a.Unavailable) == 0
 	a.Healthy = a.Healthy && a.Available
 	// Shorter names first, so that n2 comes before n10.
@@ -155,6 +158,10 @@ func (a *assessment) withholdViews() {
 	a.Confirmed = false
 	a.Healthy = false
 	a.Revision = 0
+	if a.Returned != nil {
+		// An old view is no ground for emptying a disk.
+		a.Returned = explainReturned(a.Returned.Nodes, "")
+	}
 	for i := range a.Details {
 		detail := &a.Details[i]
 		firstHand := View{ID: detail.ID, Slots: detail.Slots}
@@ -262,7 +269,7 @@ func (a *assessment) behind(e *meta.Ensemble, l leadBy) []string {
 		if r != nil && !r.Confirmed {
 			a.Healthy = false
 		}
-		if r == nil || r.Leaving || a.lost[m] || l.Behind.Has(m) || a.unsettled[peer{e.ID, m}].Unproven {
+		if a.lost[m] || !a.caughtUp(e.ID, l, m) {
 			behind = append(behind, name(a.state, m))
 			if n := a.nodes[m]; n != nil && e.ID != quorum.Root {
 				n.Behind++
@@ -270,6 +277,12 @@ func (a *assessment) behind(e *meta.Ensemble, l leadBy) []string {
 		}
 	}
 	return behind
+}
+
+// caughtUp reports whether a member is running, and holds all that its leader has committed.
+func (a *assessment) caughtUp(id quorum.EnsembleID, l leadBy, member quorum.NodeID) bool {
+	r := a.reports[member]
+	return r != nil && !r.Leaving && !l.Behind.Has(member) && !a.unsettled[peer{id, member}].Unproven
 }
 
 func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quorum.NodeID) {

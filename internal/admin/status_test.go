@@ -99,6 +99,36 @@ func TestOutagesNameWhoIsAwaited(t *testing.T) {
 	}
 }
 
+func TestALostNodeIsEmptiedOnlyWhenItsEnsemblesCanSpareIt(t *testing.T) {
+	returned := func(change func(scene)) *assessment {
+		return assess(stage(func(s scene) {
+			s.reports[1].Lost = quorum.List{3, 4, 5}
+			change(s)
+		}))
+	}
+	a := returned(func(scene) {})
+	if a.Returned.Next != "n3" || len(a.Returned.Nodes) != 3 {
+		t.Errorf("with every peer caught up: %+v", a.Returned)
+	}
+	a.withholdViews()
+	if a.Returned.Next != "" {
+		t.Errorf("a node is named on the strength of unconfirmed views: %+v", a.Returned)
+	}
+	for name, change := range map[string]func(scene){
+		"the last one is still stopped": func(s scene) { s.silence(3) },
+		"its replacement is copying":    func(s scene) { s.ensemble.View.New = quorum.List{1, 2, 4} },
+		"a move is queued":              func(s scene) { s.ensemble.Target = quorum.List{1, 2, 4} },
+		"a peer is behind":              func(s scene) { s.reports[1].Leads[0].Behind = quorum.List{2} },
+		"nobody leads":                  func(s scene) { s.reports[1].Leads = nil },
+		"the leader has a later view":   func(s scene) { s.reports[1].Leads[0].View++ },
+		"it is half of the peers":       func(s scene) { s.ensemble.View.Old = quorum.List{1, 3}; s.silence(4, 5) },
+	} {
+		if r := returned(change).Returned; r.Next != "" {
+			t.Errorf("%s, but %s is to be emptied", name, r.Next)
+		}
+	}
+}
+
 func TestAHandoverBetweenTwoAnswersIsNoOutage(t *testing.T) {
 	s := assessAfter(func(s scene) {
 		earlier := map[quorum.NodeID]*report{1: {Leads: s.reports[1].Leads}}

@@ -26,6 +26,7 @@ func drawRecord(t *rapid.T, at Revision) Record {
 	switch rapid.IntRange(0, 2).Draw(t, "kind") {
 	case 0:
 		node := rapid.Make[Node]().Draw(t, "node")
+		node.ReplacementState %= Lost
 		node.Revision, node.ID, node.State = at, quorum.NodeID(id), node.State%(Removed+1)
 		return &node
 	case 1:

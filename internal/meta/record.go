@@ -94,6 +94,9 @@ type Node struct {
 	// The advertised HOST:PORT for clients, for other nodes, and for operators.
 	ClientAddr, PeerAddr, HTTPAddr string
 	State                          NodeState
+	// ReplacementState is Draining or Leaving if the node was lost in that state. A node that
+	// then joins under its name starts so, because the operator's command was about the machine.
+	ReplacementState NodeState
 	// Down is set while neither the node's neighbours nor the root can hear it. It guides
 	// routing and placement, never safety.
 	Down bool
@@ -181,12 +184,14 @@ func (n *Node) appendBody(b []byte) []byte {
 	for _, s := range []string{n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr} {
 		b = codec.AppendBytes(b, s)
 	}
+	b = codec.AppendUint(b, n.ReplacementState)
 	return codec.AppendBool(codec.AppendUint(b, n.State), n.Down)
 }
 
 func (n *Node) readBody(r *codec.Reader) {
 	n.ID = quorum.NodeID(r.Fixed())
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
+	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State, n.Down = NodeState(r.UintUpTo(int(Removed))), r.Bool()
 	r.Require(n.ID != 0)
 }

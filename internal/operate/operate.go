@@ -154,19 +154,46 @@ func (o Operator) empty(ctx context.Context, verb admin.Verb, node string) error
 	if err != nil {
 		return err
 	}
-	_, err = o.follow(ctx, plan, "peers moved off "+node, 0, func(p *admin.Plan) (int, error) {
-		switch load := p.Load(node); {
-		case load == nil:
-			return 0, nil
-		case load.State == meta.Active.String():
-			return 0, fmt.Errorf("%s is active again: the %s has been called off", node, verb)
-		case load.InRoot || verb == admin.Remove:
-			return max(load.Peers, 1), nil
-		default:
-			return load.Peers, nil
-		}
-	})
+	d := departure{verb: verb, name: node, seen: map[string]bool{}}
+	_, err = o.follow(ctx, plan, "peers moved off "+node, 0, d.remaining)
 	return err
+}
+
+// departure follows a drain or a removal. The name may stand for several nodes meanwhile, because
+// a machine that is wiped comes back as a new node while its lost former self still has peers.
+type departure struct {
+	verb admin.Verb
+	name string
+	// seen has the ids of the nodes that have been seen departing.
+	seen map[string]bool
+}
+
+func (d departure) remaining(p *admin.Plan) (int, error) {
+	left := 0
+	var active *admin.Load
+	for _, load := range p.Nodes {
+		if load.Name != d.name {
+			continue
+		}
+		if load.State == meta.Active.String() {
+			active = &load
+			continue
+		}
+		d.seen[load.ID] = true
+		if load.InRoot || d.verb == admin.Remove {
+			left += max(load.Peers, 1)
+		} else {
+			left += load.Peers
+		}
+	}
+	if active == nil {
+		return left, nil
+	}
+	// Once a removal is complete, a new machine may join under the name.
+	if d.verb == admin.Remove && left == 0 && !d.seen[active.ID] {
+		return 0, nil
+	}
+	return 0, fmt.Errorf("%s is active again: the %s has been called off", d.name, d.verb)
 }
 
 // Undrain lets a node be given peers again.

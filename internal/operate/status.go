@@ -108,6 +108,8 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 		notes := n.Warnings
 		if !n.Up {
 			notes = []string{"NOT ANSWERING"}
+		} else if n.State == meta.Lost.String() {
+			notes = append(notes, "still running; see below")
 		} else if n.Behind > 0 {
 			notes = append(notes, count(n.Behind, "peer")+" catching up")
 		}
@@ -140,6 +142,9 @@ func (o Operator) printEnsembles(s *admin.Status) {
 
 func (o Operator) printOutages(s *admin.Status) {
 	const examples = 8
+	if s.Returned != nil {
+		o.say("\nLost, but running: %s\n  %s\n  %s", count(len(s.Returned.Nodes), "node"), s.Returned.Why, s.Returned.Remedy)
+	}
 	for _, outage := range s.Unavailable[:min(len(s.Unavailable), screenful)] {
 		var some []string
 		for _, id := range outage.Ensembles[:min(len(outage.Ensembles), examples)] {
@@ -172,6 +177,7 @@ func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
 	o.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
 if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
 and a released one as held. Versions handed out before are never used again.
+If the lost disks still exist, do not go on: start their nodes on them instead, which loses nothing.
 
 Slots: %s
 `, count(ensembles, "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))

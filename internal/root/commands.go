@@ -49,11 +49,12 @@ func retired(n *meta.Node) error {
 
 // Join adds a node, or updates the zone and the client and HTTP addresses of a known one.
 // A new id under a known name is that machine back with an empty disk: the old id is lost,
-// and the new one inherits its peers.
+// and the new one inherits its peers or, if it was being drained or removed, that state.
 func Join(joiner meta.Node) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		n := withState(&joiner, meta.Active)
 		n.Down = false
+		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
 		case n.ID == 0 || n.Name == "":
@@ -63,11 +64,33 @@ func Join(joiner meta.Node) Command {
 		case len(s.Nodes()) >= meta.MaxNodes:
 			return nil, fmt.Errorf("the cluster has had %d nodes, which is the most it can record", meta.MaxNodes)
 		}
-		if old := named(s, n.Name); old != nil && old.State < meta.Lost {
-			return []meta.Record{withState(old, meta.Lost), n}, nil
-		}
-		return []meta.Record{n}, nil
+		return append(takeName(s, n), n), nil
 	}
+}
+
+// takeName gives a new node the state that the former holders of its name have left to it, and
+// returns the changes to their records.
+func takeName(s *meta.State, n *meta.Node) []meta.Record {
+	var records []meta.Record
+	for _, before := range s.Nodes() {
+		if before.Name != n.Name {
+			continue
+		}
+		former := before
+		if former.State < meta.Lost {
+			former = withState(former, meta.Lost)
+		}
+		n.State = max(n.State, former.ReplacementState)
+		// The new node carries a drain from here on. It cannot carry a removal, since it holds
+		// nothing and is removed at once; that stays with the lost node until its peers have moved.
+		if former.ReplacementState == meta.Draining {
+			former = withReplacementState(former, meta.Active)
+		}
+		if former != before {
+			records = append(records, former)
+		}
+	}
+	return records
 }
 
 func rejoin(known, n *meta.Node) ([]meta.Record, error) {
@@ -91,7 +114,12 @@ func Remove(name string) Command { return retire(name, meta.Leaving) }
 
 func retire(name string, state meta.NodeState) Command {
 	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
-		if n.State >= state {
+		current, changed := n.State, withState(n, state)
+		if n.State == meta.Lost {
+			// Its peers are moving already, but a replacement must not take them back.
+			current, changed = n.ReplacementState, withReplacementState(n, state)
+		}
+		if current >= state {
 			return nil, nil
 		}
 		others, needed := 0, 0
@@ -104,7 +132,7 @@ func retire(name string, state meta.NodeState) Command {
 		if others < needed {
 			return nil, fmt.Errorf("without %s there would be %d active nodes, and each ensemble has %d peers; join another node first", name, others, needed)
 		}
-		return []meta.Record{withState(n, state)}, nil
+		return []meta.Record{changed}, nil
 	})
 }
 
@@ -112,14 +140,21 @@ func retire(name string, state meta.NodeState) Command {
 // the next rebalance gives it more.
 func Undrain(name string) Command {
 	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
-		if n.State >= meta.Lost {
+		var records []meta.Record
+		for _, former := range s.Nodes() {
+			if former.Name == name && former.ReplacementState != meta.Active {
+				records = append(records, withReplacementState(former, meta.Active))
+			}
+		}
+		if n.State >= meta.Lost && len(records) == 0 {
 			return nil, retired(n)
 		}
-		if n.State == meta.Active {
-			return nil, nil
+		if n.State >= meta.Lost || n.State == meta.Active {
+			return records, nil
 		}
 		leaves := func(e *meta.Ensemble) bool { return e.View.Old.Has(n.ID) && !e.Target.Has(n.ID) }
-		return append(dropTargets(s, leaves), withState(n, meta.Active)), nil
+		records = append(records, dropTargets(s, leaves)...)
+		return append(records, withState(n, meta.Active)), nil
 	})
 }
 

@@ -54,7 +54,20 @@ func clone[T any](rec *T) *T {
 
 func withState(n *meta.Node, state meta.NodeState) *meta.Node {
 	n = clone(n)
+	switch {
+	case state == meta.Lost:
+		n.ReplacementState = n.State
+	case state == meta.Removed && n.ReplacementState == meta.Leaving:
+		// The removal is complete, so the name is free for a new machine.
+		n.ReplacementState = meta.Active
+	}
 	n.State = state
+	return n
+}
+
+func withReplacementState(n *meta.Node, state meta.NodeState) *meta.Node {
+	n = clone(n)
+	n.ReplacementState = state
 	return n
 }
 

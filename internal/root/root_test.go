@@ -286,6 +286,61 @@ func TestAnEmptyNodeInheritsItsOldPeers(t *testing.T) {
 	}
 }
 
+func TestWipingANodeDoesNotCallOffItsDeparture(t *testing.T) {
+	wipes := map[string]func(*model, Command){
+		"the join reports the loss": func(m *model, depart Command) { m.must(depart); m.kill(3) },
+		"the loss comes first":      func(m *model, depart Command) { m.must(depart); m.lose(3); m.failOver() },
+		"the loss precedes the command": func(m *model, depart Command) {
+			m.lose(3)
+			m.must(depart)
+		},
+		"it is wiped twice": func(m *model, depart Command) {
+			m.must(depart)
+			m.kill(3)
+			m.join(3, 4)
+			m.kill(3)
+		},
+	}
+	for when, wipe := range wipes {
+		for want, depart := range map[meta.NodeState]Command{meta.Draining: Drain(name(3)), meta.Removed: Remove(name(3))} {
+			m := settledModel(t, 7, 1, 16)
+			wipe(m, depart)
+			m.join(3, 4)
+			m.run(2 * heirWait * lease)
+			m.settle()
+			if m.node(3).State != want || m.load(3).Peers > 0 {
+				t.Errorf("%s: the node is %s with %d peers, want %s", when, m.node(3).State, m.load(3).Peers, want)
+			}
+		}
+	}
+}
+
+func TestADrainOutlastsItsNodeButARemovalEnds(t *testing.T) {
+	m := settledModel(t, 7, 1, 16)
+	m.must(Drain(name(3)))
+	m.settle()
+	m.lose(3)
+	m.settle()
+	m.join(3, 4)
+	if m.node(3).State != meta.Draining {
+		t.Errorf("a drained node came back %s", m.node(3).State)
+	}
+	m.must(Remove(name(3)))
+	m.settle()
+	m.join(3, 4)
+	if m.node(3).State != meta.Active {
+		t.Errorf("a new node under a removed one's name is %s", m.node(3).State)
+	}
+
+	m.must(Remove(name(2)))
+	m.lose(2)
+	m.must(Undrain(name(2)))
+	m.join(2, 3)
+	if m.node(2).State != meta.Active {
+		t.Errorf("a removal was called off, but the replacement is %s", m.node(2).State)
+	}
+}
+
 func TestListsGrowWithASmallCluster(t *testing.T) {
 	m := settledModel(t, 1, 1, 20)
 	m.join(1, 7)

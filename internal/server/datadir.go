@@ -125,7 +125,8 @@ func (d *dataDir) damaged(cause error) error {
 }
 
 func (d *dataDir) removed() error {
-	return refusal("node %s has been removed from its cluster, and data directory %s can never be used again: to add this machine as a new node, move the directory aside and start again", d.Name, d.path)
+	return refusal("node %s has been removed from its cluster, and data directory %s can never be used again: to add this machine as a new node, move the directory aside and start again. "+
+		"But if the node has run from another directory since, such as the one beneath a mount point, start it on that one", d.Name, d.path)
 }
 
 // save replaces the identity, atomically and durably.

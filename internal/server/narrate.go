@@ -14,12 +14,18 @@ func (s *server) narrate() {
 	n := s.member.Load()
 	var stats core.Stats
 	state := n.Meta()
+	warnIfLost := true
 	for wait.For(s.ctx, time.Second) {
 		was, before := stats, state
 		stats, state = n.Stats(), n.Meta()
 		elected, handed := stats.Elections-was.Elections, stats.Handovers-was.Handovers
 		if elected+handed > 0 || stats.Leading != was.Leading {
 			s.Log.Info("leaderships changed", "elected", elected, "handed_in", handed, "leading", stats.Leading, "hosted", stats.Hosted)
+		}
+		if warnIfLost && state.Node(s.self.ID).State == meta.Lost {
+			warnIfLost = false
+			s.Log.Warn("this node is recorded as lost, and must rejoin with an empty data directory; " +
+				"its disk may still be needed, so keep it running until `tutti status` names it as the next to be emptied")
 		}
 		if state != before {
 			logNodeChanges(s.Log, before, state)

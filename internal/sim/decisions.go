@@ -116,6 +116,14 @@ func fulfils(rec, wish meta.Record) bool {
 	case *meta.Node:
 		want := *wish.(*meta.Node)
 		if want.Revision, want.Down = rec.Revision, rec.Down; rec.State >= meta.Lost {
+			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.
+			if want.State < meta.Lost {
+				want.ReplacementState = want.State
+			}
+			removalIsDone := rec.State == meta.Removed && want.ReplacementState == meta.Leaving
+			if removalIsDone {
+				want.ReplacementState = meta.Active
+			}
 			want.State = max(want.State, rec.State)
 		}
 		return *rec == want

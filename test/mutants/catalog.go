@@ -186,6 +186,8 @@ var catalog = []mutant{
 		[]edit{{"root", "r.committing = len(records) > 0; !r.committing", "r.committing = len(records) > 0; true"}}},
 	{"return-cancels-drain", "a node that was down comes back active, although it was told to drain",
 		[]edit{{"root", "n.Down = isDown", "if n.Down = isDown; !isDown && n.State == meta.Draining { n.State = meta.Active }"}}},
+	{"loss-cancels-drain", "a node that is lost while it drains is replaced by an active one",
+		[]edit{{"root", "n.ReplacementState = n.State", "n.ReplacementState = meta.Active"}}},
 	{"refounding-keeps-version", "a founding view is given another list under the same version",
 		[]edit{{"root", "Version: e.View.Version + 1, New: list", "Version: e.View.Version + quorum.Version(rank(!e.View.Founding())), New: list"}}},
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",

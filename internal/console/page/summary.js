@@ -39,6 +39,7 @@ function alerts(o) {
     const remedy = `If a machine is gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`;
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'The other peers carry on.'), advice(remedy)));
   }
+  if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   const warned = new Map();
   for (const n of o.nodes) for (const warning of n.warnings ?? []) warned.set(warning, [...warned.get(warning) ?? [], n.name]);
   for (const [warning, names] of warned) all.push(h('div.alert.warn', h('span', some(names)), sentence(warning)));

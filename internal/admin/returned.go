@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Returned describes the nodes that are recorded as lost and yet are running. That happens when a
+// node starts once with an empty directory, as before its volume is mounted, and then gets its
+// disk back. A loss is never undone, so each must rejoin as a new node. But together they may hold
+// the only copies of a write, so they must go one at a time.
+type Returned struct {
+	Nodes []string `json:"nodes"`
+	// Next is the one node that may be emptied now. It is left out while none may be.
+	Next   string `json:"next,omitzero"`
+	Why    string `json:"why"`
+	Remedy string `json:"remedy"`
+}
+
+// findReturned returns nil if no lost node is running.
+func (a *assessment) findReturned() *Returned {
+	var returned []*meta.Node
+	for _, n := range a.state.Nodes() {
+		if a.hasReturned(n) {
+			returned = append(returned, n)
+		}
+	}
+	if len(returned) == 0 {
+		return nil
+	}
+	slices.SortFunc(returned, func(m, n *meta.Node) int { return strings.Compare(m.Name, n.Name) })
+	var all []string
+	var next string
+	for _, n := range returned {
+		all = append(all, n.Name)
+		if next == "" && a.canSpare(n.ID, returned) {
+			next = n.Name
+		}
+	}
+	return explainReturned(all, next)
+}
+
+func (a *assessment) hasReturned(n *meta.Node) bool {
+	return a.lost[n.ID] && n.State != meta.Removed && a.reports[n.ID] != nil
+}
+
+// canSpare reports whether every ensemble of a node is at rest, and has all its writes on a
+// majority of other peers.
+func (a *assessment) canSpare(id quorum.NodeID, returned []*meta.Node) bool {
+	// The empty directory may have joined under the same name. It will never answer again, so
+	// there is no point in waiting for it.
+	displaced := func(member quorum.NodeID) bool {
+		sameName := func(n *meta.Node) bool { return n.Name == name(a.state, member) }
+		return a.reports[member] == nil && slices.ContainsFunc(returned, sameName)
+	}
+	for e := range a.state.Ensembles() {
+		if !e.View.Has(id) {
+			continue
+		}
+		l, serving := a.leads[e.ID]
+		atRest := serving && l.View == e.View.Version && !e.View.Joint() && len(e.Target) == 0
+		if !atRest {
+			return false
+		}
+		var caughtUp quorum.List
+		for _, member := range e.View.Old.Without(id) {
+			if a.caughtUp(e.ID, l, member) {
+				caughtUp = append(caughtUp, member)
+			} else if !displaced(member) {
+				return false
+			}
+		}
+		if !majorityOfEach(e.View, caughtUp) {
+			return false
+		}
+	}
+	return true
+}
+
+func explainReturned(nodes []string, next string) *Returned {
+	r := &Returned{
+		Nodes: nodes,
+		Next:  next,
+		Why: strings.Join(nodes, ", ") + ": recorded as lost, but running from the old data directory, which may hold " +
+			"writes that few other peers have. A lost node can come back only as a new one",
+	}
+	if next == "" {
+		r.Remedy = "Empty no data directory yet: peers are moving, catching up or down. Start any node that is down, and ask again. " +
+			"If this lasts, add a node under a new name for the peers to move to."
+	} else {
+		r.Remedy = "Stop " + next + " and no other node, move its data directory aside, and start it again: it copies its data back " +
+			"from its peers. Touch the next node only when it is named here by: tutti status"
+	}
+	return r
+}

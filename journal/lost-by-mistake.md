@@ -34,3 +34,7 @@ A drain passes to the replacement, however late that comes. A removal holds for 
 moved; after that the name is free, and a node that joins under it is a new one. `drain`, `remove` and `drain --undo` work on a lost
 node too. The simulator's check that no acknowledged command is undone had allowed a loss to erase a drain. It no longer does, and
 catches the deliberate bug `loss-cancels-drain`.
+
+**A wrong first version.** The loss is reported a moment before the join, and the last peer could move in between, which ended the removal
+and freed the name. So a lost node that was leaving is now kept for the six leases in which a replacement is awaited. The first attempt at that
+never looked again when the wait was over, and `remove` hung; the audit's script and the new unit test both showed it.

@@ -101,6 +101,7 @@ func (r *Root) recordLost(d *draft) {
 			r.due = min(r.due, until)
 		} else {
 			delete(r.health.bequests, id)
+			r.removeEmptyNodes(d)
 			r.mustPlan = true
 		}
 	}
@@ -184,10 +185,13 @@ func holders(s *meta.State) map[quorum.NodeID]bool {
 // removeEmptyNodes removes the leaving and lost nodes that hold nothing. It looks at
 // committed views only: a node is refused once it is removed, and until the view that
 // retires it is committed, the root itself may need it.
-func removeEmptyNodes(d *draft) {
+func (r *Root) removeEmptyNodes(d *draft) {
 	var removed []meta.Record
 	for _, n := range d.Nodes() {
-		if departing(n) && !holdsAny(d.State, n.ID) {
+		// A wiped node reports its loss just before it joins. Ending its removal in between would
+		// let it join as a new, active node.
+		awaitsReplacement := n.ReplacementState == meta.Leaving && r.health.bequests[n.ID] != 0
+		if departing(n) && !awaitsReplacement && !holdsAny(d.State, n.ID) {
 			removed = append(removed, withState(n, meta.Removed))
 		}
 	}

@@ -116,7 +116,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.now, r.due = now, mono.Never
 	d := &draft{State: s}
 	if r.mustPlan || r.mustMove {
-		removeEmptyNodes(d)
+		r.removeEmptyNodes(d)
 	}
 	// Losses come first, because a command to give up data depends on them.
 	r.recordLost(d)

@@ -294,6 +294,11 @@ func TestWipingANodeDoesNotCallOffItsDeparture(t *testing.T) {
 			m.lose(3)
 			m.must(depart)
 		},
+		"its peers move before it joins": func(m *model, depart Command) {
+			m.must(depart)
+			m.lose(3)
+			m.run(heirWait * lease / 2)
+		},
 		"it is wiped twice": func(m *model, depart Command) {
 			m.must(depart)
 			m.kill(3)

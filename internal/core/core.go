@@ -7,6 +7,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -47,6 +49,8 @@ type Config struct {
 	MemoryLimit int64
 	// GossipMode is gossip.Config.Mode.
 	GossipMode func() gossip.Mode
+	// RepairLimits is zero, for the defaults, except where a test wants many steps from few keys.
+	RepairLimits repair.Limits
 }
 
 const (
@@ -122,6 +126,8 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
 		Probes:    ensemble.Throttle{PerSecond: probeBytesPerSecond},
+
+		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)

@@ -19,12 +19,17 @@ import (
 //	a                 the version of this layout, and the cluster's secret, without which no key can be loaded
 //	e <id> k <key>    a key's version, expiry and value
 //	e <id> m          a peer's mark, and the digest of its keys
+//	e <id> o <key>    a key's original: what it is under the mark, where version zero means absent
 //	e <id> s          a peer's standing: promised and view
 //	l                 the lost nodes
 //	m <record's key>  a record of the metadata
 //	r                 the metadata's revision
+//
+// Originals exist only during a repair. The keys' records then hold the peer's draft, and with the
+// originals laid over them, the state that its mark names. So a repair of any size is saved in small
+// batches, and takes effect in one more, which sets the mark and deletes the range of originals.
 const (
-	layoutVersion = 2
+	layoutVersion = 3
 
 	layoutTag   = 'a'
 	peerTag     = 'e'
@@ -34,6 +39,7 @@ const (
 
 	keyTag      = 'k'
 	markTag     = 'm'
+	originalTag = 'o'
 	standingTag = 's'
 )
 
@@ -61,18 +67,33 @@ func (c *Core) writeMark(h *hosted) {
 }
 
 func (c *Core) writeKey(id quorum.EnsembleID, e kv.Entry) {
-	c.key = append(peerKey(c.key[:0], id, keyTag), e.Key...)
 	if e.Deletes() {
-		c.cfg.Disk.Delete(c.key)
-		c.open.saved += len(c.key)
-		return
+		c.deleteEntry(id, keyTag, e.Key)
+	} else {
+		c.writeEntry(id, keyTag, e)
 	}
+}
+
+func (c *Core) writeEntry(id quorum.EnsembleID, tag byte, e kv.Entry) {
+	c.key = append(peerKey(c.key[:0], id, tag), e.Key...)
 	c.buf = append(codec.AppendInt(codec.AppendUint(c.buf[:0], e.Version), e.Expiry), e.Value...)
 	c.set(c.key, c.buf)
 }
 
-func (c *Core) dropKeys(id quorum.EnsembleID) {
-	c.cfg.Disk.DeleteRange(peerKey(nil, id, keyTag), peerKey(nil, id, keyTag+1))
+func readEntry(k, r *codec.Reader) kv.Entry {
+	e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Wall(r.Int()), Value: r.Rest()}
+	r.Require(len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes)
+	return e
+}
+
+func (c *Core) deleteEntry(id quorum.EnsembleID, tag byte, key []byte) {
+	c.key = append(peerKey(c.key[:0], id, tag), key...)
+	c.cfg.Disk.Delete(c.key)
+	c.open.saved += len(c.key)
+}
+
+func (c *Core) deleteEntries(id quorum.EnsembleID, tag byte) {
+	c.cfg.Disk.DeleteRange(peerKey(nil, id, tag), peerKey(nil, id, tag+1))
 	c.open.saved++
 }
 
@@ -170,10 +191,22 @@ func (im *Image) loadPeer(k, r *codec.Reader) {
 	}
 	switch p := peers[len(peers)-1]; k.Byte() {
 	case keyTag:
-		e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Wall(r.Int()), Value: r.Rest()}
-		if r.Require(!e.Deletes() && len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes); r.Err() == nil {
+		e := readEntry(k, r)
+		r.Require(!e.Deletes())
+		if r.Err() == nil {
 			p.Keys.Apply(e)
 		}
+	case originalTag:
+		// These come after all of the peer's keys, and after its mark.
+		e := readEntry(k, r)
+		r.Require(!p.Mark.IsZero())
+		if r.Err() != nil {
+			return
+		}
+		if p.Draft == nil {
+			p.Draft = p.Keys.Fork()
+		}
+		p.Keys.Apply(e)
 	case markTag:
 		p.Mark, p.digest = ensemble.ReadMark(r), kv.Digest(r.Fixed())
 	case standingTag:

@@ -39,7 +39,17 @@ func (e *effects) SaveMark(id quorum.EnsembleID) {
 
 func (e *effects) SaveKey(id quorum.EnsembleID, change kv.Entry) { e.core().writeKey(id, change) }
 
-func (e *effects) DropKeys(id quorum.EnsembleID) { e.core().dropKeys(id) }
+func (e *effects) DropKeys(id quorum.EnsembleID) { e.core().deleteEntries(id, keyTag) }
+
+func (e *effects) SaveOriginal(id quorum.EnsembleID, marked kv.Entry) {
+	e.core().writeEntry(id, originalTag, marked)
+}
+
+func (e *effects) DropOriginal(id quorum.EnsembleID, key []byte) {
+	e.core().deleteEntry(id, originalTag, key)
+}
+
+func (e *effects) DropOriginals(id quorum.EnsembleID) { e.core().deleteEntries(id, originalTag) }
 
 func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	c := e.core()

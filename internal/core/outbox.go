@@ -172,10 +172,11 @@ func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
 func (c *Core) end() {
 	for done := 0; done < len(c.loopback); {
 		payload := c.loopback[done:]
-		done = len(c.loopback)
-		if err := c.dispatch(c.cfg.Self, payload); err != nil {
+		rest, err := c.dispatch(c.cfg.Self, payload)
+		if err != nil {
 			panic("core: cannot read its own message: " + err.Error())
 		}
+		done += len(payload) - len(rest)
 	}
 	c.loopback = recycle(c.loopback)
 }

@@ -29,26 +29,42 @@ const (
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
-func (c *Core) Receive(from quorum.NodeID, payload []byte) error {
-	if from == c.cfg.Self {
-		return fmt.Errorf("a message claims to be from this node, %v", from)
+func (c *Core) Receive(from quorum.NodeID, payload []byte) (err error) {
+	for len(payload) > 0 && err == nil {
+		payload, err = c.ReceiveSome(from, payload)
 	}
-	c.begin()
-	err := c.dispatch(from, payload)
-	// Not deferred: after a panic it would wait for ever for the lock of the peer that panicked.
-	c.end()
 	return err
 }
 
-func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
+// ReceiveSome is Receive, except that it stops after a few milliseconds' work and returns the rest
+// of the payload, so that the driver can let other events in. One payload may join many megabytes of
+// writes, or steps of many repairs.
+func (c *Core) ReceiveSome(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+	if from == c.cfg.Self {
+		return nil, fmt.Errorf("a message claims to be from this node, %v", from)
+	}
+	c.begin()
+	rest, err = c.dispatch(from, payload)
+	// Not deferred: after a panic it would wait for ever for the lock of the peer that panicked.
+	c.end()
+	return rest, err
+}
+
+// turnBytes is how much of a payload is handled in one turn, give or take a few messages.
+const turnBytes = 64 << 10
+
+// dispatch handles one turn's worth of a payload, and returns the rest.
+func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err error) {
 	r := codec.NewReader(payload)
-	for r.More() {
+	repaired := false
+	for r.More() && !repaired && len(payload)-r.Len() < turnBytes {
 		switch tag := r.Byte(); tag {
 		case tagEnsemble:
 			messages, hints := c.inbox.read(&r, c.hasher)
 			c.Prefetch(hints)
 			for i := range messages {
 				c.onEnsemble(from, &messages[i])
+				repaired = messages[i].IsRepairStep()
 			}
 			c.inbox.forget(len(messages))
 		case tagBeat:
@@ -89,9 +105,9 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) error {
 		}
 	}
 	if err := r.Err(); err != nil {
-		return fmt.Errorf("message from node %v: %w", from, err)
+		return nil, fmt.Errorf("message from node %v: %w", from, err)
 	}
-	return nil
+	return r.Rest(), nil
 }
 
 // inbox is room to decode several of the ensembles' messages before handling any.
@@ -106,7 +122,8 @@ const lookahead = 16
 // read decodes the message whose tag has just been read, and some that follow it.
 func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []kv.Hint) {
 	hints, n := in.hints[:0], 0
-	for more := true; more; more = n < lookahead && r.Skip(tagEnsemble) {
+	available := r.Len()
+	for {
 		m := &in.messages[n]
 		if m.Read(r); r.Err() != nil {
 			break
@@ -117,6 +134,10 @@ func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []
 		}
 		for _, change := range m.Changes[:min(len(m.Changes), kv.HintsPerRequest)] {
 			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: hasher.Hash(change.Key), Write: true})
+		}
+		enough := n == lookahead || m.IsRepairStep() || available-r.Len() >= turnBytes
+		if enough || !r.Skip(tagEnsemble) {
+			break
 		}
 	}
 	in.hints = hints
@@ -130,12 +151,14 @@ func (in *inbox) forget(used int) {
 		if clear(m.Changes); cap(m.Changes) > lookahead {
 			m.Changes = nil
 		}
-		m.Part.Buckets, m.Have.Digests = nil, nil
+		m.Request.Questions = nil
+		m.Reply.Differences = nil
 	}
 }
 
 func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
-	if from != c.cfg.Self && (m.Kind == ensemble.Write || m.Kind == ensemble.Seal) && c.backlogged() {
+	bringsKeys := m.Kind == ensemble.Write || m.Kind == ensemble.Seal || m.Kind == ensemble.State
+	if bringsKeys && from != c.cfg.Self && c.backlogged() {
 		return
 	}
 	h := c.peer(m.Ensemble)

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -38,7 +40,7 @@ type ballot struct {
 	boot      quorum.Boot
 	proven    bool
 	mark      Mark
-	state     Part
+	summary   repair.Summary
 	confirmed bool
 }
 
@@ -138,7 +140,7 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 		if c.ballots == nil {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
-		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, state: m.Part}
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, summary: m.Summary}
 	case m.Kind == Confirmed && c.phase == confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
 		b.confirmed = true
@@ -152,12 +154,45 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	if votes := p.votes(); votes.Given.Has(p.index(env.Self)) && p.rule.Elects(votes) {
 		switch c.phase {
 		case polling:
-			p.prepare()
+			p.standOrGiveWay()
 		case preparing:
 			p.enter(confirming)
 		case confirming:
 			p.takeHighest()
 		}
+	}
+}
+
+// standOrGiveWay follows a successful poll. Nobody is served while a candidate fetches, and marks
+// cannot say how much that would be. So unless the ensemble is small, a candidate that is behind
+// lets the peer with the highest mark stand instead, and is repaired afterwards. It does so only
+// once, because that peer may be unable to win.
+func (p *Peer) standOrGiveWay() {
+	c, env := p.campaign, p.env
+	bestID := env.Self
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		if c.ballots[bestID].mark.Less(c.ballots[id].mark) && !env.neighbour(id).Aside {
+			bestID = id
+		}
+	}
+	best := c.ballots[bestID].summary
+	hasBestState := bestID == env.Self || best.Digest == p.Keys.Digest()
+	fetchIsQuick := env.RepairLimits.Quick(best) && env.RepairLimits.Quick(p.summary())
+	if hasBestState || fetchIsQuick || p.gaveWay {
+		p.prepare()
+		return
+	}
+	p.gaveWay = true
+	p.concede()
+	p.send(bestID, &Message{Kind: Stand})
+}
+
+// onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.
+func (p *Peer) onStand() {
+	leaderless := p.lead == nil && !p.led()
+	if leaderless && p.campaign == nil && !p.retired() && !p.env.Health.Aside {
+		p.campaign = &campaign{}
+		p.ask()
 	}
 }
 
@@ -196,12 +231,12 @@ func (p *Peer) takeHighest() {
 	if best.mark.IsZero() {
 		p.clearKeys()
 	}
-	if c.source == p.env.Self || best.state.Digest == p.Keys.Digest() {
+	if c.source == p.env.Self || best.summary.Digest == p.Keys.Digest() {
 		p.startLeading(best.mark.Seq)
 		return
 	}
 	p.enter(fetching)
-	p.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Part: best.state})
+	p.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Summary: best.summary})
 }
 
 func (p *Peer) onState(m *Message) {
@@ -220,7 +255,8 @@ func (p *Peer) onState(m *Message) {
 func (p *Peer) startLeading(seq kv.Seq) {
 	c := p.campaign
 	p.follow(c.epoch)
-	p.campaign, p.repair = nil, nil
+	p.campaign = nil
+	p.endRepair()
 	p.setMark(Mark{c.epoch, max(seq, kv.FirstSeq(p.View.Generation))})
 	p.lead = newLeadership(p, c)
 	p.leadUnderView()

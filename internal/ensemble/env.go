@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -24,6 +25,12 @@ type Effects interface {
 	SaveMark(id quorum.EnsembleID)
 	SaveKey(id quorum.EnsembleID, change kv.Entry)
 	DropKeys(id quorum.EnsembleID)
+	// SaveOriginal saves what a key is under the peer's mark, while SaveKey has saved something else for
+	// its Draft. An entry that deletes says that the key is absent. DropOriginal takes that back for one
+	// key, and DropOriginals for all.
+	SaveOriginal(id quorum.EnsembleID, marked kv.Entry)
+	DropOriginal(id quorum.EnsembleID, key []byte)
+	DropOriginals(id quorum.EnsembleID)
 
 	// Notify tells the node of something that it may have to act on or count.
 	Notify(id quorum.EnsembleID, event Event)
@@ -76,7 +83,8 @@ type Env struct {
 	Repairs, Handovers Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
-	// RepairedBytes counts what peers have pulled.
+	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
+	RepairLimits  repair.Limits
 	RepairedBytes uint64
 
 	// sweptWork is how much the peers have swept in the round of ticks that began at sweptAt.

@@ -29,6 +29,8 @@ type following struct {
 	queriedAt    mono.Time
 	// highest is the highest epoch number heard of, which a campaign must beat.
 	highest uint64
+	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
+	gaveWay bool
 }
 
 // onRequest handles whatever a candidate or leader asks of a peer.
@@ -49,7 +51,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		p.court()
 		p.reply(from, m, &Message{Kind: Confirmed})
 	case m.Kind == Fetch:
-		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Part: p.partFor(&m.Have)})
+		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
 	case m.Kind == Seal:
 		p.onSeal(from, m)
 	case m.Kind == Write:
@@ -60,7 +62,8 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 // onPoll answers at once, since the answer promises nothing. Polls exist so that a peer that
 // has merely lost touch cannot depose a working leader by raising epochs.
 func (p *Peer) onPoll(from quorum.NodeID) {
-	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised}
+	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
+		Summary: p.summary()}
 	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Up
 	if p.retired() || p.env.Health.Stalled || courted || !p.mayPromise(from) {
 		answer.Kind = Unwilling
@@ -77,7 +80,7 @@ func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	}
 	p.promise(m.Epoch)
 	p.court()
-	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Part: p.describe()})
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary()})
 }
 
 // mayPromise reports whether no lease can rest on this peer, other than the candidate's own.
@@ -114,6 +117,9 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			return
 		}
 		p.setMark(Mark{m.Epoch, m.Seq})
+	} else if !p.repairsFrom(m.Epoch) || p.repair.seq <= p.Mark.Seq {
+		// This peer has all that it has heard of, so a repair or a draft is left over.
+		p.endRepair()
 	}
 	if m.Vouch == p.env.Boot {
 		p.proven = true
@@ -123,7 +129,11 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 
 func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
 	if p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
-		p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+		if p.repairsFrom(m.Epoch) {
+			p.draftWrite(m)
+		} else {
+			p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+		}
 		return
 	}
 	p.follow(m.Epoch)
@@ -148,6 +158,7 @@ func (p *Peer) follow(e quorum.Epoch) {
 	if p.leader != e {
 		p.noteSuccessor(e.Node)
 		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
+		p.gaveWay = false
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -63,6 +64,10 @@ type follower struct {
 
 	// streaming is set while it is thought to be in step, and is sent each write.
 	streaming bool
+	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
+	// all of those after pulledAt.
+	pulling   bool
+	pulledAt  kv.Seq
 	sealedSeq kv.Seq // of the last seal sent
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
@@ -101,6 +106,8 @@ func (p *Peer) leadUnderView() {
 		if old := l.follower(id); old != nil {
 			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
 			followers[i].slowUntil = old.slowUntil
+			followers[i].pulling = old.pulling
+			followers[i].pulledAt = old.pulledAt
 		}
 	}
 	l.followers, l.installed, l.handover, l.leasedUntil = followers, false, handover{}, 0
@@ -134,21 +141,25 @@ func (p *Peer) startRound() {
 	l.round++
 	for i := range l.followers {
 		if f := &l.followers[i]; f.id == p.env.Self || p.env.neighbour(f.id).Up {
-			p.seal(f, p.describe())
+			p.seal(f)
 		} else {
 			f.streaming = false
 		}
 	}
 }
 
-// seal sends a follower a description of the leader's state, and any part that it pulled.
-func (p *Peer) seal(f *follower, part Part) {
+// seal sends a follower a description of the leader's state.
+func (p *Peer) seal(f *follower) { p.sealWith(f, repair.Reply{}) }
+
+// sealWith is seal with the reply to a pull.
+func (p *Peer) sealWith(f *follower, reply repair.Reply) {
 	l := p.lead
-	part.Urgent = !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+	urgent := !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
 	f.asked++
 	l.seals++
-	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals, Part: part})
+	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals,
+		Summary: p.summary(), Reply: reply, Urgent: urgent})
 }
 
 // write replicates a write that reads may pass until the given time, or until its sender, if it
@@ -179,7 +190,8 @@ func (p *Peer) replicate(changes []kv.Entry) {
 		if f.acked.seq == p.Mark.Seq && f.streaming {
 			f.askedAt = env.Now
 		}
-		if f.streaming && f.id != env.Self {
+		wantsWrites := f.streaming || f.pulling
+		if wantsWrites && f.id != env.Self {
 			env.Send(f.id, m)
 		}
 	}
@@ -202,23 +214,26 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	case Ack:
 		p.onAck(f, m)
 	case Gap:
-		if f.streaming && m.Seq > f.sealedSeq {
-			f.streaming = false
-			p.seal(f, p.describe())
+		wasSentWrites := f.streaming || f.pulling
+		if wasSentWrites && m.Seq > f.sealedSeq {
+			f.streaming, f.pulling = false, false
+			p.seal(f)
 		}
 	case Pull:
 		if !l.established {
 			l.worriedAt = p.env.Now
 		}
-		// Seals arrive in order, so the last part is lost only if a later seal has been seen.
+		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
 		// Otherwise it is still on its way, and a second copy would slow the network further.
 		if m.Serial < f.served {
 			return
 		}
-		// After the last part the follower has the leader's state, and later writes follow it.
-		part := p.partFor(&m.Have)
-		f.streaming, f.asked = part.Answer && part.Left == 0, 0
-		p.seal(f, part)
+		if !f.pulling {
+			f.pulledAt = p.Mark.Seq
+		}
+		f.streaming, f.pulling = false, true
+		f.asked = 0
+		p.sealWith(f, p.answer(&m.Request))
 		f.served = l.seals
 	}
 }
@@ -238,12 +253,15 @@ func (p *Peer) onAck(f *follower, m *Message) {
 	if m.Boot == f.trial && m.Round >= f.trialRound {
 		f.trialPassed = true
 	}
-	f.streaming = f.streaming || m.Seq == p.Mark.Seq
+	restIsOnItsWay := f.pulling && m.Seq >= f.pulledAt
+	if m.Seq == p.Mark.Seq || restIsOnItsWay {
+		f.streaming, f.pulling = true, false
+	}
 	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
 		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
 		p.startRound()
 	} else if !f.streaming && m.Seq >= f.sealedSeq {
-		p.seal(f, p.describe())
+		p.seal(f)
 	}
 	p.advance()
 }
@@ -266,7 +284,7 @@ func (p *Peer) advance() {
 		// the boot now holds everything that its disk may have forgotten.
 		if f.trialPassed && p.rule.Met(l.where(func(o *follower) bool { return o.counted.round >= f.trialRound })) {
 			f.vouch, f.trial, f.trialPassed = f.trial, 0, false
-			p.seal(f, p.describe())
+			p.seal(f)
 		}
 	}
 	if !l.established {
@@ -357,6 +375,7 @@ func (p *Peer) chase(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
+		f.pulling = false
 		return mono.Never
 	}
 	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
@@ -364,7 +383,7 @@ func (p *Peer) chase(f *follower) mono.Time {
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
 	if env.Now >= again() {
-		p.seal(f, p.describe())
+		p.seal(f)
 	}
 	return again()
 }

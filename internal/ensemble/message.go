@@ -3,11 +3,11 @@ package ensemble
 import (
 	"cmp"
 	"fmt"
-	"math"
 
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -48,7 +48,7 @@ const (
 	// Fetch asks the promiser with the highest mark for what the candidate lacks; State answers.
 	Fetch
 	State
-	// Seal describes the leader's state, with any parts that the peer has pulled. It is also
+	// Seal describes the leader's state, with the reply to a Pull if there was one. It is also
 	// the leader's empty message, with which it starts rounds. Ack or Pull answers.
 	Seal
 	Pull
@@ -61,12 +61,14 @@ const (
 	// Query asks a leader whether it still holds an epoch; Release says that it does not.
 	Query
 	Release
+	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
+	Stand
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -102,34 +104,13 @@ type Message struct {
 	Heir quorum.NodeID
 
 	Mark Mark
-	Part Part
-	Have Have
-}
-
-// Part describes a whole state, and carries some of it.
-type Part struct {
-	Digest kv.Digest
-	Depth  kv.Depth
-	Bytes  int
-	// Urgent is set when the ensemble is waiting for this copy, so it must not be throttled.
-	Urgent bool
-	// Answer is set if Buckets answers a Have; Left counts those that differ and did not fit.
-	Answer  bool
-	Left    int
-	Buckets []Bucket
-}
-
-// Bucket is all the entries of one bucket, in the order of their keys.
-type Bucket struct {
-	Index   int
-	Entries []kv.Entry
-}
-
-// Have is a peer's digests, and how many bytes it wants of the buckets that differ.
-type Have struct {
-	Depth   kv.Depth
-	Digests []kv.Digest
-	Limit   int
+	// Summary describes the sender's keys.
+	Summary repair.Summary
+	// Request and Reply are one step of a repair. Urgent is set when the ensemble is waiting for the
+	// repair, which must then not be throttled.
+	Request repair.Request
+	Reply   repair.Reply
+	Urgent  bool
 }
 
 type fields uint16
@@ -143,21 +124,22 @@ const (
 	fPromised // Promised, Leader
 	fReleased // Released, Heir
 	fMark
-	fPart
-	fHave
+	fSummary
+	fRequest
+	fReply // Reply, Urgent
 )
 
 var fieldsOf = [kinds]fields{
 	Poll:      fReleased,
-	Willing:   fSender | fPromised | fMark,
+	Willing:   fSender | fPromised | fMark | fSummary,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
-	Promise:   fSender | fMark | fPart,
+	Promise:   fSender | fMark | fSummary,
 	Confirmed: fSender,
-	Fetch:     fHave,
-	State:     fMark | fPart,
-	Seal:      fRound | fVouch | fSerial | fPart,
-	Pull:      fSerial | fHave,
+	Fetch:     fRequest,
+	State:     fMark | fSummary | fReply,
+	Seal:      fRound | fVouch | fSerial | fSummary | fReply,
+	Pull:      fSerial | fRequest,
 	Write:     fRound | fChanges,
 	Ack:       fSender | fRound,
 	Gap:       fRound,
@@ -203,11 +185,14 @@ func (m *Message) Append(b []byte) []byte {
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
 	}
-	if f&fPart != 0 {
-		b = m.Part.append(b)
+	if f&fSummary != 0 {
+		b = m.Summary.Append(b)
 	}
-	if f&fHave != 0 {
-		b = m.Have.append(b)
+	if f&fRequest != 0 {
+		b = m.Request.Append(b)
+	}
+	if f&fReply != 0 {
+		b = codec.AppendBool(m.Reply.Append(b), m.Urgent)
 	}
 	return b
 }
@@ -248,11 +233,15 @@ func (m *Message) Read(r *codec.Reader) {
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)
 	}
-	if f&fPart != 0 {
-		m.Part.read(r)
+	if f&fSummary != 0 {
+		m.Summary = repair.ReadSummary(r)
 	}
-	if f&fHave != 0 {
-		m.Have.read(r)
+	if f&fRequest != 0 {
+		m.Request = repair.ReadRequest(r)
+	}
+	if f&fReply != 0 {
+		m.Reply = repair.ReadReply(r)
+		m.Urgent = r.Bool()
 	}
 }
 
@@ -268,51 +257,16 @@ func (m *Message) String() string {
 	if f&fMark != 0 {
 		s += fmt.Sprintf(" mark=%v/%d", m.Mark.Epoch, m.Mark.Seq)
 	}
-	if m.Part.Answer {
-		s += fmt.Sprintf(" buckets=%d left=%d", len(m.Part.Buckets), m.Part.Left)
+	if m.IsRepairStep() {
+		keys, _ := m.Reply.Size()
+		s += fmt.Sprintf(" questions=%d answered=%d differ=%d copied=%d", len(m.Request.Questions), m.Reply.Answered, len(m.Reply.Differences), keys)
 	}
 	return s
 }
 
-func (p *Part) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendFixed(b, p.Digest), p.Depth), p.Bytes)
-	b = codec.AppendUint(codec.AppendBool(codec.AppendBool(b, p.Urgent), p.Answer), p.Left)
-	b = codec.AppendUint(b, len(p.Buckets))
-	for _, bucket := range p.Buckets {
-		b = appendEntries(codec.AppendUint(b, bucket.Index), bucket.Entries)
-	}
-	return b
-}
-
-func (p *Part) read(r *codec.Reader) {
-	p.Digest, p.Depth, p.Bytes = kv.Digest(r.Fixed()), readDepth(r), r.UintUpTo(math.MaxInt)
-	p.Urgent, p.Answer, p.Left = r.Bool(), r.Bool(), r.UintUpTo(p.Depth.Buckets())
-	for n := r.Count(2); n > 0 && r.Err() == nil; n-- {
-		bucket := Bucket{r.UintUpTo(p.Depth.Buckets() - 1), readEntries(r, nil)}
-		for i, e := range bucket.Entries {
-			ordered := i == 0 || byKey(bucket.Entries[i-1], e) < 0
-			r.Require(ordered && !e.Deletes())
-		}
-		p.Buckets = append(p.Buckets, bucket)
-	}
-}
-
-func (h *Have) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, h.Depth), h.Limit)
-	for _, d := range h.Digests {
-		b = codec.AppendFixed(b, d)
-	}
-	return b
-}
-
-func (h *Have) read(r *codec.Reader) {
-	h.Depth, h.Limit = readDepth(r), r.UintUpTo(maxPartBytes)
-	for len(h.Digests) < h.Depth.Buckets() && r.Err() == nil {
-		h.Digests = append(h.Digests, kv.Digest(r.Fixed()))
-	}
-}
-
-func readDepth(r *codec.Reader) kv.Depth { return kv.Depth(r.UintUpTo(int(kv.MaxDepth))) }
+// IsRepairStep reports whether the message carries a request or a reply of a repair. Handling one
+// may take as long as handling a thousand writes.
+func (m *Message) IsRepairStep() bool { return len(m.Request.Questions) > 0 || m.Reply.Answered > 0 }
 
 func appendEntries(b []byte, entries []kv.Entry) []byte {
 	b = codec.AppendUint(b, len(entries))

@@ -27,6 +27,8 @@ type Durable struct {
 	Mark     Mark
 	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
 	Keys kv.Table
+	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
+	Draft *kv.Table
 }
 
 // Peer is one node's part in one ensemble.
@@ -46,7 +48,7 @@ type Peer struct {
 	watchdog
 	campaign *campaign   // nil unless standing
 	lead     *leadership // nil unless sealing or leading; never both
-	repair   *repair     // nil unless catching up
+	repair   *repairing  // nil unless catching up, or giving up a Draft
 
 	parked        []waiter // requests that have not run yet, in order of arrival
 	route         meta.Route
@@ -81,9 +83,6 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onProbe(from, m)
 		return mono.Never
 	}
-	if m.Part.Left > 0 {
-		p.copiedAt = p.env.Now
-	}
 	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
 	steady := m.View.Version <= p.View.Version && m.Epoch == p.leader &&
 		(m.Kind == Write || m.Kind == Ack && p.lead != nil && p.lead.established)
@@ -110,6 +109,8 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onQuery(from, m)
 	case Release:
 		p.onRelease(m.Released, m.Heir)
+	case Stand:
+		p.onStand()
 	}
 	switch {
 	case steady && m.Kind == Write:
@@ -130,8 +131,9 @@ func (p *Peer) Tick() mono.Time {
 		due = p.tickLead()
 	}
 	if p.lead == nil && !p.retired() {
-		due = min(p.tickFollow(), p.tickRepair())
+		due = p.tickFollow()
 	}
+	due = min(due, p.tickRepair())
 	p.reroute()
 	return min(due, p.expireRequests(), p.tickWatchdog())
 }
@@ -156,7 +158,7 @@ func (p *Peer) adopt(v quorum.View) {
 		// Promised and View stay (F8), and so does the binding to the last leader.
 		p.clearKeys()
 		p.setMark(Mark{})
-		p.proven, p.repair = false, nil
+		p.proven = false
 	case p.lead != nil:
 		p.leadUnderView()
 	case p.campaign != nil:
@@ -205,15 +207,22 @@ func (p *Peer) setMark(m Mark) {
 	p.env.SaveMark(p.id)
 }
 
+// change applies a change to Keys, and to any Draft too, since they share the key's record on disk.
 func (p *Peer) change(e kv.Entry) {
 	p.Keys.Apply(e)
 	p.env.SaveKey(p.id, e)
+	if p.Draft != nil {
+		p.Draft.Apply(e)
+		p.env.DropOriginal(p.id, e.Key)
+	}
 }
 
 func (p *Peer) clearKeys() {
-	if p.Keys.Len() > 0 {
+	if p.Keys.Len() > 0 || p.Draft != nil {
 		p.env.DropKeys(p.id)
 	}
+	p.dropDraft()
+	p.repair = nil
 	p.Keys = kv.NewTable(p.Keys.Hasher())
 }
 

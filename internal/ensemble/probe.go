@@ -68,8 +68,7 @@ func (p *Peer) onProbe(from quorum.NodeID, m *Message) {
 		return
 	}
 	// A peer in the middle of a long repair could acknowledge no leader's write.
-	copying := p.repair != nil && p.copiedAt != 0 && p.env.Now < p.copiedAt.Add(p.env.stall())
-	if !p.retired() && !copying {
+	if !p.retired() && !p.copying() {
 		p.reply(from, m, &Message{Kind: Ack, Round: m.Round})
 	}
 }
@@ -89,7 +88,7 @@ func (p *Peer) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
 // repeats the call until done is set, and may then start the next test.
 func (p *Peer) TestSelf(bytes int) (passed, done bool) {
 	env, pr := p.env, &p.selfTest
-	// The allowance is for a link of 8 Mbit/s, the slowest that can carry every repair.
+	// The allowance is for a link of 8 Mbit/s.
 	limit := env.Leases.Period() + time.Duration(bytes*len(p.members))*time.Microsecond
 	if pr.began == 0 {
 		p.sendProbe(pr, bytes)

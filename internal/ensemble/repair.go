@@ -1,216 +1,268 @@
 package ensemble
 
 import (
-	"bytes"
-	"maps"
-	"slices"
-
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// Repair makes one peer's keys equal to another's, at the cost of what differs. The receiver
-// sends the digests of its buckets; the source answers with some of those that differ, and
-// the digest of its whole state. The receiver is done when its own digest would equal that.
+// Package repair works out what to copy. This file says from whom, how fast, and where the copy
+// goes. The same exchange serves a follower that is being sealed (Pull, Seal) and a candidate that
+// takes a state (Fetch, State). A leader also sends its writes to a follower that is being repaired.
 //
-// The source remembers nothing, and may go on writing between parts. Parts may be lost,
-// repeated or mixed up: a wrong bucket just differs again next time. The same exchange
-// serves a follower being sealed (Pull, Seal) and a candidate taking a state (Fetch, State).
+// A peer with a mark may have acknowledged what it holds, and an election may yet need that. So its
+// Keys stay as they are while a repair changes a fork of them, the Draft. When the Draft has the
+// digest that the source announced, it replaces Keys in the step that sets the mark. A peer without
+// a mark has nothing to protect, and repairs Keys directly. Either way the work so far is on disk,
+// and outlasts a restart or a change of leader.
+//
+// If Keys turn out to be the right state after all, the Draft must be taken off the disk again, in
+// small steps too. That is one more repair, whose source is the peer's own Keys.
 
-const (
-	partBytes = 256 << 10
-	// maxPartBytes is how far parts grow when the source changes faster than it is copied.
-	maxPartBytes = 16 << 20
-	// pullBytes is what a pull costs the throttle at the least.
-	pullBytes = 4 << 10
-	// depthSlack is how much coarser than its source a repair may be before it starts again. So a
-	// part holds at most maxPartBytes and one bucket of kv.MaxBucketBytes << depthSlack.
-	depthSlack kv.Depth = 2
-)
+// repairing is a repair under way.
+type repairing struct {
+	repair.Receiver
 
-type repair struct {
+	// source is this node while the Draft is being given up. The fields below are then unused.
 	source quorum.NodeID
 	ask    Kind // Pull or Fetch
 	epoch  quorum.Epoch
-	want   Part   // the source's last description, without buckets
-	serial uint64 // of the seal that it came in
-
-	// staged holds the buckets received so far, because a marked peer's keys may only change
-	// in one step, together with its mark. An unmarked peer has nothing to protect: it
-	// writes them straight to disk, and so resumes even after a restart.
-	staged map[int]stagedBucket
-
-	limit   int
-	askedAt mono.Time // zero unless an answer is outstanding
-	charged int       // to the throttle, for the part that is awaited
+	// summary, urgent and serial are from the source's last message, which came at heardAt.
+	summary repair.Summary
+	urgent  bool
+	serial  uint64
 	heardAt mono.Time
+	// seq is the last of the leader's writes in epoch that this peer has heard of.
+	seq kv.Seq
+
+	// copiedAt is when the last reply was taken in.
+	copiedAt mono.Time
+
+	askedAt mono.Time // zero unless an answer is outstanding
+	// charged is what the throttle has been paid in advance for the reply that is awaited.
+	charged int
+	// unsynced is the cost of the replies taken in since a request last waited for the disk.
+	unsynced int
 }
 
-type stagedBucket struct {
-	entries []kv.Entry
-	digest  kv.Digest
+// The throttle counts bytes. A key costs it at least keyCost, since small keys take time out of
+// proportion to their size, and a step at least stepCost.
+const (
+	keyCost  = 128
+	stepCost = 4 << 10
+)
+
+func costOf(keys, bytes int) int { return max(bytes, keys*keyCost, stepCost) }
+
+func (p *Peer) summary() repair.Summary { return repair.Summarize(&p.Keys) }
+
+func (p *Peer) answer(request *repair.Request) repair.Reply {
+	return repair.Source{Keys: &p.Keys, Limits: p.env.RepairLimits}.Answer(request)
 }
 
-// describe returns a Part with no buckets.
-func (p *Peer) describe() Part {
-	return Part{Digest: p.Keys.Digest(), Depth: p.Keys.Depth(), Bytes: p.Keys.Bytes()}
-}
-
-// partFor returns the buckets that differ from a receiver's, as many as it asked for.
-func (p *Peer) partFor(have *Have) Part {
-	part := p.describe()
-	if have.Depth > part.Depth {
-		return part
+// repaired returns the table that a repair has made so far.
+func (p *Peer) repaired() *kv.Table {
+	if p.Draft != nil {
+		return p.Draft
 	}
-	part.Answer, part.Depth = true, have.Depth
-	room := have.Limit
-	for i, digest := range p.Keys.Digests(have.Depth) {
-		switch {
-		case digest == have.Digests[i]:
-		case room <= 0:
-			part.Left++
-		default:
-			entries := slices.SortedFunc(p.Keys.Bucket(have.Depth, i), byKey)
-			if finer := have.Depth + depthSlack + 1; finer <= kv.MaxDepth && sizeOf(entries) > kv.MaxBucketBytes {
-				// The bucket might not fit in a message, so make the receiver start again.
-				p.Keys.Deepen(finer)
-				return p.describe()
-			}
-			part.Buckets = append(part.Buckets, Bucket{i, entries})
-			room -= sizeOf(entries)
-		}
-	}
-	return part
+	return &p.Keys
 }
 
-func byKey(a, b kv.Entry) int { return bytes.Compare(a.Key, b.Key) }
+func (p *Peer) repairsFrom(leader quorum.Epoch) bool {
+	return p.repair != nil && p.repair.ask == Pull && p.repair.epoch == leader
+}
+
+// copying reports whether this peer is in the middle of a repair of several steps, and getting on.
+func (p *Peer) copying() bool {
+	r := p.repair
+	return r != nil && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.stall())
+}
+
+func (p *Peer) newRepair(source quorum.NodeID) *repairing {
+	// Numbering requests from the time keeps a late reply to an earlier repair out of this one.
+	return &repairing{Receiver: repair.NewReceiver(p.env.RepairLimits, uint64(p.env.Now)), source: source}
+}
 
 // catchUp takes in a Seal or a State, and reports whether this peer's keys now equal the state
 // that it describes. If so the caller must set the mark; if not, the rest has been asked for.
 func (p *Peer) catchUp(source quorum.NodeID, m *Message) bool {
-	part := &m.Part
-	if part.Digest == p.Keys.Digest() {
-		p.repair = nil
+	if m.Summary.Digest == p.Keys.Digest() {
+		p.endRepair()
 		return true
 	}
 	r := p.repairFrom(source, m)
-	if part.Answer && part.Depth == r.want.Depth {
-		p.stage(part)
+	if r.Awaits(&m.Reply) {
+		p.takeReply(&m.Reply)
 	}
-	var digest kv.Digest
-	for _, d := range p.stagedDigests() {
-		digest += d
-	}
-	if digest != part.Digest {
+	if m.Summary.Digest != p.repaired().Digest() {
 		p.tickRepair()
 		return false
 	}
-	for _, i := range slices.Sorted(maps.Keys(r.staged)) {
-		p.replace(r.want.Depth, i, r.staged[i].entries)
-	}
+	p.Keys = *p.repaired()
+	p.dropDraft()
 	p.repair = nil
 	return true
 }
 
-// repairFrom points the repair at a source. What was staged from another is still a head start.
-func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repair {
-	r := p.repair
-	// A repair keeps its depth while the source grows a little, so as not to start again.
-	if r == nil || r.want.Depth > m.Part.Depth || r.want.Depth+depthSlack < m.Part.Depth {
-		r = &repair{staged: map[int]stagedBucket{}, limit: partBytes, want: Part{Depth: m.Part.Depth}}
-		p.repair = r
+// repairFrom points the repair at a source. One that had another source goes on where it was.
+func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
+	if p.repair == nil {
+		p.repair = p.newRepair(source)
 	}
-	// Every seal is answered, in case the last pull or its part was lost. The leader can tell.
-	if r.epoch != m.Epoch || m.Part.Answer || m.Kind == Seal {
+	r := p.repair
+	if r.epoch != m.Epoch {
+		r.seq = 0
 		r.askedAt = 0
 	}
-	r.source, r.epoch, r.serial, r.ask, r.heardAt = source, m.Epoch, m.Serial, Pull, p.env.Now
+	r.source = source
+	r.epoch = m.Epoch
+	r.summary = m.Summary
+	r.heardAt = p.env.Now
 	if m.Kind == State {
 		r.ask = Fetch
+		r.urgent = true
+		return r
 	}
-	r.want.Bytes, r.want.Urgent = m.Part.Bytes, m.Part.Urgent || r.ask == Fetch
+	r.ask = Pull
+	r.urgent = m.Urgent
+	r.serial = m.Serial
+	r.seq = max(r.seq, m.Seq)
+	// Every seal is answered, in case the last pull or its reply was lost. The leader can tell.
+	r.askedAt = 0
 	return r
 }
 
-func (p *Peer) stage(part *Part) {
-	r := p.repair
-	received := 0
-	for _, b := range part.Buckets {
-		misplaced := func(e kv.Entry) bool { return p.Keys.Hasher().Bucket(part.Depth, e.Key) != b.Index }
-		if slices.ContainsFunc(b.Entries, misplaced) {
-			continue // Only a damaged message has such a bucket.
-		}
-		received += sizeOf(b.Entries)
-		if p.Mark.IsZero() {
-			p.replace(part.Depth, b.Index, b.Entries)
-			continue
-		}
-		staged := stagedBucket{entries: b.Entries}
-		for i, e := range b.Entries {
-			staged.entries[i].Key, staged.entries[i].Value = bytes.Clone(e.Key), bytes.Clone(e.Value)
-			staged.digest += p.Keys.Hasher().Digest(e)
-		}
-		r.staged[b.Index] = staged
+func (p *Peer) takeReply(reply *repair.Reply) {
+	r, env := p.repair, p.env
+	changes := r.Take(p.repaired(), reply)
+	for _, change := range changes {
+		p.draft(change)
 	}
-	p.env.Repairs.charge(max(received, pullBytes) - r.charged)
-	p.env.RepairedBytes += uint64(received)
-	if r.want.Left > 0 && part.Left+len(part.Buckets)/2 > r.want.Left {
-		r.limit = min(2*r.limit, maxPartBytes)
-	}
-	r.charged, r.want.Left = 0, part.Left
+	_, bytes := reply.Size()
+	cost := costOf(len(changes), bytes)
+	env.RepairedBytes += uint64(bytes)
+	env.Repairs.charge(cost - r.charged)
+	r.copiedAt = env.Now
+	r.unsynced += cost
+	r.charged = 0
+	r.askedAt = 0
 }
 
-// stagedDigests returns the digests that this peer would have with the staged buckets.
-func (p *Peer) stagedDigests() []kv.Digest {
-	r := p.repair
-	p.Keys.Deepen(r.want.Depth)
-	digests := p.Keys.Digests(r.want.Depth)
-	for i, b := range r.staged {
-		digests[i] = b.digest
+// draftWrite takes in a write of the leader that is repairing this peer, so that what has been
+// copied stays current. It acknowledges nothing.
+func (p *Peer) draftWrite(m *Message) {
+	if m.Seq <= p.repair.seq {
+		return
 	}
-	return digests
-}
-
-// replace makes one bucket hold exactly the given entries, saving only those that differ.
-func (p *Peer) replace(depth kv.Depth, index int, entries []kv.Entry) {
-	p.Keys.Deepen(depth)
-	hasher := p.Keys.Hasher()
-	for _, old := range slices.Collect(p.Keys.Bucket(depth, index)) {
-		if _, kept := slices.BinarySearchFunc(entries, old, byKey); !kept {
-			p.change(kv.Entry{Key: old.Key})
-		}
-	}
-	for _, e := range entries {
-		if old, ok := p.Keys.Get(e.Key); !ok || hasher.Digest(old) != hasher.Digest(e) {
-			p.change(e)
-		}
+	p.repair.seq = m.Seq
+	for _, change := range m.Changes {
+		p.draft(change)
 	}
 }
 
-// tickRepair asks for the next part, when the last has come or is overdue and the throttle allows.
+// draft makes one change of a repair. On disk, every key on which Draft and Keys differ has its
+// original saved, and every saved original agrees with Keys.
+func (p *Peer) draft(change kv.Entry) {
+	if p.Mark.IsZero() {
+		p.change(change)
+		return
+	}
+	if p.Draft == nil {
+		p.Draft = p.Keys.Fork()
+	}
+	marked, _ := p.Keys.Get(change.Key)
+	drafted, _ := p.Draft.Get(change.Key)
+	if marked.Equal(drafted) {
+		marked.Key = change.Key
+		p.env.SaveOriginal(p.id, marked)
+	}
+	p.Draft.Apply(change)
+	p.env.SaveKey(p.id, change)
+}
+
+// dropDraft forgets any Draft. The keys' records on disk must by now be those of Keys.
+func (p *Peer) dropDraft() {
+	if p.Draft != nil {
+		p.Draft = nil
+		p.env.DropOriginals(p.id)
+	}
+}
+
+// endRepair says that Keys are the state that this peer needs, and starts giving up any Draft.
+func (p *Peer) endRepair() {
+	switch {
+	case p.Draft == nil:
+		p.repair = nil
+	case p.repair == nil || p.repair.source != p.env.Self:
+		p.repair = p.newRepair(p.env.Self)
+	}
+}
+
+// tickRepair asks for the next step, when the last has come or is overdue and the throttle allows.
 func (p *Peer) tickRepair() mono.Time {
 	r, env := p.repair, p.env
 	if r == nil {
 		return mono.Never
 	}
-	if forget := r.heardAt.Add(8 * env.stall()); env.Now >= forget {
-		p.repair = nil
-		return mono.Never
-	} else if r.epoch != p.Promised || !env.neighbour(r.source).Up {
-		return forget
+	if r.source == env.Self {
+		return p.revertDraft()
 	}
-	if overdue := r.askedAt.Add(env.Leases.Period()); r.askedAt != 0 && env.Now < overdue {
+	// The repair keeps its place, and goes on when a source next speaks.
+	sourceIsGone := r.epoch != p.Promised || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(8*env.stall())
+	campaignIsOver := r.ask == Fetch && !p.holds(r.epoch)
+	if sourceIsGone || campaignIsOver {
+		return mono.Never
+	}
+	overdue := r.askedAt.Add(env.Leases.Period())
+	if r.askedAt != 0 && env.Now < overdue {
 		return overdue
 	}
-	if !r.want.Urgent && r.charged == 0 {
-		cost := max(min(r.want.Bytes, r.limit), pullBytes)
+	if !r.urgent && r.charged == 0 {
+		cost := costOf(min(r.summary.Keys, env.RepairLimits.Keys), min(r.summary.Bytes, env.RepairLimits.Bytes))
 		if !env.Repairs.take(env.Now, cost) {
 			return env.Now
 		}
 		r.charged = cost
 	}
+	p.askSource()
+	return env.Now.Add(env.Leases.Period())
+}
+
+func (p *Peer) askSource() {
+	r, env := p.repair, p.env
 	r.askedAt = env.Now
-	p.send(r.source, &Message{Kind: r.ask, Epoch: r.epoch, Serial: r.serial, Have: Have{r.want.Depth, p.stagedDigests(), r.limit}})
-	return r.askedAt.Add(env.Leases.Period())
+	m := &Message{Kind: r.ask, Ensemble: p.id, View: p.View, Epoch: r.epoch, Serial: r.serial,
+		Request: r.Ask(p.repaired(), r.summary)}
+	if r.unsynced < repair.DefaultLimits.Bytes {
+		env.Send(r.source, m)
+		return
+	}
+	// Waiting for the disk now and then keeps a repair from outrunning it, and so keeps batches small.
+	r.unsynced = 0
+	env.Answer(r.source, m)
+}
+
+// revertDraft takes one step towards making the Draft equal to Keys again.
+func (p *Peer) revertDraft() mono.Time {
+	r, env := p.repair, p.env
+	if p.Draft.Digest() == p.Keys.Digest() {
+		p.dropDraft()
+		p.repair = nil
+		return mono.Never
+	}
+	if env.Health.Stalled {
+		return mono.Never
+	}
+	if env.Repairs.take(env.Now, 0) {
+		request := r.Ask(p.Draft, p.summary())
+		reply := p.answer(&request)
+		changes := r.Take(p.Draft, &reply)
+		for _, change := range changes {
+			p.draft(change)
+		}
+		_, bytes := reply.Size()
+		env.Repairs.charge(costOf(len(changes), bytes))
+	}
+	return env.Now
 }

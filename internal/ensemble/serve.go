@@ -162,8 +162,6 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.HungUp
 	case sizeOf(changes) > kv.MaxWriteBytes:
 		return kv.TooLarge
-	case p.crowds(changes):
-		return kv.Crowded
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
 		return kv.Overloaded
 	case env.AnyFull && p.grows(changes) &&
@@ -205,29 +203,6 @@ func (p *Peer) growth(change kv.Entry) (n int) {
 		n += size(change)
 	}
 	return n
-}
-
-// crowds reports whether a write would grow a bucket beyond kv.MaxBucketBytes.
-func (p *Peer) crowds(changes []kv.Entry) bool {
-	if p.Keys.Bytes()+p.Keys.Len()*entryOverhead+sizeOf(changes) <= kv.MaxBucketBytes {
-		return false
-	}
-	growth := make(map[int]int)
-	for _, change := range changes {
-		growth[p.Keys.Hasher().Bucket(kv.MaxDepth, change.Key)] += p.growth(change)
-	}
-	for bucket, total := range growth {
-		if total <= 0 {
-			continue
-		}
-		for e := range p.Keys.Bucket(kv.MaxDepth, bucket) {
-			total += size(e)
-		}
-		if total > kv.MaxBucketBytes {
-			return true
-		}
-	}
-	return false
 }
 
 const entryOverhead = 16

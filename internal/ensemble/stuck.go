@@ -31,8 +31,6 @@ type watchdog struct {
 	largestWrite int
 	// roundAskedAt is when the last round was started at a follower's request.
 	roundAskedAt mono.Time
-	// copiedAt is when this peer last received a part of a repair that has more to come.
-	copiedAt mono.Time
 
 	challenge challenge
 	selfTest  probe

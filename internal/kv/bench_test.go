@@ -95,7 +95,7 @@ func BenchmarkPauses(b *testing.B) {
 	}
 	empty := liveHeap()
 	slowest("µs/insert", keys, func(n int) { t.Apply(seat(&buf, n)) })
-	slowest("µs/digests", 10, func(int) { t.Digests(t.Depth()) })
+	slowest("µs/fork", 10, func(int) { t.Fork() })
 	slowest("µs/expired", 10, func(n int) {
 		t.Expired(seat(&buf, n).Expiry, 0, func(Entry) bool { return false })
 	})

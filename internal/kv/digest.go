@@ -71,7 +71,7 @@ func (h Hasher) hashLongValue(value []byte) uint64 {
 // bits of their hashes.
 type Depth uint8
 
-// MaxDepth keeps a table's digests within 512 KiB.
+// MaxDepth is the depth of the buckets that a Scan's cursor counts.
 const MaxDepth Depth = 16
 
 // Buckets returns the number of buckets at this depth.

@@ -2,6 +2,7 @@
 package kv
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/brightgate/tutti/internal/codec"
@@ -13,9 +14,6 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxWriteBytes bounds the keys and values of one atomic write.
 	MaxWriteBytes = 8 << 20
-	// MaxBucketBytes bounds a bucket at MaxDepth, which a repair must send in one message.
-	// Only keys that were chosen for their hashes come near it.
-	MaxBucketBytes = 8 << 20
 )
 
 // Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.
@@ -51,6 +49,11 @@ func (e Entry) Append(b []byte) []byte {
 // ReadEntry decodes what Entry.Append wrote. The result aliases the input.
 func ReadEntry(r *codec.Reader) Entry {
 	return Entry{Key: r.Bytes(), Value: r.Bytes(), Version: Seq(r.Uint()), Expiry: Wall(r.Int())}
+}
+
+// Equal reports whether two entries are the same in every field.
+func (e Entry) Equal(o Entry) bool {
+	return e.Version == o.Version && e.Expiry == o.Expiry && bytes.Equal(e.Key, o.Key) && bytes.Equal(e.Value, o.Value)
 }
 
 // Deletes reports whether e, as one change of a write, removes its key: version zero means

@@ -34,7 +34,7 @@ type page struct {
 	soonest Wall
 	parts   *[1 << partBits]part
 	large   []largeEntry
-	// shared is set while a Snapshot may be reading slots and large.
+	// shared is set while a Snapshot or a fork of the table may be reading slots, parts and large.
 	shared bool
 }
 
@@ -60,12 +60,12 @@ type largeEntry struct {
 	digest Digest
 }
 
-const largeBytes = bucketBytes / bucketKeys
+const largeBytes = 1 << 10
 
 func (e Entry) isLarge() bool { return len(e.Key)+len(e.Value) > largeBytes }
 
 // A part summarises one of the buckets into which partBits more bits divide a page. That is
-// as fine as a table's depth gets, unless its values are large or it was once bigger.
+// as fine as a repair looks, unless the values are large or the other table is bigger.
 type part struct {
 	digest  Digest
 	soonest Wall
@@ -230,22 +230,10 @@ func (p *page) take(h Hasher, from *page, slots []slot) {
 	}
 }
 
-func (p *page) addDigests(h Hasher, digests []Digest, depth Depth) {
-	if depth <= p.depth+partBits {
-		for i, part := range p.parts {
-			digests[p.firstOfPart(i).bucket(depth)] += part.digest
-		}
-		return
-	}
-	for _, s := range p.slots {
-		e := p.entry(s)
-		digests[s.tag.bucket(depth)] += p.digest(h, s, e, h.Hash(e.Key))
-	}
-}
-
 // expired is Table.Expired for one page. It reads only the parts that may have something to
 // visit, and returns how many entries that was.
 func (p *page) expired(now Wall, visit func(Entry) (deletes bool)) (read int) {
+	p.unshare()
 	p.soonest = NoExpiry
 	for i := range p.parts {
 		part := &p.parts[i]

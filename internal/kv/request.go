@@ -36,8 +36,6 @@ const (
 	Full
 	// TooLarge means that the write exceeds MaxWriteBytes.
 	TooLarge
-	// Crowded means that the write would grow a bucket beyond MaxBucketBytes.
-	Crowded
 	// Restoring means that the cluster is closed until a backup has been loaded in full.
 	Restoring
 	// Unknown means that the write started but did not commit in time. It has either

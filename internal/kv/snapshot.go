@@ -101,8 +101,29 @@ func (c Census) Count() int {
 	return count
 }
 
-func (p *page) unshare() {
-	if p.shared {
-		p.slots, p.large, p.shared = slices.Clone(p.slots), slices.Clone(p.large), false
+// Fork returns a table with the same entries, after which the two change independently. It counts
+// as a change of t. Like Snapshot it copies no entry, only a few words for each page.
+func (t *Table) Fork() *Table {
+	for i := range t.pages {
+		t.pages[i].shared = true
 	}
+	fork := *t
+	fork.pages = slices.Clone(t.pages)
+	// Only one of the two may append to a page's records. The fork is expected to change more, so it
+	// gets the spare room, and t moves the records before it adds one.
+	for i := range t.pages {
+		t.pages[i].records = slices.Clip(t.pages[i].records)
+	}
+	return &fork
+}
+
+func (p *page) unshare() {
+	if !p.shared {
+		return
+	}
+	parts := *p.parts
+	p.parts = &parts
+	p.slots = slices.Clone(p.slots)
+	p.large = slices.Clone(p.large)
+	p.shared = false
 }

@@ -25,6 +25,23 @@ func TestSnapshotsOutliveEveryChange(t *testing.T) {
 	})
 }
 
+func TestForksChangeIndependently(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		models := []*model{newModel()}
+		for range 10 {
+			m := models[rapid.IntRange(0, len(models)-1).Draw(t, "table")]
+			m.churn(t, 0, 1500)
+			if rapid.Bool().Draw(t, "fork") {
+				models = append(models, &model{Table: *m.Fork(), want: maps.Clone(m.want), seq: m.seq})
+			}
+		}
+		for _, m := range models {
+			m.check(t)
+			m.checkBuckets(t, 0)
+		}
+	})
+}
+
 func TestASnapshotWaitsForEveryEarlierWrite(t *testing.T) {
 	var tx Txn
 	tx.Begin(Basis{Keys: new(Table), Erasures: new(Erasures), Next: 8})

@@ -8,12 +8,6 @@ import (
 	"slices"
 )
 
-// A bucket is the unit of repair, so it is kept to about this size.
-const (
-	bucketKeys  = 16
-	bucketBytes = 16 << 10
-)
-
 // A table gains a page when its pages hold more than splitKeys on average, and loses one
 // below mergeKeys. No call does more than rebuild a page or two.
 const (
@@ -32,7 +26,6 @@ const (
 type Table struct {
 	hasher Hasher
 	pages  []page // none if there are no keys
-	depth  Depth
 	keys   int
 	bytes  int
 	digest Digest
@@ -55,12 +48,6 @@ func (t *Table) Bytes() int { return t.bytes }
 
 // Digest returns the digest of the whole table.
 func (t *Table) Digest() Digest { return t.digest }
-
-// Depth returns the finest depth at which Digests may be called. It never falls.
-func (t *Table) Depth() Depth { return t.depth }
-
-// Deepen raises Depth at least to the given one.
-func (t *Table) Deepen(depth Depth) { t.depth = max(t.depth, depth) }
 
 // Get returns a key's entry, whose slices stay valid for ever.
 func (t *Table) Get(key []byte) (Entry, bool) {
@@ -104,25 +91,8 @@ func (t *Table) Apply(change Entry) {
 	t.resize()
 }
 
-// Digests returns the digest of each bucket at a depth no finer than the table's.
-func (t *Table) Digests(depth Depth) []Digest {
-	digests := make([]Digest, depth.Buckets())
-	for i := range t.pages {
-		t.pages[i].addDigests(t.hasher, digests, depth)
-	}
-	return digests
-}
-
-// Bucket yields the entries of one bucket. The table must not change meanwhile.
-func (t *Table) Bucket(depth Depth, index int) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
-		first := tag(index) << (tagBits - depth)
-		t.walk(first, first.last(depth), func(_ tag, e Entry) bool { return yield(e) })
-	}
-}
-
 // All yields every entry, in an order that depends only on the table's history.
-func (t *Table) All() iter.Seq[Entry] { return t.Bucket(0, 0) }
+func (t *Table) All() iter.Seq[Entry] { return t.In(Bucket{}) }
 
 // Scan visits at least limit entries, if there are that many, starting at a cursor below
 // 2^MaxDepth. It returns the next cursor, or zero at the end. A key that stays in the table
@@ -217,9 +187,6 @@ func (t *Table) walk(from, to tag, visit func(tag, Entry) bool) {
 }
 
 func (t *Table) resize() {
-	if t.depth < MaxDepth && max(t.keys/bucketKeys, t.bytes/bucketBytes) > t.depth.Buckets() {
-		t.depth++
-	}
 	switch n := len(t.pages); {
 	case t.keys == 0:
 		t.pages = nil

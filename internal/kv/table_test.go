@@ -93,23 +93,25 @@ func (m *model) check(t rapid.TB) {
 }
 
 func (m *model) checkBuckets(t rapid.TB, sample int) {
-	for depth := range m.Depth() + 1 {
-		want := make([]Digest, depth.Buckets())
-		for _, e := range m.want {
-			want[m.hasher.Bucket(depth, e.Key)] += m.hasher.Digest(e)
+	for depth := range FinestDepth + 1 {
+		bucket := Bucket{depth, m.hasher.Bucket(depth, keyOf(sample))}
+		inBucket := func(e Entry) bool { return m.hasher.Bucket(depth, e.Key) == bucket.Index }
+		keys, digest := 0, Digest(0)
+		for e := range m.In(bucket) {
+			keys++
+			digest += m.hasher.Digest(e)
 		}
-		if !slices.Equal(m.Digests(depth), want) {
-			t.Fatalf("wrong digests at depth %d of %d", depth, m.Depth())
+		if m.LenOf(bucket) != keys || m.DigestOf(bucket) != digest {
+			t.Fatalf("wrong length or digest of %v", bucket)
 		}
-		index := m.hasher.Bucket(depth, keyOf(sample))
-		m.expect(t, "Bucket", m.Bucket(depth, index), func(e Entry) bool { return m.hasher.Bucket(depth, e.Key) == index })
+		m.expect(t, "In", m.In(bucket), inBucket)
 	}
 }
 
 func TestTableMatchesAMap(t *testing.T) {
 	const keys = 1500
 	rapid.Check(t, func(t *rapid.T) {
-		m, depth := newModel(), Depth(0)
+		m := newModel()
 		var lent, copies []Entry
 		t.Repeat(map[string]func(*rapid.T){
 			"churn": func(t *rapid.T) { m.churn(t, 0, keys) },
@@ -124,8 +126,6 @@ func TestTableMatchesAMap(t *testing.T) {
 				lent, copies = append(lent, got), append(copies, want)
 			},
 			"buckets": func(t *rapid.T) {
-				depth = max(depth, Depth(rapid.IntRange(0, 12).Draw(t, "depth")))
-				m.Deepen(depth)
 				m.checkBuckets(t, rapid.IntRange(0, keys).Draw(t, "key"))
 			},
 			"expire": func(t *rapid.T) {
@@ -152,8 +152,9 @@ func TestTableMatchesAMap(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				if m.check(t); m.Depth() < depth || !slices.EqualFunc(lent, copies, same) {
-					t.Fatal("the depth fell, or an entry changed after Get returned it")
+				m.check(t)
+				if !slices.EqualFunc(lent, copies, same) {
+					t.Fatal("an entry changed after Get returned it")
 				}
 			},
 		})

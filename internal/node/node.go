@@ -197,9 +197,13 @@ func (n *Node) unlockQuietly() {
 }
 
 func (n *Node) receive(from quorum.NodeID, payload []byte) {
-	n.mu.Lock()
-	err := n.core.Receive(from, payload)
-	n.unlock()
+	var err error
+	for len(payload) > 0 && err == nil {
+		n.mu.Lock()
+		payload, err = n.core.ReceiveSome(from, payload)
+		n.unlockQuietly()
+	}
+	n.flush()
 	if err != nil {
 		n.cfg.Log.Warn("ignored a message", "err", err)
 	}

@@ -208,7 +208,6 @@ var failures = [...]*wire.Error{
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
-	kv.Crowded:    wire.Errorf(wire.Err, "keys whose hashes collide may hold at most %d bytes together; use another name", kv.MaxBucketBytes),
 	kv.Restoring:  wire.Errorf(wire.ClusterDown, "the cluster is being restored from a backup"),
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which"),
 }

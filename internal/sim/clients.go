@@ -209,7 +209,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 }
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
-	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large", kv.Crowded: "crowded",
+	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large",
 	kv.HungUp: "hung up", kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.

@@ -324,9 +324,10 @@ func TestInterruptedRepairLeavesTheOldState(t *testing.T) {
 		for key := range s.keys {
 			s.write(a, key)
 		}
-		parts := s.tap(all(kind(ensemble.Seal), to(c), func(_ *packet, m *ensemble.Message) bool { return m.Part.Left > 0 }))
+		parts := s.tap(all(carriesKeys, to(c)))
 		s.mend(missed)
 		s.await("C has some of it", func() bool { return len(*parts) == 2 })
+		s.require(c.peer(0).Mark != a.peer(0).Mark, "the story needs a repair that is unfinished")
 		c.crash()
 		c.boot()
 	})

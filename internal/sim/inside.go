@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -123,11 +125,22 @@ func (w *world) checkMessage(n *node, m *ensemble.Message) {
 			w.fail("not durable: %v sends %v before its sync", n, m)
 		}
 	case ensemble.Seal, ensemble.State:
-		if m.Part.Left > 0 {
-			w.reach("repair in several parts")
-		}
-	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch:
+		w.checkPart(n, m)
+	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch, ensemble.Stand:
 		w.reach(m.Kind.String())
+	}
+}
+
+// checkPart checks that one step of a repair copies no more than it may.
+func (w *world) checkPart(n *node, m *ensemble.Message) {
+	limits := cmp.Or(w.repairLimits, repair.DefaultLimits)
+	keys, bytes := m.Reply.Size()
+	withinLimits := keys <= limits.Keys && bytes <= limits.Bytes
+	if keys > 1 && !withinLimits {
+		w.fail("%v sends %d keys and %d bytes in one step of a repair", n, keys, bytes)
+	}
+	if keys > 0 && 2*bytes > limits.Bytes && m.Summary.Bytes > 2*limits.Bytes {
+		w.reach("repair in several parts")
 	}
 }
 
@@ -154,6 +167,9 @@ func (w *world) checkBoot(n *node) {
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
 		n.peers[l.id+1].view = 0
+		if p := n.peer(l.id); p != nil && p.Draft != nil {
+			w.reach("restart with a draft")
+		}
 		if got.view > want.view {
 			// Its metadata had a newer view. Only these two kinds make it drop its keys.
 			v := n.peer(l.id).View

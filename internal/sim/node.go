@@ -139,7 +139,8 @@ func (n *node) boot() {
 		log = slog.NewTextHandler(n, &slog.HandlerOptions{ReplaceAttr: withoutTime})
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode}, image)
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode,
+		RepairLimits: w.repairLimits}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	w.checkBoot(n)
 	n.stepped()

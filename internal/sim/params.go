@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/repair"
 )
 
 // params is what one seed makes of the world. Each seed turns only some faults on, and at its
@@ -20,6 +22,8 @@ type params struct {
 	// valueBytes is the size of the largest values; large ones make repairs take several parts.
 	valueBytes int
 	holds      bool
+	// repairLimits is zero for the defaults. Small ones make a few dozen keys a large ensemble.
+	repairLimits repair.Limits
 
 	latency, syncTime time.Duration
 	// inOrder keeps each lane first in, first out, as TCP would.
@@ -57,6 +61,15 @@ func drawParams(r *rand.Rand) params {
 	}
 	p.faults, p.tasks = some(r, faults), some(r, tasks)
 	return p
+}
+
+// repairLimitsOf gives every third seed small steps of repair.
+func repairLimitsOf(seed uint64) repair.Limits {
+	if seed%3 != 0 {
+		return repair.Limits{}
+	}
+	keys := 4 << (seed / 3 % 3)
+	return repair.Limits{Keys: keys, Bytes: 24 * keys}
 }
 
 // some returns a few of the names, about half or all; never none.

@@ -104,7 +104,7 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 		switch p := n.peer(id); {
 		case n.lost || w.removed(n):
 		case !rec.View.Has(n.id):
-			if p != nil && (p.Keys.Len() > 0 || !p.Mark.IsZero()) {
+			if p != nil && (p.Keys.Len() > 0 || p.Draft != nil || !p.Mark.IsZero()) {
 				return fmt.Sprintf("has left keys on %v", n)
 			}
 		case p == nil || !p.Status().Proven:
@@ -113,6 +113,8 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 			return fmt.Sprintf("is hashed by %v without the cluster's secret", n)
 		case p.View.Version != rec.View.Version || p.Mark != want.Mark || p.Keys.Digest() != want.Keys.Digest():
 			return fmt.Sprintf("has left %v behind", n)
+		case p.Draft != nil:
+			return fmt.Sprintf("has left a draft on %v", n)
 		case p.Route().Node != leader.id:
 			return fmt.Sprintf("is routed by %v to node %d", n, p.Route().Node)
 		}

@@ -35,6 +35,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	w.params = drawParams(w.rand)
+	w.repairLimits = repairLimitsOf(seed)
 	return w.try(func() {
 		w.found()
 		w.suffer()

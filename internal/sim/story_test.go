@@ -41,7 +41,12 @@ func tell(t *testing.T, p params, script func(*story)) {
 // Afterwards the cluster must recover, and its history must be sound.
 func onStage(t *testing.T, actors, peers int, script func(s *story, cast []*node)) {
 	t.Helper()
-	tell(t, calm(actors+1, 1), func(s *story) {
+	onStageWith(t, calm(actors+1, 1), peers, script)
+}
+
+func onStageWith(t *testing.T, p params, peers int, script func(s *story, cast []*node)) {
+	t.Helper()
+	tell(t, p, func(s *story) {
 		s.settle()
 		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
 		s.move(0, cast[:peers]...)

@@ -43,7 +43,9 @@ func TestALeaseDoesNotOutliveItsView(t *testing.T) {
 	})
 }
 
-func isPart(p *packet, m *ensemble.Message) bool { return kind(ensemble.Seal)(p, m) && m.Part.Answer }
+func isPart(p *packet, m *ensemble.Message) bool {
+	return kind(ensemble.Seal)(p, m) && m.Reply.Answered > 0
+}
 
 // Each lost message used to cost a whole lease, or a pause twice as long as the last.
 func TestARepairSoonMakesUpForLostMessages(t *testing.T) {

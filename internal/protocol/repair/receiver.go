@@ -1,0 +1,175 @@
+package repair
+
+import (
+	"math/bits"
+
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+// splitBits says into how many pieces a bucket that differs is split: 2^splitBits at most.
+const splitBits = 4
+
+// Receiver decides what to ask a source for, and turns the replies into changes. It has one request
+// outstanding at a time. Between its calls, the receiving table and the source may both change.
+type Receiver struct {
+	limits Limits
+
+	// A pass starts from the buckets at depth, of which it has begun so many.
+	depth kv.Depth
+	begun int
+	// pending is a stack of buckets that this pass must still ask about. Taking the finest first
+	// keeps it short.
+	pending []kv.Bucket
+	// leafDepth is where splitting stops and copying starts.
+	leafDepth kv.Depth
+
+	// request has questions only while it awaits its reply.
+	request Request
+}
+
+// NewReceiver returns a Receiver whose requests are numbered from just after lastID.
+func NewReceiver(limits Limits, lastID uint64) Receiver {
+	return Receiver{limits: limits, request: Request{ID: lastID}}
+}
+
+// Ask returns the request to send, which is valid until the next call. Until Take has had the
+// reply, it asks about the same buckets.
+func (r *Receiver) Ask(own *kv.Table, source Summary) Request {
+	if len(r.request.Questions) == 0 {
+		r.request.ID++
+		r.chooseQuestions(own, source)
+	}
+	for i := range r.request.Questions {
+		question := &r.request.Questions[i]
+		question.Digest = own.DigestOf(question.Bucket)
+	}
+	return r.request
+}
+
+func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
+	r.plan(Summarize(own), source)
+	// Copying a bucket may delete every key that the receiver has in it, so those count as work too.
+	// The source stops when its reply is full; asking for more makes up for buckets that are equal.
+	work := 0
+	for len(r.request.Questions) < r.limits.Keys && work < 2*r.limits.Keys {
+		bucket, ok := r.nextBucket()
+		if !ok {
+			return
+		}
+		question := Question{Bucket: bucket}
+		ownKeys := own.LenOf(bucket)
+		sourceKeys := source.Keys >> bucket.Depth
+		isLeaf := bucket.Depth >= r.leafDepth && ownKeys <= r.limits.Keys
+		fitsInReply := 2*sourceKeys <= r.limits.Keys && 2*(source.Bytes>>bucket.Depth) <= r.limits.Bytes
+		allMissing := ownKeys == 0 && fitsInReply
+		if isLeaf || allMissing || bucket.Depth == kv.FinestDepth {
+			question.Copy = true
+			work += max(ownKeys, sourceKeys)
+		}
+		r.request.Questions = append(r.request.Questions, question)
+	}
+}
+
+// plan suits the depths to the larger of the two tables, and starts a pass if none is under way.
+func (r *Receiver) plan(own, source Summary) {
+	keys := max(own.Keys, source.Keys)
+	bytes := max(own.Bytes, source.Bytes)
+
+	// A leaf has 8 to 16 keys, which is as fine as a table keeps digests, or fewer if they are large.
+	leafKeys := min(16, max(2, r.limits.Keys/8))
+	leafBytes := max(1, r.limits.Bytes/16)
+	r.leafDepth = min(max(depthFor(keys, leafKeys), depthFor(bytes, leafBytes)), depthFor(keys, 1))
+
+	// No question covers more than a step's worth of keys, so none takes long to work out. A small table
+	// is asked about leaf by leaf at once, and is repaired in one round trip.
+	depth := max(depthFor(keys, r.limits.Keys), min(r.leafDepth, depthFor(r.limits.Keys, 8)))
+	passIsOver := r.begun == r.depth.Buckets() && len(r.pending) == 0
+	outgrown := depth > r.depth+1
+	if r.begun == 0 || passIsOver || outgrown {
+		r.depth = depth
+		r.begun = 0
+	}
+}
+
+// depthFor returns the coarsest depth at which the average bucket has less than its share of a total.
+func depthFor(total, share int) kv.Depth {
+	return min(kv.Depth(bits.Len(uint(total/share))), kv.FinestDepth)
+}
+
+func (r *Receiver) nextBucket() (kv.Bucket, bool) {
+	if last := len(r.pending) - 1; last >= 0 {
+		bucket := r.pending[last]
+		r.pending = r.pending[:last]
+		return bucket, true
+	}
+	if r.begun == r.depth.Buckets() {
+		return kv.Bucket{}, false
+	}
+	// Reversing the bits spreads the buckets copied so far evenly over the hashes. A table counts
+	// on that: filled from one end, it would have all its keys in a few huge pages.
+	index := bits.Reverse64(uint64(r.begun)) >> (64 - r.depth)
+	r.begun++
+	return kv.Bucket{Depth: r.depth, Index: int(index)}, true
+}
+
+// Awaits reports whether a reply answers the outstanding request.
+func (r *Receiver) Awaits(reply *Reply) bool {
+	return reply.ID == r.request.ID && 0 < reply.Answered && reply.Answered <= len(r.request.Questions)
+}
+
+// Take takes in a reply that it Awaits. It returns the changes that the caller must make to the
+// receiving table, which alias the reply.
+func (r *Receiver) Take(own *kv.Table, reply *Reply) (changes []kv.Entry) {
+	questions := r.request.Questions
+	r.request.Questions = questions[:0]
+	for _, unanswered := range questions[reply.Answered:] {
+		r.pending = append(r.pending, unanswered.Bucket)
+	}
+	for _, difference := range reply.Differences {
+		bucket := questions[difference.Question].Bucket
+		if difference.Copied {
+			changes = appendChanges(changes, own, bucket, difference.Entries)
+		} else {
+			r.split(bucket)
+		}
+	}
+	return changes
+}
+
+func (r *Receiver) split(bucket kv.Bucket) {
+	if bucket.Depth == kv.FinestDepth {
+		return
+	}
+	finer := min(bucket.Depth+splitBits, max(r.leafDepth, bucket.Depth+1))
+	extraBits := finer - bucket.Depth
+	for i := range extraBits.Buckets() {
+		r.pending = append(r.pending, kv.Bucket{Depth: finer, Index: bucket.Index<<extraBits + i})
+	}
+}
+
+// appendChanges appends what would make one bucket of a table hold exactly the given entries.
+func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry) []kv.Entry {
+	shared := 0
+	for _, e := range entries {
+		old, found := own.Get(e.Key)
+		if found {
+			shared++
+		}
+		if !old.Equal(e) {
+			changes = append(changes, e)
+		}
+	}
+	if shared == own.LenOf(bucket) {
+		return changes
+	}
+	wanted := make(map[string]bool, len(entries))
+	for _, e := range entries {
+		wanted[string(e.Key)] = true
+	}
+	for old := range own.In(bucket) {
+		if !wanted[string(old.Key)] {
+			changes = append(changes, kv.Entry{Key: old.Key})
+		}
+	}
+	return changes
+}

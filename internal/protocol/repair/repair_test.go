@@ -1,0 +1,167 @@
+package repair
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+func entry(n, valueBytes int, version kv.Seq) kv.Entry {
+	return kv.Entry{Key: fmt.Append(nil, "seat", n), Value: make([]byte, valueBytes), Version: version}
+}
+
+func filled(keys, valueBytes int, version kv.Seq) *kv.Table {
+	t := new(kv.Table)
+	for n := range keys {
+		t.Apply(entry(n, valueBytes, version))
+	}
+	return t
+}
+
+// exchange is a receiver and a source, and what has passed between them.
+type exchange struct {
+	source   Source
+	receiver Receiver
+	own      *kv.Table
+
+	steps, copiedBytes, questionBytes, mostChanges int
+}
+
+func newExchange(source, own *kv.Table, limits Limits) *exchange {
+	return &exchange{source: Source{source, limits}, receiver: NewReceiver(limits, 0), own: own}
+}
+
+func (x *exchange) done() bool { return x.own.Digest() == x.source.Keys.Digest() }
+
+// step makes one round trip, through the wire's format.
+func (x *exchange) step() {
+	request := x.receiver.Ask(x.own, Summarize(x.source.Keys))
+	r := codec.NewReader(request.Append(nil))
+	x.questionBytes += r.Len()
+	request = ReadRequest(&r)
+
+	reply := x.source.Answer(&request)
+	r = codec.NewReader(reply.Append(nil))
+	reply = ReadReply(&r)
+	if r.Finish() != nil || !x.receiver.Awaits(&reply) {
+		panic("the reply is not understood")
+	}
+	changes := x.receiver.Take(x.own, &reply)
+	for _, change := range changes {
+		x.own.Apply(change)
+	}
+	_, bytes := reply.Size()
+	x.steps++
+	x.copiedBytes += bytes
+	x.mostChanges = max(x.mostChanges, len(changes))
+}
+
+func TestAnyTableBecomesAnyOtherInOnePassOfSmallSteps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		draw := func(name string) *kv.Table {
+			table := new(kv.Table)
+			largeOdds := rapid.SampledFrom([]float64{0, 0.01, 0.5}).Draw(t, "large values of "+name)
+			for n := range rapid.SampledFrom([]int{0, 1, 30, 3000}).Draw(t, "keys of "+name) {
+				if random.Float64() < largeOdds {
+					table.Apply(entry(n, 3000, 1))
+				} else {
+					table.Apply(entry(n, 10, 1+kv.Seq(random.IntN(2))))
+				}
+			}
+			return table
+		}
+		limits := Limits{Keys: rapid.SampledFrom([]int{16, 128, 1024}).Draw(t, "limit"), Bytes: 2 << 10}
+		x := newExchange(draw("the source"), draw("the receiver"), limits)
+		for !x.done() {
+			x.step()
+			if x.copiedBytes > Summarize(x.source.Keys).Bytes || x.steps > 20_000 {
+				t.Fatalf("%d steps have copied %d bytes", x.steps, x.copiedBytes)
+			}
+		}
+		if x.mostChanges > 4*limits.Keys {
+			t.Fatalf("one step made %d changes", x.mostChanges)
+		}
+	})
+}
+
+func TestASmallTableIsRepairedInOneRoundTrip(t *testing.T) {
+	x := newExchange(filled(220, 30, 2), filled(200, 30, 1), DefaultLimits)
+	x.step()
+	if !x.done() {
+		t.Error("it takes more")
+	}
+}
+
+func TestAFewDifferencesCostLittle(t *testing.T) {
+	source := filled(200_000, 30, 1)
+	x := newExchange(source, source.Fork(), DefaultLimits)
+	for n := range 20 {
+		source.Apply(entry(n, 30, 2))
+	}
+	for !x.done() {
+		x.step()
+	}
+	if x.steps > 4 || x.copiedBytes+x.questionBytes > Summarize(source).Bytes/200 {
+		t.Errorf("%d steps, %d bytes of entries and %d of questions", x.steps, x.copiedBytes, x.questionBytes)
+	}
+}
+
+func TestAReplyIsTakenOnce(t *testing.T) {
+	x := newExchange(filled(5000, 30, 1), new(kv.Table), DefaultLimits)
+	request := x.receiver.Ask(x.own, Summarize(x.source.Keys))
+	reply := x.source.Answer(&request)
+	x.receiver.Take(x.own, &reply)
+	repeated := x.receiver.Awaits(&reply)
+	x.receiver.Ask(x.own, Summarize(x.source.Keys))
+	if repeated || x.receiver.Awaits(&reply) {
+		t.Error("it is awaited again")
+	}
+}
+
+// BenchmarkRepair reports how long the steps of a large repair take, both sides together.
+func BenchmarkRepair(b *testing.B) {
+	const keys = 4_000_000
+	source := filled(keys, 100, 2)
+	for name, own := range map[string]func() *kv.Table{
+		"empty":        func() *kv.Table { return new(kv.Table) },
+		"every key":    func() *kv.Table { return filled(keys, 100, 1).Fork() },
+		"500 keys off": func() *kv.Table { return withOld(source, 500) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			var x *exchange
+			var took []time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				x = newExchange(source, own(), DefaultLimits)
+				b.StartTimer()
+				for !x.done() {
+					start := time.Now()
+					x.step()
+					took = append(took, time.Since(start))
+				}
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(x.steps), "steps")
+			b.ReportMetric(float64(x.copiedBytes+x.questionBytes)/float64(Summarize(source).Bytes), "sent/stored")
+			b.ReportMetric(took[len(took)/2].Seconds()*1e3, "ms/median-step")
+			b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "ms/p99-step")
+			b.ReportMetric(took[len(took)-1].Seconds()*1e3, "ms/longest-step")
+		})
+	}
+}
+
+func withOld(t *kv.Table, keys int) *kv.Table {
+	fork := t.Fork()
+	for n := range keys {
+		fork.Apply(entry(n, 100, 1))
+	}
+	return fork
+}

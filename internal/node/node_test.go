@@ -19,11 +19,11 @@ import (
 
 // fleet is five nodes in one process, on real sockets.
 type fleet struct {
-	t     *testing.T
+	t     testing.TB
 	nodes map[quorum.NodeID]*Node
 }
 
-func startFleet(t *testing.T, ensembles int) *fleet {
+func startFleet(t testing.TB, ensembles int) *fleet {
 	var records []*meta.Node
 	var listeners []net.Listener
 	for i := range 5 {

@@ -25,16 +25,24 @@ const (
 // next attempt in that queue. The wait comes before the check: if only wrong passwords waited, a
 // guesser would take any delay for a "no". A right password costs its queue nothing, and no
 // attempt is ever refused, so a client that shares an address with a guesser is delayed but not
-// locked out.
+// locked out. Sources share queues, but each has only one attempt in its queue at a time, so a
+// guesser at another address can delay a client by only one guess.
 type GuessLimiter struct {
 	log    *slog.Logger
 	seed   maphash.Seed
 	queues [guessQueues]guessQueue
 
 	mu       sync.Mutex
-	quiet    bool // a line was logged less than guessLogInterval ago
+	sources  map[netip.Addr]*guessSource // those with attempts under way
+	quiet    bool                        // a line was logged less than guessLogInterval ago
 	unlogged int
 	latest   string // the address of the latest wrong password
+}
+
+type guessSource struct {
+	// turn is full while one of the source's attempts is in its queue.
+	turn     chan struct{}
+	attempts int
 }
 
 type guessQueue struct {
@@ -46,7 +54,7 @@ type guessQueue struct {
 
 // NewGuessLimiter returns a limiter that reports wrong passwords to log.
 func NewGuessLimiter(log *slog.Logger) *GuessLimiter {
-	g := &GuessLimiter{log: log, seed: maphash.MakeSeed()}
+	g := &GuessLimiter{log: log, seed: maphash.MakeSeed(), sources: make(map[netip.Addr]*guessSource)}
 	for i := range g.queues {
 		g.queues[i].turn = make(chan struct{}, 1)
 	}
@@ -57,12 +65,17 @@ func NewGuessLimiter(log *slog.Logger) *GuessLimiter {
 // authenticate returns. None counts as a wrong password. If ctx ends first, it returns ctx's
 // error and has checked nothing. The caller must bound how many attempts wait at once.
 func (g *GuessLimiter) Attempt(ctx context.Context, remoteAddr string, authenticate func() Role) (Role, error) {
-	queue := &g.queues[maphash.Comparable(g.seed, Source(remoteAddr))%guessQueues]
-	select {
-	case queue.turn <- struct{}{}:
-		defer func() { <-queue.turn }()
-	case <-ctx.Done():
-		return None, ctx.Err()
+	from := Source(remoteAddr)
+	source := g.enter(from)
+	defer g.leave(from, source)
+	queue := &g.queues[maphash.Comparable(g.seed, from)%guessQueues]
+	for _, turn := range [...]chan struct{}{source.turn, queue.turn} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return None, ctx.Err()
+		}
 	}
 	delay := time.Until(queue.paidOff.Add(-(freeGuesses - 1) * guessInterval))
 	if delay > 0 {
@@ -81,6 +94,27 @@ func (g *GuessLimiter) Attempt(ctx context.Context, remoteAddr string, authentic
 		g.noteWrong(remoteAddr)
 	}
 	return role, nil
+}
+
+func (g *GuessLimiter) enter(from netip.Addr) *guessSource {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	source := g.sources[from]
+	if source == nil {
+		source = &guessSource{turn: make(chan struct{}, 1)}
+		g.sources[from] = source
+	}
+	source.attempts++
+	return source
+}
+
+func (g *GuessLimiter) leave(from netip.Addr, source *guessSource) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	source.attempts--
+	if source.attempts == 0 {
+		delete(g.sources, from)
+	}
 }
 
 func (g *GuessLimiter) noteWrong(remoteAddr string) {

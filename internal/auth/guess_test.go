@@ -43,14 +43,11 @@ func TestGuessingIsSlowedAndLoggedButLocksNobodyOut(t *testing.T) {
 		if waited := logIn("[2001:db8::1]:5"); waited > (guessers+1)*guessInterval {
 			t.Errorf("a client at the guessers' address waited %v", waited)
 		}
-		delayed := 0
-		for i := range 100 {
-			if logIn(fmt.Sprintf("10.0.0.%d:5", i)) > 0 {
-				delayed++
+		// Some of these share the guessers' queue.
+		for i := range 10 * guessQueues {
+			if waited := logIn(fmt.Sprintf("10.0.%d.%d:5", i/256, i%256)); waited > 2*guessInterval {
+				t.Errorf("a client at another address waited %v", waited)
 			}
-		}
-		if delayed > 10 {
-			t.Errorf("%d of 100 clients at other addresses were delayed", delayed)
 		}
 
 		running.Wait()

@@ -191,6 +191,14 @@ func (tx *Txn) Delete(key []byte) bool {
 	return ok
 }
 
+// Discard drops the transaction's write. Its result must then show nothing that it read.
+func (tx *Txn) Discard() {
+	clear(tx.changes)
+	tx.changes = tx.changes[:0]
+	tx.index = nil
+	tx.advances = false
+}
+
 // Version returns the version that the keys set by this transaction will have.
 func (tx *Txn) Version() Seq { return tx.basis.Next }
 

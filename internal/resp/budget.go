@@ -2,9 +2,9 @@ package resp
 
 import "sync/atomic"
 
-// allowance is what a connection may hold without borrowing, for each of three purposes: its
-// input, its backlog of replies, and its transaction. Ordinary requests fit in it, so they are
-// served however much other clients hoard.
+// allowance is what a connection may hold without borrowing, for each of four purposes: its
+// input, its backlog of replies, its transaction, and any one reply. Ordinary requests fit in it,
+// so they are served however much other clients hoard.
 const allowance = 16 << 10
 
 // budget is the memory that connections borrow beyond their allowances.
@@ -12,6 +12,9 @@ type budget struct {
 	limit int64
 	lent  atomic.Int64
 }
+
+// scarce reports whether so much is lent that idle borrowers must give it back at once.
+func (b *budget) scarce() bool { return b.lent.Load() > b.limit/2 }
 
 // loan is what has been borrowed for one purpose. The zero loan owes nothing.
 type loan int64

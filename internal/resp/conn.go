@@ -34,9 +34,7 @@ var (
 	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
 
 	errNoBuffer = wire.Errorf(wire.TryAgain, "this node has too many large requests under way")
-	errSlow     = wire.Errorf(wire.Err, "the request took too long to arrive")
 	errGoodbye  = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
-	errSilent   = wire.Errorf(wire.NoAuth, "Authentication took too long.")
 )
 
 // conn is one client. Apart from replies, counters, sender and outstanding, it belongs to the goroutine in serve.
@@ -50,18 +48,23 @@ type conn struct {
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
 
-	input      []byte // read and not yet parsed; its capacity is the buffer
-	inputLoan  loan
-	parser     wire.Parser
-	filled     bool // the last read filled the buffer
-	progressed bool // a request was completed since the read deadline was set
+	input     []byte // read and not yet parsed; its capacity is the buffer
+	inputLoan loan
+	parser    wire.Parser
+	filled    bool // the last read filled the buffer
+	activity  activity
+
+	// visit is nil exactly while the connection has a role.
+	visit          *visit
+	wrongPasswords int
 
 	// The batch in hand.
 	out      *wire.Output
 	arrived  time.Time
 	answered [Kinds]int
 	// unsent is the requests that the backend has not been given yet.
-	unsent []*kv.Request
+	unsent     []*kv.Request
+	unsentCost int
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call
@@ -71,6 +74,7 @@ type conn struct {
 	// incarnation is that of startBy's clock, or zero if it is not this one.
 	incarnation quorum.Boot
 	kind        Kind
+	replyLoan   loan // for a large reply that was made on the spot
 	queued      bool // it was submitted, and will be counted when it finishes
 
 	session
@@ -91,7 +95,9 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
 	c.sender.HungUp = tcp.HangUpProbe(socket)
 	c.replies.init(c)
-	c.resetSession()
+	if s.Authenticate == nil {
+		c.role = auth.Admin
+	}
 	return c
 }
 
@@ -103,12 +109,26 @@ func (c *conn) resetSession() {
 	c.endTransaction()
 	c.session = session{}
 	if c.server.Authenticate == nil {
-		c.role = auth.Admin
+		c.setRole(auth.Admin)
+	} else {
+		c.setRole(auth.None)
 	}
-	c.setDeadline()
+}
+
+// drop closes the connection for the client's fault, after the reply in hand.
+func (c *conn) drop() {
+	c.counters.dropped.Store(true)
+	c.quitting = true
+}
+
+// cutOff closes the socket at once, without a word. It may be called on any goroutine.
+func (c *conn) cutOff() {
+	c.counters.dropped.Store(true)
+	tcp.Underlying(c.socket).Close()
 }
 
 func (c *conn) serve() {
+	c.setDeadline()
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.server.closing.Load() {
 		if fatal = c.read(); fatal == nil {
@@ -158,6 +178,9 @@ func (c *conn) read() *wire.Error {
 			return errNoBuffer
 		}
 	}
+	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
+		c.setDeadline()
+	}
 	// Shutdown sets its flag and then a deadline, so one of the two is noticed.
 	if c.server.closing.Load() {
 		return nil
@@ -165,7 +188,14 @@ func (c *conn) read() *wire.Error {
 	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
 	c.input = c.input[:len(c.input)+n]
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
+	c.activity.received = c.activity.received || n > 0
+	c.activity.longestInput = max(c.activity.longestInput, len(c.input))
+	if c.visit != nil {
+		c.visit.bytes += n
+	}
 	switch {
+	case c.visit != nil && c.visit.bytes > maxStrangerBytes:
+		return errTalkative
 	case err == nil || n > 0:
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		// TLS can say that it has finished without closing the socket.
@@ -175,10 +205,8 @@ func (c *conn) read() *wire.Error {
 		c.quitting = true
 	case c.role == auth.None:
 		return errSilent
-	case len(c.input) >= idleInput && !c.progressed:
-		return errSlow
 	default:
-		c.resize(len(c.input) + idleInput - len(c.input)%idleInput)
+		return c.review()
 	}
 	return nil
 }
@@ -189,19 +217,7 @@ func (c *conn) resize(size int) bool {
 		return false
 	}
 	c.input = append(make([]byte, 0, size), c.input...)
-	c.setDeadline()
 	return true
-}
-
-// setDeadline arranges for read to look again at a connection that is holding something: a
-// place without credentials, or a larger buffer. Other connections may idle for ever.
-func (c *conn) setDeadline() {
-	var deadline time.Time
-	if c.role == auth.None || cap(c.input) > idleInput {
-		deadline = time.Now().Add(c.server.Patience)
-	}
-	c.progressed = false
-	c.socket.SetReadDeadline(deadline)
 }
 
 // runBatch runs every complete request in the input.
@@ -214,7 +230,17 @@ func (c *conn) runBatch() *wire.Error {
 	for !c.quitting {
 		size, err := c.parseAhead(ahead, rest)
 		for _, args := range ahead.requests {
-			if c.handle(args); c.out.Len() >= batchOutput {
+			if c.visit != nil {
+				c.visit.requests++
+				if c.visit.requests > maxStrangerRequests {
+					return errTalkative
+				}
+			}
+			c.handle(args)
+			if c.replyLoan > 0 {
+				c.settle()
+				c.server.budget.cover(&c.replyLoan, 0)
+			} else if c.out.Len() >= batchOutput {
 				c.breakBatch()
 			}
 			if c.quitting {

@@ -12,6 +12,12 @@ import (
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
+// maxDescribed bounds the names, and the length of each pattern, that COMMAND INFO and CONFIG GET
+// are asked about, since the work and the reply would otherwise far outgrow the request.
+const maxDescribed = 256
+
+var errManyNames = wire.Errorf(wire.Err, "ask about at most %[1]d names at once, of at most %[1]d bytes each", maxDescribed)
+
 // command serves COMMAND, from which go-redis and redis-py learn where keys are.
 func (c *conn) command(args command.Args) *wire.Error {
 	if len(args) == 1 || len(args) == 2 && wire.Is(args[1], "info") {
@@ -29,6 +35,8 @@ func (c *conn) command(args command.Args) *wire.Error {
 		writeEach(c.out, []any{handlerNames})
 	case sub == "docs":
 		c.out.Map(0)
+	case sub == "info" && len(rest) > maxDescribed:
+		return errManyNames
 	case sub == "info":
 		c.out.Array(len(rest))
 		for _, name := range rest {
@@ -135,6 +143,9 @@ var settings = [][2]string{
 func (c *conn) config(args command.Args) *wire.Error {
 	if !wire.Is(args[1], "get") || len(args) < 3 {
 		return errSubcommand(args)
+	}
+	if len(args[2:]) > maxDescribed || slices.ContainsFunc(args[2:], func(pattern []byte) bool { return len(pattern) > maxDescribed }) {
+		return errManyNames
 	}
 	var pairs []any
 	for _, setting := range settings {

@@ -105,7 +105,7 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 	switch {
 	case err != nil:
 		if c.inMulti() {
-			c.multi.failed = true
+			c.failTransaction()
 		}
 		return err
 	case c.inMulti() && h.flags&immediate == 0:
@@ -162,7 +162,7 @@ func (c *conn) by(args command.Args) *wire.Error {
 		return c.dispatch(args[3:])
 	}
 	if c.inMulti() {
-		c.multi.failed = true
+		c.failTransaction()
 	}
 	return err
 }

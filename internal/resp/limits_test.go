@@ -36,7 +36,7 @@ func TestHTTPIsNotRun(t *testing.T) {
 
 func TestHalfSentRequestsShareABudget(t *testing.T) {
 	const limit = 1 << 20
-	f := start(t, Config{BufferBytes: limit})
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
 	request := encode("SET", "a", strings.Repeat("v", 900_000))
 	hoarder, late := f.dial(), f.dial()
 	hoarder.Write(request[:800_000])

@@ -48,7 +48,8 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		if err = malformed; n == 0 {
 			break
 		}
-		size, c.progressed = size+n, true
+		size += n
+		c.activity.completed = true
 		if len(args) > cap(a.args)-len(a.args) {
 			a.requests = append(a.requests, args) // which last until the next Parse
 			break

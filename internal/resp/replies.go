@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/resp/wire"
@@ -43,6 +44,8 @@ type replies struct {
 	broken      bool // the socket has failed, and replies are discarded
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
+	// writeEdges counts the starts and the ends of writes to the socket.
+	writeEdges atomic.Uint64
 }
 
 func (r *replies) init(c *conn) {
@@ -148,13 +151,18 @@ func (r *replies) send() {
 			out = newOutput()
 		}
 		cost := out.Len()
-		for now := time.Now(); finished != nil; {
+		var borrowed loan
+		now := time.Now()
+		for finished != nil {
 			s := finished
 			finished, cost = s.next, cost+s.cost
+			borrowed += s.replyLoan
 			s.deliver(out, now)
 		}
+		r.allowTime(now)
 		broken = broken || out.Send(r) != nil
 		freeOutput(out)
+		r.conn.server.budget.cover(&borrowed, 0)
 
 		r.mu.Lock()
 		r.broken = broken
@@ -180,13 +188,28 @@ func (r *replies) takeFinished() *submitted {
 	return head
 }
 
+// allowTime gives the client its patience for what is about to be sent. One deadline covers all
+// the writes that this takes, or a client could keep a large reply for days by sipping at it.
+func (r *replies) allowTime(now time.Time) {
+	if patience := r.conn.server.Patience; now.Sub(r.deadlineSet) > patience/8 {
+		r.deadlineSet = now
+		r.conn.socket.SetWriteDeadline(now.Add(patience))
+	}
+}
+
+// writeUnderWay returns a number that is different for each write, or zero between writes.
+func (r *replies) writeUnderWay() uint64 {
+	if edges := r.writeEdges.Load(); edges%2 == 1 {
+		return edges
+	}
+	return 0
+}
+
 // Write sends to the client, and hangs up on one that has stopped reading.
 func (r *replies) Write(b []byte) (int, error) {
 	c := r.conn
-	if patience := c.server.Patience; time.Since(r.deadlineSet) > patience/8 {
-		r.deadlineSet = time.Now()
-		c.socket.SetWriteDeadline(r.deadlineSet.Add(patience))
-	}
+	r.writeEdges.Add(1)
+	defer r.writeEdges.Add(1)
 	n, err := c.socket.Write(b)
 	if err != nil {
 		if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -18,6 +18,9 @@ type operation struct {
 	writes bool
 	out    *wire.Output
 	start  wire.Mark
+	// A large reply borrows from the budget. Whoever sends it pays the loan back.
+	budget *budget
+	loan   *loan
 
 	err     *wire.Error
 	changed bool
@@ -25,9 +28,36 @@ type operation struct {
 
 // Run implements kv.Op.
 func (o *operation) Run(tx *kv.Txn) {
+	if !o.exec(tx) {
+		tx.Discard()
+	}
+	o.changed = len(tx.Changes()) > 0
+}
+
+// maxReply bounds one reply. Values are sent by reference, but a reply keeps those that have
+// since been replaced from being freed.
+const maxReply = 32 << 20
+
+var errLongReply = wire.Errorf(wire.Err, "the reply would exceed %d bytes, so nothing was done; ask for fewer keys at once", maxReply)
+
+// exec runs the body, and reports whether there is room for its reply. If not, the result is an
+// error, and the body's changes must be dropped.
+func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
 	o.err = o.body.Exec(tx, o.out)
-	o.changed = len(tx.Changes()) > 0
+	copied, shared := o.out.Since(o.start)
+	// The first value is free, so that any one key can be read however scarce the budget is.
+	weight := copied + max(shared-kv.MaxValueBytes, 0)
+	switch {
+	case copied+shared > maxReply:
+		o.err = errLongReply
+	case !o.budget.cover(o.loan, weight):
+		o.err = errNoBuffer
+	default:
+		return true
+	}
+	o.out.Rewind(o.start)
+	return false
 }
 
 func (o *operation) kind() Kind {
@@ -44,8 +74,10 @@ func (o *operation) kind() Kind {
 
 // try runs a body on the spot, which works for all that neither changes nor awaits anything.
 func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.server.budget, loan: &c.replyLoan}
 	if slot == command.NoSlot {
-		return true, body.Exec(nil, c.out)
+		c.op.exec(nil)
+		return true, c.op.err
 	}
 	// It must not overtake a request for the same keys.
 	if slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot }) {
@@ -54,9 +86,9 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
 	c.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
-	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark()}
 	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
 		c.out.Rewind(c.op.start)
+		c.server.budget.cover(&c.replyLoan, 0)
 		return false, nil
 	}
 	c.kind = c.op.kind()
@@ -83,19 +115,24 @@ func (c *conn) submit(slot int, s *submitted) {
 	if s.op.writes && s.StartBy == 0 {
 		s.Sender = &c.sender
 	}
+	s.op.budget, s.op.loan = &c.server.budget, &s.replyLoan
 	s.cost += submittedBytes
+	c.unsentCost += s.cost
 	room := c.replies.enqueue(c.out, s)
 	c.outstandingNear(slot).Add(1)
 	c.queued, c.unsent = true, append(c.unsent, &s.Request)
 	if !room {
 		c.breakBatch()
-	} else if len(c.unsent) == submitBatch {
+	} else if len(c.unsent) == submitBatch || c.unsentCost >= submitBatchCost {
 		c.submitUnsent()
 	}
 }
 
 // submitBatch is how many requests may share one turn at the node's lock.
 const submitBatch = 64
+
+// submitBatchCost ends a batch early when its requests are large.
+const submitBatchCost = 512 << 10
 
 func (c *conn) submitUnsent() {
 	if len(c.unsent) == 0 {
@@ -112,6 +149,7 @@ func (c *conn) submitUnsent() {
 		c.sender.Connected(backend.Now())
 	}
 	backend.Submit(c.unsent)
+	c.unsentCost = 0
 	c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
 }
 
@@ -124,6 +162,7 @@ type submitted struct {
 	call      command.Call
 	arguments []byte
 	reply     wire.Output
+	replyLoan loan
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
@@ -196,6 +235,7 @@ func (s *submitted) recycle() {
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
 	s.Sender = nil
+	s.replyLoan = 0
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
 	spareSubmitted.Put(s)
 }

@@ -16,6 +16,10 @@ import (
 // maxScanCount bounds the work of one SCAN, much of which is done under a lock.
 const maxScanCount = 1000
 
+// maxScanMatching bounds a SCAN's count times the length of its pattern. Matching one key can take
+// the product of their lengths.
+const maxScanMatching = 32 * maxScanCount
+
 // survey is a read of a whole ensemble. It is a request like any other, so that SCAN and DBSIZE
 // agree with other commands on which keys have ended.
 type survey struct {
@@ -107,6 +111,7 @@ func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
 			return o, command.ErrSyntax
 		}
 	}
+	o.count = min(o.count, maxScanMatching/max(len(o.pattern), 1))
 	return o, nil
 }
 

@@ -50,7 +50,9 @@ type Config struct {
 	Backend Backend
 	// Authenticate checks credentials. If it is nil, every client is an administrator.
 	Authenticate func(user, password string) auth.Role
-	Log          *slog.Logger
+	// Guesses paces the calls of Authenticate. A node's ports should share one.
+	Guesses *auth.GuessLimiter
+	Log     *slog.Logger
 	// Version is Tutti's own, for INFO.
 	Version string
 	// MaxConnections defaults to 20,000.
@@ -59,23 +61,29 @@ type Config struct {
 	// and deep pipelines. It defaults to 128 MiB.
 	BufferBytes int64
 	// Patience is how long a client may take to authenticate, to finish sending a large
-	// request, or to accept a reply. It defaults to 15 s.
+	// request or transaction, or to accept a reply. It defaults to 15 s.
 	Patience time.Duration
 }
 
 // Server answers clients.
 type Server struct {
 	Config
-	started  time.Time
-	clockID  string // the backend's incarnation, as clients see it
-	budget   budget
-	topology atomic.Pointer[topology]
-	closing  atomic.Bool
-	running  sync.WaitGroup
+	started    time.Time
+	clockID    string // the backend's incarnation, as clients see it
+	budget     budget
+	topology   atomic.Pointer[topology]
+	closing    atomic.Bool
+	running    sync.WaitGroup
+	rejections atomic.Int32 // under way
+	// life ends when the shutdown begins.
+	life    context.Context
+	endLife context.CancelFunc
 
 	mu          sync.Mutex
 	listeners   []net.Listener
 	conns       map[*conn]struct{}
+	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
+	strangers   strangers
 	past        Stats // of everything but the open connections
 	recent      Stats
 	recentUntil time.Time
@@ -84,11 +92,15 @@ type Server struct {
 // NewServer returns a server that is ready to Serve.
 func NewServer(c Config) *Server {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.Guesses == nil {
+		c.Guesses = auth.NewGuessLimiter(c.Log)
+	}
 	c.Version = cmp.Or(c.Version, "unknown")
 	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
-	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{})}
+	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{}), evicted: make(map[*conn]struct{})}
+	s.life, s.endLife = context.WithCancel(context.Background())
 	s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	s.budget.limit = c.BufferBytes
 	return s
@@ -102,6 +114,9 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.closing.Load() {
 		l.Close()
 	}
+	stopReviews := make(chan struct{})
+	defer close(stopReviews)
+	go s.reviewReaders(stopReviews)
 	for failing := false; ; {
 		socket, err := l.Accept()
 		switch {
@@ -121,40 +136,85 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
+// admit serves a new connection, or turns it away. Nobody is turned away for a stranger's sake:
+// the stranger loses its place instead. While admit waits for that, others wait to be accepted.
 func (s *Server) admit(socket net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closing.Load() {
-		go reject(socket, "-CLUSTERDOWN this node is shutting down\r\n")
-		return
+	for {
+		s.mu.Lock()
+		full := len(s.conns)-len(s.evicted) >= s.MaxConnections
+		var stranger *visit
+		if full || s.strangers.count >= maxStrangers {
+			stranger = s.strangers.firstToGo()
+		}
+		switch {
+		case s.closing.Load():
+			s.mu.Unlock()
+			s.reject(socket, "-CLUSTERDOWN this node is shutting down\r\n")
+			return
+		case stranger != nil && time.Since(stranger.began) < strangerGrace:
+			s.mu.Unlock()
+			time.Sleep(time.Millisecond)
+		case stranger != nil:
+			s.strangers.remove(stranger)
+			s.evicted[stranger.conn] = struct{}{}
+			s.mu.Unlock()
+			stranger.conn.cutOff()
+		case full:
+			s.past.Rejected++
+			s.mu.Unlock()
+			s.reject(socket, "-ERR max number of clients reached\r\n")
+			return
+		default:
+			s.start(socket)
+			s.mu.Unlock()
+			return
+		}
 	}
-	if len(s.conns) >= s.MaxConnections {
-		s.past.Rejected++
-		go reject(socket, "-ERR max number of clients reached\r\n")
-		return
-	}
+}
+
+// start begins to serve a connection. It is called with mu held.
+func (s *Server) start(socket net.Conn) {
 	s.past.Accepted++
 	c := newConn(s, socket, s.past.Accepted)
 	s.conns[c] = struct{}{}
+	if c.role == auth.None {
+		c.visit = s.strangers.add(c)
+	}
 	s.running.Go(func() {
 		c.serve()
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if c.visit != nil {
+			s.strangers.remove(c.visit)
+		}
+		delete(s.evicted, c)
 		delete(s.conns, c)
 		c.counters.addTo(&s.past)
 	})
 }
 
-func reject(socket net.Conn, reply string) {
-	defer socket.Close()
-	socket.SetDeadline(time.Now().Add(100 * time.Millisecond))
-	socket.Write([]byte(reply))
+// maxRejections bounds the sockets that are open beyond MaxConnections, to be told why not.
+const maxRejections = 8
+
+func (s *Server) reject(socket net.Conn, reply string) {
+	if s.rejections.Add(1) > maxRejections {
+		s.rejections.Add(-1)
+		socket.Close()
+		return
+	}
+	go func() {
+		defer s.rejections.Add(-1)
+		defer socket.Close()
+		socket.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		socket.Write([]byte(reply))
+	}()
 }
 
 // Shutdown stops reading, answers every request that has been read, and closes the
 // connections. If ctx ends first, it closes them at once and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.closing.Store(true)
+	s.endLife()
 	s.mu.Lock()
 	for _, l := range s.listeners {
 		l.Close()

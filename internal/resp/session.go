@@ -70,19 +70,6 @@ func (c *conn) auth(args command.Args) *wire.Error {
 	return command.ErrSyntax
 }
 
-func (c *conn) login(user, password string) *wire.Error {
-	if c.server.Authenticate == nil {
-		return nil
-	}
-	role := c.server.Authenticate(user, password)
-	if role == auth.None {
-		return errWrongPass
-	}
-	c.role = role
-	c.setDeadline()
-	return nil
-}
-
 func (c *conn) setName(name []byte) *wire.Error {
 	if len(name) > maxClientName || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")

@@ -32,7 +32,7 @@ type Stats struct {
 	Connections int
 	BufferBytes int64
 	// Rejected connections came beyond MaxConnections. Dropped ones were closed for malformed
-	// input, for slowness or for want of memory.
+	// input, for slowness, for want of memory or for not authenticating.
 	Accepted, Rejected, Dropped uint64
 	// Commands measures from reading a request until its reply is next to be sent.
 	Commands [Kinds]Histogram

@@ -12,19 +12,26 @@ const maxTransaction = 16 << 20
 var (
 	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
 	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
+	errExpired = wire.Errorf(wire.ExecAbort, "Transaction discarded because it was large and took too long.")
 	errNoRoom  = wire.Errorf(wire.Err, "the node has no room for the transaction; start again from WATCH")
 )
 
 // transaction is what a client has watched and queued. It all lies in one slot.
 type transaction struct {
 	command.Transaction
-	slot   int
-	open   bool // MULTI has been sent
-	failed bool // a command could not be queued
-	split  bool // a command was queued for another slot; as in Redis, EXEC says so
-	writes bool
-	cost   int
-	loan   loan
+	slot    int
+	open    bool // MULTI has been sent
+	failed  bool // EXEC will not run it, so it keeps no watches or calls
+	expired bool // it failed by holding borrowed memory for too long
+	// guarded is set if it depends on a watch. Then it must never get an error that invites a
+	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
+	guarded bool
+	split   bool // a command was queued for another slot; as in Redis, EXEC says so
+	writes  bool
+	cost    int
+	keys    int // watched and queued; a call without keys counts as one
+	loan    loan
+	reviews int // for which it has held a loan
 }
 
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
@@ -43,9 +50,14 @@ func (c *conn) endTransaction() {
 	}
 }
 
-// guarded reports whether t depends on a watch. Then it must never get an error that invites a
-// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
-func (t *transaction) guarded() bool { return len(t.Watches) > 0 }
+// failTransaction dooms the transaction, and lets go of all that it holds.
+func (c *conn) failTransaction() {
+	t := c.multi
+	t.failed = true
+	t.Transaction = command.Transaction{}
+	t.cost, t.keys = 0, 0
+	c.server.budget.cover(&t.loan, 0)
+}
 
 func invitesResend(err *wire.Error) bool {
 	return err != nil && (err.Code == wire.Moved || err.Code == wire.TryAgain || err.Code == wire.ClusterDown)
@@ -55,17 +67,22 @@ func (t *transaction) excludes(at int) bool {
 	return at != command.NoSlot && t.slot != command.NoSlot && at != t.slot
 }
 
-// makeRoom checks that the call in hand can join the transaction, and returns the new cost.
-func (c *conn) makeRoom() (cost int, err *wire.Error) {
+// makeRoom counts the call in hand as part of the transaction, or returns why it cannot be.
+func (c *conn) makeRoom() *wire.Error {
 	t := c.transaction()
-	cost = t.cost + c.call.Cost()
-	switch {
-	case cost > maxTransaction:
-		err = errTooLong
-	case !c.server.budget.cover(&t.loan, cost):
-		err = errNoBuffer
+	if t.failed {
+		return nil
 	}
-	return cost, err
+	cost := t.cost + c.call.Cost()
+	keys := t.keys + max(c.call.KeyCount(), 1)
+	if cost > maxTransaction || keys > command.MaxKeys {
+		return errTooLong
+	}
+	if !c.server.budget.cover(&t.loan, cost) {
+		return errNoBuffer
+	}
+	t.cost, t.keys = cost, keys
+	return nil
 }
 
 func (c *conn) watch(args command.Args) *wire.Error {
@@ -76,8 +93,9 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if c.transaction().excludes(at) {
 		return command.ErrCrossSlot
 	}
-	cost, err := c.makeRoom()
-	if err != nil {
+	t := c.multi
+	costBefore, keysBefore := t.cost, t.keys
+	if err := c.makeRoom(); err != nil {
 		return err
 	}
 	w := command.NewWatch(args[1:])
@@ -89,8 +107,15 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		c.submit(at, s)
 		c.settle()
 	}
-	if t := c.multi; watching {
-		t.Watches, t.slot, t.cost = append(t.Watches, w), at, cost
+	if !watching {
+		t.cost, t.keys = costBefore, keysBefore
+		c.server.budget.cover(&t.loan, t.cost)
+		return nil
+	}
+	t.guarded = true
+	t.slot = at
+	if !t.failed {
+		t.Watches = append(t.Watches, w)
 	}
 	return nil
 }
@@ -113,14 +138,14 @@ func (c *conn) begin(command.Args) *wire.Error {
 // queue adds the call in hand to the transaction, or else dooms the transaction.
 func (c *conn) queue(h *handler, at int) *wire.Error {
 	t := c.multi
-	cost, err := c.makeRoom()
+	err := c.makeRoom()
 	if h.run != nil && h.Spec != command.Unwatch {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
-	if t.guarded() && invitesResend(err) {
+	if t.guarded && invitesResend(err) {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.guarded() {
+	if err == nil && at != command.NoSlot && !t.guarded {
 		// Stock clients expect the redirect here, not from EXEC.
 		routes := c.server.Backend.Routes()
 		if n := len(routes.Leaders); n > 0 {
@@ -130,12 +155,15 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 		}
 	}
 	if err != nil {
-		t.failed = true
+		c.failTransaction()
 		return err
 	}
-	var call command.Call
-	call.CopyFrom(&c.call, nil)
-	t.Calls, t.cost, t.writes = append(t.Calls, call), cost, t.writes || h.Writes
+	if !t.failed {
+		var call command.Call
+		call.CopyFrom(&c.call, nil)
+		t.Calls = append(t.Calls, call)
+		t.writes = t.writes || h.Writes
+	}
 	if at != command.NoSlot {
 		t.split, t.slot = t.split || t.excludes(at), at
 	}
@@ -149,18 +177,28 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	t := c.multi
 	defer c.endTransaction()
-	if t.split {
+	switch {
+	case t.split:
 		return command.ErrCrossSlot
-	}
-	if t.failed {
+	case t.expired && t.guarded:
+		c.out.NullArray() // As when a watched key has changed, the client starts again.
+		return nil
+	case t.expired:
+		return errExpired
+	case t.failed:
 		return errAborted
 	}
-	if done, _ := c.try(t.slot, t, t.writes); !done {
+	done, err := c.try(t.slot, t, t.writes)
+	if t.guarded && invitesResend(err) {
+		c.out.NullArray()
+		return nil
+	}
+	if !done {
 		s := newSubmitted()
-		s.op.body, s.op.writes, s.cost, s.guarded = t, t.writes, t.cost, t.guarded()
+		s.op.body, s.op.writes, s.cost, s.guarded = t, t.writes, t.cost, t.guarded
 		c.submit(t.slot, s)
 	}
-	return nil
+	return err
 }
 
 func (c *conn) discard(args command.Args) *wire.Error {

@@ -27,6 +27,7 @@ func TestAbuse(t *testing.T) {
 	node := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0]
 	good, megabyte := dialRaw(t, node.Addr), strings.Repeat("v", 1<<20)
 	mustServe(t, good, "SET", "big", megabyte)
+	mustServe(t, good, "SET", "small", megabyte[:128])
 	base := peakMegabytes(t, node)
 
 	var idlers []rawConn
@@ -54,6 +55,11 @@ func TestAbuse(t *testing.T) {
 	}
 	for range deaf {
 		attack(greedy, func(net.Conn) {})
+		// Those replies are refused outright. These are as large as one may be.
+		attack(bytes.Repeat(encode(append([]string{"MGET"}, slices.Repeat([]string{"big"}, 31)...)...), 100), func(net.Conn) {})
+		manyCopies := encode(append([]string{"MGET"}, slices.Repeat([]string{"small"}, 4096)...)...)
+		attack(bytes.Repeat(manyCopies, 100), func(net.Conn) {})
+		attack(append(encode("MULTI"), manyCopies...), func(net.Conn) {})
 	}
 	for i := range babblers {
 		noise := make([]byte, 4096)

@@ -105,6 +105,7 @@ var (
 	errKeySize   = wire.Errorf(wire.Err, "a key may hold at most %d bytes", kv.MaxKeyBytes)
 	errKeyName   = wire.Errorf(wire.Err, "Tutti keeps that key's name for itself; use another")
 	errValueSize = wire.Errorf(wire.Err, "a value may hold at most %d bytes", kv.MaxValueBytes)
+	errManyKeys  = wire.Errorf(wire.Err, "a command may name at most %d keys", MaxKeys)
 	errKeyCount  = wire.Errorf(wire.Err, "invalid numkeys value")
 )
 
@@ -122,6 +123,9 @@ type Call struct {
 	Args Args
 }
 
+// MaxKeys bounds the keys that one atomic step may name, and so the time for which it holds a lock.
+const MaxKeys = 4096
+
 // NoSlot is the slot of a call without keys, which can run without a transaction.
 const NoSlot = -1
 
@@ -134,6 +138,9 @@ func (c *Call) Slot() (int, *wire.Error) {
 		if len(arg) > kv.MaxValueBytes {
 			return NoSlot, errValueSize
 		}
+	}
+	if c.KeyCount() > MaxKeys {
+		return NoSlot, errManyKeys
 	}
 	found := NoSlot
 	var tagged []byte
@@ -157,6 +164,16 @@ func (c *Call) Slot() (int, *wire.Error) {
 		return NoSlot, errKeyCount
 	}
 	return found, nil
+}
+
+// KeyCount returns how many keys Keys yields.
+func (c *Call) KeyCount() int {
+	k := c.Spec.Keys
+	last := k.last(c.Args)
+	if k.First == 0 || last < k.First {
+		return 0
+	}
+	return (last-k.First)/k.Step + 1
 }
 
 // Keys yields the keys that the call names.

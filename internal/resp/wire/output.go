@@ -34,6 +34,11 @@ type Mark struct{ bytes, shared, sharedBytes int }
 // Mark returns the end of what has been written so far.
 func (o *Output) Mark() Mark { return Mark{len(o.bytes), len(o.shared), o.sharedBytes} }
 
+// Since returns how much of the stream after m is held as a copy, and how much by reference.
+func (o *Output) Since(m Mark) (copied, shared int) {
+	return len(o.bytes) - m.bytes, o.sharedBytes - m.sharedBytes
+}
+
 // Rewind drops everything after m.
 func (o *Output) Rewind(m Mark) {
 	clear(o.shared[m.shared:])

@@ -26,7 +26,7 @@ type serveFlags struct {
 }
 
 func serveCommand() *cobra.Command {
-	f := serveFlags{diskReserve: 256 << 20}
+	var f serveFlags
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -58,7 +58,7 @@ that starting it again will not help; the message says what will.`,
 	flags.StringVar(&f.credentials, "credentials", "", "`directory` of certificates and passwords, as made by \"tutti certs\"")
 	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without credentials")
 	flags.Var(&f.memoryLimit, "memory-limit", "refuse growth once keys and values take this much memory, such as 4GiB (default no limit)")
-	flags.Var(&f.diskReserve, "disk-reserve", "refuse growth when the disk has less than this free")
+	flags.Var(&f.diskReserve, "disk-reserve", "refuse growth when the disk has less than this free (default, and at least, what the node needs to go on deleting)")
 	flags.BoolVar(&f.Pprof, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
@@ -81,7 +81,7 @@ func (f *serveFlags) resolve() (err error) {
 	if f.Credentials, err = auth.LoadNode(f.credentials); err != nil {
 		return err
 	}
-	f.MemoryLimit, f.DiskReserve, f.Version = int64(f.memoryLimit), uint64(f.diskReserve), version()
+	f.MemoryLimit, f.DiskReserve, f.Version = int64(f.memoryLimit), int64(f.diskReserve), version()
 	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
 	case "text":
 		f.Log = slog.New(server.Throttle(slog.NewTextHandler(os.Stderr, options)))

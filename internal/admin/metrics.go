@@ -34,7 +34,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("build_info", "The binary's version.", 1, "version", c.cfg.Version, "go", runtime.Version())
 	m.gauge("member", "Whether the node belongs to a cluster.", truth(n != nil))
 	m.gauge("disk_used_bytes", "Size of the store.", float64(c.cfg.Store.DiskBytes()))
-	m.gauge("disk_reserve_bytes", "Free space below which growth is refused.", float64(c.cfg.DiskReserve))
+	m.gauge("disk_reserve_bytes", "Free space below which growth is refused.", float64(c.cfg.Store.ReserveBytes()))
 	m.gauge("memory_limit_bytes", "Size of keys and values above which growth is refused; 0 is no limit.", float64(c.cfg.MemoryLimit))
 	if free, err := c.cfg.Store.FreeBytes(); err == nil {
 		m.gauge("disk_free_bytes", "Free space on the store's disk.", float64(free))

@@ -45,9 +45,8 @@ const (
 type Config struct {
 	Self  *meta.Node
 	Store *store.Store
-	// MemoryLimit and DiskReserve are the node's, for its metrics.
+	// MemoryLimit is the node's, for its metrics.
 	MemoryLimit int64
-	DiskReserve uint64
 	// Peers calls other nodes' peer ports.
 	Peers       rpc.Caller
 	Credentials auth.Node

@@ -58,7 +58,7 @@ var Kinds = []*Kind{
 	{Name: "low-space", family: "disk", About: "the disk reports no free space, but takes writes",
 		strike: setting(func(s *fault.State, on bool) { s.LowSpace = on })},
 	{Name: "full-disk", family: "disk", About: "writes fail with ENOSPC",
-		strike: fatal(setting(func(s *fault.State, on bool) { s.LowSpace, s.Full = on, on }))},
+		strike: setting(func(s *fault.State, on bool) { s.LowSpace, s.Full = on, on })},
 	{Name: "failing-sync", family: "disk", About: "syncs fail, and drop their data",
 		strike: fatal(setting(func(s *fault.State, on bool) { s.FailSyncs = on }))},
 	{Name: "partition", family: "network", About: "cut off from the other nodes, but not from clients",

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/kv"
@@ -291,9 +292,9 @@ func (c *Core) neighboursChanged() {
 	up, _ := env.Leases.Neighbours(env.Now)
 	c.gossip.Meet(up)
 	c.wall.Meet(up)
-	env.AnyFull = env.Health.Full
+	env.AnyFull = env.Health.Room > room.Plenty
 	for _, id := range up {
-		env.AnyFull = env.AnyFull || env.Leases.Neighbour(id).Full
+		env.AnyFull = env.AnyFull || env.Leases.Neighbour(id).Room > room.Plenty
 	}
 	for _, h := range c.hosted {
 		c.wake(h, env.Now)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -8,14 +9,28 @@ import (
 
 // health is what decides whether this node is fit to lead.
 type health struct {
-	leaving, diskFull bool
+	leaving  bool
+	diskRoom room.Level
 }
 
 // Leave makes the node hand over what it leads, and stand last in elections.
 func (c *Core) Leave() { c.leaving, c.peersDue = true, 0 }
 
-// SetDiskFull says whether the disk is too full for the keys to grow.
-func (c *Core) SetDiskFull(full bool) { c.diskFull = full }
+// SetDiskRoom says which writes the disk has room for.
+func (c *Core) SetDiskRoom(level room.Level) { c.diskRoom = level }
+
+// memoryRoom judges the keys against the memory limit.
+func (c *Core) memoryRoom() room.Level {
+	// The margin is for writes that were under way when the node became full.
+	const leastMargin = 16 << 20
+	switch limit := c.cfg.MemoryLimit; {
+	case limit == 0 || c.keyBytes < limit:
+		return room.Plenty
+	case c.keyBytes-limit < max(limit/8, leastMargin):
+		return room.Full
+	}
+	return room.Overfull
+}
 
 // MarkLost records that a node's disk is gone for good, and calls saved once that is on disk.
 func (c *Core) MarkLost(id quorum.NodeID, saved func()) {
@@ -34,18 +49,18 @@ func (c *Core) checkHealth() bool {
 	health := lease.Health{
 		// A paused node has not given its disk a chance.
 		Stalled: c.cutAt != 0 && env.Now >= max(c.cutAt.Add(2*period), env.WokeUntil),
-		Full:    c.diskFull || c.cfg.MemoryLimit > 0 && c.keyBytes >= c.cfg.MemoryLimit,
+		Room:    max(c.diskRoom, c.memoryRoom()),
 	}
 	health.Aside = c.cause != nil
 	self := c.Meta().Node(c.cfg.Self)
-	health.Fit = c.wall.Status().Known && !health.Stalled && !health.Full && !c.leaving &&
+	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
 	health.Fit = health.Fit && !health.Aside
 	if health.Stalled && !env.Health.Stalled {
 		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(c.cutAt))
 	}
-	if health.Full && !env.Health.Full {
-		log.Warn("no room to grow: free some disk, raise the memory limit or add nodes", "disk_full", c.diskFull, "key_bytes", c.keyBytes)
+	if health.Room > room.Plenty && env.Health.Room == room.Plenty {
+		log.Warn("no room to grow: free some disk, raise the memory limit or add nodes", "disk_full", c.diskRoom > room.Plenty, "key_bytes", c.keyBytes)
 	}
 	changed := health != env.Health || timeChanged
 	env.Health = health

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -58,7 +59,7 @@ const recentElections = 128
 // Status describes the node.
 func (c *Core) Status() Status {
 	env := &c.env
-	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Full,
+	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Room > room.Plenty,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
 	s.Aside = c.asideReason()
 	_, s.Silent = env.Leases.Neighbours(env.Now)

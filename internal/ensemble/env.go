@@ -121,7 +121,7 @@ func (e *Env) LastResort() time.Duration { return 8 * e.Leases.Period() }
 // neighbour is Leases.Neighbour, extended to this node.
 func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
 	if id == e.Self {
-		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Full: e.Health.Full, Boot: e.Boot}
+		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Room: e.Health.Room, Boot: e.Boot}
 	}
 	return e.Leases.Neighbour(id)
 }

@@ -113,6 +113,10 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	p.follow(m.Epoch)
 	// Within an epoch a peer never goes backwards: it may have acknowledged what it holds.
 	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
+		if p.sitsOutSeal(m) {
+			p.suspendRepair(m.Epoch)
+			return
+		}
 		if !p.catchUp(from, m) {
 			return
 		}
@@ -128,7 +132,11 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 }
 
 func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
-	if p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+	sitsOut := p.sitsOutWrite(m)
+	if sitsOut {
+		p.suspendRepair(m.Epoch)
+	}
+	if sitsOut || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
 		if p.repairsFrom(m.Epoch) {
 			p.draftWrite(m)
 		} else {

@@ -164,8 +164,7 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.TooLarge
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
 		return kv.Overloaded
-	case env.AnyFull && p.grows(changes) &&
-		!p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { n := env.neighbour(id); return n.Up && !n.Full })):
+	case !p.hasRoomFor(changes):
 		return kv.Full
 	}
 	return kv.Done
@@ -182,14 +181,6 @@ const senderTrust = time.Millisecond
 func (p *Peer) senderWaits(sender *kv.Sender) bool {
 	since := max(p.lead.lastArrival, p.env.Now.Add(-senderTrust))
 	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
-}
-
-func (p *Peer) grows(changes []kv.Entry) bool {
-	growth := 0
-	for _, change := range changes {
-		growth += p.growth(change)
-	}
-	return growth > 0
 }
 
 func (p *Peer) growth(change kv.Entry) (n int) {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -36,14 +37,14 @@ type Health struct {
 	Fit bool
 	// Stalled means that its disk has stopped. It then asks for no support.
 	Stalled bool
-	// Full means that it has no room to grow.
-	Full bool
+	// Room says which writes it has room for.
+	Room room.Level
 	// Aside means that a neighbour has shown it to be a poor leader. It then asks for no support.
 	Aside bool
 }
 
-func (b *Beat) flags() [6]*bool {
-	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Full, &b.Health.Aside}
+func (b *Beat) flags() [5]*bool {
+	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Aside}
 }
 
 // Append encodes b.
@@ -54,15 +55,17 @@ func (b Beat) Append(out []byte) []byte {
 			flags |= 1 << i
 		}
 	}
-	out = codec.AppendInt(codec.AppendFixed(append(out, flags), b.Boot), b.Sent)
+	out = codec.AppendInt(codec.AppendFixed(append(out, flags, byte(b.Health.Room)), b.Boot), b.Sent)
 	return codec.AppendUint(codec.AppendInt(codec.AppendFixed(out, b.Echo.Boot), b.Echo.Sent), b.Echo.Count)
 }
 
 // ReadBeat decodes what Beat.Append wrote.
 func ReadBeat(r *codec.Reader) Beat {
 	flags := r.Byte()
+	level := room.Level(r.UintUpTo(int(room.None)))
 	b := Beat{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int())}
 	b.Echo = Echo{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Count: r.Uint()}
+	b.Health.Room = level
 	for i, set := range b.flags() {
 		*set = flags&(1<<i) != 0
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -29,8 +30,9 @@ const (
 type Neighbour struct {
 	// Up means that heartbeats pass both ways and that its disk works.
 	Up bool
-	// Fit, Full and Aside are from its Health, and false unless it is Up.
-	Fit, Full, Aside bool
+	// Fit, Aside and Room are from its Health, and zero unless it is Up.
+	Fit, Aside bool
+	Room       room.Level
 	// Supported means that this node supports it.
 	Supported bool
 	Boot      quorum.Boot
@@ -245,8 +247,11 @@ func (t *Table) hears(l *link, now mono.Time) bool {
 
 func (t *Table) observe(l *link, now mono.Time) {
 	up := t.hears(l, now) && l.last.Hears && !l.last.Health.Stalled
-	belief := Neighbour{Up: up, Fit: up && l.last.Health.Fit, Full: up && l.last.Health.Full,
+	belief := Neighbour{Up: up, Fit: up && l.last.Health.Fit,
 		Aside: up && l.last.Health.Aside, Supported: now < l.supportUntil, Boot: l.last.Boot, Grant: l.grants.current(now)}
+	if up {
+		belief.Room = l.last.Health.Room
+	}
 	if belief == l.belief {
 		return
 	}

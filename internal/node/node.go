@@ -45,10 +45,8 @@ type Config struct {
 	// TLS is for dialling other nodes; nil means plain TCP.
 	TLS *tls.Config
 	Log *slog.Logger
-	// Keys stop growing when they take about MemoryLimit bytes, or fewer than DiskReserve are
-	// free. Zero turns either off.
+	// Keys stop growing when they take about MemoryLimit bytes. Zero is no limit.
 	MemoryLimit int64
-	DiskReserve uint64
 	// Faults is nil, except under fault tests.
 	Faults Faults
 }
@@ -252,14 +250,31 @@ func (n *Node) syncBatches() {
 
 		n.holdWhileSyncing(batch.Len())
 		// After a failed sync nothing is known of the disk, and a retry could falsely succeed.
-		if err := n.cfg.Store.Commit(batch); err != nil {
+		if err := n.commit(batch); err != nil {
 			n.fail(fmt.Errorf("cannot write to the disk: %w", err))
 			return
 		}
 		n.mu.Lock()
+		n.core.SetDiskRoom(n.cfg.Store.Room())
 		n.core.Synced()
 		n.holdUntil.Store(0)
 		n.unlock()
+	}
+}
+
+// commit waits for room, however long that takes. To the core and to the other nodes, the disk has
+// stalled meanwhile.
+func (n *Node) commit(batch *store.Batch) error {
+	for {
+		err := n.cfg.Store.Commit(batch)
+		if !errors.Is(err, store.ErrNoRoom) {
+			return err
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-n.closing.Done():
+			return ErrClosed
+		}
 	}
 }
 
@@ -269,12 +284,9 @@ func (n *Node) watch() {
 		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
 			n.fail(ErrRemoved)
 		}
-		if n.cfg.DiskReserve > 0 {
-			free, err := n.cfg.Store.FreeBytes()
-			n.mu.Lock()
-			n.core.SetDiskFull(err == nil && free < n.cfg.DiskReserve)
-			n.mu.Unlock()
-		}
+		n.mu.Lock()
+		n.core.SetDiskRoom(n.cfg.Store.Room())
+		n.mu.Unlock()
 		select {
 		case <-time.After(time.Second):
 		case <-n.closing.Done():

@@ -40,9 +40,9 @@ type Config struct {
 	Credentials auth.Node
 	// Insecure allows listening beyond loopback without credentials.
 	Insecure bool
-	// MemoryLimit and DiskReserve are as in node.Config.
+	// MemoryLimit is as in node.Config, and DiskReserve is store.Options.KeepFree.
 	MemoryLimit int64
-	DiskReserve uint64
+	DiskReserve int64
 	Pprof       bool
 	Version     string
 	Log         *slog.Logger
@@ -124,7 +124,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.listeners.close()
-	disk := store.Options{Log: cfg.Log}
+	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve}
 	if hooks, err := fault.Inherit(); err != nil {
 		return err
 	} else if hooks != nil {
@@ -140,7 +140,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
-		Store: s.store, MemoryLimit: cfg.MemoryLimit, DiskReserve: cfg.DiskReserve,
+		Store: s.store, MemoryLimit: cfg.MemoryLimit,
 	})
 	return s.serve(ctx)
 }
@@ -189,7 +189,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, DiskReserve: s.DiskReserve, Faults: s.faults,
+		MemoryLimit: s.MemoryLimit, Faults: s.faults,
 	})
 	if err != nil {
 		return err

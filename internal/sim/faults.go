@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -177,8 +178,8 @@ func (n *node) pause(d time.Duration) {
 }
 
 func (n *node) fillDisk() {
-	n.core.SetDiskFull(true)
-	n.later(n.w.while(), func() { n.core.SetDiskFull(false) })
+	n.core.SetDiskRoom(room.Full + room.Level(n.w.rand.IntN(int(room.None))))
+	n.later(n.w.while(), func() { n.core.SetDiskRoom(room.Plenty) })
 }
 
 // nodeSet has a bit for each node's id.

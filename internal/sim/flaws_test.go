@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 )
@@ -201,7 +202,7 @@ func TestF9LostReleaseIsAskedForAgain(t *testing.T) {
 		// With nobody fit to be its heir, A leads until it is retired. Its heartbeats go on, for the
 		// sake of the other ensemble.
 		for _, n := range cast[1:] {
-			n.core.SetDiskFull(true)
+			n.core.SetDiskRoom(room.Full)
 		}
 		s.pass(s.lease)
 		lost := s.drop(kind(ensemble.Release))
@@ -210,7 +211,7 @@ func TestF9LostReleaseIsAskedForAgain(t *testing.T) {
 		s.mend(lost)
 		s.successor(a)
 		for _, n := range cast[1:] {
-			n.core.SetDiskFull(false)
+			n.core.SetDiskRoom(room.Plenty)
 		}
 	})
 }

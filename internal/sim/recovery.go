@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
@@ -22,7 +23,7 @@ func (w *world) recoverAndAudit() {
 	for _, n := range w.nodes {
 		n.boot()
 		n.wake()
-		n.step(func() { n.core.SetDiskFull(false) })
+		n.step(func() { n.core.SetDiskRoom(room.Plenty) })
 	}
 	w.settle()
 	for _, l := range w.ledgers[1:] {

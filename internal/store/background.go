@@ -1,13 +1,158 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/brightgate/tutti/internal/base/room"
 )
+
+// One goroutine makes the checkpoints and the steps of compactions, one at a time.
+
+const (
+	// lookEvery is how often it looks at the free space, and tries again what found no room.
+	lookEvery = time.Second
+	// A log that removes something is checkpointed after this long, however little it holds.
+	// Only then can the space come back.
+	removalDelay         = 20 * time.Second
+	removalDelayWhenFull = 2 * time.Second
+)
+
+// errClosing ends a piece of work that Close has interrupted.
+var errClosing = errors.New("the store is closing")
+
+// startBackground is put off until the first Scan has ended. Opening Pebble for writing may
+// have to wait for room, and a node with none must still be able to read its data.
+func (s *Store) startBackground() {
+	s.started.Do(func() {
+		s.background.Go(func() {
+			// A failure blows the fuse, which fails the next commit.
+			_ = s.fuse.run(s.maintain)
+			s.announceProgress()
+		})
+	})
+}
+
+func (s *Store) maintain() error {
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for !s.isClosing() && s.fuse.check() == nil {
+		worked, err := s.workOnce()
+		s.announceProgress()
+		if err = unlessNoRoom(err); err != nil && !errors.Is(err, errClosing) {
+			return err
+		}
+		if worked {
+			s.wakeBackground()
+		}
+		select {
+		case <-s.wake:
+		case <-s.closing:
+		case <-look.C:
+			if err := s.syncWitness(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) wakeBackground() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// announceProgress wakes a commit that is waiting for a checkpoint.
+func (s *Store) announceProgress() {
+	select {
+	case s.progress <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) isClosing() bool {
+	select {
+	case <-s.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+// workOnce does the most pressing piece of work, and reports whether it finished one.
+func (s *Store) workOnce() (bool, error) {
+	s.work.Lock()
+	defer s.work.Unlock()
+	space := &s.space
+	s.measureFree()
+	if space.free.Load() >= recoveredUnits*space.unit && s.other.empty() {
+		space.starved.Store(false)
+	}
+	if s.compaction == nil && !space.starved.Load() {
+		s.holdRoom(2 * space.unit)
+	}
+	if s.compaction == nil && s.compactionDue() {
+		if err := s.beginCompaction(); err != nil {
+			return false, err
+		}
+	}
+
+	compacting := s.compaction != nil
+	behind := compacting && s.compaction.owed > 0
+	checkpointDue := s.checkpointDue()
+	s.pacer.hurry.Store(s.Room() > room.Plenty || space.logUsed.Load() > 2*space.unit || behind && checkpointDue)
+	var err error
+	switch {
+	case checkpointDue && !behind:
+		err = s.checkpoint()
+		if isNoRoom(err) && compacting {
+			err = s.compactStep() // which may make the room
+		}
+	case compacting:
+		err = s.compactStep()
+	default:
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *Store) checkpointDue() bool {
+	if !s.other.empty() || s.space.logUsed.Load() >= s.space.unit {
+		return true
+	}
+	delay := removalDelay
+	if s.Room() > room.Plenty {
+		delay = removalDelayWhenFull
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := s.current.removesSince
+	return !since.IsZero() && time.Since(since) >= delay
+}
+
+// makeWritable opens Pebble again, for writing, unless that has been done.
+func (s *Store) makeWritable() error {
+	if s.writable {
+		return nil
+	}
+	err := s.db.Close()
+	s.db = nil
+	if err != nil {
+		return err
+	}
+	s.db, err = pebble.Open(s.dir, s.tuning())
+	s.writable = true
+	if err != nil {
+		// There is nothing to go back to, so this must not pass for a want of room.
+		return errors.New(err.Error())
+	}
+	return nil
+}
 
 // Checkpoints and compactions need a few percent of a core on average, but left alone they take
 // a whole one in bursts, and on a small machine clients queue behind them. So they work in
@@ -19,99 +164,13 @@ const (
 
 type pacer struct {
 	hurry  atomic.Bool
-	restAt atomic.Int64 // since epoch
+	restAt time.Time
 }
-
-var epoch = time.Now()
 
 // breathe is called often by paced work.
 func (p *pacer) breathe() {
-	if !p.hurry.Load() && int64(time.Since(epoch)) >= p.restAt.Load() {
+	if !p.hurry.Load() && time.Until(p.restAt) <= 0 {
 		time.Sleep(rest)
-		p.restAt.Store(int64(time.Since(epoch) + workSlice))
+		p.restAt = time.Now().Add(workSlice)
 	}
-}
-
-// Pebble compacts eagerly, to keep reads fast. This store is not read while it runs, so it
-// compacts only to reclaim space and bound the next start: everything at once, when the
-// checkpoints since the last time add up to half of the rest.
-const (
-	minCompactionBytes = 96 << 20
-	maxCheckpoints     = 200
-)
-
-type compactor struct {
-	pacer
-	running, closing atomic.Bool
-	done             chan struct{} // closed when the last one started has ended
-}
-
-var errAbandoned = errors.New("the compaction was abandoned, since the store is closing")
-
-// compactIfDue is called after each checkpoint.
-func (s *Store) compactIfDue() {
-	levels := s.db.Metrics().Levels
-	fresh, old := levels[0], levels[len(levels)-1]
-	due := max(float64(fresh.TablesSize)/float64(max(old.TablesSize/2, minCompactionBytes)), float64(fresh.TablesCount)/maxCheckpoints)
-	s.compactor.hurry.Store(due >= 1.75)
-	if due >= 1 {
-		s.compact()
-	}
-}
-
-// compact starts a compaction, unless one is running.
-func (s *Store) compact() {
-	c := &s.compactor
-	if !c.running.CompareAndSwap(false, true) {
-		return
-	}
-	done := make(chan struct{})
-	c.done = done
-	go func() {
-		defer close(done)
-		defer c.running.Store(false)
-		// A failure blows the fuse, which fails the next commit.
-		_ = s.fuse.run(func() error {
-			if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errAbandoned) {
-				return err
-			}
-			return nil
-		})
-	}()
-}
-
-// abandon ends any compaction. No checkpoint may be running.
-func (c *compactor) abandon() {
-	if c.closing.Store(true); c.done != nil {
-		<-c.done
-	}
-}
-
-// pacedFS slows a compaction down, or stops it, by way of its reads.
-type pacedFS struct {
-	vfs.FS
-	compactor *compactor
-}
-
-func (fs pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return pacedFile{file, fs.compactor}, nil
-}
-
-type pacedFile struct {
-	vfs.File
-	compactor *compactor
-}
-
-func (f pacedFile) ReadAt(b []byte, at int64) (int, error) {
-	if c := f.compactor; c.running.Load() {
-		if c.closing.Load() {
-			return 0, errAbandoned
-		}
-		c.breathe()
-	}
-	return f.File.ReadAt(b, at)
 }

@@ -10,7 +10,17 @@ import (
 // copy their arguments and do no I/O.
 type Batch struct {
 	bytes []byte
+	// removes is set if any change is not a set, and oversized if any is beyond the limits.
+	removes, oversized bool
 }
+
+// Commit refuses a batch that is beyond these limits, before it writes any of it. They keep the
+// 32-bit lengths and offsets in frames, in checkpoints and in Pebble from overflowing.
+const (
+	maxKeyBytes   = 64 << 10
+	maxValueBytes = 64 << 20
+	maxBatchBytes = 1 << 30
+)
 
 type changeKind uint8
 
@@ -33,7 +43,7 @@ func (s *Store) NewBatch() *Batch { return batches.Get().(*Batch) }
 
 func (b *Batch) recycle() {
 	if cap(b.bytes) <= 1<<20 {
-		b.bytes = b.bytes[:0]
+		*b = Batch{bytes: b.bytes[:0]}
 		batches.Put(b)
 	}
 }
@@ -51,6 +61,14 @@ func (b *Batch) DeleteRange(from, to []byte) { b.add(removeRange, from, to) }
 func (b *Batch) Len() int { return len(b.bytes) }
 
 func (b *Batch) add(kind changeKind, key, value []byte) {
+	longestValue := maxValueBytes
+	if kind != set {
+		b.removes = true
+		longestValue = maxKeyBytes
+	}
+	if len(key) > maxKeyBytes || len(value) > longestValue {
+		b.oversized = true
+	}
 	b.bytes = codec.AppendBytes(codec.AppendBytes(append(b.bytes, byte(kind)), key), value)
 }
 

@@ -1,36 +1,38 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/codec"
 )
 
-// A checkpoint moves log records into Pebble. It sorts them, keeps the last change of each key,
+// A checkpoint moves a log's commits into Pebble. It sorts them, keeps the last change of each key,
 // and hands Pebble one finished table, which costs a fraction of inserting them one by one. The
 // same table says which commit it reaches, so both take effect together.
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// The caller's keys are stored after dataPrefix, which sorts before positionKey.
 	dataPrefix  = 'd'
 	positionKey = "p"
 
-	tableName = "checkpoint.sst"
+	tableName = "table.tmp"
 )
 
 // position is how far the checkpoints have got.
 type position struct {
 	commits uint64
-	salt    uint32
+	salt    uint64
 }
 
 func (p position) encode() []byte {
@@ -49,32 +51,153 @@ func (s *Store) readPosition() (p position, found bool, err error) {
 	if r.Uint() != formatVersion {
 		return p, false, errFormat
 	}
-	return position{r.Uint(), uint32(r.Uint())}, true, r.Finish()
+	return position{r.Uint(), r.Uint()}, true, r.Finish()
 }
 
-// checkpoint makes the records in an image durable in Pebble. They end with the given commit.
-func (s *Store) checkpoint(image []byte, commits uint64) error {
-	points, ranges, err := index(image, &s.checkpoints)
+// checkpoint empties the other log into Pebble. If that is empty already, the logs change places first.
+func (s *Store) checkpoint() error {
+	if s.other.empty() {
+		s.mu.Lock()
+		s.current, s.other = s.other, s.current
+		s.publishLog()
+		s.mu.Unlock()
+		s.announceProgress()
+	}
+	if s.other.empty() {
+		s.other.rewind()
+		return nil
+	}
+	if err := s.makeWritable(); err != nil {
+		return err
+	}
+	if err := s.ingestChanges(s.other.changes, s.other.last); err != nil {
+		return err
+	}
+	s.other.rewind()
+	return s.shrinkOtherLog()
+}
+
+// shrinkOtherLog gives back what a log took while its checkpoint was late, or for one huge batch.
+func (s *Store) shrinkOtherLog() error {
+	largest := (maxLogUnits + 1) * s.space.unit
+	if s.Room() > room.Plenty {
+		largest = (lateLogUnits + 1) * s.space.unit
+	}
+	old := s.other
+	if int64(old.size) <= largest {
+		return nil
+	}
+	if err := errors.Join(old.file.Close(), s.fs.Remove(old.path)); err != nil {
+		return err
+	}
+	s.persist(func() (err error) {
+		s.other, err = openLog(s.fs, old.path, s.salt)
+		return err
+	})
+	bypassCache(s.other.file)
+	s.other.reserve(int(reservedLogUnits * s.space.unit))
+	s.persist(func() error { return syncDir(s.fs, s.dir) })
+	return nil
+}
+
+// ingestChanges makes an image durable in Pebble. It ends with the given commit.
+func (s *Store) ingestChanges(image []byte, commits uint64) error {
+	var ranges []sorted
+	var sets, deletes int64
+	size, err := s.writeTable(func(w *sstable.Writer) (err error) {
+		var points []sorted
+		if points, ranges, err = index(image, &s.pacer); err != nil {
+			return err
+		}
+		if sets, deletes, err = writePoints(w, image, points, ranges, &s.pacer); err != nil {
+			return err
+		}
+		return errors.Join(writeRanges(w, image, ranges), w.Set([]byte(positionKey), position{commits, s.salt}.encode()))
+	})
 	if err != nil {
 		return err
 	}
-	path := s.fs.PathJoin(s.dir, tableName)
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := s.db.Ingest(context.Background(), []string{s.tablePath()}); err != nil {
 		return err
 	}
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	err = errors.Join(writePoints(w, image, points, ranges, &s.checkpoints), writeRanges(w, image, ranges),
-		w.Set([]byte(positionKey), position{commits, s.salt}.encode()), w.Close())
-	if err != nil {
-		return err
+
+	s.measureTables()
+	s.space.fresh.Add(size)
+	if c := s.compaction; c != nil {
+		c.owed += c.pace * size
 	}
-	return s.db.Ingest(context.Background(), []string{path})
+	g := &s.garbage
+	g.checkpoints++
+	g.keys += sets
+	g.removedBytes += min(deletes, g.keys) * (s.space.tables.Load() / max(g.keys, 1))
+	for _, r := range ranges {
+		c := r.change(image)
+		removed, err := s.db.EstimateDiskUsage(storedKey(c.key), storedKey(c.value))
+		if err != nil {
+			return err
+		}
+		g.removedBytes += int64(removed)
+	}
+	return nil
+}
+
+func storedKey(key []byte) []byte { return append([]byte{dataPrefix}, key...) }
+
+func (s *Store) tablePath() string { return s.fs.PathJoin(s.dir, tableName) }
+
+// writeTable leaves a synced table at tablePath, and returns its size. If it fails it leaves nothing.
+func (s *Store) writeTable(fill func(*sstable.Writer) error) (size int64, err error) {
+	options := s.tuning()
+	options.EnsureDefaults()
+	err = s.withRoom(func() error {
+		// A crash may have left this name linked to a table that is in use.
+		if err := s.fs.Remove(s.tablePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		file, err := s.fs.Create(s.tablePath(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		output := &tableFile{file: file, buffer: bufio.NewWriterSize(file, 256<<10)}
+		w := sstable.NewWriter(output, options.MakeWriterOptions(0, s.db.TableFormat()))
+		err = errors.Join(fill(w), w.Close())
+		if err = errors.Join(err, output.finish()); err != nil {
+			return errors.Join(err, s.fs.Remove(s.tablePath()))
+		}
+		size = output.size
+		return nil
+	})
+	return size, err
+}
+
+// tableFile is where Pebble's writer puts a table. It keeps a failure until finish, so that the
+// writer always runs to its end and frees what it holds.
+type tableFile struct {
+	file   vfs.File
+	buffer *bufio.Writer
+	size   int64
+}
+
+func (f *tableFile) Write(b []byte) error {
+	_, _ = f.buffer.Write(b) // Flush returns the error.
+	f.size += int64(len(b))
+	return nil
+}
+
+func (f *tableFile) Finish() error { return nil }
+func (f *tableFile) Abort()        {}
+
+func (f *tableFile) finish() error {
+	err := f.buffer.Flush()
+	if err == nil {
+		err = f.file.Sync()
+	}
+	return errors.Join(err, f.file.Close())
 }
 
 // writePoints writes the last change of each key, unless a range has removed it since. Within
 // one table, Pebble's ranges hide only what older tables hold.
-func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted, pace *pacer) error {
+func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted, pace *pacer) (sets, deletes int64, err error) {
 	var covering []sorted
 	stored := []byte{dataPrefix}
 	for p := range lastOfEachKey(image, points, pace) {
@@ -84,19 +207,20 @@ func writePoints(w *sstable.Writer, image []byte, points, ranges []sorted, pace 
 			covering, ranges = append(covering, ranges[0]), ranges[1:]
 		}
 		covering = slices.DeleteFunc(covering, func(r sorted) bool { return bytes.Compare(r.change(image).value, c.key) <= 0 })
-		var err error
 		switch {
 		case slices.ContainsFunc(covering, func(r sorted) bool { return r.at > p.at }):
 		case c.kind == set:
+			sets++
 			err = w.Set(stored, c.value)
 		default:
+			deletes++
 			err = w.Delete(stored)
 		}
 		if err != nil {
-			return err
+			return 0, 0, err
 		}
 	}
-	return nil
+	return sets, deletes, nil
 }
 
 // writeRanges joins ranges that overlap, as Pebble requires.
@@ -108,7 +232,7 @@ func writeRanges(w *sstable.Writer, image []byte, ranges []sorted) error {
 				to = end
 			}
 		}
-		if err := w.DeleteRange(append([]byte{dataPrefix}, from...), append([]byte{dataPrefix}, to...)); err != nil {
+		if err := w.DeleteRange(storedKey(from), storedKey(to)); err != nil {
 			return err
 		}
 	}

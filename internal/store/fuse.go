@@ -1,14 +1,11 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A fuse turns the first failure into an error for every call from then on.
@@ -78,11 +75,7 @@ func (f *fuse) run(work func() error) error {
 
 func (f *fuse) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: func(err error) {
-			if !errors.Is(err, errAbandoned) {
-				f.halt(err)
-			}
-		},
+		BackgroundError: f.halt,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			f.blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
 		},
@@ -97,55 +90,3 @@ func (f *fuse) Errorf(format string, args ...any) { f.log.Error(fmt.Sprintf(form
 
 // Fatalf implements pebble.Logger.
 func (f *fuse) Fatalf(format string, args ...any) { f.halt(fmt.Errorf(format, args...)) }
-
-// fusedFS halts at a failed write or sync before Pebble hears of it.
-type fusedFS struct {
-	vfs.FS
-	fuse *fuse
-}
-
-func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble creates a manifest and then the marker that names it, with no sync of the directory
-	// between. A crash that kept only the marker would leave a store that looks corrupt.
-	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		fs.fuse.halt(syncDir(fs.FS, fs.PathDir(name)))
-	}
-	return fs.wrap(fs.FS.Create(name, category))
-}
-
-func (fs fusedFS) OpenDir(name string) (vfs.File, error) { return fs.wrap(fs.FS.OpenDir(name)) }
-
-func (fs fusedFS) wrap(file vfs.File, err error) (vfs.File, error) {
-	fs.fuse.halt(err)
-	return fusedFile{file, fs.fuse}, nil
-}
-
-type fusedFile struct {
-	vfs.File
-	fuse *fuse
-}
-
-func (f fusedFile) Write(b []byte) (int, error) {
-	n, err := f.File.Write(b)
-	f.fuse.halt(err)
-	return n, nil
-}
-
-func (f fusedFile) Sync() error {
-	f.fuse.halt(f.File.Sync())
-	return nil
-}
-
-func (f fusedFile) SyncData() error {
-	f.fuse.halt(f.File.SyncData())
-	return nil
-}
-
-func (f fusedFile) SyncTo(length int64) (bool, error) {
-	full, err := f.File.SyncTo(length)
-	f.fuse.halt(err)
-	return full, nil
-}
-
-// Preallocate does nothing, so that an empty store takes next to no disk.
-func (fusedFile) Preallocate(_, _ int64) error { return nil }

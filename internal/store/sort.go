@@ -42,29 +42,27 @@ func headOf(rest []byte) uint64 {
 	return binary.BigEndian.Uint64(head[:])
 }
 
-// index returns the changes of whole records: those of single keys oldest first, and those of
-// ranges in the order of their starts.
+// index returns the changes in an image, which is a log's batches end to end:
+// those of single keys oldest first, and those of ranges in the order of their starts.
 func index(image []byte, pace *pacer) (points, ranges []sorted, err error) {
 	const usualChangeBytes = 40
 	points = make([]sorted, 0, len(image)/usualChangeBytes)
-	end := 0
-	for _, record := range records(image) {
-		pace.breathe()
-		end += len(record)
-		r := codec.NewReader(record[headerBytes:])
-		for r.More() {
-			at := end - r.Len()
-			change := readChange(&r)
-			c := sorted{headOf(change.key), uint32(at), uint32(len(change.key))}
-			if change.kind != removeRange {
-				points = append(points, c)
-			} else if bytes.Compare(change.key, change.value) < 0 {
-				ranges = append(ranges, c)
-			}
+	r := codec.NewReader(image)
+	for r.More() {
+		at := len(image) - r.Len()
+		change := readChange(&r)
+		c := sorted{headOf(change.key), uint32(at), uint32(len(change.key))}
+		if change.kind != removeRange {
+			points = append(points, c)
+		} else if bytes.Compare(change.key, change.value) < 0 {
+			ranges = append(ranges, c)
 		}
-		if err := r.Err(); err != nil {
-			return nil, nil, err
+		if len(points)%256 == 0 {
+			pace.breathe()
 		}
+	}
+	if err := r.Err(); err != nil {
+		return nil, nil, err
 	}
 	slices.SortFunc(ranges, func(a, b sorted) int { return bytes.Compare(a.key(image), b.key(image)) })
 	return points, ranges, nil

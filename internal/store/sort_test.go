@@ -35,6 +35,7 @@ func TestCheckpointKeepsTheLastChangeOfEachKey(t *testing.T) {
 			}
 		}
 		must(t, s.Commit(b))
+		must(t, checkpointNow(s))
 		must(t, s.Close())
 		got, err := load(disk)
 		if must(t, err); !maps.Equal(got, want) {
@@ -65,9 +66,9 @@ func TestScanVisitsEveryRangeAfterTheFirst(t *testing.T) {
 
 func TestALogThatOverrunsIsSeldomCopied(t *testing.T) {
 	copies := 0
-	for needed, capacity := blockBytes, 0; needed <= maxLogBytes; needed += blockBytes {
+	for needed, capacity := blockBytes, 0; needed <= maxLogUnits*maxUnitBytes; needed += blockBytes {
 		if needed > capacity {
-			capacity, copies = imageCapacity(needed), copies+1
+			capacity, copies = changesCapacity(needed), copies+1
 		}
 	}
 	if copies > 12 {

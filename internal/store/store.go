@@ -2,20 +2,27 @@
 // on only written, in atomic, synced batches.
 //
 // A commit is one write to a log and one sync. There are two logs: while one fills, the other
-// is checkpointed into Pebble, which keeps the data in the long run and reclaims its space.
+// is checkpointed into Pebble, which keeps the data in the long run. No write ever touches a
+// block that holds the only copy of a commit, and a want of room is never a failure.
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/codec"
 )
 
 var (
@@ -23,40 +30,57 @@ var (
 	ErrInUse = errors.New("data directory is in use")
 	// ErrCorrupt means that the directory no longer holds everything that was committed to it.
 	ErrCorrupt = errors.New("data directory is corrupt")
-)
+	// ErrNoRoom means that a commit may be tried again, and will succeed once the disk has room.
+	ErrNoRoom = errors.New("the disk is full")
 
-// logBytes is how full a log gets before the other takes over. If that one's checkpoint is
-// late, it goes on to maxLogBytes, and then commits wait.
-const (
-	logBytes    = 8 << 20
-	maxLogBytes = 8 * logBytes
+	errTooLarge = errors.New("the batch, or a key or value in it, is too large to store")
 )
 
 // Options are the surroundings of a Store. The zero value means the real disk and no log.
 type Options struct {
 	FS  vfs.FS
 	Log *slog.Logger
+	// KeepFree raises the free space below which Room says that the disk is full.
+	KeepFree int64
 }
 
 // Store is an open data directory. After its first failure it does nothing more: see fuse.
 type Store struct {
 	dir     string
 	fs      vfs.FS
+	log     *slog.Logger
 	fuse    *fuse
 	lock    *pebble.Lock
-	options *pebble.Options
-	db      *pebble.DB
+	salt    uint64
+	space   space
+	ballast ballast
 
-	logs    [2]*logFile // the one being written, then the other
-	salt    uint32
-	commits uint64
-	// spare holds a token unless the other log is being checkpointed.
-	spare       chan struct{}
-	checkpoints pacer
-	compactor   compactor
+	// work is held for each piece of background work, and by Scan. It is taken before mu.
+	work sync.Mutex
+	db   *pebble.DB
+	// writable is false while db is open only for reading.
+	writable bool
+	// other is the log that is not being written. It is empty unless it awaits its checkpoint.
+	other      *logFile
+	garbage    garbage
+	compaction *compaction // nil unless one is under way
+	stepBytes  int64       // a unit, except in tests
+	pacer      pacer
 
+	// mu is held for each commit.
+	mu        sync.Mutex
+	current   *logFile
+	commits   uint64
 	witness   vfs.File
 	testimony [16]byte
+
+	witnessUnsynced atomic.Bool
+	opened          atomic.Bool
+	started, closed sync.Once
+	background      sync.WaitGroup
+	// wake tells the background of work, and progress tells a commit that some has been done.
+	wake, progress chan struct{}
+	closing        chan struct{}
 }
 
 // Open opens the store in dir, or creates one if there has never been one.
@@ -67,9 +91,10 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{dir: dir, fs: o.FS, fuse: newFuse(o.Log), spare: make(chan struct{}, 1)}
-	s.spare <- struct{}{}
-	s.checkpoints.hurry.Store(true)
+	s := &Store{dir: dir, fs: o.FS, log: o.Log, fuse: newFuse(o.Log),
+		wake: make(chan struct{}, 1), progress: make(chan struct{}, 1), closing: make(chan struct{})}
+	s.ballast = ballast{fs: o.FS, path: o.FS.PathJoin(dir, ballastName)}
+	s.pacer.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -81,10 +106,29 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("%w: %s: stop the node that is running there, or give this one a directory of its own (%v)",
 			ErrInUse, dir, err)
 	}
+	s.space.unit = unitFor(s.fs, dir)
+	s.stepBytes = s.space.unit
+	s.space.keepFree = o.KeepFree
 	if err := s.fuse.run(s.load); err != nil {
 		return nil, errors.Join(s.unreadable(err), s.lock.Close())
 	}
+	s.takeStock()
+	s.opened.Store(true)
 	return s, nil
+}
+
+// takeStock works out what the last process knew of the disk.
+func (s *Store) takeStock() {
+	compacted := s.measureTables()
+	s.space.fresh.Store(max(s.space.tables.Load()-compacted, 0))
+	s.garbage.checkpoints = int(s.db.Metrics().Levels[0].TablesCount)
+	s.publishLog()
+	// A table that was never finished is of no use, and the ballast's size is not recorded.
+	_ = s.fs.Remove(s.tablePath())
+	s.ballast.release()
+	s.measureFree()
+	s.holdRoom(0)
+	s.space.starved.Store(s.space.free.Load() < s.space.unit)
 }
 
 // makeDir syncs every parent, or a power cut could take the new directory and all that is in it.
@@ -115,7 +159,7 @@ func syncDir(disk vfs.FS, dir string) error {
 func (s *Store) tuning() *pebble.Options {
 	o := &pebble.Options{
 		// Naming a filesystem also turns off Pebble's disk-health tickers.
-		FS:                          pacedFS{fusedFS{s.fs, s.fuse}, &s.compactor},
+		FS:                          &pebbleFS{FS: s.fs, persist: s.persist},
 		Lock:                        s.lock,
 		Logger:                      s.fuse,
 		EventListener:               s.fuse.listener(),
@@ -123,11 +167,12 @@ func (s *Store) tuning() *pebble.Options {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   1 << 20,
 		MemTableSize:                64 << 10, // nothing is ever put in one
-		DisableAutomaticCompactions: true,     // see compactIfDue
+		DisableAutomaticCompactions: true,     // see compact.go
+		DisableTableStats:           true,
+		MaxManifestFileSize:         64 << 10, // since each change rewrites it
 		L0StopWritesThreshold:       1 << 20,
 		LBaseMaxBytes:               1 << 50,
 	}
-	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].BlockSize = 32 << 10
 	o.Experimental.FileCacheShards = 1
 	// The default scheduler wakes ten times a second in case the number of compactions
@@ -151,119 +196,160 @@ func (s *Store) unreadable(err error) error {
 // The splits, which must ascend, divide the keys into ranges. Each is visited in key order: the
 // first alone, and then the others at the same time, on all cores.
 func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) error {
-	if len(s.logs[0].image) > 0 {
-		if err := s.switchLogs(); err != nil {
-			return err
-		}
-	}
-	if err := s.awaitSpare(); err != nil {
+	if err := s.fuse.check(); err != nil {
 		return err
 	}
-	s.spare <- struct{}{}
+	defer s.startBackground()
+	s.pacer.hurry.Store(true)
+	if err := s.fuse.run(func() error { s.work.Lock(); return nil }); err != nil {
+		return err
+	}
+	defer s.work.Unlock()
 
+	// The logs are laid over Pebble's tables in memory, so that reading needs no room on the disk.
+	logged := s.db.NewIndexedBatch()
+	defer logged.Close()
+	if err := errors.Join(replay(s.other.changes, logged), replay(s.current.changes, logged)); err != nil {
+		return s.unreadable(err)
+	}
 	bounds := [][]byte{{dataPrefix}}
 	for _, split := range splits {
-		bounds = append(bounds, append([]byte{dataPrefix}, split...))
+		bounds = append(bounds, storedKey(split))
 	}
 	bounds = append(bounds, []byte{dataPrefix + 1})
-	if err := s.scanRange(bounds[0], bounds[1], visit); err != nil {
+
+	var opening sync.Mutex
+	var keys atomic.Int64
+	scanRange := func(i int) error {
+		opening.Lock()
+		it, err := logged.NewIter(&pebble.IterOptions{LowerBound: bounds[i], UpperBound: bounds[i+1]})
+		opening.Unlock()
+		if err != nil {
+			return s.unreadable(err)
+		}
+		visited, err := s.visitAll(it, visit)
+		keys.Add(visited)
+		return err
+	}
+	if err := scanRange(0); err != nil {
 		return err
 	}
 	var others errgroup.Group
 	others.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range splits {
-		others.Go(func() error { return s.scanRange(bounds[i+1], bounds[i+2], visit) })
+		others.Go(func() error { return scanRange(i + 1) })
 	}
-	return others.Wait()
+	err := others.Wait()
+	s.garbage.keys = keys.Load()
+	return err
 }
 
-func (s *Store) scanRange(from, to []byte, visit func(key, value []byte) error) error {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return s.unreadable(err)
+func replay(changes []byte, onto *pebble.Batch) (err error) {
+	r := codec.NewReader(changes)
+	key := []byte{dataPrefix}
+	for r.More() && err == nil {
+		c := readChange(&r)
+		key = append(key[:1], c.key...)
+		switch {
+		case c.kind == set:
+			err = onto.Set(key, c.value, nil)
+		case c.kind == remove:
+			err = onto.Delete(key, nil)
+		case bytes.Compare(c.key, c.value) < 0:
+			err = onto.DeleteRange(key, storedKey(c.value), nil)
+		}
 	}
+	return errors.Join(err, r.Err())
+}
+
+// visitAll closes the iterator.
+func (s *Store) visitAll(it *pebble.Iterator, visit func(key, value []byte) error) (visited int64, err error) {
 	var stopped error
-	for ok := it.First(); ok; ok = it.Next() {
+	for ok := it.First(); ok && stopped == nil; ok = it.Next() {
 		var value []byte
 		if value, err = it.ValueAndErr(); err != nil {
 			break
 		}
-		if stopped = visit(it.Key()[1:], value); stopped != nil {
-			break
-		}
+		stopped = visit(it.Key()[1:], value)
+		visited++
 	}
 	if err = errors.Join(err, it.Close()); err != nil {
-		return s.unreadable(err)
+		return visited, s.unreadable(err)
 	}
-	return stopped
+	return visited, stopped
 }
 
-// Commit makes a batch durable, and uses it up. Only one call may run at a time. After an
-// error the batch may or may not be on disk, and every later call fails too.
+// Commit makes a batch durable, and uses it up. Only one call may run at a time. After an error
+// the batch may or may not be on disk. After ErrNoRoom the next call must be for the same batch,
+// and after any other error every later call fails too.
 func (s *Store) Commit(b *Batch) error {
-	defer b.recycle()
-	if err := s.commit(b.bytes); err != nil {
+	s.startBackground()
+	err := s.commit(b)
+	if errors.Is(err, ErrNoRoom) {
+		return err
+	}
+	b.recycle()
+	if err != nil {
 		s.fuse.blow(err)
-		return fmt.Errorf("write to %s: %w; check the disk and its free space, then restart the node", s.dir, err)
+		return fmt.Errorf("write to %s: %w; check the disk, then restart the node", s.dir, err)
 	}
 	return nil
 }
 
-func (s *Store) commit(batch []byte) error {
-	if err := s.fuse.check(); err != nil {
+func (s *Store) commit(b *Batch) error {
+	if b.oversized || b.Len() > maxBatchBytes {
+		return errTooLarge
+	}
+	if err := s.awaitLog(); err != nil {
 		return err
 	}
-	if n := len(s.logs[0].image); n >= maxLogBytes || n >= logBytes && len(s.spare) > 0 {
-		if err := s.switchLogs(); err != nil {
-			return err
-		}
-	}
-	if len(s.logs[0].image) >= logBytes*3/4 { // If the other log's checkpoint is not done, it will be late.
-		s.checkpoints.hurry.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.current
+	sizeBefore := l.size
+	err := s.withRoom(func() error { return l.append(s.commits+1, b.bytes) })
+	if isNoRoom(err) {
+		l.removesSince = time.Now().Add(-removalDelay) // A checkpoint would free a log.
+		return fmt.Errorf("%w: %v", ErrNoRoom, err)
+	} else if err != nil {
+		return err
 	}
 	s.commits++
-	if err := s.logs[0].append(s.commits, batch); err != nil {
-		return err
+	if b.removes && l.removesSince.IsZero() {
+		l.removesSince = time.Now()
+	}
+	s.publishLog()
+	if l.size > sizeBefore {
+		s.measureFree()
+	}
+	if int64(l.used) >= s.space.unit*3/4 {
+		s.pacer.hurry.Store(true) // Whatever is under way must end before this log's checkpoint.
+	}
+	if int64(l.used) >= s.space.unit && !s.space.starved.Load() {
+		s.wakeBackground()
 	}
 	return s.testify()
 }
 
-// switchLogs goes on in the other log, and starts a checkpoint of this one.
-func (s *Store) switchLogs() error {
-	if err := s.awaitSpare(); err != nil {
-		return err
-	}
-	full, commits := s.logs[0], s.commits
-	s.logs[0], s.logs[1] = s.logs[1], full
-	s.checkpoints.hurry.Store(false)
-	// A failure blows the fuse, which fails the next commit.
-	go s.fuse.run(func() error {
-		if err := s.checkpoint(full.image, commits); err != nil {
-			return err
+// awaitLog waits while the current log is as long as it may be.
+func (s *Store) awaitLog() error {
+	for s.space.logUsed.Load() >= maxLogUnits*s.space.unit && s.fuse.check() == nil {
+		if s.space.starved.Load() {
+			return ErrNoRoom
 		}
-		full.rewind()
-		s.compactIfDue()
-		s.spare <- struct{}{}
-		return nil
-	})
-	return nil
-}
-
-// awaitSpare takes the token.
-func (s *Store) awaitSpare() error {
-	s.checkpoints.hurry.Store(true)
-	select {
-	case <-s.spare:
-		return nil
-	case <-s.fuse.blown:
-		return s.fuse.err
+		s.wakeBackground()
+		select {
+		case <-s.progress:
+		case <-time.After(lookEvery):
+		}
 	}
+	return s.fuse.check()
 }
 
-// FreeBytes returns the room left on the store's filesystem.
-func (s *Store) FreeBytes() (uint64, error) {
-	usage, err := s.fs.GetDiskUsage(s.dir)
-	return usage.AvailBytes, err
+// publishLog tells other goroutines about the current log. The caller holds mu.
+func (s *Store) publishLog() {
+	s.space.logUsed.Store(int64(s.current.used))
+	s.space.logReserved.Store(int64(s.current.reserved))
 }
 
 // DiskBytes returns the size of the store's files. It takes none of Pebble's locks, which
@@ -282,12 +368,11 @@ func (s *Store) DiskBytes() uint64 {
 // Close releases the directory. A store that has failed returns its failure instead, and
 // keeps the directory locked until the process ends.
 func (s *Store) Close() error {
+	s.closed.Do(func() { close(s.closing) })
+	s.pacer.hurry.Store(true)
+	s.background.Wait()
 	err := s.fuse.run(func() error {
-		if err := s.awaitSpare(); err != nil {
-			return err
-		}
-		s.compactor.abandon()
-		return errors.Join(s.witness.Sync(), s.closeFiles(), s.lock.Close())
+		return errors.Join(s.syncWitness(), s.closeFiles(), s.lock.Close())
 	})
 	s.fuse.blow(fs.ErrClosed)
 	return err
@@ -295,7 +380,7 @@ func (s *Store) Close() error {
 
 func (s *Store) closeFiles() error {
 	err := s.db.Close()
-	for _, l := range s.logs {
+	for _, l := range []*logFile{s.current, s.other} {
 		if l != nil {
 			err = errors.Join(err, l.file.Close())
 		}

@@ -60,6 +60,34 @@ func put(s *Store, key, value string) error {
 	return s.Commit(b)
 }
 
+func checkpointNow(s *Store) error {
+	return s.fuse.run(func() error {
+		s.work.Lock()
+		defer s.work.Unlock()
+		if !s.other.empty() {
+			if err := s.checkpoint(); err != nil {
+				return err
+			}
+		}
+		return s.checkpoint()
+	})
+}
+
+// compactNow takes at most the given number of steps.
+func compactNow(s *Store, steps int) error {
+	return s.fuse.run(func() (err error) {
+		s.work.Lock()
+		defer s.work.Unlock()
+		if s.compaction == nil {
+			err = s.beginCompaction()
+		}
+		for ; err == nil && s.compaction != nil && steps > 0; steps-- {
+			err = s.compactStep()
+		}
+		return err
+	})
+}
+
 func crash(disk *vfs.MemFS, keepPercent int, seed uint64) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
 }
@@ -69,7 +97,13 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		disk, want := vfs.NewCrashableMem(), contents{}
 		linking := &exclusiveLinks{FS: disk}
-		s := mustOpen(t, linking)
+		// Each step of a compaction copies a key or two.
+		open := func() *Store {
+			s := mustOpen(t, linking)
+			s.stepBytes = 4
+			return s
+		}
+		s := open()
 		defer func() { s.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
 			"commit": func(t *rapid.T) {
@@ -90,12 +124,8 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 				}
 				must(t, s.Commit(b))
 			},
-			"checkpoint": func(t *rapid.T) { must(t, s.switchLogs()) },
-			"compact": func(t *rapid.T) {
-				must(t, s.awaitSpare())
-				s.compact()
-				s.spare <- struct{}{}
-			},
+			"checkpoint": func(t *rapid.T) { must(t, checkpointNow(s)) },
+			"compact":    func(t *rapid.T) { must(t, compactNow(s, 1)) },
 			"crash": func(t *rapid.T) {
 				kept, seed := rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed")
 				linking.mu.Lock()
@@ -106,7 +136,7 @@ func TestCommitsSurviveCrashes(t *testing.T) {
 					t.Fatalf("after a crash: %q, %v; want %q", got, err, want)
 				}
 				linking = &exclusiveLinks{FS: disk}
-				s = mustOpen(t, linking)
+				s = open()
 			},
 		})
 	})
@@ -149,9 +179,11 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		for range 12 {
 			must(t, put(s, fmt.Sprint(acknowledged.Load()), strings.Repeat("v", 30_000)))
 			if acknowledged.Add(1)%4 == 3 {
-				must(t, s.switchLogs())
+				must(t, checkpointNow(s))
 			}
 		}
+		s.stepBytes = 200_000
+		must(t, compactNow(s, 100))
 		must(t, s.Close())
 	}
 	close(images)
@@ -167,7 +199,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 }
 
 func TestAFailedSyncIsFinal(t *testing.T) {
-	for _, file := range []string{".log", ".sst", "MANIFEST", "directory"} {
+	for _, file := range []string{".log", tableName, replacementName, "directory"} {
 		t.Run(file, func(t *testing.T) {
 			var armed atomic.Bool
 			var syncs atomic.Int32
@@ -208,34 +240,36 @@ type unlocked struct{ vfs.FS }
 
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// A process dies after writing to the manifest and before syncing it. The next one reads that
-// from the kernel's cache and builds on it, and then the power fails. Nothing in this package
-// guards against that: it relies on Pebble writing a new manifest whenever it opens.
+// A process dies after replacing the manifest and before syncing the directory. The next one finds
+// the new manifest in the kernel's cache and builds on it, and then the power fails.
 func TestARestartDoesNotBuildOnAnUnsyncedManifest(t *testing.T) {
-	for name, work := range map[string]func(*Store){
-		"checkpoint": func(s *Store) { must(t, put(s, "b", "2")); must(t, s.switchLogs()) },
-		"compaction": (*Store).compact,
+	for name, work := range map[string]func(*Store) error{
+		"checkpoint": func(s *Store) error { must(t, put(s, "b", "2")); return checkpointNow(s) },
+		"compaction": func(s *Store) error { return compactNow(s, 1) },
 	} {
-		var armed atomic.Bool
+		var armed, replaced atomic.Bool
 		disk := vfs.NewCrashableMem()
 		dying := mustOpen(t, errorfs.Wrap(unlocked{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if armed.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+			if armed.Load() && op.Kind == errorfs.OpRename {
+				replaced.Store(true)
+			}
+			if replaced.Load() && op.Kind == errorfs.OpFileSync {
 				return errorfs.ErrInjected
 			}
 			return nil
 		})))
 		must(t, put(dying, "a", "1"))
-		must(t, dying.Scan(func(_, _ []byte) error { return nil })) // which checkpoints
+		must(t, checkpointNow(dying))
 		must(t, put(dying, "b", "2"))
-		must(t, dying.Scan(func(_, _ []byte) error { return nil }))
+		must(t, checkpointNow(dying))
 		armed.Store(true)
-		work(dying)
-		<-dying.fuse.blown
+		if work(dying) == nil {
+			t.Fatalf("the %s did not fail", name)
+		}
 
 		s := mustOpen(t, unlocked{disk})
 		must(t, put(s, "c", "3"))
 		must(t, s.Close())
-		must(t, syncDir(disk, dir))
 		if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, contents{"a": "1", "b": "2", "c": "3"}) {
 			t.Errorf("after dying in a %s: %q, %v", name, got, err)
 		}
@@ -253,7 +287,7 @@ func killed(t *testing.T) (*vfs.MemFS, contents) {
 		want[key] = fmt.Sprint(rand.New(rand.NewPCG(uint64(i), 0)).Perm(20))
 		must(t, put(s, key, want[key]))
 		if i%10 == 9 && i < 30 {
-			must(t, s.Scan(func(_, _ []byte) error { return nil })) // which checkpoints
+			must(t, checkpointNow(s))
 		}
 	}
 	return crash(disk, 100, 0), want
@@ -317,28 +351,6 @@ func TestLosingAllButOneFileIsNotEmptiness(t *testing.T) {
 				t.Errorf("with only %s: %v", kept, err)
 			}
 		}
-	}
-}
-
-func TestOverwritesDoNotFillTheDisk(t *testing.T) {
-	s := mustOpen(t, vfs.NewMem())
-	defer s.Close()
-	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
-	for i := range 2 * minCompactionBytes >> 20 {
-		random.Read(value)
-		must(t, put(s, fmt.Sprint(i%8), string(value)))
-		if i%8 == 7 {
-			must(t, s.switchLogs())
-		}
-	}
-	must(t, s.awaitSpare())
-	s.spare <- struct{}{}
-	if s.compactor.done == nil {
-		t.Fatal("nothing was compacted")
-	}
-	<-s.compactor.done
-	if used := s.db.Metrics().Total().TablesSize; used > minCompactionBytes+16<<20 {
-		t.Errorf("8 MB of values take %d MB", used>>20)
 	}
 }
 

@@ -1,0 +1,91 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// A sale must be able to finish on a full cluster, though what replaces a hold may be a little
+// longer than the hold. Neither allowance can be used again and again to grow one key.
+const (
+	// confirmBytes is how much longer a value may get in the write that takes its timer away.
+	confirmBytes = 256
+	// shortValueBytes is the length to which any value may grow, such as a counter's.
+	shortValueBytes = 64
+)
+
+// hasRoomFor reports whether a quorum has room for a write.
+func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
+	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
+}
+
+// quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
+func (p *Peer) quorumBelow(level room.Level) bool {
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool {
+		n := p.env.neighbour(id)
+		return n.Up && n.Room < level
+	}))
+}
+
+// refusedAt returns the first level that has no room for a write.
+func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
+	if len(changes) == 1 && kv.IsHorizon(changes[0].Key) {
+		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
+	}
+	growth := 0
+	overwrites := false
+	for _, change := range changes {
+		if change.Deletes() || kv.IsHorizon(change.Key) {
+			growth += p.growth(change)
+			continue
+		}
+		old, existed := p.Keys.Get(change.Key)
+		longer := p.growth(change)
+		confirms := existed && old.Expiry != 0 && change.Expiry == 0 && longer <= confirmBytes
+		staysShort := existed && len(change.Value) <= shortValueBytes
+		if confirms || staysShort {
+			longer = min(longer, 0)
+		}
+		growth += longer
+		overwrites = overwrites || !confirms
+	}
+	switch {
+	case growth > 0:
+		return room.Full
+	case overwrites:
+		return room.Exhausted
+	}
+	return room.None
+}
+
+// A follower that took every write while the others had room would run out of memory, or of the
+// disk space that it needs even to delete. So an overfull one sits growth out, as if the messages
+// were lost, for as long as the ensemble can do without it. It catches up when it has room again,
+// or when the ensemble has shrunk to what it holds.
+
+func (p *Peer) sitsOutWrite(m *Message) bool {
+	own := p.env.Health.Room
+	repeated := p.Mark.Epoch == m.Epoch && m.Seq <= p.Mark.Seq
+	if own < room.Overfull || p.id == quorum.Root || repeated {
+		return false
+	}
+	level := p.refusedAt(m.Changes)
+	return own >= level && p.quorumBelow(level)
+}
+
+func (p *Peer) sitsOutSeal(m *Message) bool {
+	// The root's few keys say where all the others are, so it is never sat out.
+	if p.env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Bytes <= max(p.Keys.Bytes(), p.repaired().Bytes()) {
+		return false
+	}
+	needed := m.Urgent && !p.quorumBelow(room.Overfull)
+	return !needed
+}
+
+// suspendRepair stops copying from a leader, and so stops drafting its writes. What has been copied stays.
+func (p *Peer) suspendRepair(leader quorum.Epoch) {
+	if p.repairsFrom(leader) {
+		p.repair = nil
+	}
+}

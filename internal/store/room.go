@@ -1,0 +1,216 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/brightgate/tutti/internal/base/room"
+)
+
+// A store needs free space even to delete: for the log, for the checkpoint, and for the
+// compaction that gives the space back. So it asks its caller to stop growing while that much
+// is still free. In case another program takes it, the store also holds some in advance: the logs
+// are allocated ahead, and a ballast file is given up when a write finds no room.
+//
+// All of these are measured in units. A unit is how full a log gets before its checkpoint, and
+// how much one step of a compaction writes.
+const (
+	maxUnitBytes = 8 << 20
+	minUnitBytes = 64 << 10
+	// unitsPerDisk makes the unit smaller on a disk of under 1 GiB.
+	unitsPerDisk = 128
+
+	// reserveUnits is the least that must be free for the data to grow.
+	reserveUnits = 32
+	ballastUnits = 12
+	// recoveredUnits is how much must be free before a store that ran out takes all writes again.
+	recoveredUnits = 4
+
+	// Each log has reservedLogUnits allocated. When its checkpoint is late it goes on growing,
+	// and at maxLogUnits commits wait.
+	reservedLogUnits = 2
+	lateLogUnits     = 3
+	maxLogUnits      = 8
+
+	ballastName = "BALLAST"
+)
+
+// space is what the store knows of its disk. Any goroutine may read it.
+type space struct {
+	unit int64
+	// keepFree is Options.KeepFree.
+	keepFree int64
+	// free includes the ballast.
+	free atomic.Int64
+	// tables is the size of all tables, and fresh that of the checkpoints not yet compacted.
+	tables, fresh atomic.Int64
+	// logUsed and logReserved describe the current log.
+	logUsed, logReserved atomic.Int64
+	// starved is set when a write has found no room, even without the ballast.
+	starved atomic.Bool
+}
+
+// needed returns the free space that the store needs to keep up with overwrites. It grows with the
+// data, because a compaction rewrites all of that for each time that overwrites use this up.
+func (s *space) needed() int64 { return max(reserveUnits*s.unit, (s.tables.Load()-s.fresh.Load())/4) }
+
+func (s *space) reserve() int64 { return max(s.needed(), s.keepFree) }
+
+func (s *space) level() room.Level {
+	free, logUsed := s.free.Load(), s.logUsed.Load()
+	starved := s.starved.Load()
+	logLimit := maxLogUnits * s.unit
+	if starved {
+		logLimit = min(logLimit, s.logReserved.Load())
+	}
+	switch {
+	case !starved && free >= s.reserve():
+		return room.Plenty
+	case logUsed > logLimit*3/4:
+		return room.None // The rest of the log is for elections, without which there are no reads.
+	case starved || logUsed > lateLogUnits*s.unit:
+		return room.Exhausted
+	case free+s.fresh.Load() < s.needed()/2:
+		return room.Overfull
+	}
+	return room.Full
+}
+
+// Room says which writes the store has room for. It does no I/O, and is at most a second old.
+func (s *Store) Room() room.Level { return s.space.level() }
+
+// FreeBytes returns the room left for the store, which includes its ballast.
+func (s *Store) FreeBytes() (uint64, error) {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	return usage.AvailBytes + uint64(s.ballast.bytes.Load()), err
+}
+
+// ReserveBytes returns the FreeBytes below which there is no room to grow.
+func (s *Store) ReserveBytes() uint64 { return uint64(s.space.reserve()) }
+
+func unitFor(disk vfs.FS, dir string) int64 {
+	usage, err := disk.GetDiskUsage(dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return maxUnitBytes
+	}
+	return int64(wholeBlocks(int(min(max(usage.TotalBytes/unitsPerDisk, minUnitBytes), maxUnitBytes))))
+}
+
+// measureFree takes a disk that cannot say for one with room.
+func (s *Store) measureFree() {
+	const unlimited = math.MaxInt64 / 4
+	free, err := s.FreeBytes()
+	if err != nil {
+		free = unlimited
+	}
+	s.space.free.Store(int64(min(free, unlimited)))
+}
+
+// holdRoom sizes the logs' allocations and the ballast, and leaves the given number of bytes
+// free. Both stay small while the store is, so that a thousand idle nodes fit on one disk.
+func (s *Store) holdRoom(leave int64) {
+	space := &s.space
+	const least = 1 << 20
+	inProportion := int64(least)
+	for inProportion < 2*(space.tables.Load()+space.logUsed.Load()) {
+		inProportion *= 2
+	}
+
+	perLog := min(inProportion, reservedLogUnits*space.unit)
+	tooSmall := space.logReserved.Load() < perLog || int64(s.other.reserved) < perLog
+	if tooSmall && space.free.Load()-s.ballast.bytes.Load() >= leave {
+		s.mu.Lock()
+		s.current.reserve(int(perLog))
+		s.other.reserve(int(perLog))
+		s.publishLog()
+		s.mu.Unlock()
+		s.measureFree()
+	}
+
+	// Until a compaction ends, what it has copied from the checkpoints is on the disk twice.
+	wanted := min(2*inProportion, ballastUnits*space.unit) + space.fresh.Load()
+	if s.ballast.bytes.Load() > wanted+space.unit {
+		s.ballast.release()
+	}
+	s.ballast.grow(min(wanted, space.free.Load()-leave))
+}
+
+// ballast is an empty file with blocks allocated to it.
+type ballast struct {
+	fs    vfs.FS
+	path  string
+	mu    sync.Mutex
+	bytes atomic.Int64
+}
+
+// grow does its best: a store works without ballast.
+func (b *ballast) grow(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if bytes <= b.bytes.Load() {
+		return
+	}
+	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	if errors.Join(file.Preallocate(0, bytes), file.Close()) == nil {
+		b.bytes.Store(bytes)
+	}
+}
+
+// release reports whether there was any ballast.
+func (b *ballast) release() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bytes.Store(0)
+	return b.fs.Remove(b.path) == nil
+}
+
+func isNoRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func unlessNoRoom(err error) error {
+	if isNoRoom(err) {
+		return nil
+	}
+	return err
+}
+
+// withRoom tries a write, and once more without the ballast if there was no room. The write must
+// start from scratch each time, because a failed sync may have dropped what came before it.
+func (s *Store) withRoom(write func() error) error {
+	err := write()
+	if isNoRoom(err) {
+		s.ballast.release()
+		err = write()
+		s.measureFree()
+	}
+	if isNoRoom(err) && !s.space.starved.Swap(true) {
+		s.log.Warn("the disk has no room at all; free some, and the node will go on by itself", "dir", s.dir, "err", err)
+	}
+	return err
+}
+
+// persist makes a write whose failure Pebble must never hear of. It waits for room, except while
+// the store opens or closes.
+func (s *Store) persist(write func() error) {
+	err := s.withRoom(write)
+	for isNoRoom(err) && s.opened.Load() {
+		select {
+		case <-time.After(100 * time.Millisecond):
+			err = s.withRoom(write)
+		case <-s.closing:
+			s.fuse.halt(errors.Join(fs.ErrClosed, err))
+		}
+	}
+	s.fuse.halt(err)
+}

@@ -1,0 +1,346 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/brightgate/tutti/internal/base/room"
+)
+
+// smallDisk is a disk in memory that fills.
+type smallDisk struct {
+	vfs.FS
+	total int64
+
+	mu    sync.Mutex
+	files map[string]*int64 // the bytes allocated to each; links share them
+	// greedy stands for another program, which takes every byte as soon as it is free.
+	greedy bool
+	taken  int64
+}
+
+func newSmallDisk(total int64) *smallDisk {
+	return &smallDisk{FS: vfs.NewMem(), total: total, files: map[string]*int64{}}
+}
+
+func (d *smallDisk) free() int64 {
+	free, counted := d.total-d.taken, map[*int64]bool{}
+	for _, allocated := range d.files {
+		if !counted[allocated] {
+			counted[allocated] = true
+			free -= *allocated
+		}
+	}
+	if d.greedy {
+		d.taken += free
+		return 0
+	}
+	return free
+}
+
+// fill has another program take all that is free. If it is greedy, it goes on doing so.
+func (d *smallDisk) fill(greedy bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free := d.free()
+	d.taken += free
+	d.greedy = greedy
+}
+
+func (d *smallDisk) unfill() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.taken = 0
+	d.greedy = false
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free := d.free()
+	return vfs.DiskUsage{AvailBytes: uint64(free), TotalBytes: uint64(d.total), UsedBytes: uint64(d.total - free)}, nil
+}
+
+func (d *smallDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	_ = d.Remove(path)
+	return d.OpenReadWrite(path, category)
+}
+
+func (d *smallDisk) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.files[path] == nil {
+		d.files[path] = new(int64)
+	}
+	file, err := d.FS.OpenReadWrite(path, category)
+	return &smallFile{File: file, disk: d, allocated: d.files[path]}, err
+}
+
+func (d *smallDisk) Remove(path string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.files, path)
+	return d.FS.Remove(path)
+}
+
+func (d *smallDisk) Link(from, to string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[to] = d.files[from]
+	return d.FS.Link(from, to)
+}
+
+func (d *smallDisk) Rename(from, to string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[to] = d.files[from]
+	delete(d.files, from)
+	return d.FS.Rename(from, to)
+}
+
+type smallFile struct {
+	vfs.File
+	disk      *smallDisk
+	allocated *int64
+	offset    int64
+}
+
+var errDiskFull = &fs.PathError{Op: "write", Err: syscall.ENOSPC}
+
+// allocate grows the file towards an end, and returns how far it got.
+func (f *smallFile) allocate(end int64) int64 {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	*f.allocated = max(*f.allocated, min(end, *f.allocated+f.disk.free()))
+	return min(end, *f.allocated)
+}
+
+func (f *smallFile) Preallocate(at, length int64) error {
+	if f.allocate(at+length) < at+length {
+		return errDiskFull
+	}
+	return nil
+}
+
+func (f *smallFile) Write(b []byte) (int, error) {
+	n, err := f.WriteAt(b, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+// WriteAt writes as much as fits, as a real disk does.
+func (f *smallFile) WriteAt(b []byte, at int64) (int, error) {
+	fits := int(max(f.allocate(at+int64(len(b)))-at, 0))
+	if fits > 0 {
+		if _, err := f.File.WriteAt(b[:fits], at); err != nil {
+			return 0, err
+		}
+	}
+	if fits < len(b) {
+		return fits, errDiskFull
+	}
+	return fits, nil
+}
+
+// tenant uses a store as a node does: it makes only the writes for which there is room.
+type tenant struct {
+	*Store
+	t      *testing.T
+	disk   vfs.FS
+	random *rand.ChaCha8
+	want   contents
+}
+
+func newTenant(t *testing.T, disk vfs.FS) *tenant {
+	t.Parallel()
+	n := &tenant{Store: mustOpen(t, disk), t: t, disk: disk, random: rand.NewChaCha8([32]byte{}), want: contents{}}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func (n *tenant) value() string {
+	value := make([]byte, 4000)
+	n.random.Read(value)
+	return string(value)
+}
+
+func (n *tenant) set(i int) {
+	n.t.Helper()
+	key, value := fmt.Sprint("k", i), n.value()
+	must(n.t, put(n.Store, key, value))
+	n.want[key] = value
+}
+
+func (n *tenant) deleteAll() {
+	for key := range n.want {
+		n.await("room to delete", func() bool { return n.Room() < room.None })
+		b := n.NewBatch()
+		b.Delete([]byte(key))
+		must(n.t, n.Commit(b))
+		delete(n.want, key)
+	}
+}
+
+func (n *tenant) await(what string, done func() bool) {
+	n.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			n.t.Fatalf("no %s: level %d, %d bytes free, %d in tables", what, n.Room(), n.space.free.Load(), n.space.tables.Load())
+		}
+	}
+}
+
+func (n *tenant) awaitPlenty() {
+	n.t.Helper()
+	n.await("room to grow", func() bool { return n.Room() == room.Plenty })
+}
+
+func (n *tenant) restart() {
+	n.t.Helper()
+	// Close gives up a change of the manifest that is waiting for room.
+	if err := n.Close(); !errors.Is(err, syscall.ENOSPC) {
+		must(n.t, err)
+	}
+	n.Store = mustOpen(n.t, unlocked{n.disk})
+	got := contents{}
+	must(n.t, n.Scan(func(key, value []byte) error { got[string(key)] = string(value); return nil }))
+	if !maps.Equal(got, n.want) {
+		n.t.Fatalf("a restart finds %d keys, which are not the %d that were written", len(got), len(n.want))
+	}
+}
+
+// overwrite writes over every key several times.
+func (n *tenant) overwrite() {
+	for i := range 3 * len(n.want) {
+		n.await("room to overwrite", func() bool { return n.Room() < room.Exhausted })
+		n.set(i * 7919 % len(n.want))
+	}
+}
+
+func TestAFullDiskGoesOnAndEmptiesAgain(t *testing.T) {
+	const total = 16 << 20
+	n := newTenant(t, newSmallDisk(total))
+	for i := 0; n.Room() == room.Plenty || i*4000 < total/2; i++ {
+		n.awaitPlenty()
+		n.set(i)
+	}
+	n.overwrite()
+	n.restart()
+	n.deleteAll()
+	n.awaitPlenty()
+	must(t, checkpointNow(n.Store))
+	n.await("space given back", func() bool { return n.DiskBytes() < total/4 })
+	n.restart()
+}
+
+func TestTheBallastOutlastsAnotherProgram(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	n := newTenant(t, disk)
+	for i := range 3000 {
+		n.set(i)
+	}
+	n.await("ballast", func() bool { return n.ballast.bytes.Load() >= ballastUnits*n.space.unit })
+	disk.fill(false)
+	n.await("refusal of growth", func() bool { return n.Room() > room.Plenty })
+	n.overwrite()
+	n.restart()
+	n.deleteAll()
+	n.awaitPlenty()
+	n.restart()
+}
+
+func TestAStoreWithNoRoomAtAllStartsAndRecovers(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	n := newTenant(t, disk)
+	for i := range 2000 {
+		n.set(i)
+	}
+	disk.fill(true)
+	for i := 0; n.Room() < room.Exhausted; i++ {
+		n.set(i)
+		time.Sleep(time.Millisecond)
+	}
+	n.restart()
+
+	// A follower writes whatever the level, until the store has no room even for that.
+	var waiting *Batch
+	for i := 0; waiting == nil; i++ {
+		key, value := fmt.Sprint("k", i), n.value()
+		b := n.NewBatch()
+		b.Set([]byte(key), []byte(value))
+		err := n.Commit(b)
+		if errors.Is(err, ErrNoRoom) {
+			waiting = b
+		} else {
+			must(t, err)
+		}
+		n.want[key] = value
+	}
+	disk.unfill()
+	n.await("commit", func() bool { return n.Commit(waiting) == nil })
+	n.awaitPlenty()
+	n.restart()
+}
+
+// The frame fits, but not the zeroes after it. The commit is then made again in the other log.
+func TestACommitThatFoundNoRoomMayBeInBothLogs(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	n := newTenant(t, disk)
+	n.set(0)
+	n.work.Lock()
+	b := n.NewBatch()
+	n.want["k0"] = "again"
+	b.Set([]byte("k0"), []byte("again"))
+	before := *n.current
+	must(t, n.current.append(n.commits+1, b.bytes))
+	*n.current = before
+	must(t, n.checkpoint())
+	must(t, n.Commit(b))
+	n.work.Unlock()
+	n.set(1)
+	n.restart()
+	n.set(2)
+	must(t, checkpointNow(n.Store))
+	n.restart()
+}
+
+func TestDeletesGiveTheDiskBack(t *testing.T) {
+	for name, remove := range map[string]func(*tenant){
+		"one by one": (*tenant).deleteAll,
+		"as a range": func(n *tenant) {
+			b := n.NewBatch()
+			b.DeleteRange([]byte("k"), []byte("l"))
+			must(n.t, n.Commit(b))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTenant(t, newSmallDisk(32<<20))
+			for i := range 3000 {
+				n.set(i)
+			}
+			must(t, checkpointNow(n.Store))
+			must(t, compactNow(n.Store, 1000))
+			before := n.space.tables.Load()
+			remove(n)
+			must(t, checkpointNow(n.Store))
+			n.await("space given back", func() bool { return n.space.tables.Load() < before/2 })
+		})
+	}
+}
+
+func TestOverwritesDoNotFillTheDisk(t *testing.T) {
+	n := newTenant(t, newSmallDisk(32<<20))
+	for i := range 10_000 {
+		n.set(i % 200)
+	}
+	n.await("compaction", func() bool { return n.space.tables.Load() < 2*minGarbageUnits*n.space.unit })
+}

@@ -54,6 +54,7 @@ func TestIdleBorrowersGiveWaySoonWhenTheBudgetIsScarce(t *testing.T) {
 			c := f.dial()
 			c.Write(encode("SET", "a", value))
 			c.expect("OK")
+			f.await("the whole budget is there for the hoarder", func() bool { return f.Stats().BufferBytes == 0 })
 			began := time.Now()
 			go hoard(f.dial())
 			f.await("the budget is scarce", f.budget.scarce)

@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	if err := r.cluster.WaitHealthy(starting); err != nil {
 		return nil, err
 	}
-	if r.load, err = workload.Start(starting, workload.Config{Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed}); err != nil {
+	if r.load, err = workload.Start(starting, workload.Config{Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease}); err != nil {
 		return nil, err
 	}
 	defer r.load.Close()

@@ -19,6 +19,7 @@ const (
 	AllOrNothing  = "groups are all or nothing"
 	NoEarlyExpiry = "no hold ends early"
 	NoLateExpiry  = "holds end on time"
+	EndsWhole     = "a hold ends whole"
 	NeverApplied  = `"not applied" is never applied`
 	TimeoutsFinal = "timeouts are final"
 )
@@ -29,9 +30,15 @@ type Options struct {
 	Early time.Duration
 	// Late is how long a key may outlive its timer; by default, the one second that is promised.
 	Late time.Duration
+	// UnderWay is how long reads may miss a write whose timer has started, while it is being
+	// committed; by default, the 1.5 s within which a request is answered at default settings.
+	UnderWay time.Duration
 	// Patience bounds each search for a linearization; one minute by default. Running out
 	// of it breaks the promise: nothing has been shown.
 	Patience time.Duration
+
+	// keysEndApart waives EndsWhole.
+	keysEndApart bool
 }
 
 // Check judges a complete history of keys that were absent when it began.
@@ -41,6 +48,7 @@ type Options struct {
 // promises that matter most are also checked directly, by rules that share no code with the model.
 func Check(ops []*Op, o Options) Verdicts {
 	o.Late, o.Patience = cmp.Or(o.Late, time.Second), cmp.Or(o.Patience, time.Minute)
+	o.UnderWay = cmp.Or(o.UnderWay, 1500*time.Millisecond)
 	j := newJudge()
 	j.count(ops)
 	for _, t := range timelines(ops, o.Early) {
@@ -70,7 +78,7 @@ type judge Verdicts
 
 func newJudge() (j judge) {
 	for _, promise := range []string{
-		Linearizable, NoDoubleSale, NoLostHold, AllOrNothing, NoEarlyExpiry, NoLateExpiry, NeverApplied, TimeoutsFinal,
+		Linearizable, NoDoubleSale, NoLostHold, AllOrNothing, NoEarlyExpiry, NoLateExpiry, EndsWhole, NeverApplied, TimeoutsFinal,
 	} {
 		j = append(j, Verdict{Promise: promise})
 	}
@@ -96,6 +104,7 @@ func (j judge) count(ops []*Op) {
 		tally(AllOrNothing, op.Writes() && op.mayApply() && len(op.Keys) > 1)
 		tally(NoEarlyExpiry, timed)
 		tally(NoLateExpiry, timed)
+		tally(EndsWhole, timed && len(op.Keys) > 1)
 		tally(NeverApplied, op.Writes() && op.Outcome == NotApplied)
 		tally(TimeoutsFinal, op.Writes() && op.Outcome == TimedOut)
 	}
@@ -148,9 +157,13 @@ func examine(group []*Op, o Options) finding {
 	f := finding{[]string{Linearizable}, explain(group, o)}
 	lenient := o
 	lenient.Late = forever
+	apart := o
+	apart.keysEndApart = true
 	switch {
 	case search(group, lenient) == porcupine.Ok:
 		f.broken = []string{NoLateExpiry}
+	case search(group, apart) == porcupine.Ok:
+		f.broken = []string{EndsWhole}
 	case search(withOpenTimeouts(group), o) == porcupine.Ok:
 		f.broken = []string{TimeoutsFinal}
 	case !slices.ContainsFunc(partition(keyByKey(group)), func(key []*Op) bool { return search(key, o) != porcupine.Ok }):

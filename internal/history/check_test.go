@@ -138,6 +138,41 @@ func TestCheck(t *testing.T) {
 		"a hold that comes back": {[]*Op{
 			op(0, 1, Done, hold("a", "ann", 100)), op(200, 201, Done, saw("a", "")), op(202, 203, Done, saw("a", "ann")),
 		}, []string{Linearizable}},
+		"half a hold in one read": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100), hold("b", "ann", 100)), op(200, 201, Done, saw("a", "ann"), saw("b", "")),
+		}, []string{EndsWhole}},
+		"half a hold in two reads": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100), hold("b", "ann", 100)), op(200, 201, Done, saw("b", "")), op(202, 203, Done, saw("a", "ann")),
+		}, []string{EndsWhole}},
+		"a hold that ends between two reads": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 100), hold("b", "ann", 100)), op(200, 201, Done, saw("a", "ann")), op(202, 203, Done, saw("b", "")),
+		}},
+		"half a hold left by the next winner": {[]*Op{
+			op(0, 1, Done, hold("a", "ann", 100), hold("b", "ann", 100)), op(200, 201, Done, hold("b", "bob", 100)), op(202, 203, Done, saw("a", "ann")),
+		}, []string{EndsWhole}},
+		"half a hold that was rewritten": {[]*Op{
+			op(0, 1, TimedOut, hold("a", "1", 100), hold("b", "1", 100)), op(2, 3, Done, incr("a", "2")),
+			op(200, 201, Done, saw("b", "")), op(202, 203, Done, saw("a", "2")),
+		}, []string{EndsWhole}},
+		"a seat that leaves its hold": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 100), hold("b", "ann", 100)), op(2, 3, Done, Access{Key: "a", Then: Expire, TTL: 100 * ms}),
+			op(200, 201, Done, saw("a", "ann"), saw("b", "")),
+		}},
+		"two timers in one write": {ops: []*Op{
+			op(0, 1, Done, hold("a", "ann", 110), hold("b", "ann", 100)), op(200, 201, Done, saw("a", "ann"), saw("b", "")),
+		}},
+		"an abandoned hold that applies late and ends early": {[]*Op{
+			op(0, 1, Abandoned, hold("a", "ann", 3000)), op(5000, 5001, Done, saw("a", "")),
+			op(5002, 5003, Done, saw("a", "ann")), op(6000, 6001, Done, saw("a", "")),
+		}, []string{Linearizable}},
+		"a slow hold that ends early after another's write": {[]*Op{
+			op(0, 600, Done, Access{Key: "a", If: Present, Then: Set, Value: "ann", TTL: 300 * ms}),
+			op(500, 501, Done, set("a", "bob")), op(700, 701, Done, saw("a", "")),
+		}, []string{Linearizable}},
+		"a hold that reads pass while its timer runs": {ops: []*Op{
+			op(0, 1, Abandoned, hold("a", "ann", 3000)), op(5000, 5001, Done, saw("a", "")),
+			op(5002, 5003, Done, saw("a", "ann")), op(7000, 7001, Done, saw("a", "")),
+		}},
 		"a timer that survives the sale": {[]*Op{
 			op(0, 1, Done, hold("a", "ann", 100)), op(2, 3, Done, set("a", "sold")), op(200, 201, Done, saw("a", "")),
 		}, []string{Linearizable, NoLostHold}},

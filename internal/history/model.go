@@ -17,18 +17,32 @@ type cell struct {
 	// it is only a lower bound, until a read shows it.
 	version uint64
 	exact   bool
-	// A key with a timer may end from mayEnd on, and must be gone after mustEnd.
-	timer           bool
+	timer   timer
+}
+
+// A timer may fire from mayEnd on, and must have fired after mustEnd. Keys that got the same timer
+// in one write have equal timers, and end together. The zero timer is none.
+type timer struct {
+	setBy           *Op
+	ttl, endsAt     time.Duration
 	mayEnd, mustEnd time.Duration
+	// key is empty unless the keys of a hold are allowed to end apart.
+	key string
 }
 
 // state has a cell for each key of a group, and then one for each connection with overlapping
-// requests, whose version counts those that have taken effect. The last cell is for reached.
+// requests, whose version counts those that have taken effect. The last cell is for reached
+// and stampedFrom.
 type state []cell
 
 // reached is a time that must have come, since a timer has fired. Without it, a slow request could
 // fire a timer for the benefit of another that ended before the timer was due.
-func (s state) reached() *time.Duration { return &s[len(s)-1].mayEnd }
+func (s state) reached() *time.Duration { return &s[len(s)-1].timer.mayEnd }
+
+// stampedFrom is a time before which no later write can have started its timer. Without it, a write
+// that was slow or never answered could count its timer from when it was sent, however long after
+// that the keys were seen without it.
+func (s state) stampedFrom() *time.Duration { return &s[len(s)-1].timer.mustEnd }
 
 // rules is the sequential specification of a group of keys. It is nondeterministic: timers
 // may or may not have fired, and unanswered writes may or may not have applied.
@@ -36,8 +50,7 @@ type rules struct {
 	index map[string]int
 	turns map[*Op]turn
 	cells int
-	// A key ends no more than early before its time, and no more than late after.
-	early, late time.Duration
+	Options
 }
 
 // turn is a request's place among those of its connection.
@@ -47,7 +60,7 @@ type turn struct {
 }
 
 func newRules(group []*Op, o Options) rules {
-	r := rules{index: make(map[string]int), turns: make(map[*Op]turn), early: o.Early, late: o.Late}
+	r := rules{index: make(map[string]int), turns: make(map[*Op]turn), Options: o}
 	for _, op := range group {
 		for _, a := range op.Keys {
 			if _, ok := r.index[a.Key]; !ok {
@@ -105,10 +118,24 @@ func (r rules) step(s state, op *Op) (next []any) {
 	}
 	for _, s := range r.expiries(s, op) {
 		if r.run(s, op) {
+			*s.stampedFrom() = max(*s.stampedFrom(), r.precedesStampsFrom(op))
 			next = append(next, s)
 		}
 	}
 	return next
+}
+
+// precedesStampsFrom returns a time before which no write that comes after op can have started its
+// timer. Writes start in order, but a read may come before a write that is already under way.
+func (r rules) precedesStampsFrom(op *Op) time.Duration {
+	certainlyWrote := op.Outcome != Refused && slices.ContainsFunc(op.Keys, func(a Access) bool {
+		// A write that names a time that has passed may store nothing.
+		return a.sets() && a.EndsAt == 0
+	})
+	if certainlyWrote {
+		return op.Start
+	}
+	return op.Start - r.UnderWay
 }
 
 // expiries returns a copy of s for each way that the timers of op's keys can stand.
@@ -117,21 +144,33 @@ func (r rules) expiries(s state, op *Op) []state {
 	if op.Start >= *s.reached() {
 		*states[0].reached() = 0 // It says nothing any more, and would keep equal states apart.
 	}
+	var tried []timer
 	for _, a := range op.Keys {
-		i := r.index[a.Key]
-		if !s[i].timer || op.latest() < s[i].mayEnd {
+		t := s[r.index[a.Key]].timer
+		if t.setBy == nil || op.latest() < t.mayEnd || slices.Contains(tried, t) {
 			continue
 		}
-		for _, ended := range states {
-			if op.Start <= s[i].mustEnd {
-				states = append(states, slices.Clone(ended))
+		tried = append(tried, t)
+		for _, fired := range states {
+			if op.Start <= t.mustEnd {
+				states = append(states, slices.Clone(fired))
 			}
-			if ended[i] = (cell{version: s[i].version}); s[i].mayEnd > op.Start {
-				*ended.reached() = max(*ended.reached(), s[i].mayEnd)
+			fired.fire(t)
+			if t.mayEnd > op.Start {
+				*fired.reached() = max(*fired.reached(), t.mayEnd)
 			}
 		}
 	}
 	return states
+}
+
+// fire ends every key that has the timer, whether or not anybody is looking at it.
+func (s state) fire(t timer) {
+	for i, c := range s {
+		if c.timer == t {
+			s[i] = cell{version: c.version}
+		}
+	}
 }
 
 // run changes s as op would, and reports whether op's answer fits. An unanswered op is taken
@@ -149,7 +188,7 @@ func (r rules) run(s state, op *Op) bool {
 		}
 		if op.Outcome == Refused {
 			canFail = canFail || c.canFail(a)
-		} else if !c.satisfy(a) || !r.change(c, a, op) {
+		} else if !c.satisfy(a) || !r.change(c, a, op, *s.stampedFrom()) {
 			return false
 		}
 	}
@@ -164,7 +203,7 @@ func (c *cell) show(s Sight) bool {
 		return s.Present == c.present
 	}
 	return (s.Shows&Value == 0 || s.Value == c.value) &&
-		(s.Shows&Timer == 0 || s.Timer == c.timer) &&
+		(s.Shows&Timer == 0 || s.Timer == (c.timer.setBy != nil)) &&
 		(s.Shows&Version == 0 || c.learn(s.Version))
 }
 
@@ -198,7 +237,7 @@ func (c cell) canFail(a *Access) bool {
 	return a.If == VersionIs && c.present && !c.exact || !c.satisfy(a)
 }
 
-func (r rules) change(c *cell, a *Access, op *Op) bool {
+func (r rules) change(c *cell, a *Access, op *Op, stampedFrom time.Duration) bool {
 	switch a.Then {
 	case Nothing:
 		return true
@@ -208,7 +247,7 @@ func (r rules) change(c *cell, a *Access, op *Op) bool {
 	case Expire:
 		if c.present {
 			c.exact = false
-			r.setTimer(c, a, op)
+			c.timer = r.newTimer(a, op, stampedFrom)
 		}
 		return true
 	case Add:
@@ -218,7 +257,7 @@ func (r rules) change(c *cell, a *Access, op *Op) bool {
 			return false
 		}
 	case Set:
-		r.setTimer(c, a, op)
+		c.timer = r.newTimer(a, op, stampedFrom)
 		fallthrough
 	case Replace:
 		c.value = a.Value
@@ -227,13 +266,20 @@ func (r rules) change(c *cell, a *Access, op *Op) bool {
 	return op.Version == 0 || c.learn(op.Version)
 }
 
-func (r rules) setTimer(c *cell, a *Access, op *Op) {
-	c.timer, c.mayEnd, c.mustEnd = a.TTL != 0, 0, 0
-	if c.timer {
-		soonest, latest := a.timer(op)
-		c.mayEnd, c.mustEnd = soonest-r.early, forever
-		if op.latest() != forever && r.late != forever {
-			c.mustEnd = latest + r.late
-		}
+func (r rules) newTimer(a *Access, op *Op, stampedFrom time.Duration) timer {
+	if a.TTL == 0 {
+		return timer{}
 	}
+	soonest, latest := a.timer(op)
+	if a.EndsAt == 0 {
+		soonest = max(soonest, stampedFrom+a.TTL)
+	}
+	t := timer{setBy: op, ttl: a.TTL, endsAt: a.EndsAt, mayEnd: soonest - r.Early, mustEnd: forever}
+	if op.latest() != forever && r.Late != forever {
+		t.mustEnd = latest + r.Late
+	}
+	if r.keysEndApart {
+		t.key = a.Key
+	}
+	return t
 }

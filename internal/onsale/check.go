@@ -164,7 +164,7 @@ func (c *checker) answerWrite(l *ledger, t *tenure, w *write, e *event) {
 func (c *checker) answerRelease(t *tenure, e *event) {
 	switch e.outcome {
 	case Done:
-		t.leave(t.seats, e.ended)
+		t.leave(e.ended)
 	case Unknown:
 		t.releaseSettled, t.timedOut = e.ended, true
 	default:
@@ -176,7 +176,7 @@ func (c *checker) checkFollowUp(t *tenure, e *event) {
 	switch {
 	case e.outcome == Refused && e.ended < t.mayEnd():
 		c.wrong(t.blame(LostHold), e, "the owner of hold %x was refused", t.id)
-	case e.outcome == Done && t.left != 0 && t.leftBy < e.sent:
+	case e.outcome == Done && t.left && t.leftBy < e.sent:
 		c.wrong(t.blame(DoubleSale), e, "hold %x was changed after it had lost its seats", t.id)
 	default:
 		c.checkKept(t, e, LostHold)
@@ -210,7 +210,7 @@ func (c *checker) checkRivals(l *ledger, t *tenure, e *event) {
 		if earlier.sale.version > later.hold.version {
 			c.wrong(DoubleSale, e, "hold %x was confirmed after %x had won the same seat", earlier.id, later.id)
 		}
-		earlier.leave(later.seats, later.hold.known)
+		earlier.leave(later.hold.known)
 		c.checkKept(earlier, e, DoubleSale)
 	}
 }
@@ -243,7 +243,7 @@ func (c *checker) read(l *ledger, e *event) {
 			continue
 		}
 		if missing := t.seats & asked &^ seatsOf(t.id, e); missing != 0 {
-			t.leave(missing, e.ended)
+			t.leave(e.ended)
 			c.checkKept(t, e, LostHold)
 			ended = true
 		}
@@ -289,13 +289,13 @@ func (c *checker) sighted(l *ledger, s sighting, seats seatSet, e *event) {
 	case seats&^t.seats != 0 || w.sent > e.ended || w.void:
 		c.wrong(t.blame(Phantom), e, "a write of hold %x that was not applied is there", t.id)
 		return
-	case seats&t.left != 0 && t.leftBy < e.sent:
+	case t.left && t.leftBy < e.sent:
 		c.wrong(t.blame(StaleRead), e, "hold %x is there, though it had ended %v before", t.id, time.Duration(e.sent-t.leftBy))
 		return
 	case !s.sold && t.sale.known < e.sent:
 		c.wrong(t.blame(StaleRead), e, "hold %x is unconfirmed, %v after its confirmation", t.id, time.Duration(e.sent-t.sale.known))
 		return
-	case seats != t.seats&e.block.set() && (s.sold || e.ended < t.expiry):
+	case seats != t.seats&e.block.set():
 		c.wrong(TornGroup, e, "only some seats of hold %x show its write", t.id)
 		return
 	}

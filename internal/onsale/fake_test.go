@@ -19,6 +19,7 @@ const (
 	losesSales
 	tearsGroups
 	expiresEarly
+	expiresApart
 	appliesAfterTimeout
 	revertsAfterTimeout
 	appliesRefused
@@ -118,9 +119,8 @@ func (s *fakeStore) run(op *Op) Outcome {
 	return outcome
 }
 
-// get expires keys one by one, as Tutti may across a change of leader.
-func (s *fakeStore) get(key string) fakeEntry {
-	if e := s.entries[key]; !e.expiry.IsZero() && time.Now().After(e.expiry) {
+func (s *fakeStore) get(key string, now time.Time) fakeEntry {
+	if e := s.entries[key]; !e.expiry.IsZero() && now.After(e.expiry) {
 		delete(s.entries, key)
 	}
 	return s.entries[key]
@@ -128,9 +128,10 @@ func (s *fakeStore) get(key string) fakeEntry {
 
 func (s *fakeStore) read(op *Op) {
 	op.Found = op.Found[:0]
+	now := time.Now()
 	stale := s.slips(readsStale)
 	for _, key := range op.Keys {
-		e := s.get(key)
+		e := s.get(key, now)
 		if old := s.previous[key]; stale && old.Version != 0 {
 			e = old
 		}
@@ -148,9 +149,10 @@ func (s *fakeStore) remove(keys []string) {
 }
 
 func (s *fakeStore) write(op *Op) Outcome {
+	now := time.Now()
 	blind := op.Kind == Hold && s.slips(sellsTwice)
 	for _, key := range op.Keys {
-		if uint64(s.get(key).Version) != op.Expect && !blind || op.Kind == Hold && s.slips(refusesFree) {
+		if uint64(s.get(key, now).Version) != op.Expect && !blind || op.Kind == Hold && s.slips(refusesFree) {
 			return Refused
 		}
 	}
@@ -164,10 +166,15 @@ func (s *fakeStore) write(op *Op) Outcome {
 	if op.Kind == Confirm && s.slips(losesSales) {
 		s.later(20*time.Millisecond, func() { s.remove(op.Keys) })
 	}
+	// Holds may run a little late, as Tutti's do across a change of leader.
+	late := rand.N(op.TTL/10 + 1)
 	for i, key := range op.Keys {
+		if s.slips(expiresApart) {
+			late += op.TTL
+		}
 		e := fakeEntry{Item: client.Item{Value: op.Value, Version: s.version}}
 		if op.Kind == Hold {
-			e.expiry = time.Now().Add(op.TTL + rand.N(op.TTL/10))
+			e.expiry = now.Add(op.TTL + late)
 		}
 		if i > 0 && op.Kind == Confirm && s.slips(tearsGroups) {
 			continue

@@ -68,6 +68,7 @@ func TestEveryFlawIsCaught(t *testing.T) {
 		"lost sale":            {losesSales, LostHold},
 		"torn group":           {tearsGroups, TornGroup},
 		"early expiry":         {expiresEarly, LostHold},
+		"half a hold":          {expiresApart, TornGroup},
 		"write after timeout":  {appliesAfterTimeout, UndoneTimeout},
 		"revert after timeout": {revertsAfterTimeout, UndoneTimeout},
 		"refused but applied":  {appliesRefused, Phantom},

@@ -27,8 +27,8 @@ func (w *write) applied() bool { return w.known != never }
 type tenure struct {
 	id    holdID
 	seats seatSet
-	// left is the seats that it had certainly lost by leftBy. Only expiry frees them one by one.
-	left   seatSet
+	// left is set once it has certainly lost its seats, which it had by leftBy.
+	left   bool
 	leftBy int64
 
 	hold, sale write
@@ -50,18 +50,17 @@ func (t *tenure) mayEnd() int64 {
 // decided returns the time after which a read that misses the tenure shows it to be over.
 func (t *tenure) decided() int64 { return min(t.hold.known, t.hold.settled) }
 
-// leave notes that some seats were no longer the tenure's at a time.
-func (t *tenure) leave(seats seatSet, by int64) {
-	if by < t.expiry || t.sale.applied() {
-		seats = t.seats
-	}
-	if seats&t.seats&^t.left != 0 {
-		t.left, t.leftBy = t.left|seats&t.seats, max(t.leftBy, by)
+// leave notes that a seat was no longer the tenure's at a time. Then none of them was: a hold
+// ends whole, whether it is released or runs out.
+func (t *tenure) leave(by int64) {
+	if !t.left {
+		t.left = true
+		t.leftBy = by
 	}
 }
 
 // cutShort reports whether the tenure lost seats that it had every right to.
-func (t *tenure) cutShort() bool { return t.hold.applied() && t.left != 0 && t.leftBy < t.mayEnd() }
+func (t *tenure) cutShort() bool { return t.hold.applied() && t.left && t.leftBy < t.mayEnd() }
 
 // blame returns the kind of a contradiction: a timeout undone, if the tenure had one.
 func (t *tenure) blame(otherwise Fault) Fault {
@@ -121,7 +120,7 @@ func (l *ledger) answered(id holdID) *tenure {
 // retire moves the tenures that have no seat left, and forgets those that ended long ago.
 func (l *ledger) retire(now int64) {
 	for i := len(l.standing) - 1; i >= 0; i-- {
-		if t := &l.standing[i]; t.left == t.seats {
+		if t := &l.standing[i]; t.left {
 			for len(l.over) > 0 && l.over[0].leftBy < now-int64(memory) {
 				l.forgotten, l.over = max(l.forgotten, l.over[0].leftBy), l.over[1:]
 			}
@@ -136,7 +135,8 @@ func (l *ledger) contested(id holdID, seats seatSet, since int64) bool {
 	for _, list := range [...][]tenure{l.standing, l.asking, l.over} {
 		for i := range list {
 			t := &list[i]
-			if t.id != id && (seats&t.seats&^t.left != 0 || seats&t.seats != 0 && t.leftBy >= since) {
+			lasted := !t.left || t.leftBy >= since
+			if t.id != id && seats&t.seats != 0 && lasted {
 				return true
 			}
 		}

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +24,16 @@ const (
 	erase
 	// readBack sets its keys and also collects every receipt.
 	readBack
+)
+
+// lens is a way to read keys. All of them must agree on when a hold ends.
+type lens uint8
+
+const (
+	byName lens = iota
+	byScan
+	bySnapshot
+	lenses
 )
 
 // request is one client's call, and the kv.Op that carries it out.
@@ -45,12 +57,17 @@ type request struct {
 	lockWait time.Duration
 	// submission is what the node is handed.
 	submission *kv.Request
+	// keepsTimers makes a write leave the keys' timers as they are, as KEEPTTL does.
+	keepsTimers bool
+	// lens is how it looks at its keys.
+	lens lens
 
 	// What the last run saw and did. seen and left have one entry for each key: the versions
 	// before and after, zero for absent.
 	seen, left []kv.Seq
 	seenValues []int
 	version    kv.Seq
+	ranAt      time.Duration
 	wrote      bool
 	receipts   map[int]kv.Seq
 
@@ -76,10 +93,11 @@ func receiptName(id int) []byte { return binary.BigEndian.AppendUint32([]byte{'r
 // Run implements kv.Op.
 func (r *request) Run(tx *kv.Txn) {
 	r.seen, r.left, r.seenValues, r.version = r.seen[:0], r.left[:0], r.seenValues[:0], tx.Version()
-	for _, key := range r.keys {
+	r.ranAt = r.node.w.now
+	entries := r.look(tx)
+	for _, e := range entries {
 		writer := 0
-		e, ok := tx.Get(keyName(key))
-		if ok {
+		if e.Version != 0 {
 			writer = int(binary.BigEndian.Uint32(e.Value))
 		}
 		r.seen, r.seenValues = append(r.seen, e.Version), append(r.seenValues, writer)
@@ -91,6 +109,9 @@ func (r *request) Run(tx *kv.Txn) {
 			r.left = append(r.left, 0)
 		case r.action == get || r.expect != nil && !slices.Equal(r.seen, r.expect):
 			r.left = append(r.left, r.seen[i])
+		case r.keepsTimers:
+			tx.Replace(keyName(key), r.value, entries[i])
+			r.left = append(r.left, r.version)
 		default:
 			var expiry kv.Wall
 			if r.ttl != 0 {
@@ -106,6 +127,36 @@ func (r *request) Run(tx *kv.Txn) {
 	if r.wrote = len(tx.Changes()) > 0; r.wrote {
 		tx.Set(receiptName(r.id), nil, 0)
 	}
+}
+
+// look returns the entries of the request's keys. That of an absent key is zero.
+func (r *request) look(tx *kv.Txn) []kv.Entry {
+	entries := make([]kv.Entry, len(r.keys))
+	present := 0
+	note := func(e kv.Entry) {
+		present++
+		if i := slices.IndexFunc(r.keys, func(key int) bool { return bytes.Equal(keyName(key), e.Key) }); i >= 0 {
+			entries[i] = e
+		}
+	}
+	switch r.lens {
+	case byName:
+		for i, key := range r.keys {
+			entries[i], _ = tx.Get(keyName(key))
+		}
+	case byScan:
+		tx.Scan(0, math.MaxInt, note)
+	case bySnapshot:
+		snapshot := tx.Snapshot()
+		for e := range snapshot.All() {
+			if snapshot.Present(e) {
+				note(e)
+			}
+		}
+		counted := tx.Census().Count()
+		r.node.w.require(counted == present, "miscount: %v counts %d keys, and finds %d", r, counted, present)
+	}
+	return entries
 }
 
 func (r *request) collectReceipts(tx *kv.Txn) {
@@ -157,6 +208,10 @@ func (w *world) shop() {
 		}
 		r := w.newRequest(n, id, a, w.rand.Perm(w.keys)[:1+w.rand.IntN(min(w.keys, 3))]...)
 		r.mayPass = r.id%2 == 0
+		r.keepsTimers = w.holds && a != hold && r.id%3 == 0
+		if w.holds && a == get && r.id%5 == 0 {
+			r.lens = lens(r.id / 5 % int(lenses))
+		}
 		var timeout time.Duration
 		if w.chance(0.4) {
 			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))

@@ -21,19 +21,30 @@ type audit struct {
 	states [][]*request
 	// place is the state that each request has been fitted to.
 	place map[*request]int
-	// expired is the moment by which a client had been shown that a hold's key has expired.
-	expired map[heldKey]int
+	// kept has the hold whose timer a key still had after a write that kept it.
+	kept map[writtenKey]*request
+	// endShownBy has, for each hold, the request that was first to show a client that its timer had
+	// fired. That ends all the keys that still have the timer, whichever of them were looked at.
+	endShownBy map[*request]*request
 }
 
-type heldKey struct {
-	hold *request
-	key  int
+type writtenKey struct {
+	write *request
+	key   int
+}
+
+// timerOf returns the hold whose timer a write left on a key, or nil.
+func (a *audit) timerOf(write *request, key int) *request {
+	if write != nil && write.ttl != 0 {
+		return write
+	}
+	return a.kept[writtenKey{write, key}]
 }
 
 // checkHistory audits an ensemble, given the receipts of its last read. Requests that ran in a
 // generation whose data was given up are promised nothing but their versions.
 func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
-	a := &audit{w: w, place: map[*request]int{}, expired: map[heldKey]int{}}
+	a := &audit{w: w, place: map[*request]int{}, kept: map[writtenKey]*request{}, endShownBy: map[*request]*request{}}
 	firstSeq := kv.FirstSeq(l.views[0].Generation)
 	versions := map[kv.Seq]*request{}
 	for _, r := range l.requests {
@@ -81,6 +92,9 @@ func (a *audit) replay() {
 			case 0:
 				state[key] = nil
 			case r.version:
+				if r.keepsTimers && r.seen[j] != 0 {
+					a.kept[writtenKey{r, key}] = a.timerOf(state[key], key)
+				}
 				state[key] = r
 			}
 		}
@@ -119,48 +133,91 @@ func (a *audit) fit(r *request, earlier []*request) {
 		a.place[r] = fits[0]
 	}
 	for i, key := range r.keys {
-		hold := a.states[fits[0]][key]
-		if r.seen[i] == 0 && hold != nil && !slices.ContainsFunc(fits, func(at int) bool { return a.states[at][key] != hold }) {
-			a.w.reach("hold expired")
-			a.expired[heldKey{hold, key}] = min(r.ended, cmp.Or(a.expired[heldKey{hold, key}], r.ended))
+		hold := a.timerOf(a.states[fits[0]][key], key)
+		otherwise := func(at int) bool { return a.timerOf(a.states[at][key], key) != hold }
+		if r.seen[i] == 0 && hold != nil && !slices.ContainsFunc(fits, otherwise) {
+			a.noteEnd(hold, r)
 		}
 	}
 }
 
-// matches reports whether a request saw a state. Sweeps leave no receipts, so a hold may be
-// absent once its time is up; but then it must stay absent.
+// noteEnd records that a request found a key of a hold gone, for no reason but its timer.
+func (a *audit) noteEnd(hold, r *request) {
+	a.w.reach("hold expired")
+	first := a.endShownBy[hold]
+	if first != nil && first.node != r.node && len(hold.keys) > 1 {
+		a.w.reach("hold seen ended under two leaders")
+	}
+	if first == nil || r.ended < first.ended {
+		a.endShownBy[hold] = r
+	}
+}
+
+// matches reports whether a request saw a state.
 func (a *audit) matches(r *request, state []*request) bool {
 	for i, key := range r.keys {
-		switch write := state[key]; {
-		case write == nil:
-			if r.seen[i] != 0 {
-				return false
-			}
+		write := state[key]
+		switch {
 		case r.seen[i] == 0:
-			if write.ttl == 0 || r.endedAt < write.beganAt+shortest(write.ttl) {
+			if write != nil && a.timerOf(write, key) == nil {
 				return false
 			}
-		default:
-			if gone := a.expired[heldKey{write, key}]; r.seen[i] != write.version || r.seenValues[i] != write.id || gone != 0 && gone < r.began {
-				return false
+		case write == nil || r.seen[i] != write.version || r.seenValues[i] != write.id:
+			return false
+		}
+	}
+	return a.brokenTimer(r, state) == ""
+}
+
+// maxLateness is how long a hold may outlive its time.
+const maxLateness = time.Second
+
+// brokenTimer names the promise about timers that a request has broken if it saw a state, if any.
+// Sweeps leave no receipts, so a hold may be absent once its time is up; but then all of it must
+// be absent, and stay so.
+func (a *audit) brokenTimer(r *request, state []*request) string {
+	for i, key := range r.keys {
+		hold := a.timerOf(state[key], key)
+		if hold == nil {
+			continue
+		}
+		if r.seen[i] == 0 {
+			if r.endedAt < hold.ranAt+shortest(hold.ttl) {
+				return "early expiry"
+			}
+			continue
+		}
+		if shown := a.endShownBy[hold]; shown != nil && shown.ended < r.began {
+			return "hold outlives its end"
+		}
+		if r.beganAt > hold.ranAt+longest(hold.ttl)+maxLateness {
+			return "late expiry"
+		}
+		for j, other := range r.keys {
+			if r.seen[j] == 0 && a.timerOf(state[other], other) == hold {
+				return "half a hold"
 			}
 		}
 	}
-	return true
+	return ""
 }
+
+// longest returns how long a time to live lasts on the slowest clock.
+func longest(ttl time.Duration) time.Duration { return ttl * 1000 / (1000 - maxDrift) }
 
 // shortest returns how long a time to live lasts on the fastest clock.
 func shortest(ttl time.Duration) time.Duration { return ttl*1000/(1000+maxDrift) - 5*time.Microsecond }
 
 // diagnose names the promise that a request which fits no state has broken.
 func (a *audit) diagnose(r *request, first int) string {
+	if broken := a.brokenTimer(r, a.states[first]); broken != "" {
+		return broken
+	}
 	for i, key := range r.keys {
 		switch write := a.states[first][key]; {
 		case write == nil || write.version == r.seen[i]:
 		case write.outcome == kv.Unknown:
 			return "timeout was not final"
-		case write.ttl != 0 && r.seen[i] == 0:
-			return "early expiry"
 		}
 	}
 	return "not linearizable"

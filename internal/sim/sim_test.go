@@ -35,7 +35,7 @@ var rare = []string{
 	"ambush", "crash drops unsynced writes", "crash keeps the batch being synced", "disk rolled back", "old disk is proven",
 	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "command acknowledged", "accept loss", "refound root",
 	"wrong clocks cut off together", "wrong clock restarts", "clocks creep",
-	"read on the fast path", "hold expired", "timed-out write took effect", "timed-out write never took effect",
+	"read on the fast path", "hold expired", "hold seen ended under two leaders", "timed-out write took effect", "timed-out write never took effect",
 	"done", "moved", "electing", "late", "no quorum", "full", "unknown",
 }
 

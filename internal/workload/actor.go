@@ -165,7 +165,14 @@ func (a *actor) actAsStockClient() {
 		r := a.others.pick(a.random)
 		via(r.counter, func(conn *Conn) *history.Op { return conn.transact(a.party(r), r.counter) })
 	}
-	for steps := []func(){a.shop, a.tinker, transact}; a.sleep(a.think()); {
+	setTimers := func() {
+		r, send := a.others.pick(a.random), (*Conn).holdInTransaction
+		if a.random.IntN(2) == 0 {
+			send = (*Conn).extendInTransaction
+		}
+		via(r.counter, func(conn *Conn) *history.Op { return send(conn, a.party(r), a.ttl()) })
+	}
+	for steps := []func(){a.shop, a.tinker, transact, setTimers}; a.sleep(a.think()); {
 		steps[a.random.IntN(len(steps))]()
 	}
 	for _, conn := range conns {

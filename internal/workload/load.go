@@ -21,6 +21,8 @@ type Config struct {
 	// Ensembles is how many the cluster has.
 	Ensembles int
 	Seed      uint64
+	// Lease is the cluster's. It may be left zero if it is no more than half a second.
+	Lease time.Duration
 }
 
 const (
@@ -42,6 +44,7 @@ const (
 //   - fans, who race for a few seats, then confirm, release or abandon their holds;
 //   - tinkerers, who send every other command to a few keys;
 //   - stock clients, who do both over plain connections, and run transactions;
+//   - loiterers, who let holds of several seats run out, and watch how they end;
 //   - a reader on every node, whether it leads or not and whether it answers or not;
 //   - a probe on every ensemble, up to 64, which writes steadily and so finds outages.
 type Load struct {
@@ -62,11 +65,12 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.rules.UnderWay = max(1500*time.Millisecond, 2*cfg.Lease+500*time.Millisecond)
 	// Every load has its own keys, so that several can use one cluster.
 	run := fmt.Sprintf("%06x", rand.Uint32()>>8)
 	l := &Load{Recorder: r, cfg: cfg, seats: rows{name: "seats" + run}, others: rows{name: "keys" + run}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	for who := 1; who <= fans+tinkerers+stockClients; who++ {
+	for who := 1; who <= fans+tinkerers+stockClients+loiterers; who++ {
 		a := &actor{Load: l, random: rand.New(rand.NewPCG(cfg.Seed, uint64(who)))}
 		a.do = func(c Command) *history.Op { return r.do(who, c) }
 		switch {
@@ -74,8 +78,10 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 			l.repeat(a.think, a.shop)
 		case who <= fans+tinkerers:
 			l.repeat(a.think, a.tinker)
-		default:
+		case who <= fans+tinkerers+stockClients:
 			l.clients.Go(a.actAsStockClient)
+		default:
+			l.clients.Go(func() { a.loiter(fmt.Sprintf("loiter%s.%d", run, who)) })
 		}
 	}
 	l.startProbes("probe" + run)

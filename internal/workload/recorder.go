@@ -27,6 +27,7 @@ type Recorder struct {
 	client  *client.Client
 	began   time.Time
 	log     history.Log
+	rules   history.Options
 	counter atomic.Int64
 
 	mu      sync.Mutex
@@ -135,7 +136,7 @@ func (r *Recorder) audit(ctx context.Context, since time.Duration) history.Verdi
 	ops := r.Ops()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return append(history.Check(ops, history.Options{}), r.replies, history.CheckRecovery(ops, since))
+	return append(history.Check(ops, r.rules), r.replies, history.CheckRecovery(ops, since))
 }
 
 func inParallel(keys []string, f func(string)) {

@@ -208,7 +208,7 @@ func (w *world) shop() {
 		}
 		r := w.newRequest(n, id, a, w.rand.Perm(w.keys)[:1+w.rand.IntN(min(w.keys, 3))]...)
 		r.mayPass = r.id%2 == 0
-		r.keepsTimers = w.holds && a != hold && r.id%3 == 0
+		r.keepsTimers = w.holds && a != hold && r.id%7 < 2
 		if w.holds && a == get && r.id%5 == 0 {
 			r.lens = lens(r.id / 5 % int(lenses))
 		}
@@ -224,6 +224,36 @@ func (w *world) shop() {
 			delay = w.upTo(w.lease)
 		}
 		w.send(r, delay, timeout)
+		if a == hold && w.chance(0.3) {
+			w.after(delay+r.ttl, func() { w.watchEnd(r) })
+		}
+	}
+}
+
+// watchEnd looks at a hold's keys one by one, from when its time is up until the next leader's
+// allowance for skew would be over. Often the leader is struck as soon as the first has been looked
+// at. Faults and requests at random times would seldom meet there.
+func (w *world) watchEnd(hold *request) {
+	if !hold.done() || hold.left[0] != hold.version {
+		return
+	}
+	look := func(key int) {
+		n := w.anyNode(func(n *node) bool { return n.serves(hold.ensemble) })
+		if n != nil && w.stormy {
+			r := w.newRequest(n, hold.ensemble, get, key)
+			r.lens = pick(w.rand, byName, byName, byScan, bySnapshot)
+			w.send(r, 0, 0)
+		}
+	}
+	w.after(w.upTo(w.latency), func() {
+		look(hold.keys[0])
+		if w.ambushes > 0 && w.chance(0.5) {
+			w.ambushes--
+			w.after(w.upTo(4*(w.latency+w.syncTime)), func() { w.strike(hold.node) })
+		}
+	})
+	for range 3 {
+		w.after(w.upTo(time.Duration(kv.SkewAllowance)*time.Microsecond), func() { look(pick(w.rand, hold.keys...)) })
 	}
 }
 

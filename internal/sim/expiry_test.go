@@ -54,6 +54,7 @@ func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
 				submit(next, bulk{count: 1, ttl: time.Microsecond}, map[kv.Outcome]int{})
 				s.pass(time.Millisecond)
 				submit(next, peek{}, map[kv.Outcome]int{})
+				s.pass(2 * time.Millisecond)
 				s.require(!s.sees(next, byName, 1), "half of the hold has come back")
 			})
 		})

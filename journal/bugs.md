@@ -41,7 +41,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
 - **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.
 - **The Go client left a healed network unused for over a second** (looked for after the rehearsal, whose 9.4 s it does not explain). It waited for the kernel's next retransmission or SYN. It now redials as the transport does; see [transport.md](transport.md#the-go-client). `client.TestAConnectionThatLosesEverythingIsReplacedBeforeASilentOne`.
-- **After a change of leader, sweeping could hold a node's lock nearly all the time** (an independent review). Where keys are swept as they expire, every tick looked again at all the inherited keys that were in their 600 ms of grace. In a trial of the tables alone, 20,000 expiries a second took 96% of a core in 13 ensembles, and 14% in 800. While there are such keys, sweeps are now a quarter of a lease apart, which took 15% and 7%. `ensemble.TestKeysInTheirGraceAreNotSweptAtEveryTick`.
+- **After a change of leader, sweeping could hold a node's lock nearly all the time** (an independent review). Where keys are swept as they expire, every tick looked again at all the inherited keys that were in their 600 ms of grace. In a trial of the tables alone, 20,000 expiries a second took 96% of a core in 13 ensembles, and 14% in 800. While there are such keys, sweeps are now a quarter of a lease apart, which took 15% and 7%. `ensemble.TestKeysInTheirSkewAllowanceAreNotSweptAtEveryTick`.
 - **A flood of writes collapsed the Go client's useful work** (the `overload` benchmark, run again after the fix for rolling restarts above: 65% of the peak, a median wait of 1.8 s and 49,588 unknown outcomes). Its limit counted a node's quick refusals as work done, and was lifted by any gap in the answers, which a swamped node has all the time. `client.TestNeitherRefusalsNorAGapLiftTheLimit`.
 - **A log whose checkpoint was late was copied whole for every 256 KiB that it grew,** while commits waited (an allocation profile). `store.TestALogThatOverrunsIsSeldomCopied`.
 - **An outbid leader could wait for ever** (simulator, seed 499338 of a million at dc542bd; no answer was wrong). A peer promised a straggling request from an earlier boot of its own leader, and so refused that leader's writes while still supporting its lease. The leader meant to hand over to itself once its writes had committed, but with another peer down they needed the one that refused. It now steps down when that wait runs out. `sim.TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit`.

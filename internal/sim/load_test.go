@@ -64,7 +64,7 @@ func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
 	})
 }
 
-func TestSweepGivesInheritedHoldsTheirGrace(t *testing.T) {
+func TestSweepGivesInheritedHoldsTheSkewAllowance(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, step = 5 * time.Second, 10 * time.Millisecond
 		keys := cast[2].peer(0).Keys.ClientKeys

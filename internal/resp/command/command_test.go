@@ -125,7 +125,7 @@ var scripts = map[string]string{
 		PERSIST a => :1
 		EXPIREAT a 0 => :1
 		EXISTS a => :0`,
-	"grace": `
+	"skew allowance": `
 		SET a 1 PX 100 => +OK
 		SET b 1 PX 100 => +OK
 		SET c 1 PXAT 999999 => +OK
@@ -140,7 +140,7 @@ var scripts = map[string]string{
 		wait 1ms
 		GET a => _
 		GET b => _`,
-	"grace is given once": `
+	"the allowance is given once": `
 		SET a 1 PX 100 => +OK
 		SET b 1 PX 100 => +OK
 		failover

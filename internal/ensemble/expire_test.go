@@ -18,8 +18,8 @@ func (unheeded) Answer(quorum.NodeID, *Message)      {}
 func (unheeded) SaveMark(quorum.EnsembleID)          {}
 func (unheeded) SaveKey(quorum.EnsembleID, kv.Entry) {}
 
-// Every sweep looks at all the keys that are in their grace, and holds the node's lock meanwhile.
-func TestKeysInTheirGraceAreNotSweptAtEveryTick(t *testing.T) {
+// Every sweep looks at all the keys that are in their skew allowance, and holds the node's lock meanwhile.
+func TestKeysInTheirSkewAllowanceAreNotSweptAtEveryTick(t *testing.T) {
 	const keys, tick, first = 400, 5 * time.Millisecond, kv.Wall(1e9)
 	const step = kv.Wall(tick / time.Microsecond)
 	env := &Env{Effects: unheeded{}, Self: 1, Leases: lease.New(1, 400*time.Millisecond, 0), Wall: first}

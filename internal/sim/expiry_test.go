@@ -9,8 +9,8 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 )
 
-// holdFor takes keys 0 and 1 with one timer.
-func (s *story) holdFor(n *node, ttl time.Duration) {
+// holdPair takes keys 0 and 1 with one timer.
+func (s *story) holdPair(n *node, ttl time.Duration) {
 	s.call(n, 0, erase, 0, 1)
 	h := s.newRequest(n, 0, hold, 0, 1)
 	h.ttl = ttl
@@ -43,7 +43,7 @@ func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				const ttl = 50 * time.Millisecond
-				s.holdFor(cast[0], ttl)
+				s.holdPair(cast[0], ttl)
 				s.pass(ttl)
 				s.require(!s.sees(cast[0], l, 0), "the hold outlives its time")
 				cast[0].crash()
@@ -64,7 +64,7 @@ func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
 func TestAHoldIsNotSeenEndedUntilThatIsCommitted(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = 50 * time.Millisecond
-		s.holdFor(cast[0], ttl)
+		s.holdPair(cast[0], ttl)
 		s.pass(ttl)
 		lost := s.drop(all(messages, from(cast[0])))
 		s.start(cast[0], get, 0)
@@ -82,7 +82,7 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 		heir := cast[1]
 		heir.clock.step = ahead
 		s.pass(s.leases(20))
-		s.holdFor(cast[0], ttl)
+		s.holdPair(cast[0], ttl)
 		end := s.now + ttl
 		s.handOver(heir)
 		rewrite := s.newRequest(heir, 0, set, 0)
@@ -107,7 +107,7 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 func TestLatenessDoesNotAddUpOverChangesOfLeader(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = 2 * time.Second
-		s.holdFor(cast[0], ttl)
+		s.holdPair(cast[0], ttl)
 		end := s.now + ttl
 		for turn := 1; s.now < end+maxLateness; turn++ {
 			leader := cast[turn%len(cast)]
@@ -149,7 +149,7 @@ func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
 		const keys, ttl = 20_000, 100 * time.Millisecond
 		leader, heir, witness := cast[0], cast[1], cast[2]
 		// A read that meets an expired key makes sweeps prompt.
-		s.holdFor(leader, time.Millisecond)
+		s.holdPair(leader, time.Millisecond)
 		s.pass(2 * time.Millisecond)
 		s.sees(leader, byName, 0)
 		submit(leader, bulk{count: keys, ttl: ttl}, map[kv.Outcome]int{})
@@ -171,7 +171,7 @@ func TestSweepsKeepUpWithAnyRateOfTimers(t *testing.T) {
 		// That is 500,000 timers a second, well beyond what ticks alone would sweep.
 		const perWrite, gap, writes, ttl = 500, time.Millisecond, 300, 10 * time.Millisecond
 		leader := cast[0]
-		s.holdFor(leader, time.Millisecond)
+		s.holdPair(leader, time.Millisecond)
 		s.pass(2 * time.Millisecond)
 		s.sees(leader, byName, 0)
 		for i := range writes {

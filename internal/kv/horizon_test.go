@@ -145,3 +145,18 @@ func TestWatchingAnEndedKey(t *testing.T) {
 		t.Error("a hold came and went without changing the stamp")
 	}
 }
+
+func TestSweepingATableLeavesItsForkAlone(t *testing.T) {
+	table := new(Table)
+	table.Apply(Entry{Key: []byte("seat"), Version: 1, Expiry: 2})
+	for _, table := range []*Table{table, table.Fork()} {
+		found := false
+		table.Expired(2, 0, func(Entry) bool {
+			found = true
+			return true
+		})
+		if !found {
+			t.Error("the expired key is not found")
+		}
+	}
+}

@@ -72,6 +72,10 @@ type request struct {
 	receipts   map[int]kv.Seq
 
 	node *node
+	link clientLink
+	// then, if set, is called when the client has its answer. movedTo is where it was redirected.
+	then    func()
+	movedTo quorum.NodeID
 	// began and ended are moments of clients.moment; ended is zero until the client has an answer.
 	began, ended     int
 	beganAt, endedAt time.Duration
@@ -212,6 +216,7 @@ func (w *world) shop() {
 		if w.holds && a == get && r.id%5 == 0 {
 			r.lens = lens(r.id / 5 % int(lenses))
 		}
+		r.link = n.clientLink
 		var timeout time.Duration
 		if w.chance(0.4) {
 			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))
@@ -264,11 +269,12 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	n, l := r.node, w.ledger(r.ensemble)
 	l.requests, w.pending = append(l.requests, r), append(w.pending, r)
 	w.say(nil, "%v starts", r)
-	req := &kv.Request{Op: r, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {
+	req := &kv.Request{Op: r, Finish: func(outcome kv.Outcome, movedTo quorum.NodeID) {
 		if outcome == kv.Done {
 			w.checkCommit(n, l)
 		}
-		w.finish(r, outcome)
+		r.movedTo = movedTo
+		w.reply(r, outcome, timeout != 0)
 	}}
 	r.submission = req
 	if r.hangsUp {
@@ -278,11 +284,16 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		req.StartBy, req.Incarnation = n.clock.Now().Add(timeout), n.bootID
 		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
 	}
-	n.later(delay, func() {
+	lag, lost := w.carry(r.link, requestsLost)
+	if lost {
+		w.finish(r, kv.Unknown)
+		return
+	}
+	n.later(delay+lag, func() {
 		w.tx.MayPass = r.mayPass
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
-			w.finish(r, kv.Done)
+			w.reply(r, kv.Done, timeout != 0)
 		} else if r.hangsUp {
 			req.Arrived = n.clock.Now()
 			req.Sender.Connected(n.clock.Now())
@@ -308,6 +319,9 @@ func (w *world) finish(r *request, outcome kv.Outcome) {
 	w.reach(outcomeNames[outcome])
 	if w.trace != nil {
 		w.say(nil, "%v is %s: saw %v, left %v", r, outcomeNames[outcome], r.seen, r.left)
+	}
+	if r.then != nil {
+		r.then()
 	}
 	if outcome != kv.Done {
 		return

@@ -26,7 +26,8 @@ type node struct {
 	// No sync ends before stalledUntil.
 	stalledUntil time.Duration
 	// syncLag is added to every sync.
-	syncLag time.Duration
+	syncLag    time.Duration
+	clientLink clientLink
 	// lost is set once an operator has given the node up, and gone once it can never run again.
 	lost, gone bool
 

@@ -44,6 +44,10 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.loseMajority()
 			w.recoverAndAudit()
 		}
+		if w.chance(0.5) {
+			w.endure()
+			w.recoverAndAudit()
+		}
 	})
 }
 
@@ -72,6 +76,8 @@ type world struct {
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go
 	// beyond what is assumed of clocks, and turns the check of the time off.
 	misleads, anyTime bool
+	// enduredAt is when the act of lasting faults ends.
+	enduredAt time.Duration
 	// ambushes is how many more faults may be set off by a message.
 	ambushes int
 	// chores counts what operators are still trying to get done.

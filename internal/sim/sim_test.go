@@ -36,6 +36,7 @@ var rare = []string{
 	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "command acknowledged", "accept loss", "refound root",
 	"wrong clocks cut off together", "wrong clock restarts", "clocks creep",
 	"read on the fast path", "hold expired", "hold seen ended under two leaders", "timed-out write took effect", "timed-out write never took effect",
+	"set aside", string(requestsLost), string(repliesLost), string(slowLink), string(resetLink),
 	"done", "moved", "electing", "late", "no quorum", "full", "unknown",
 }
 
@@ -81,7 +82,7 @@ func TestSeeds(t *testing.T) {
 	if failed > 0 || count < fixedSlice {
 		return
 	}
-	for _, what := range slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks))) {
+	for _, what := range slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks)), slices.Collect(maps.Keys(lastingFaults))) {
 		if reached[what] == 0 {
 			t.Errorf("no seed reached %q", what)
 		}

@@ -200,18 +200,25 @@ func (c *Core) endAside(why string) {
 	c.cfg.Log.Info("this node may lead again", "why", why)
 }
 
-// questionRootLeader follows a report that reached this node although it does not lead the root.
-// Reports come here when they go unheeded, and a leader that receives none has nothing to write,
-// and so would never find that it is stuck.
-func (c *Core) questionRootLeader() {
+// relayReport deals with a report that reached this node although it does not lead the root.
+// Reports come here when they go unheeded. Perhaps their sender cannot reach the leader, so they
+// are passed on. Or perhaps the leader receives no data at all. It then has nothing to write, and
+// would never find that it is stuck unless it is asked to check.
+func (c *Core) relayReport(report meta.Report) {
 	leader, now := c.RootLeader(), c.env.Now
-	askedLately := now < c.askedRootAt.Add(c.env.Leases.Period())
-	if askedLately || !c.env.Leases.Neighbour(leader).Up {
+	if !c.env.Leases.Neighbour(leader).Up {
 		return
 	}
-	c.askedRootAt = now
-	c.buf = c.start(tagCheckRoot)
-	c.transmit(leader, LeaseTraffic, c.buf)
+	if len(report.Leads) > 0 {
+		relayed := meta.Report{Leads: report.Leads}
+		c.buf = relayed.Append(c.start(tagRelayedReport))
+		c.transmit(leader, DataTraffic, c.buf)
+	}
+	if now >= c.askedRootAt.Add(c.env.Leases.Period()) {
+		c.askedRootAt = now
+		c.buf = c.start(tagCheckRoot)
+		c.transmit(leader, LeaseTraffic, c.buf)
+	}
 }
 
 func (c *Core) onCheckRoot() {

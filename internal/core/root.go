@@ -59,7 +59,7 @@ func (c *Core) Command(cmd root.Command, done func(error)) {
 func (c *Core) onReport(from quorum.NodeID, report meta.Report, boot quorum.Boot) {
 	t := c.term
 	if t == nil {
-		c.questionRootLeader()
+		c.relayReport(report)
 		return
 	}
 	t.Report(c.env.Now, from, report)

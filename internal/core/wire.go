@@ -26,6 +26,7 @@ const (
 	tagCheckRoot // asks the root's leader to check its links
 	tagTimeQuestion
 	tagTimeAnswer
+	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -97,6 +98,11 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 		case tagObjection:
 			if stall := readStall(&r); r.Err() == nil {
 				c.onObjection(from, stall)
+			}
+		case tagRelayedReport:
+			// It goes no further, or two peers that each take the other for the leader would loop.
+			if report := meta.ReadReport(&r); r.Err() == nil && c.term != nil {
+				c.onReport(from, report, 0)
 			}
 		case tagCheckRoot:
 			c.onCheckRoot()

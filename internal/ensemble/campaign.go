@@ -27,11 +27,11 @@ type campaign struct {
 	ballots   map[quorum.NodeID]ballot
 
 	source quorum.NodeID // the promiser with the highest mark, once fetching
-	// silentSource is an earlier source that sent nothing, or zero.
-	silentSource quorum.NodeID
-	progressAt   mono.Time
-	askAt        mono.Time
-	asked        int // times in this phase
+	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
+	silent     quorum.List
+	progressAt mono.Time
+	askAt      mono.Time
+	asked      int // times in this phase
 }
 
 // ballot is one peer's answer to the poll or, later, its promise.
@@ -58,8 +58,9 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.concede()
 		return env.Now
 	}
-	if p.sourceIsSilent() {
-		c.silentSource = c.source
+	if silent := p.silentPromisers(); len(silent) > 0 {
+		// No promise may be added once confirming has begun (F1), so others need a new epoch.
+		c.silent = silent
 		p.prepare()
 	}
 	if env.Now >= c.askAt {
@@ -89,7 +90,7 @@ func (p *Peer) ask() {
 		switch {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
-			p.send(id, &Message{Kind: Poll, Released: p.released})
+			p.send(id, &Message{Kind: Poll, Released: p.released, Heir: p.heir})
 		case c.phase == preparing && p.shuns(id):
 		case c.phase == preparing && !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})

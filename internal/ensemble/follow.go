@@ -36,7 +36,7 @@ type following struct {
 // onRequest handles whatever a candidate or leader asks of a peer.
 func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	if m.Kind == Poll || m.Kind == Prepare {
-		p.onRelease(m.Released, 0)
+		p.onRelease(m.Released, m.Heir)
 	}
 	switch {
 	case m.Kind == Poll:
@@ -65,7 +65,9 @@ func (p *Peer) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
 		Summary: p.summary()}
 	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Up
-	if p.retired() || p.env.Health.Stalled || courted || !p.mayPromise(from) {
+	// If a leader's releases are lost, its own poll is the first that the heir hears of them.
+	heirsTurn := p.heir != 0 && p.heir != from && p.Promised == p.released && p.env.Now < p.orphanedAt.Add(p.env.turn())
+	if p.retired() || p.env.Health.Stalled || courted || heirsTurn || !p.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
@@ -190,6 +192,8 @@ func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
 	p.heirs.named = heir
 	if heir == p.env.Self && !p.retired() && !p.env.Health.Aside {
 		p.campaign = &campaign{inherited: true}
+		p.heirs.predecessor = e.Node
+		p.heirs.inheritedAt = p.env.Now
 		p.prepare()
 	}
 }

@@ -37,6 +37,11 @@ type heirRecord struct {
 	failed   quorum.NodeID
 	failures int
 	retryAt  mono.Time
+
+	// predecessor last named this peer its heir, at inheritedAt. It is zero if the metadata has
+	// named another preferred leader since.
+	predecessor quorum.NodeID
+	inheritedAt mono.Time
 }
 
 // maxBackoff is how many times the pause before an heir is tried again may double.
@@ -155,6 +160,11 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 		return 0, mono.Never
 	}
 	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), p.doubtedUntil(p.preferred))
+	if r := &p.heirs; p.preferred == r.predecessor && env.Leases.FitSince(p.preferred) < r.inheritedAt {
+		// It was fit, and still handed over, so one of the two has old metadata. Until gossip
+		// settles that, they would pass the leadership back and forth.
+		settled = max(settled, r.inheritedAt.Add(4*env.settling()))
+	}
 	if env.Now < settled {
 		return 0, settled
 	}

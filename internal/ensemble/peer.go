@@ -70,6 +70,9 @@ func (p *Peer) Members() quorum.List {
 
 // Learn takes in the ensemble's record from the metadata.
 func (p *Peer) Learn(rec *meta.Ensemble) {
+	if rec.Preferred != p.preferred {
+		p.heirs.predecessor = 0
+	}
 	p.preferred, p.highest = rec.Preferred, max(p.highest, rec.Leader.Number)
 	p.adopt(rec.View)
 	if p.rumour.Less(rec.Leader) {

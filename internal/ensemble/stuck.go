@@ -127,12 +127,33 @@ func (p *Peer) mustGiveWay() bool {
 // received. Any quorum has every committed write, so one without that member is as good.
 func (p *Peer) shuns(id quorum.NodeID) bool {
 	c, env := p.campaign, p.env
-	suspect := env.neighbour(id).Aside || id == c.silentSource
+	suspect := env.neighbour(id).Aside || c.silent.Has(id)
 	return suspect && id != env.Self && env.Now < c.progressAt.Add(env.Leases.Period()/2)
 }
 
-// sourceIsSilent reports whether a fetch has got nothing for a lease, for the first time in this campaign.
-func (p *Peer) sourceIsSilent() bool {
+// silentPromisers returns the members that are holding up a campaign which could do without
+// them: those that do not confirm, or a source that sends nothing. It does so once in a campaign,
+// since they may only be slow, and the others no faster.
+func (p *Peer) silentPromisers() (silent quorum.List) {
 	c, env := p.campaign, p.env
-	return c.phase == fetching && c.silentSource == 0 && env.Now >= c.progressAt.Add(env.Leases.Period())
+	waited := env.Now.Sub(c.progressAt)
+	switch {
+	case len(c.silent) > 0:
+		return nil
+	case c.phase == confirming && waited >= env.retry():
+		for _, id := range p.members {
+			if b, promised := c.ballots[id]; promised && !b.confirmed {
+				silent = append(silent, id)
+			}
+		}
+	case c.phase == fetching && waited >= env.Leases.Period():
+		silent = quorum.List{c.source}
+	default:
+		return nil
+	}
+	rest := p.membersWhere(func(_ int, id quorum.NodeID) bool { return env.neighbour(id).Up && !silent.Has(id) })
+	if silent.Has(env.Self) || !p.rule.Met(rest) {
+		return nil
+	}
+	return silent
 }

@@ -129,11 +129,13 @@ func (w *world) endure() {
 
 // pickVictims returns few enough nodes to be a minority of any list, leaders for the most part.
 func (w *world) pickVictims() (victims []*node) {
-	shortest := w.peers
+	count := pick(w.rand, 1, 1, 2)
 	for _, l := range w.ledgers {
-		shortest = min(shortest, len(w.latest.Ensemble(l.id).View.Old))
+		// A member that was given up in the storm, and is yet to be replaced, is faulty already.
+		list := w.latest.Ensemble(l.id).View.Old
+		count = min(count, (len(list)-1)/2-w.count(list, func(n *node) bool { return n.lost }))
 	}
-	for range min((shortest-1)/2, pick(w.rand, 1, 1, 2)) {
+	for range count {
 		n := w.leader(pick(w.rand, w.ledgers...).id)
 		if n == nil || slices.Contains(victims, n) || w.chance(0.2) {
 			n = w.anyNode(func(n *node) bool { return n.member() && !slices.Contains(victims, n) })
@@ -174,11 +176,13 @@ func (w *world) checkRootKeepsUp(victims []*node) {
 }
 
 // watch is a client with sound links that keeps writing to one ensemble. It knows only what a
-// real client would: it goes where it is redirected, and tries any node when that fails.
+// real client would: it goes where it is redirected, and tries the next peer when that fails.
 type watch struct {
 	w  *world
 	id quorum.EnsembleID
 	at *node
+	// failures counts the times that it has had to pick a peer.
+	failures int
 	// largeOdds is the chance that a write is larger than any packet.
 	largeOdds float64
 
@@ -203,8 +207,10 @@ func (c *watch) write() {
 		c.decide()
 		return
 	}
-	if c.at == nil || !c.at.up() {
-		c.at = w.anyNode(func(n *node) bool { return n.up() && !n.lost })
+	for c.at == nil || !c.at.up() {
+		members := w.latest.Ensemble(c.id).View.Members()
+		c.failures++
+		c.at = w.node(members[c.failures%len(members)])
 	}
 	r := w.newRequest(c.at, c.id, set, w.rand.IntN(w.keys))
 	if w.chance(c.largeOdds) {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"maps"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -15,7 +16,8 @@ import (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-// slice has every kind of fault, in two halves that can run side by side.
+// slice has every kind of fault, in parts that can run side by side. The lasting ones are held for
+// long enough to demand progress meanwhile.
 var slice = map[string][]string{
 	"disks": {
 		"power-cut slow-disk low-space", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
@@ -25,6 +27,7 @@ var slice = map[string][]string{
 		"partition clock-ahead", "deaf mute", "random-cuts stutter", "partial-cut clock-behind",
 		"rebalance slow-gossip kill", "bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
 	},
+	"lasting": {"data-cut client-reset client-delay", "small-mtu client-one-way", "kind-loss client-cut"},
 }
 
 func TestSlice(t *testing.T) {
@@ -40,6 +43,9 @@ func TestSlice(t *testing.T) {
 				kinds, err := KindsNamed(strings.Fields(names)...)
 				devtest.Must(t, err)
 				e := Episode{Hold: 1300 * time.Millisecond}
+				if name == "lasting" {
+					e.Hold = longHold
+				}
 				for j, k := range kinds {
 					aim := []Aim{AtRoot, AtLeader}[j%2]
 					e.Faults = append(e.Faults, Fault{Kind: k, Aim: aim, Count: 1, After: 50 * time.Millisecond, Seed: uint64(i)})
@@ -50,8 +56,12 @@ func TestSlice(t *testing.T) {
 			devtest.Must(t, err)
 			devtest.Must(t, result.Verdicts.Err())
 			for _, v := range result.Verdicts {
-				// Whether a write times out is luck, and a minority's outage is a measurement.
-				if v.Checked == 0 && v.Promise != history.TimeoutsFinal && v.Promise != MinorityCarried {
+				// Whether a write times out is luck. Only lasting faults test progress, and they spare the majority.
+				spared := MinorityCarried
+				if name == "lasting" {
+					spared = history.RefusesWithoutMajority
+				}
+				if v.Checked == 0 && v.Promise != history.TimeoutsFinal && v.Promise != spared {
 					t.Errorf("nothing tested that %s", v.Promise)
 				}
 			}
@@ -60,7 +70,7 @@ func TestSlice(t *testing.T) {
 }
 
 func TestSliceHasEveryKind(t *testing.T) {
-	names := strings.Fields(strings.Join(slices.Concat(slice["disks"], slice["network"]), " "))
+	names := strings.Fields(strings.Join(slices.Concat(slices.Collect(maps.Values(slice))...), " "))
 	for _, k := range Kinds {
 		if !slices.Contains(names, k.Name) {
 			t.Errorf("the slice lacks %s", k.Name)

@@ -123,13 +123,15 @@ func (e *episode) inflict(f Fault) (*blow, error) {
 		// A node that is emptied while it is being removed would join again under its old name.
 		free := slices.DeleteFunc(b.aim(f.Aim), func(n *node) bool { return e.taken[n] > 0 || f.Kind.badDisk && n == e.leaver })
 		b.victims = free[:min(f.Count, len(free))]
+	case clientsOf:
+		b.victims = b.aim(f.Aim)[:f.Count]
 	case majority:
 		b.victims = b.majority()
 	case everyone:
 		b.victims = e.members()
 	}
 	for _, n := range b.victims {
-		e.taken[n] += when(f.Kind.reach != everyone, 1)
+		e.taken[n] += when(f.Kind.reach == minority || f.Kind.reach == majority, 1)
 		b.strike.Victims = append(b.strike.Victims, n.Name)
 	}
 	e.record.Strikes = append(e.record.Strikes, b.strike)

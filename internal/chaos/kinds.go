@@ -31,6 +31,7 @@ const (
 	majority              // three peers of one ensemble
 	everyone
 	nobody
+	clientsOf // the links between one or two nodes and the remote clients
 )
 
 // Kinds lists every fault.
@@ -73,6 +74,20 @@ var Kinds = []*Kind{
 		strike: degrade(fault.Link{Delay: 50 * time.Millisecond, Jitter: 100 * time.Millisecond})},
 	{Name: "loss", family: "network", About: "30% of frames vanish each way",
 		strike: degrade(fault.Link{Loss: 0.3})},
+	{Name: "data-cut", family: "network", About: "heartbeats pass, and nothing else, one way or both",
+		strike: cutData},
+	{Name: "small-mtu", family: "network", About: "messages of over 1,500 bytes vanish, while some writes are larger",
+		strike: shrinkMTU},
+	{Name: "kind-loss", family: "network", About: "a few kinds of message vanish, such as acknowledgements",
+		strike: loseKinds},
+	{Name: "client-cut", family: "network", About: "cut off from some clients, but not from other nodes",
+		reach: clientsOf, strike: spoilClients(fault.ClientLink{Requests: held, Replies: held})},
+	{Name: "client-one-way", family: "network", About: "some clients' requests do not arrive, or their replies do not",
+		reach: clientsOf, strike: spoilClients(fault.ClientLink{Requests: held}, fault.ClientLink{Replies: held})},
+	{Name: "client-delay", family: "network", About: "some clients' requests or replies take 50 to 450 ms",
+		reach: clientsOf, strike: spoilClients(fault.ClientLink{Requests: lagging}, fault.ClientLink{Replies: lagging})},
+	{Name: "client-reset", family: "network", About: "some clients' connections are reset, in mid-request or mid-reply",
+		reach: clientsOf, strike: spoilClients(fault.ClientLink{ResetOdds: 0.1})},
 	{Name: "clock-ahead", family: "clock", About: "the wall clock jumps an hour forward",
 		strike: skew(time.Hour)},
 	{Name: "clock-behind", family: "clock", About: "the wall clock jumps an hour back",

@@ -51,7 +51,7 @@ type Strike struct {
 
 func (s *Strike) String() string {
 	text := s.Kind.Name
-	if s.Kind.reach == minority || s.Kind.reach == majority {
+	if s.Kind.reach != everyone && s.Kind.reach != nobody {
 		text += fmt.Sprintf(" %s (aimed at %s)", strings.Join(s.Victims, ","), s.Aim)
 	}
 	if len(s.Notes) > 0 {
@@ -159,7 +159,7 @@ type Outage struct {
 }
 
 // Minority reports whether service should have gone on throughout.
-func (o Outage) Minority() bool { return o.Kind.reach == minority }
+func (o Outage) Minority() bool { return o.Kind.reach == minority || o.Kind.reach == clientsOf }
 
 // Summarize adds runs up.
 func Summarize(runs []*Result) *Summary {

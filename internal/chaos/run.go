@@ -63,6 +63,8 @@ type run struct {
 	cfg     Config
 	cluster *devcluster.Cluster
 	load    *workload.Load
+	// relay is between the nodes and the load's remote clients.
+	relay fault.Relay
 	// snapshots has old copies of each node's disk, the oldest first.
 	snapshots map[*node][]devcluster.Snapshot
 	outages   []history.Outage
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	if err := r.cluster.WaitHealthy(starting); err != nil {
 		return nil, err
 	}
-	if r.load, err = workload.Start(starting, workload.Config{Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease}); err != nil {
+	if r.load, err = workload.Start(starting, workload.Config{Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease, DialRemote: r.relay.Dial}); err != nil {
 		return nil, err
 	}
 	defer r.load.Close()

@@ -99,14 +99,24 @@ func Each(seed uint64, kinds []*Kind) (schedule []Episode) {
 		if seed%2 == 0 {
 			f.Aim, f.Count = AtRoot, 2
 		}
-		if k.reach == minority {
+		if k.reach == minority || k.reach == clientsOf {
 			schedule = append(schedule, Episode{Faults: []Fault{f}, Hold: longHold})
 		}
 	}
 	return schedule
 }
 
-// sparesMajority reports whether the episode is one fault of a minority.
+// sparesMajority reports whether the episode's faults together leave a majority of every ensemble well.
 func (e Episode) sparesMajority() bool {
-	return len(e.Faults) == 1 && e.Faults[0].Kind.reach == minority
+	victims := 0
+	for _, f := range e.Faults {
+		switch f.Kind.reach {
+		case minority:
+			victims += f.Count
+		case clientsOf:
+		default:
+			return false
+		}
+	}
+	return victims <= maxBadDisks
 }

@@ -31,6 +31,8 @@ type State struct {
 	FailSyncs bool
 	// From has what happens to messages from other nodes, by the sender's name.
 	From map[string]Link
+	// To has which of the node's own messages are lost, by the receiver's name.
+	To map[string]Filter
 	// Gossip is what happens to the gossip that the node sends, besides. It cannot be Held.
 	Gossip Link
 	// GossipMode swaps the node's way of gossiping for a worse one.

@@ -107,6 +107,7 @@ func (s *Switch) Change(edit func(*State)) (wait func(context.Context) error) {
 	defer s.mu.Unlock()
 	if s.state.From == nil {
 		s.state.From = make(map[string]Link)
+		s.state.To = make(map[string]Filter)
 	}
 	edit(&s.state)
 	return waitFor(s.send(order{State: s.state}))

@@ -56,6 +56,8 @@ type Faults interface {
 	// WallOffset is added to the wall clock.
 	WallOffset() time.Duration
 	GossipMode() gossip.Mode
+	// Loses reports whether a message to the named node should be dropped.
+	Loses(receiver string, class core.Traffic, payload []byte) bool
 	// Arriving and Gossiping pass a payload on: at once, later or never. Only Arriving may block,
 	// and not beyond its context.
 	Arriving(ctx context.Context, sender string, payload []byte, deliver func([]byte))
@@ -208,11 +210,14 @@ func (n *Node) receive(from quorum.NodeID, payload []byte) {
 }
 
 func (n *Node) receiveThroughFaults(from quorum.NodeID, payload []byte) {
-	var name string
-	if sender := n.Meta().Node(from); sender != nil {
-		name = sender.Name
+	n.cfg.Faults.Arriving(n.closing, n.nameOf(from), payload, func(payload []byte) { n.receive(from, payload) })
+}
+
+func (n *Node) nameOf(id quorum.NodeID) string {
+	if rec := n.Meta().Node(id); rec != nil {
+		return rec.Name
 	}
-	n.cfg.Faults.Arriving(n.closing, name, payload, func(payload []byte) { n.receive(from, payload) })
+	return ""
 }
 
 func (n *Node) tick() {
@@ -310,6 +315,9 @@ func (o *output) Delete(key []byte)           { o.batch.Delete(key) }
 func (o *output) DeleteRange(from, to []byte) { o.batch.DeleteRange(from, to) }
 
 func (o *output) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
+	if o.cfg.Faults != nil && o.cfg.Faults.Loses((*Node)(o).nameOf(to), class, payload) {
+		return
+	}
 	if o.cfg.Faults != nil && class == core.GossipTraffic {
 		o.cfg.Faults.Gossiping(payload, func(payload []byte) {
 			o.transport.Send(to, transport.Data, payload)

@@ -73,8 +73,10 @@ type request struct {
 
 	node *node
 	link clientLink
-	// then, if set, is called when the client has its answer. movedTo is where it was redirected.
-	then    func()
+	// If they are set, committed is called when the node answers that it is done, and then when the
+	// client stops waiting.
+	committed, then func()
+	// movedTo is where it was redirected.
 	movedTo quorum.NodeID
 	// began and ended are moments of clients.moment; ended is zero until the client has an answer.
 	began, ended     int
@@ -272,6 +274,9 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	req := &kv.Request{Op: r, Finish: func(outcome kv.Outcome, movedTo quorum.NodeID) {
 		if outcome == kv.Done {
 			w.checkCommit(n, l)
+		}
+		if outcome == kv.Done && r.committed != nil {
+			r.committed()
 		}
 		r.movedTo = movedTo
 		w.reply(r, outcome, timeout != 0)

@@ -50,6 +50,8 @@ const (
 	// changesPerVictim is how often one faulty node may make an ensemble change its leader. A node
 	// whose fault no probe can see is tried again, with pauses that double, at two changes a try.
 	changesPerVictim = 9
+
+	lastKind = ensemble.Stand
 )
 
 // lose drops the matching packets between a node and all or some others, one way or both.
@@ -78,8 +80,8 @@ func (n *node) loseLargePackets() {
 
 func (n *node) loseSomeKinds() {
 	r := n.w.rand
-	kinds := pick(r, 1<<r.IntN(int(ensemble.Release)+1), r.Uint32()&r.Uint32(), r.Uint32())
-	for kind := range ensemble.Release + 1 {
+	kinds := pick(r, 1<<r.IntN(int(lastKind)+1), r.Uint32()&r.Uint32(), r.Uint32())
+	for kind := range lastKind + 1 {
 		if kinds&(1<<kind) != 0 {
 			n.w.say(n, "loses each %v", kind)
 		}
@@ -108,7 +110,8 @@ func (w *world) endure() {
 		}
 	}
 	// An election takes about a dozen messages and syncs in a row, which some worlds make slow.
-	allowed := time.Duration(max(len(victims), 1)) * (w.leases(outageLeases) + 12*(w.latency+w.syncTime))
+	faulty := len(victims) + len(w.nodesWhere(func(n *node) bool { return n.lost && !w.removed(n) }))
+	allowed := time.Duration(max(faulty, 1)) * (w.leases(outageLeases) + 12*(w.latency+w.syncTime))
 	for w.now < w.enduredAt {
 		w.pass(w.lease / 4)
 		if w.chance(0.3) {
@@ -117,7 +120,7 @@ func (w *world) endure() {
 		for _, watch := range watches {
 			w.require(w.now-watch.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
 				victims, watch.id, float64(w.now-watch.servedAt)/float64(w.lease))
-			w.require(watch.changes <= 2+changesPerVictim*len(victims), "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
+			w.require(watch.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
 				victims, watch.id, watch.changes)
 		}
 	}
@@ -216,11 +219,12 @@ func (c *watch) write() {
 	if w.chance(c.largeOdds) {
 		r.value = append(r.value, make([]byte, pick(w.rand, 2000, 10_000, 20_000))...)
 	}
+	// The Go client goes on listening after a write's deadline, so a slow commit is progress too.
+	r.committed = func() { c.served(r.node) }
 	r.then = func() {
 		pause := w.lease / 32
 		switch {
 		case r.done():
-			c.served(r.node)
 			pause = w.upTo(w.lease * 2 / 3)
 		case r.outcome == kv.Moved && r.movedTo != 0:
 			c.at = w.node(r.movedTo)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -217,5 +218,54 @@ func TestASlowPreferredNodeHoldsNoWriteBack(t *testing.T) {
 		cast[1].syncLag = 0
 		s.writeSteadily(3*time.Second, notYet)
 		s.require(cast[1].serves(0), "the preferred node is well, and does not lead")
+	})
+}
+
+func TestAnHeirHearsOfItsTurnThoughEveryReleaseIsLost(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		leaving := cast[0]
+		before := leaving.peer(0).Promised.Number
+		s.drop(kind(ensemble.Release))
+		leaving.step(leaving.core.Leave)
+		next := s.successor(leaving)
+		s.require(next.peer(0).Promised.Number == before+1, "the handover took %d epochs", next.peer(0).Promised.Number-before)
+		leaving.crash()
+	})
+}
+
+func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		var first *node
+		s.drop(all(kind(ensemble.Promise), func(p *packet, _ *ensemble.Message) bool {
+			first = cmp.Or(first, p.from)
+			return false
+		}))
+		s.drop(all(kind(ensemble.Confirmed), func(p *packet, _ *ensemble.Message) bool { return p.from == first }))
+		s.prefer(cast[1])
+		s.await("the leader stops", func() bool { return !cast[0].serves(0) })
+		s.require(s.within(s.lease/2, func() bool { return cast[1].serves(0) }), "the heir still waits for %v", first)
+	})
+}
+
+func TestPeersThatDifferOnThePreferredLeaderDoNotKeepSwapping(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		before := cast[0].peer(0).Promised.Number
+		s.drop(all(news, to(cast[1])))
+		s.prefer(cast[1])
+		s.pass(5 * time.Second)
+		epochs := cast[0].peer(0).Promised.Number - before
+		s.require(epochs <= 3, "five seconds took %d epochs", epochs)
+	})
+}
+
+func TestTheRootHearsOfALeaderThroughItsOtherPeers(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		rootLeader, old := s.leader(quorum.Root), s.leader(0)
+		next := s.anyNode(func(n *node) bool { return n != rootLeader && n != old })
+		s.drop(all(reports, from(next), to(rootLeader)))
+		s.prefer(next)
+		s.await("the root records the new leader", func() bool { return s.latest.Ensemble(0).Leader.Node == next.id })
+		s.recoverAndAudit()
 	})
 }

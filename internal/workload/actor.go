@@ -14,6 +14,7 @@ import (
 type actor struct {
 	*Load
 	random *rand.Rand
+	dial   dialer // of its plain connections
 	do     func(Command) *history.Op
 }
 
@@ -141,7 +142,7 @@ func (a *actor) actAsStockClient() {
 		}
 		addr := routes[tag]
 		if conns[addr] == nil {
-			conn, err := a.Connect(addr)
+			conn, err := a.connect(a.dial, addr)
 			if err != nil {
 				delete(routes, tag)
 				return &history.Op{Outcome: history.NotApplied, Keys: make([]history.Access, 1)}

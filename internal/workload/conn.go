@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -33,7 +34,15 @@ type Sent struct {
 
 // Connect opens a plain connection. A frozen node's kernel still accepts it.
 func (r *Recorder) Connect(addr string) (*Conn, error) {
-	conn, err := net.DialTimeout("tcp", addr, time.Second)
+	return r.connect(new(net.Dialer).DialContext, addr)
+}
+
+type dialer = func(ctx context.Context, network, addr string) (net.Conn, error)
+
+func (r *Recorder) connect(dial dialer, addr string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	conn, err := dial(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/history"
 	"github.com/brightgate/tutti/internal/slot"
 	"github.com/brightgate/tutti/internal/wait"
@@ -23,10 +25,13 @@ type Config struct {
 	Seed      uint64
 	// Lease is the cluster's. It may be left zero if it is no more than half a second.
 	Lease time.Duration
+	// DialRemote, if set, adds remote clients, whose connections it opens and may spoil.
+	DialRemote func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
 const (
-	fans, tinkerers, stockClients = 6, 3, 3
+	fans, tinkerers, stockClients    = 6, 3, 3
+	remoteClients, firstRemoteClient = 6, 50
 	// thinkTime is the longest pause between one client's requests.
 	thinkTime = 8 * time.Millisecond
 	// hotRows is how many rows of each kind are in use at once. A row is retired after rowUses,
@@ -45,6 +50,7 @@ const (
 //   - tinkerers, who send every other command to a few keys;
 //   - stock clients, who do both over plain connections, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
+//   - remote clients of those three kinds, if asked for, whose links can be made to fail;
 //   - a reader on every node, whether it leads or not and whether it answers or not;
 //   - a probe on every ensemble, up to 64, which writes steadily and so finds outages.
 type Load struct {
@@ -53,6 +59,8 @@ type Load struct {
 	seats, others rows
 	// probes has a hash tag for each probed ensemble.
 	probes []string
+	// remote is the Go client of the remote clients, or nil.
+	remote *client.Client
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -71,7 +79,7 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	l := &Load{Recorder: r, cfg: cfg, seats: rows{name: "seats" + run}, others: rows{name: "keys" + run}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for who := 1; who <= fans+tinkerers+stockClients+loiterers; who++ {
-		a := &actor{Load: l, random: rand.New(rand.NewPCG(cfg.Seed, uint64(who)))}
+		a := &actor{Load: l, dial: new(net.Dialer).DialContext, random: rand.New(rand.NewPCG(cfg.Seed, uint64(who)))}
 		a.do = func(c Command) *history.Op { return r.do(who, c) }
 		switch {
 		case who <= fans:
@@ -86,13 +94,48 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	}
 	l.startProbes("probe" + run)
 	l.startReaders()
+	if cfg.DialRemote == nil {
+		return l, nil
+	}
+	if err := l.startRemoteClients(ctx); err != nil {
+		l.Stop()
+		l.Close()
+		return nil, err
+	}
 	return l, nil
+}
+
+// startRemoteClients adds fans, tinkerers and stock clients who contend for the same keys as the others.
+func (l *Load) startRemoteClients(ctx context.Context) error {
+	remote, err := client.Dial(ctx, client.Options{Addrs: l.cfg.Addrs(), Timeout: clientTimeout, Dial: l.cfg.DialRemote})
+	if err != nil {
+		return err
+	}
+	l.remote = remote
+	for i := range remoteClients {
+		who := firstRemoteClient + i
+		a := &actor{Load: l, dial: l.cfg.DialRemote, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who)))}
+		a.do = func(c Command) *history.Op { return l.doThrough(remote, who, c) }
+		switch i % 3 {
+		case 0:
+			l.repeat(a.think, a.shop)
+		case 1:
+			l.repeat(a.think, a.tinker)
+		default:
+			l.clients.Go(a.actAsStockClient)
+		}
+	}
+	return nil
 }
 
 // Stop ends the load, and returns when every request is in the history.
 func (l *Load) Stop() {
 	l.cancel()
 	l.clients.Wait()
+	if l.remote != nil {
+		_ = l.remote.Close()
+		l.remote = nil
+	}
 }
 
 // Audit stops the load, checks that every probed ensemble takes a write, and goes on as

@@ -34,10 +34,12 @@ type Recorder struct {
 	replies history.Verdict
 }
 
+// clientTimeout is short so that more writes end in doubt, since those are the interesting ones.
+const clientTimeout = 2 * time.Second
+
 // NewRecorder connects to a cluster. The history's clock starts now.
 func NewRecorder(ctx context.Context, addrs []string) (*Recorder, error) {
-	// A short timeout makes more writes end in doubt, and those are the interesting ones.
-	c, err := client.Dial(ctx, client.Options{Addrs: addrs, Timeout: 2 * time.Second})
+	c, err := client.Dial(ctx, client.Options{Addrs: addrs, Timeout: clientTimeout})
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +61,11 @@ func (r *Recorder) Unique(prefix string) string { return fmt.Sprint(prefix, r.co
 // Do runs a command through the Go client, until the client's own timeout.
 func (r *Recorder) Do(c Command) *history.Op { return r.do(0, c) }
 
-func (r *Recorder) do(who int, c Command) *history.Op {
+func (r *Recorder) do(who int, c Command) *history.Op { return r.doThrough(r.client, who, c) }
+
+func (r *Recorder) doThrough(via *client.Client, who int, c Command) *history.Op {
 	op := r.begin(who, c)
-	reply, err := r.client.Do(context.Background(), c.args...)
+	reply, err := via.Do(context.Background(), c.args...)
 	return r.finish(op, c, reply, err)
 }
 

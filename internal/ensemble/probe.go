@@ -30,10 +30,10 @@ type probe struct {
 	passedAt mono.Time
 }
 
-// sendProbe asks the members that have not answered yet, once in each lease at most.
+// sendProbe asks the members that have not answered yet, twice in each lease at most.
 func (p *Peer) sendProbe(pr *probe, bytes int) {
 	env := p.env
-	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period())
+	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period()/2)
 	if pr.passedAt != 0 || askedLately {
 		return
 	}

@@ -76,7 +76,7 @@ func (p *Peer) repairsFrom(leader quorum.Epoch) bool {
 // copying reports whether this peer is in the middle of a repair of several steps, and getting on.
 func (p *Peer) copying() bool {
 	r := p.repair
-	return r != nil && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.stall())
+	return r != nil && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
 }
 
 func (p *Peer) newRepair(source quorum.NodeID) *repairing {

@@ -123,9 +123,8 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			return
 		}
 		p.setMark(Mark{m.Epoch, m.Seq})
-	} else if !p.repairsFrom(m.Epoch) || p.repair.seq <= p.Mark.Seq {
-		// This peer has all that it has heard of, so a repair or a draft is left over.
-		p.endRepair()
+	} else {
+		p.endLeftoverRepair()
 	}
 	if m.Vouch == p.env.Boot {
 		p.proven = true
@@ -153,7 +152,18 @@ func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
 		}
 		p.setMark(Mark{m.Epoch, m.Seq})
 	}
+	if p.repair != nil {
+		// The write came after the seal that described it, and no other seal may follow.
+		p.endLeftoverRepair()
+	}
 	p.acknowledge(from, m)
+}
+
+// endLeftoverRepair ends any repair, if this peer has all that it has heard of from its leader.
+func (p *Peer) endLeftoverRepair() {
+	if !p.repairsFrom(p.Mark.Epoch) || p.repair.seq <= p.Mark.Seq {
+		p.endRepair()
+	}
 }
 
 // acknowledge says that this peer holds all that the leader had written when it sent m, and

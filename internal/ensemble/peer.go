@@ -116,7 +116,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onStand()
 	}
 	switch {
-	case steady && m.Kind == Write:
+	case steady && m.Kind == Write && p.Draft == nil:
 		return mono.Never
 	case steady && p.lead != nil && p.lead.calm():
 		return p.env.Now.Add(p.env.retry())

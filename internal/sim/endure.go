@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
@@ -22,7 +23,7 @@ var lastingFaults = map[string]func(*node){
 	"lasting pause":        func(n *node) { n.paused = true },
 	"lasting stalled disk": func(n *node) { n.stalledUntil = n.w.enduredAt },
 	"lasting slow disk":    func(n *node) { n.syncLag = n.w.leases(pick(n.w.rand, 0.3, 0.6, 1.2)) },
-	"lasting full disk":    func(n *node) { n.core.SetDiskFull(true) },
+	"lasting full disk":    func(n *node) { n.core.SetDiskRoom(pick(n.w.rand, room.Full, room.None)) },
 	"lasting cut":          func(n *node) { n.lose(func(*packet, *ensemble.Message) bool { return true }) },
 	"lasting loss of data": (*node).loseData,
 	"lasting loss by size": (*node).loseLargePackets,

@@ -269,3 +269,18 @@ func TestTheRootHearsOfALeaderThroughItsOtherPeers(t *testing.T) {
 		s.recoverAndAudit()
 	})
 }
+
+func TestALateWriteEndsTheRepairThatItsAbsenceBegan(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		follower, pulls := cast[1], 0
+		late := s.hold(all(kind(ensemble.Write), to(follower)))
+		s.drop(all(kind(ensemble.Pull), func(*packet, *ensemble.Message) bool {
+			pulls++
+			return true
+		}))
+		s.write(cast[0], 0)
+		s.await("the follower pulls", func() bool { return pulls > 0 })
+		s.mend(late)
+		s.never(10, "the follower is in step, and still pulls", func() bool { return pulls > 1 })
+	})
+}

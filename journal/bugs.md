@@ -50,3 +50,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system:** `transport.TestQueueLimits` failed once under `-race` on a loaded machine. Its reader can take over a second to make room for 64 MiB (we measured up to 1.3 s), and the sender gives up a connection that is stuck for one. Growing the buffer less did not shorten the pause. The test now uses a long lease; its assertions are unchanged.
 - **`tutti chaos` could not start its nodes on machines whose outgoing ports begin at 16384** (nearly all of 44 seeds, on 11 VMs: "address already in use"). It took ports below 32768 for safe. It now asks the kernel. `devcluster.TestBlocksLieBelowThePortsOfOutgoingConnections`.
 - **A node that was shutting down told a new client "max number of clients reached"** (`tutti chaos`, seed 120 at e8dea3f; one reply in 16 million, and nothing was applied). It now says `CLUSTERDOWN`, on which clients go elsewhere. `resp.TestAClientAcceptedDuringShutdownIsToldSo`.
+- **A stock client's write applied after it had hung up and read "absent"** (an independent audit, 40 times of 40, with the leader paused for 100 ms). The first fix was incomplete, which the simulator showed in 5 seeds of 1,500 (289, 749, 981, 1138, 1189 at the time): a read could still be ordered before such a write by passing an *earlier* write of another key. See [hang-ups.md](hang-ups.md).
+- **A `TUTTI.BY` deadline that had passed was good again after a restart** (the same audit). A deadline now names its clock. `sim.TestADeadlineIsGoodForOneIncarnationOfOneNode`.

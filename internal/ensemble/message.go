@@ -3,6 +3,7 @@ package ensemble
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/kv"
@@ -269,6 +270,8 @@ func (m *Message) String() string {
 func (m *Message) IsRepairStep() bool { return len(m.Request.Questions) > 0 || m.Reply.Answered > 0 }
 
 func appendEntries(b []byte, entries []kv.Entry) []byte {
+	// Growing step by step would copy a large write several times, under the node's lock.
+	b = slices.Grow(b, sizeOf(entries))
 	b = codec.AppendUint(b, len(entries))
 	for _, e := range entries {
 		b = e.Append(b)

@@ -53,7 +53,7 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
-	if !p.lead.undo.sendersWait(now, tx.Passed()) {
+	if !p.lead.undo.sendersWait(now, tx) {
 		return false
 	}
 	p.lead.lastArrival = now

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -67,21 +68,21 @@ func (u *undo) passable(now mono.Time, committed kv.Seq) []kv.Entry {
 // maxSendersAsked bounds the system calls that one read makes to pass writes. Beyond it, the read waits.
 const maxSendersAsked = 4
 
-// sendersWait reports whether the senders of the writes that a read has passed are all still
-// connected. The read must have begun by now, and passed is its kv.Txn.Passed.
-func (u *undo) sendersWait(now mono.Time, passed int) bool {
-	var previous *kv.Sender
+// sendersWait reports whether the senders of the writes that a read has passed were all still
+// connected after the read had arrived. The reads of one pipeline arrive together, and so share
+// one question to each sender.
+func (u *undo) sendersWait(now mono.Time, read *kv.Txn) bool {
+	arrived, passed := cmp.Or(read.Arrived, now), read.Passed()
 	asked := 0
 	for i := len(u.writes) - 1; passed > 0; i-- {
 		w := &u.writes[i]
 		passed -= w.keys
-		if w.sender == nil || w.sender == previous {
+		if w.sender == nil || w.sender.SeenAfter(arrived) {
 			continue
 		}
 		if asked == maxSendersAsked || !w.sender.Connected(now) {
 			return false
 		}
-		previous = w.sender
 		asked++
 	}
 	return true

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/brightgate/tutti/internal/mono"
 )
 
 // Basis is what a leader lends to a transaction.
@@ -55,6 +57,9 @@ type Txn struct {
 	// MayPass lets the op take effect before writes that are under way. It is for a caller who
 	// has no request outstanding on the same keys, and Begin leaves it alone.
 	MayPass bool
+	// Arrived, unless zero, is a time by which the op's request had reached this node. Begin
+	// leaves it alone too.
+	Arrived mono.Time
 
 	basis      Basis
 	changes    []Entry
@@ -69,7 +74,7 @@ const searchLimit = 16
 // Begin empties tx and points it at a leader's state.
 func (tx *Txn) Begin(b Basis) {
 	clear(tx.changes)
-	*tx = Txn{MayPass: tx.MayPass, basis: b, changes: tx.changes[:0]}
+	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, basis: b, changes: tx.changes[:0]}
 }
 
 // Get returns a key's entry, as this transaction has left it so far. A key whose time is up is

@@ -224,6 +224,7 @@ func (c *conn) resize(size int) bool {
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
+	c.tx.Arrived = c.server.Backend.Now()
 	ahead := newLookahead()
 	defer ahead.free()
 	rest := c.input

@@ -294,8 +294,11 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		w.finish(r, kv.Unknown)
 		return
 	}
+	// No node could truthfully claim an earlier arrival than this, so it is the hardest case.
+	sent := n.clock.Now()
 	n.later(delay+lag, func() {
 		w.tx.MayPass = r.mayPass
+		w.tx.Arrived = sent
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
 			w.reply(r, kv.Done, timeout != 0)

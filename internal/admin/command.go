@@ -43,9 +43,10 @@ type InitRequest struct {
 	Peers     int           `json:"peers"`
 	Lease     time.Duration `json:"lease_ns"`
 	HealAfter time.Duration `json:"heal_after_ns"`
-	// Generation and Restoring are set by a restore; see meta.Cluster.
-	Generation uint32 `json:"generation,omitzero"`
-	Restoring  uint64 `json:"restoring,string,omitzero"`
+	// LeastGeneration and Restoring are set by a restore; see meta.Cluster. The generation itself
+	// comes from the founders' clocks.
+	LeastGeneration uint32 `json:"least_generation,omitzero"`
+	Restoring       uint64 `json:"restoring,string,omitzero"`
 }
 
 // InitResult describes a new cluster.
@@ -65,7 +66,7 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	cryptorand.Read(secret[:])
 	return meta.Cluster{
 		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
-		Generation: r.Generation, Restoring: r.Restoring,
+		Restoring: r.Restoring,
 	}, nil
 }
 

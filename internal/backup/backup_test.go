@@ -108,20 +108,15 @@ func TestAnyDamageIsRefused(t *testing.T) {
 	must(t, err)
 }
 
-func TestGenerationsFollowTheClock(t *testing.T) {
-	now := time.Unix(1_800_000_000, 1)
-	b := &Backup{Manifest: &Manifest{Finished: now, Files: []File{{Newest: 57}}}}
-	first, begins, err := b.Generation(now)
-	must(t, err)
-	if second, _, _ := b.Generation(begins); second <= first {
-		t.Errorf("two restores have generations %d and %d", first, second)
+func TestARestoreComesAfterTheBackupAndItsVersions(t *testing.T) {
+	const finished = 1_800_000_000
+	b := &Backup{Manifest: &Manifest{Finished: time.Unix(finished, 1), Files: []File{{Newest: 57}}}}
+	if least := b.LeastGeneration(); least != finished {
+		t.Errorf("the least generation is %d", least)
 	}
-	if _, _, err := b.Generation(now.Add(-time.Minute)); err == nil {
-		t.Error("a clock before the backup was accepted")
-	}
-	b.Files[0].Newest = kv.FirstSeq(first) + 1
-	if _, _, err := b.Generation(now); err == nil {
-		t.Error("a clock before the backup's versions was accepted")
+	b.Files[0].Newest = kv.FirstSeq(finished+5) + 1
+	if least := b.LeastGeneration(); kv.FirstSeq(least) < b.Files[0].Newest {
+		t.Errorf("generation %d repeats the backup's versions", least)
 	}
 }
 

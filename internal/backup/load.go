@@ -3,9 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,15 +62,11 @@ func (b *Backup) scan(ctx context.Context, want File, visit func(kv.Entry)) erro
 	return nil
 }
 
-// Generation returns the generation of a cluster that is restored at the given time, and when
-// it begins. The cluster must not be created sooner, or the next restore could pick the same.
-func (b *Backup) Generation(now time.Time) (generation uint32, begins time.Time, err error) {
-	begins = now.Truncate(time.Second).Add(time.Second)
-	generation = uint32(begins.Unix())
-	if begins.Before(b.Finished) || kv.FirstSeq(generation) < b.Total().Newest {
-		return 0, begins, fmt.Errorf("this machine's clock says %s, which is before the backup was made; new versions start from the time of day, so correct it first", now.Format(time.RFC3339))
-	}
-	return generation, begins, nil
+// LeastGeneration returns the earliest Unix second at which the backup can be restored. The
+// versions of an earlier generation would repeat some of its own.
+func (b *Backup) LeastGeneration() uint32 {
+	afterVersions := uint32(b.Total().Newest/kv.FirstSeq(1)) + 1
+	return max(uint32(b.Finished.Unix()), afterVersions)
 }
 
 // Target writes a run of encoded entries to the ensemble that owns them.

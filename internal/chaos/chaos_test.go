@@ -26,6 +26,7 @@ var slice = map[string][]string{
 	"network": {
 		"partition clock-ahead", "deaf mute", "random-cuts stutter", "partial-cut clock-behind",
 		"rebalance slow-gossip kill", "bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
+		"wrong-time",
 	},
 	"lasting": {"data-cut client-reset client-delay", "small-mtu client-one-way", "kind-loss client-cut"},
 }
@@ -67,6 +68,28 @@ func TestSlice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Three wrong clocks of seven make a quorum of some ensemble. Each episode outlasts a census, so
+// they have every chance to convince each other, and in the last they start again with no time at all.
+func TestWrongClocksCutOffTogether(t *testing.T) {
+	t.Parallel()
+	kinds, err := KindsNamed("wrong-time", "blackout")
+	devtest.Must(t, err)
+	wrongTime, blackout := kinds[0], kinds[1]
+	const behind, ahead = 0, 1
+	result, err := Run(t.Context(), Config{
+		Binary: devtest.Binary(t), Dir: filepath.Join(t.TempDir(), "clocks"), Nodes: 7, Ensembles: 8,
+		Lease: 500 * time.Millisecond, SaleRate: 100, Patience: devtest.Patience,
+		Progress: func(line string) { t.Log(line) },
+		Schedule: []Episode{
+			{Hold: 9 * time.Second, Faults: []Fault{{Kind: wrongTime, Aim: AtLeader, Seed: ahead, After: time.Second}}},
+			{Hold: 9 * time.Second, Faults: []Fault{{Kind: wrongTime, Aim: AtLeader, Seed: behind}}},
+			{Hold: time.Second, Faults: []Fault{{Kind: blackout, Aim: AtAnyone}, {Kind: wrongTime, Aim: AtLeader, Seed: ahead}}},
+		},
+	})
+	devtest.Must(t, err)
+	devtest.Must(t, result.Verdicts.Err())
 }
 
 func TestSliceHasEveryKind(t *testing.T) {

@@ -31,6 +31,9 @@ type episode struct {
 	doomed map[*node]bool
 	// damaged has the nodes with a corrupt disk, and the fault that did it.
 	damaged map[*node]*Strike
+	// skewed is set once a fault of a minority has made clocks wrong, and sharedTime once one of a
+	// majority has. An episode has only one of the two, or most clocks might be wrong.
+	skewed, sharedTime bool
 	// mover is the node being added or removed; leaver is the same, if it is being removed.
 	mover, leaver *node
 	chores        errgroup.Group

@@ -101,6 +101,8 @@ var Kinds = []*Kind{
 		reach: majority, silences: true, strike: isolate},
 	{Name: "split", family: "network", About: "three peers of an ensemble are cut off together",
 		reach: majority, strike: partition},
+	{Name: "wrong-time", family: "clock", About: "up to three peers of an ensemble share a time an hour out, and are cut off together",
+		reach: majority, strike: shareWrongTime},
 	{Name: "amnesia", family: "disk", About: "three peers take writes alone; one gets an old disk, and two are cut off",
 		reach: majority, badDisk: true, strike: amnesia},
 	{Name: "blackout", family: "process", About: "a power cut on every node",

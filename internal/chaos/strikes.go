@@ -219,7 +219,37 @@ func setting(set func(s *fault.State, on bool)) func(*blow) error {
 }
 
 func skew(by time.Duration) func(*blow) error {
-	return setting(func(s *fault.State, on bool) { s.WallOffset = when(on, by) })
+	return func(b *blow) error {
+		if b.sharedTime {
+			b.note("nothing, since too many clocks are wrong already")
+			return nil
+		}
+		b.skewed = true
+		return b.setClocks(b.victims, by)
+	}
+}
+
+func (b *blow) setClocks(nodes []*node, by time.Duration) error {
+	return b.toggle(nodes, func(_ *node, s *fault.State, on bool) { s.WallOffset = when(on, by) })
+}
+
+// shareWrongTime does what a rack's time server and its switch can do together. Most of the
+// fleet's clocks stay right, as is assumed, so it takes seven nodes for three to be wrong. Odd
+// seeds set the clocks ahead.
+func shareWrongTime(b *blow) error {
+	if b.skewed {
+		b.note("only a split, since some clocks are wrong already")
+		return partition(b)
+	}
+	b.sharedTime = true
+	fleet := len(b.members()) - when(b.mover != nil, 1)
+	wrong := b.victims[:min(len(b.victims), (fleet-1)/2)]
+	by := []time.Duration{-time.Hour, time.Hour}[b.Seed%2]
+	b.note("the clocks of %v are off by %v", wrong, by)
+	if err := b.setClocks(wrong, by); err != nil {
+		return err
+	}
+	return partition(b)
 }
 
 // links puts every direction between two nodes that is picked into one condition.

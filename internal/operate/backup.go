@@ -13,7 +13,6 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/wait"
 )
 
 // Backup copies a live cluster's keys to a new directory.
@@ -82,13 +81,9 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 
 // createClosed creates a cluster that refuses clients from its first moment.
 func (o Operator) createClosed(ctx context.Context, b *backup.Backup, req admin.InitRequest) (*admin.Transfer, error) {
-	generation, begins, err := b.Generation(time.Now())
-	if err != nil {
-		return nil, err
-	}
-	wait.For(ctx, time.Until(begins))
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
-	req.Generation, req.Restoring = generation, b.ID()
+	req.LeastGeneration = b.LeastGeneration()
+	req.Restoring = b.ID()
 	if err := o.create(ctx, req); err != nil {
 		return nil, err
 	}

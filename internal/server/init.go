@@ -58,9 +58,16 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 	defer s.endInit()
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	founders, absent, err := s.survey(ctx, req)
+	found, err := s.survey(ctx, req)
 	if err != nil {
 		return admin.InitResult{}, err
+	}
+	founders := found.founders()
+	if req.Restoring != 0 {
+		settings.Generation, err = beginGeneration(ctx, found.clocks, req.LeastGeneration)
+		if err != nil {
+			return admin.InitResult{}, err
+		}
 	}
 	genesis, err := root.Genesis(settings, founders)
 	if err != nil {
@@ -75,7 +82,7 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 	}
 	s.Log.Info("created the cluster", "nodes", len(founders), "ensembles", settings.Ensembles)
 	s.handOut(encoded, founders)
-	return admin.InitResult{Cluster: settings.ID.String(), Nodes: len(founders), Absent: absent}, nil
+	return admin.InitResult{Cluster: settings.ID.String(), Nodes: len(founders), Absent: found.absent}, nil
 }
 
 func (s *server) beginInit(id meta.ClusterID) error {
@@ -101,25 +108,24 @@ func alreadyMember(name string, id meta.ClusterID) error {
 	return rpc.Refuse("already initialised: node %s belongs to cluster %s. To add a node to it, use `tutti serve --join`", name, id)
 }
 
-// survey returns the founders, ordered by id, and the addresses that did not answer.
-func (s *server) survey(ctx context.Context, req admin.InitRequest) ([]*meta.Node, []address.Address, error) {
+// survey finds the founders.
+func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, error) {
 	// Nodes that started before this one have all asked to join by now.
 	wait.For(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
 	for {
-		v := survey{s: s, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
+		v := &survey{s: s, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
 		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
 		for err == nil && len(v.next) > 0 {
 			err = v.ask(ctx, v.next, false)
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if len(v.found) >= req.Nodes {
-			byID := func(a, b *meta.Node) int { return cmp.Compare(a.ID, b.ID) }
-			return slices.SortedFunc(maps.Values(v.found), byID), v.absent, nil
+			return v, nil
 		}
 		if !wait.For(ctx, askAnsweredEvery) {
-			return nil, nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
+			return nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
 		}
 	}
 }
@@ -131,7 +137,14 @@ type survey struct {
 
 	mu           sync.Mutex
 	found        map[quorum.NodeID]*meta.Node
+	clocks       map[quorum.NodeID]clockReading
 	next, absent []address.Address
+}
+
+// founders returns the nodes that were found, ordered by id.
+func (v *survey) founders() []*meta.Node {
+	byID := func(a, b *meta.Node) int { return cmp.Compare(a.ID, b.ID) }
+	return slices.SortedFunc(maps.Values(v.found), byID)
 }
 
 func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool) error {
@@ -176,6 +189,7 @@ func (v *survey) note(at address.Address, g greeting) {
 		return
 	}
 	v.found[g.Node.ID] = &g.Node
+	v.clocks[g.Node.ID] = clockReading{said: g.Time, heard: time.Now()}
 	v.next = append(append(v.next, g.Seeds...), g.Waiters...)
 }
 

@@ -45,6 +45,8 @@ type greeting struct {
 	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
 	Cluster, Founding meta.ClusterID
 	Seeds, Waiters    []address.Address
+	// Time is what its system clock says.
+	Time time.Time
 }
 
 func (s *server) peerHandler() http.Handler {
@@ -77,7 +79,10 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if s.ctx.Err() != nil {
 		return greeting{}, errStopping
 	}
-	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding}
+	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Time: time.Now()}
+	if s.faults != nil {
+		g.Time = g.Time.Add(s.faults.WallOffset())
+	}
 	if g.Cluster == 0 && h.Expect == s.Name && h.From != s.inviter {
 		s.inviter = h.From
 		s.nudge()

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+// clockReading is what a founder's system clock said, and when this node heard it.
+type clockReading struct{ said, heard time.Time }
+
+// medianTime returns the time of day by the founders' clocks. If most of those are right, so is it.
+func medianTime(clocks map[quorum.NodeID]clockReading) time.Time {
+	var times []time.Time
+	for _, c := range clocks {
+		times = append(times, c.said.Add(time.Since(c.heard)))
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2]
+}
+
+// beginGeneration returns the generation of a cluster that is being restored: the next Unix second.
+// It waits for that second to begin, or the next restore could pick the same one.
+func beginGeneration(ctx context.Context, clocks map[quorum.NodeID]clockReading, least uint32) (uint32, error) {
+	now := medianTime(clocks)
+	begins := now.Truncate(time.Second).Add(time.Second)
+	if begins.Unix() < int64(least) {
+		return 0, rpc.Refuse("the nodes' clocks say %s, which is before the backup was made; new versions start from the time of day, so correct them first",
+			now.Format(time.RFC3339))
+	}
+	if !wait.For(ctx, begins.Sub(now)) {
+		return 0, ctx.Err()
+	}
+	return uint32(begins.Unix()), nil
+}

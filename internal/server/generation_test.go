@@ -1,0 +1,29 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+func TestARestoreGoesByMostOfTheFoundersClocks(t *testing.T) {
+	// The second is nearly over, so the wait for the next is short.
+	right := time.Unix(1_800_000_000, 990_000_000)
+	for _, by := range []time.Duration{-time.Hour, time.Hour} {
+		clocks := map[quorum.NodeID]clockReading{}
+		for id, said := range []time.Time{right.Add(by), right.Add(by), right, right, right} {
+			clocks[quorum.NodeID(id)] = clockReading{said, time.Now()}
+		}
+		first, err := beginGeneration(t.Context(), clocks, 1_800_000_000)
+		if err != nil || first <= 1_800_000_000 || first > 1_800_000_600 {
+			t.Errorf("with two clocks off by %v, the generation is %d: %v", by, first, err)
+		}
+		if now := medianTime(clocks); now.Unix() < int64(first) {
+			t.Errorf("generation %d has not begun at %d, so the next restore could repeat it", first, now.Unix())
+		}
+		if _, err := beginGeneration(t.Context(), clocks, 1_800_001_000); err == nil {
+			t.Error("clocks before the backup were accepted")
+		}
+	}
+}

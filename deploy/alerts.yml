@@ -65,13 +65,21 @@ groups:
           summary: Leaders keep losing their leases.
           action: Look for a node that pauses, or a link that loses packets.
 
-      - alert: TuttiClockDisagrees
-        expr: tutti_clock_trusted == 0
+      - alert: TuttiSystemClockWrong
+        expr: tutti_system_clock_error_seconds != 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The wall clock of {{ $labels.instance }} disagrees with its neighbours', so it leads nothing."
-          action: Repair its time synchronisation.
+          summary: "The system clock of {{ $labels.instance }} is wrong, so it goes by the fleet's time."
+          action: Repair its time synchronisation. Most of the fleet's clocks must be right.
+
+      - alert: TuttiLosingTheTime
+        expr: tutti_clock_trusted == 0 or tutti_clock_uncertainty_seconds > 0.15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not know the time of day, or soon will not. Without it, it serves no hold."
+          action: Half of the fleet must be in its reach, with clocks that agree. Declare nodes lost if they are gone for good.
 
       - alert: TuttiNearlyFull
         expr: >

@@ -15,6 +15,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | A node | |
 |---|---|
 | [storage](storage.md), [key-table](key-table.md), [transport](transport.md) | the disk, the keys in memory, the sockets |
+| [time-of-day](time-of-day.md) | why no node goes by its own clock, or by its neighbours' |
 | [keyed-hashes](keyed-hashes.md) | why names and values are hashed with a secret, and what that costs |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
 | [node-lock](node-lock.md), [expiry](expiry.md) | twice the writes through the same lock; when to sweep |

@@ -44,7 +44,7 @@ Only time is shared by clusters that never meet. A generation is now 32 bits of 
 ensemble makes two million writes a second, so seqs never overtake the clock, and they stay below 2^53 until 2106. Giving up data
 had to change to the same rule, or it would jump ahead of a later restore. This also ended the limit of 1,023 generations.
 
-The price is trust in a clock at those two rare moments. A restore refuses a clock that is before the backup or its versions, but
+The price is trust in a clock at those two rare moments. It was one machine's at first, and is now [most of the fleet's](time-of-day.md). A restore refuses a clock that is before the backup or its versions, but
 cannot notice one that is slow by less than that, nor an earlier restore by a clock that was fast. A cluster that began with
 `init` counts from zero, so its first restore or loss is safe with any plausible clock.
 

@@ -2,7 +2,8 @@
 
 One line each: how it showed, the cause, the fix, and the test that guards it.
 
-- **A seat sold twice, with two wrong clocks in a partition** (`tutti chaos`, seed 4: `split`, then `clock-behind` on two nodes). A node trusted its clock if most of the nodes *that it could hear* agreed, so two clocks an hour behind outvoted the third on their side and stamped holds that the next leader found expired. After a start, a step or a disagreement, a quorum's worth of nodes must now agree. `core.TestTwoWrongClocksCannotVouchForEachOther`.
+- **A seat sold twice, with two wrong clocks in a partition** (`tutti chaos`, seed 4: `split`, then `clock-behind` on two nodes). A node trusted its clock if most of the nodes *that it could hear* agreed, so two clocks an hour behind outvoted the third on their side and stamped holds that the next leader found expired. After a start, a step or a disagreement, a quorum's worth of nodes must now agree. That was not enough: see the next line.
+- **A seat sold twice, with three wrong clocks in a partition** (an independent audit, in the simulator: three nodes of ten, an hour behind). Three are a quorum's worth, so they vouched for each other, and a hold of ten minutes ended after 3.5 s. The time now comes from half of the whole fleet ([time-of-day](time-of-day.md)). `sim.TestWrongClocksCutOffTogether`, `chaos.TestWrongClocksCutOffTogether`.
 - **A node back with an empty disk got none of its peers back** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`). Its old id is declared lost before the new one is admitted, and in between the root gave the peers to other nodes. A lost node's peers now wait six leases for an heir. `root.TestAnEmptyNodeInheritsItsOldPeers`.
 - **`tutti status` reported an outage during a handover** (the memory-limit test on two cores, where a full node hands its leaderships over). Nodes answer at different moments, so the old leader had let go and the new one had not yet won. With `tutti prefer` moving leaders in a loop, 72 of 200 calls failed. Status now asks again, up to three times, while an election is under way: 23 of 200 still failed, since a vote in flight was taken for a cut; with that included, 0 of 200. `admin.TestAHandoverBetweenTwoAnswersIsNoOutage`.
 - **A crash while opening the store could make it look corrupt** (`store.TestCrashAtEveryOperation`, once checkpoints were added to it). Pebble creates a manifest and then the marker that names it, and syncs the directory only after both; a crash that kept just the marker left a store that was refused. The directory is now synced before any marker. The same test also hung, on a deadlock between `Link` and `CrashClone` in Pebble's test filesystem, which it now keeps apart.

@@ -223,6 +223,7 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
 	a.Healthy = a.Healthy && r.Aside == ""
 	warn(!r.Clock.Known, "does not know the time: too few nodes answer, or their clocks disagree")
+	a.Healthy = a.Healthy && r.Clock.Known
 	warn(r.Clock.SystemError != 0, fmt.Sprintf("system clock is off by %v; using the fleet's time", r.Clock.SystemError.Round(time.Millisecond)))
 	warn(!r.Confirmed, "metadata not confirmed by the root")
 	warn(n.Down, "recorded as down")

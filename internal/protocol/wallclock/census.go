@@ -128,5 +128,8 @@ func (c *Clock) count(steady, age time.Duration) (truth interval, enough bool) {
 	}
 	slices.Sort(earliest)
 	slices.Sort(latest)
-	return interval{earliest[len(earliest)-half], latest[half-1]}.widened(Tolerance + drift(age)), true
+	atLeast, atMost := earliest[len(earliest)-half], latest[half-1]
+	// In a fleet of even size the two can cross. All between them is then allowed, which is safe,
+	// and keeps a fleet going whose clocks are only loosely in step.
+	return interval{min(atLeast, atMost), max(atLeast, atMost)}.widened(Tolerance + drift(age)), true
 }

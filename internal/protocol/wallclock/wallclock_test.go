@@ -61,7 +61,7 @@ func newFleet(t testing.TB, size int, step time.Duration) *fleet {
 		m.Clock = New(Config{Self: id, Boot: 1, Lease: 350 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(i), 1)), Ask: m.ask}, roster)
 		var neighbours quorum.List
 		for distance := 1; distance <= 8; distance++ {
-			neighbours = append(neighbours, roster.members[(i+distance)%size], roster.members[(i+size-distance)%size])
+			neighbours = append(neighbours, roster.members[(i+distance)%size], roster.members[(i+8*size-distance)%size])
 		}
 		m.Meet(neighbours)
 		f.machines = append(f.machines, m)
@@ -105,6 +105,12 @@ func (f *fleet) advance() (telling int) {
 		}
 	}
 	return telling
+}
+
+func TestTheSkewAllowanceCoversAnyTwoTimes(t *testing.T) {
+	if allowance := time.Duration(kv.SkewAllowance) * time.Microsecond; allowance < 2*MaxError {
+		t.Errorf("two times may be %v apart, and a hold is allowed only %v for that", 2*MaxError, allowance)
+	}
 }
 
 // Nearly half of the fleet is wrong together, so those nodes have no right neighbour at all.
@@ -158,6 +164,22 @@ func TestAnIdleFleetKeepsTheTimeCheaply(t *testing.T) {
 	t.Logf("%d nodes: %d bytes a second each, and an uncertainty of %v at most", size, rate, worst)
 	if rate > 600 {
 		t.Errorf("a node sends %d bytes a second", rate)
+	}
+}
+
+// No two of these clocks are within Tolerance of each other, so none can be called right.
+func TestLooseClocksStillAgreeOnATime(t *testing.T) {
+	f := newFleet(t, 4, 20*time.Millisecond)
+	for i, ms := range []time.Duration{-240, -130, 130, 240} {
+		f.machines[i].wrong = ms * time.Millisecond
+	}
+	for f.now < 30*time.Minute {
+		f.advance()
+		for _, m := range f.machines {
+			if f.now > time.Minute && m.hurried() {
+				t.Fatalf("at %v node %d has lost the time, or nearly", f.now, m.cfg.Self)
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,8 +26,10 @@ func timeSuspended() time.Duration {
 // server drags Go's monotonic clock along with the time of day, by up to a twelfth.
 func oscillator() time.Duration {
 	var raw unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw); err != nil {
-		panic("node: cannot read CLOCK_MONOTONIC_RAW: " + err.Error())
+	// The call cannot block, and a raw one does not wake the scheduler of an idle node.
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC_RAW, uintptr(unsafe.Pointer(&raw)), 0)
+	if errno != 0 {
+		panic("node: cannot read CLOCK_MONOTONIC_RAW: " + errno.Error())
 	}
 	return time.Duration(raw.Nano())
 }

@@ -187,7 +187,11 @@ func (c *Clock) Tick(r Reading) {
 		c.recount = false
 		c.takeCensus(r.Steady)
 	}
-	c.due = min(c.tell(r), c.nextAsk())
+	// A time that is told needs a tick every second, and a question without a hurry can wait for one.
+	c.due = c.tell(r)
+	if c.hurried() {
+		c.due = min(c.due, c.nextAsk())
+	}
 }
 
 // observe takes in a reading of this node's own clocks.

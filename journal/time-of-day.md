@@ -1,0 +1,59 @@
+# The time of day comes from the whole fleet
+
+**Problem.** A hold's end is a time of day, since it must outlast its leader. A node used to trust its system clock if a quorum's worth of its
+neighbours agreed. An independent audit gave three nodes of ten the same wrong time and cut them off together. They vouched for each other, and a
+second fan won a seat 3.5 s into a hold of ten minutes. Any rule that looks only at neighbours fails in the same way, because a rack shares both
+its time server and its switch. [protocol.md](../docs/protocol.md#the-time-of-day) has the rule that replaced it.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | |
+|---|---|
+| Ask for more witnesses among the neighbours | All of a node's 16 neighbours can be wrong while 98% of the fleet is right. |
+| Take the time from the root | Its five peers can be wrong together, and holds would stop without it. |
+| No time of day: each new leader restarts the timers | Safe, but a hold could last twice its time at each failover, against a promise of 1 s. `EXAT` needs a time of day anyway. |
+| One elected node polls the fleet | Simple, but that node has 1,000 connections, and in a partition that is not clean it needs relays after all. |
+| Pass on a bitmap of the nodes that agree, with one range | 125 bytes for 1,000 nodes. But every merge widens the range for everybody, and rounds are needed to start afresh. |
+| **Pass on a sample of each clock, and bounds on the true time** | Five bytes a node. No leader and no rounds; one slow path blurs only the samples that took it. |
+
+## What shaped it
+
+- **A slewed clock drags the monotonic one.** The first idea was to carry the time on the monotonic clock. But a time daemon corrects by slewing, chrony by up to
+  a twelfth, and Linux slews `CLOCK_MONOTONIC` too. A clock that creeps away would take its own reference with it, and the tenth that leases allow for would use
+  up 250 ms in under 3 s. So the time is carried on `CLOCK_MONOTONIC_RAW`, at an assumed 200 parts in a million. That takes a system call, so only ticks make it; a read
+  still adds a constant to the monotonic clock.
+- **Samples must be of one instant.** With only an age, three nodes of five that were wrong in turn look like a majority. So a sample covers a stretch of time, and a census
+  uses those that share an instant.
+- **Half is enough.** If more than half of the clocks are right, any half includes a right one. So both sides of an even split can count.
+- **An old disk remembers a small fleet**, in which its own clock may be a majority. Its census would be the newest, and would spread. Hence the roster's version in
+  heartbeats, and forgetting the time when metadata that the root had not confirmed turns out to be old.
+- **Corrections are not slewed.** Slewing forward shortens every hold a little. A pause of 5 ms makes the leader give its timers the allowance that it already gives another leader's.
+
+## Figures
+
+The machine was shared. `go test ./internal/protocol/wallclock -v -nodes 1000` simulates the clocks alone, with a round trip of 4 ms, oscillators at either limit, and
+neighbours in a ring:
+
+| 1,000 nodes | |
+|---|---|
+| All know the time after a power cut, with 499 of them an hour ahead | 0.62 s |
+| Sent by an idle node | 537 B/s |
+| Most uncertainty, of the 250 ms allowed | 70 ms |
+
+On real processes, `tutti scenario idle --nodes 200 --quiet 40s` on four cores. The last change saved no more than the noise:
+
+| | Cores, all nodes | Heartbeats and time, B/s a node | Connections a node |
+|---|---|---|---|
+| before (092f6d2), two runs | 0.79, 0.85 | 1,043 | 63, 62 |
+| first version (d30ea76) | 0.98 | 1,472 | 73 |
+| with a raw system call, and no tick just for a question | 0.96 | 1,419 | 74 |
+
+`chaos.TestWrongClocksCutOffTogether` gives three real nodes of seven a time an hour out. Before the change it found 193 holds that ended early; after it, none.
+
+**What we got wrong.** In a fleet of even size whose clocks are only loosely in step, the two bounds of a census can cross, and at first such a census was thrown away. We expected
+that fleet to lose the time. It did not, since a node in a hurry also tries recent instants, for which it has fewer samples; but it stayed in a hurry for ever. Crossed bounds now allow all that is between them.
+
+**Other uses of the time.** Giving up lost data and founding the root again take their generation from the fleet's time, and wait for it. A restore has no fleet yet, so it takes the
+median of the founders' clocks, where it used the clock of the operator's machine.

@@ -33,6 +33,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} has stopped finishing syncs."
           action: Its ensembles go on without it. Repair or replace the machine.
 
+      - alert: TuttiNodeSetAside
+        expr: tutti_set_aside == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sends heartbeats, but its writes do not get through."
+          action: Other nodes lead in its place. Check its network, and first its MTU. It returns by itself.
+
       - alert: TuttiSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(tutti_command_duration_seconds_bucket{kind="write"}[1m]))) > 0.05
         for: 5m

@@ -53,3 +53,10 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A node that was shutting down told a new client "max number of clients reached"** (`tutti chaos`, seed 120 at e8dea3f; one reply in 16 million, and nothing was applied). It now says `CLUSTERDOWN`, on which clients go elsewhere. `resp.TestAClientAcceptedDuringShutdownIsToldSo`.
 - **A stock client's write applied after it had hung up and read "absent"** (an independent audit, 40 times of 40, with the leader paused for 100 ms). The first fix was incomplete, which the simulator showed in 5 seeds of 1,500 (289, 749, 981, 1138, 1189 at the time): a read could still be ordered before such a write by passing an *earlier* write of another key. See [hang-ups.md](hang-ups.md).
 - **A `TUTTI.BY` deadline that had passed was good again after a restart** (the same audit). A deadline now names its clock. `sim.TestADeadlineIsGoodForOneIncarnationOfOneNode`.
+- **A leader that could heartbeat but not commit led for ever** (an independent audit). See [stuck-leader.md](stuck-leader.md). `sim.TestALeaderThatCannotCommitGivesWayUntilItIsWell`, `sim.TestARootLeaderThatReceivesNoDataGivesWay`.
+- **A restarted leader whose data was cut kept its followers bound for ever** (found by reading, then shown by a script). Its new heartbeats renewed the old boot's support, and it could release nobody. A generation of support is now for one boot, and binds a peer only while it lasts. `sim.TestARestartedLeaderBindsNobody`.
+- **A leaving leader whose releases were lost was elected again, twice a lease, for ever** (simulator, lasting faults). Its own poll freed its followers, but did not name its heir. It now does. `sim.TestAnHeirHearsOfItsTurnThoughEveryReleaseIsLost`.
+- **No election ended while one peer promised but never confirmed** (simulator, lasting faults). A candidate confirms with the first quorum that promised, and cannot add to it. After a quarter of a lease it now starts again without the silent one, and does the same for a source that sends nothing. This is probably the stall of 450 ms in rolling restarts too, which we have not measured again. `sim.TestACandidateDoesWithoutAPromiserThatGoesSilent`.
+- **Two peers passed a leadership back and forth every few milliseconds** (simulator, lasting faults), until gossip told one of them who was now preferred. An heir now waits 16 leases before it hands back to a predecessor that was fit all along. `sim.TestPeersThatDifferOnThePreferredLeaderDoNotKeepSwapping`.
+- **The root never recorded a leader that was cut off from the root's leader alone** (simulator, lasting faults). The root's other peers dropped its reports, and now pass them on. `sim.TestTheRootHearsOfALeaderThroughItsOtherPeers`.
+- **A follower that was in step kept a repair's draft for ever** (simulator, 1 seed of 40,000). A seal overtook the write that it described, and only a later seal would have ended the repair. `sim.TestALateWriteEndsTheRepairThatItsAbsenceBegan`.

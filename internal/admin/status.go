@@ -26,7 +26,7 @@ type Status struct {
 	Lease     string        `json:"lease"`
 	HealAfter string        `json:"heal_after"`
 	// Available means that every ensemble is serving, the root included. Healthy means,
-	// besides, that every peer is caught up and no view is pending.
+	// besides, that every peer is caught up, no node is set aside and no view is pending.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
 	// RootLeader is empty while the root is not serving.

@@ -69,6 +69,13 @@ func TestHealthyMeansCaughtUpAndSettled(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsSetAsideIsNamed(t *testing.T) {
+	s := assessAfter(func(s scene) { s.reports[5].Aside = "it could not commit" })
+	if !s.Available || s.Healthy || !slices.Contains(s.Nodes[4].Warnings, "SET ASIDE: it could not commit") {
+		t.Errorf("available %v, healthy %v, warnings %q", s.Available, s.Healthy, s.Nodes[4].Warnings)
+	}
+}
+
 func TestOutagesNameWhoIsAwaited(t *testing.T) {
 	for _, c := range []struct {
 		change func(scene)

@@ -59,7 +59,7 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 		case !status.Available:
 			err = errors.New("not every ensemble is serving")
 		case options.Healthy && !status.Healthy:
-			err = errors.New("every ensemble is serving, but a peer is not caught up or a view is pending")
+			err = errors.New("every ensemble is serving, but a peer is not caught up, a node is set aside or a view is pending")
 		}
 		// Asking takes every node's time, so a large cluster is asked less often.
 		if err == nil || rpc.Refused(err) || time.Now().After(deadline) || !wait.For(ctx, max(pollEvery, time.Since(asked))) {

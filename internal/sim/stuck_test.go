@@ -62,13 +62,14 @@ func TestALeaderThatCannotCommitGivesWayUntilItIsWell(t *testing.T) {
 				submit(sick, largeWrite, map[kv.Outcome]int{})
 				next := s.successor(sick)
 				s.write(next, 0)
-				t.Logf("the next write is acknowledged after %v", s.now-began)
-				s.require(s.now-began < 2*time.Second, "the leader gave way after %v", s.now-began)
+				outage := s.now - began
+				s.require(outage < 2*time.Second, "the leader gave way after %v", outage)
 				epoch := next.peer(0).Promised
 				s.never(200, "the leadership moves again", func() bool { return next.peer(0).Promised != epoch })
 				s.require(sick.core.Status().Aside != "", "the node does not say that it is set aside")
 				s.mend(cut)
 				s.await("the node leads again", func() bool { return sick.serves(0) })
+				t.Logf("the next write was acknowledged after %v", outage)
 			})
 		})
 	}
@@ -197,8 +198,8 @@ func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
 				limit = 2 * time.Second
 			}
 			s.writeSteadily(limit, func() bool { return !cast[0].serves(0) })
-			t.Logf("with peers %v slow, the leader left after %v", slow, s.now-began)
 			s.require(!cast[0].serves(0), "with peers %v slow, the leaving node still leads after %v", slow, limit)
+			t.Logf("with peers %v slow, the leader left after %v", slow, s.now-began)
 			for _, n := range cast {
 				n.syncLag = 0
 			}

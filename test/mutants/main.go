@@ -106,7 +106,7 @@ func try(m mutant, suite []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", fmt.Sprint("-timeout=", 40*time.Second+time.Duration(*seeds)*50*time.Millisecond), "-run", *tests}, suite...)...)
+	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", fmt.Sprint("-timeout=", 3*time.Minute+time.Duration(*seeds)*50*time.Millisecond), "-run", *tests}, suite...)...)
 	cmd.Dir = root
 	out, err := cmd.CombinedOutput()
 	if err == nil {

@@ -234,7 +234,6 @@ func (p *page) take(h Hasher, from *page, slots []slot) {
 // visit, and returns how many entries that was.
 func (p *page) expired(now Wall, visit func(Entry) (deletes bool)) (read int) {
 	p.unshare()
-	p.unshare()
 	p.soonest = NoExpiry
 	for i := range p.parts {
 		part := &p.parts[i]

@@ -19,6 +19,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [time-of-day](time-of-day.md) | why no node goes by its own clock, or by its neighbours' |
 | [keyed-hashes](keyed-hashes.md) | why names and values are hashed with a secret, and what that costs |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
+| [whole-holds](whole-holds.md) | why the seats of a hold end at one instant, and why one shared time is not enough |
 | [node-lock](node-lock.md), [expiry](expiry.md) | twice the writes through the same lock; when to sweep |
 
 | Clients and operators | |

@@ -60,3 +60,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Two peers passed a leadership back and forth every few milliseconds** (simulator, lasting faults), until gossip told one of them who was now preferred. An heir now waits 16 leases before it hands back to a predecessor that was fit all along. `sim.TestPeersThatDifferOnThePreferredLeaderDoNotKeepSwapping`.
 - **The root never recorded a leader that was cut off from the root's leader alone** (simulator, lasting faults). The root's other peers dropped its reports, and now pass them on. `sim.TestTheRootHearsOfALeaderThroughItsOtherPeers`.
 - **A follower that was in step kept a repair's draft for ever** (simulator, 1 seed of 40,000). A seal overtook the write that it described, and only a later seal would have ended the repair. `sim.TestALateWriteEndsTheRepairThatItsAbsenceBegan`.
+- **Half a hold could be sold, extended or left behind after a change of leader** (an independent review; our own audit had seen it, and we had called it a gap). Keys now end by a replicated [horizon](whole-holds.md). `sim.TestAHoldEndsWholeThroughAChangeOfLeader`, and "a hold ends whole" in `tutti chaos`.

@@ -25,3 +25,5 @@ During mass expiry (`go run . expiry`) the hold p99 went from 2.00 to 2.94 ms, i
 
 **What we got wrong.** Keys that another clock stamped live 600 ms longer. After a change of leader, prompt sweeps looked at all of those again at every tick. An independent
 review found that ([bugs.md](bugs.md)).
+
+Since then, keys end by a [horizon](whole-holds.md), not by being deleted. When to sweep is as described here.

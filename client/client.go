@@ -31,7 +31,8 @@ import (
 type Options struct {
 	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough.
 	Addrs []string
-	// User and Password are sent on every connection if Password is set.
+	// User and Password are sent on every connection if Password is set. That takes TLS, unless
+	// Dial is set, in which case its connections are trusted to be private.
 	User, Password string
 	// TLS, if set, encrypts every connection.
 	TLS *tls.Config
@@ -96,6 +97,9 @@ type Client struct {
 func Dial(ctx context.Context, o Options) (*Client, error) {
 	if len(o.Addrs) == 0 {
 		return nil, errors.New("tutti: no address given: set Options.Addrs to one or more nodes")
+	}
+	if o.Password != "" && o.TLS == nil && o.Dial == nil {
+		return nil, errors.New("tutti: refusing to send a password in clear: set Options.TLS")
 	}
 	c := &Client{options: o.withDefaults(), born: time.Now(), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())

@@ -211,6 +211,13 @@ func TestCredentialsAndTLS(t *testing.T) {
 	})
 }
 
+func TestAPasswordIsNotSentInClear(t *testing.T) {
+	_, err := Dial(t.Context(), Options{Addrs: []string{"127.0.0.1:1"}, Password: "secret"})
+	if err == nil || !strings.Contains(err.Error(), "Options.TLS") {
+		t.Errorf("want a refusal, got %v", err)
+	}
+}
+
 func TestDialNeedsOneNode(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.nodes[0].freeze()

@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/console"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/rpc"
@@ -50,6 +51,7 @@ type Config struct {
 	// Peers calls other nodes' peer ports.
 	Peers       rpc.Caller
 	Credentials auth.Node
+	Guesses     *auth.GuessLimiter
 	// Loopback says that the node listens on loopback only.
 	Loopback bool
 	Pprof    bool
@@ -115,7 +117,7 @@ func (s *Server) Handler() http.Handler {
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
 	}
-	return s.guard(mux)
+	return closeStrangers(s.guard(mux))
 }
 
 // PeerHandler serves other members. Its caller has checked that they, and this node, are members.
@@ -151,25 +153,58 @@ func (s *Server) asMember(next http.Handler) http.Handler {
 	})
 }
 
-// require takes a password as a bearer token or, for browsers, by basic authentication.
+// require passes on the requests of callers that have a role. A connection is kept for further
+// requests only once it has authenticated, so a stranger holds nothing after its answer.
 func (s *Server) require(needed auth.Role, next http.Handler) http.Handler {
-	if needed == auth.None || !s.cfg.Credentials.HasPasswords() {
-		return next
-	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		user, password, basic := r.BasicAuth()
-		if !basic {
-			password = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		// Checking a password that is not needed would give guessers another place to try one.
+		if needed == auth.None {
+			next.ServeHTTP(w, r)
+			return
 		}
-		switch role := s.cfg.Credentials.Authenticate(user, password); {
-		case role == auth.None:
+		role, err := s.authenticate(r)
+		if err != nil {
+			rpc.Fail(w, err)
+			return
+		}
+		if role == auth.None {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Tutti"`)
 			rpc.Fail(w, &rpc.Error{Code: http.StatusUnauthorized, Message: "the password is missing or wrong: give --password-file, or set TUTTI_PASSWORD"})
-		case role < needed:
-			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "this takes the " + needed.String() + " password"})
-		default:
-			next.ServeHTTP(w, r)
+			return
 		}
+		admit.FromContext(r.Context()).Trust()
+		w.Header().Del("Connection")
+		if role < needed {
+			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "this takes the " + needed.String() + " password"})
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// authenticate takes a password as a bearer token or, for browsers, by basic authentication.
+func (s *Server) authenticate(r *http.Request) (auth.Role, error) {
+	if !s.cfg.Credentials.HasPasswords() {
+		return auth.Admin, nil
+	}
+	user, password, basic := r.BasicAuth()
+	if !basic {
+		password = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	}
+	// A browser's first request has no password, and is not a guess.
+	if password == "" {
+		return auth.None, nil
+	}
+	return s.cfg.Guesses.Attempt(r.Context(), r.RemoteAddr, func() auth.Role { return s.cfg.Credentials.Authenticate(user, password) })
+}
+
+// closeStrangers ends a stranger's connection after its answer, unless require finds a password.
+func closeStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !admit.FromContext(r.Context()).Trusted() {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/x509"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,18 +45,41 @@ func TestPasswordsGrantTheirOwnRoles(t *testing.T) {
 }
 
 func TestPasswordsFromTheEnvironment(t *testing.T) {
+	dir := t.TempDir()
+	generate(t, dir)
+	for role := Read; role <= Admin; role++ {
+		os.Remove(role.passwordFile(dir))
+	}
 	t.Setenv("TUTTI_READ_PASSWORD", "r")
-	if _, err := LoadNode(""); err == nil {
+	if _, err := LoadNode(dir); err == nil {
 		t.Error("nobody could administer this node")
 	}
 	t.Setenv("TUTTI_ADMIN_PASSWORD", "r")
-	if _, err := LoadNode(""); err == nil {
+	if _, err := LoadNode(dir); err == nil {
 		t.Error("readers would be admins")
 	}
 	t.Setenv("TUTTI_ADMIN_PASSWORD", "a")
-	n, err := LoadNode("")
+	n, err := LoadNode(dir)
 	if err != nil || n.Authenticate("", "r") != Read || n.Authenticate("", "a") != Admin || n.Authenticate("write", "") != None {
 		t.Errorf("wrong roles, or %v", err)
+	}
+}
+
+func TestGitIgnoresWhatIsGeneratedAndNothingElse(t *testing.T) {
+	if _, err := exec.LookPath("git"); err != nil {
+		t.Skip("this takes git")
+	}
+	dir := t.TempDir()
+	for name, text := range map[string]string{".gitignore": "ignored", "ignored": "", "notes": ""} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	generate(t, dir)
+	git := exec.Command("sh", "-c", "git init -q && git ls-files --others --exclude-standard")
+	git.Dir = dir
+	if out, err := git.Output(); err != nil || string(out) != ".gitignore\nnotes\n" {
+		t.Errorf("git would add %q; %v", out, err)
 	}
 }
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,12 +17,21 @@ type Client struct {
 	Password string
 }
 
-// LoadClient reads a client's credentials. Either file may be left out; without
-// passwordFile the password comes from TUTTI_PASSWORD.
+// ErrPasswordInClear refuses to send a password without TLS. No node would take it: one that has
+// passwords has a certificate too.
+var ErrPasswordInClear = errors.New("refusing to send a password without TLS: give --ca or, for a cluster without credentials, leave out --password-file and unset TUTTI_PASSWORD")
+
+// LoadClient reads a client's credentials. Without passwordFile the password comes from
+// TUTTI_PASSWORD. If there is a password, there must be a caFile.
 func LoadClient(caFile, passwordFile string) (Client, error) {
 	password, err := loadPassword(passwordFile, "TUTTI_PASSWORD")
-	if err != nil || caFile == "" {
-		return Client{Password: password}, err
+	switch {
+	case err != nil:
+		return Client{}, err
+	case caFile == "" && password != "":
+		return Client{}, ErrPasswordInClear
+	case caFile == "":
+		return Client{}, nil
 	}
 	authority, err := loadAuthority(caFile)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -24,6 +26,9 @@ const authorityLife = 10 * 365 * 24 * time.Hour
 func Generate(dir string, hosts []string, life time.Duration) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
+	}
+	if err := hideFromGit(dir); err != nil {
+		return fmt.Errorf("keeping the credentials out of Git: %w", err)
 	}
 	authority, err := ensureAuthority(dir)
 	if err != nil {
@@ -49,6 +54,26 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 		}
 	}
 	return issue(node, life, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
+}
+
+// hideFromGit lists the credentials in dir's own .gitignore, which works in whatever repository
+// dir is in. It names each file and keeps the lines that are there, since dir may hold other things.
+func hideFromGit(dir string) error {
+	path := filepath.Join(dir, ".gitignore")
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(text) > 0 && text[len(text)-1] != '\n' {
+		text = append(text, '\n')
+	}
+	listed := strings.Split(string(text), "\n")
+	for _, file := range []string{authorityFile, authorityKeyFile, nodeFile, nodeKeyFile, "*.password"} {
+		if !slices.Contains(listed, "/"+file) {
+			text = fmt.Appendf(text, "/%s\n", file)
+		}
+	}
+	return os.WriteFile(path, text, 0o644)
 }
 
 func ensureAuthority(dir string) (tls.Certificate, error) {

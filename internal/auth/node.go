@@ -35,18 +35,24 @@ type Node struct {
 	digests     map[Role][sha256.Size]byte
 }
 
-// LoadNode reads the credentials in dir, which may be empty. A role's password that has no
-// file there comes from TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD or TUTTI_ADMIN_PASSWORD.
+// LoadNode reads the credentials in dir. A role's password that has no file there comes from
+// TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD or TUTTI_ADMIN_PASSWORD. If dir is empty the node has
+// no credentials, and may have no passwords either: only certificates guard the peer port, where
+// anybody could otherwise do all that the admin can.
 func LoadNode(dir string) (Node, error) {
 	var n Node
 	if err := n.loadPasswords(dir); err != nil {
 		return Node{}, err
 	}
-	if _, ok := n.digests[Admin]; !ok && (dir != "" || n.HasPasswords()) {
-		return Node{}, errors.New("there is no admin password: put one in admin.password beside the certificates, or in TUTTI_ADMIN_PASSWORD")
+	if dir == "" && n.HasPasswords() {
+		return Node{}, errors.New("passwords are set in the environment, but without certificates they would travel in clear and leave the peer port open to anybody: " +
+			"make credentials with `tutti certs` and give --credentials, or unset TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD and TUTTI_ADMIN_PASSWORD")
 	}
 	if dir == "" {
 		return n, nil
+	}
+	if _, ok := n.digests[Admin]; !ok {
+		return Node{}, errors.New("there is no admin password: put one in admin.password beside the certificates, or in TUTTI_ADMIN_PASSWORD")
 	}
 	var err error
 	if n.authority, err = loadAuthority(filepath.Join(dir, authorityFile)); err != nil {

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/meta"
 )
 
@@ -65,6 +66,8 @@ func NewCaller(config *tls.Config) Caller {
 		TLSHandshakeTimeout: 5 * time.Second,
 		DisableCompression:  true,
 	}}}
+	// No node redirects, and following a redirect could take the password to a port without TLS.
+	c.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	if config != nil {
 		c.scheme = "https"
 	}
@@ -90,6 +93,9 @@ func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) er
 
 // Open is Call for an answer of any length, which the caller must close.
 func (c Caller) Open(ctx context.Context, hostPort, path string, in any) (io.ReadCloser, error) {
+	if c.Password != "" && c.scheme != "https" {
+		return nil, auth.ErrPasswordInClear
+	}
 	method := http.MethodPost
 	body, encoded := in.(json.RawMessage)
 	if in == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/direct"
+	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/transport"
 )
 
@@ -22,20 +24,25 @@ type listeners struct {
 	ports              []net.Listener
 }
 
-func listen(at address.Address, credentials auth.Node) (*listeners, error) {
+func listen(at address.Address, credentials auth.Node, shares descriptors, log *slog.Logger) (*listeners, error) {
 	l := new(listeners)
 	for _, port := range []struct {
 		purpose, addr string
 		tls           *tls.Config
+		// limits is nil for clients, whose connections package resp bounds.
+		limits *admit.Limits
 	}{
-		{"clients", at.Client(), credentials.PublicTLS()},
-		{"peers", at.Peer(), credentials.PeerTLS()},
-		{"HTTP", at.HTTP(), credentials.PublicTLS()},
+		{"clients", at.Client(), credentials.PublicTLS(), nil},
+		{"peers", at.Peer(), credentials.PeerTLS(), &shares.peers},
+		{"HTTP", at.HTTP(), credentials.PublicTLS(), &shares.http},
 	} {
 		socket, err := direct.Listen(port.addr)
 		if err != nil {
 			l.close()
 			return nil, fmt.Errorf("opening the port for %s (a node uses PORT, PORT+1 and PORT+2): %w", port.purpose, err)
+		}
+		if port.limits != nil {
+			socket = admit.Listen(socket, *port.limits, log)
 		}
 		if port.tls != nil {
 			socket = tls.NewListener(socket, port.tls)
@@ -67,6 +74,9 @@ func refuseClient(c net.Conn) {
 	}
 }
 
+// maxRefusals is how many clients a closed gate tells why at once. It hangs up on the rest.
+const maxRefusals = 32
+
 // A gate is a listener that turns clients away until it is opened.
 type gate struct {
 	net.Listener
@@ -77,6 +87,7 @@ type gate struct {
 
 func newGate(l net.Listener) *gate {
 	g := &gate{Listener: l, first: make(chan net.Conn, 1)}
+	refusing := make(chan struct{}, maxRefusals)
 	go func() {
 		defer close(g.first)
 		for {
@@ -88,8 +99,14 @@ func newGate(l net.Listener) *gate {
 			case g.opened.Load():
 				g.first <- c
 				return
+			case len(refusing) == maxRefusals:
+				c.Close()
 			default:
-				go refuseClient(c)
+				refusing <- struct{}{}
+				go func() {
+					refuseClient(c)
+					<-refusing
+				}()
 			}
 		}
 	}()

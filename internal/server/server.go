@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/rpc"
@@ -75,9 +76,12 @@ type server struct {
 	store     *store.Store
 	faults    node.Faults // nil in production
 	listeners *listeners
-	caller    rpc.Caller
-	admin     *admin.Server
-	born      time.Time
+	shares    descriptors
+	// guesses is shared by the ports that take passwords.
+	guesses *auth.GuessLimiter
+	caller  rpc.Caller
+	admin   *admin.Server
+	born    time.Time
 	// ctx ends when the process should; its cause is why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -112,6 +116,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
+	s.guesses = auth.NewGuessLimiter(cfg.Log)
+	if err := s.shareDescriptors(); err != nil {
+		return err
+	}
 	if s.dir, err = openDataDir(cfg.Data, cfg.Name, cfg.Advertise); err != nil {
 		return err
 	}
@@ -120,11 +128,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone,
 		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
 	}
-	if s.listeners, err = listen(cfg.Listen, cfg.Credentials); err != nil {
+	if s.listeners, err = listen(cfg.Listen, cfg.Credentials, s.shares, cfg.Log); err != nil {
 		return err
 	}
 	defer s.listeners.close()
-	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve}
+	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, MaxOpenFiles: s.shares.store}
 	if hooks, err := fault.Inherit(); err != nil {
 		return err
 	} else if hooks != nil {
@@ -138,11 +146,23 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
 	defer s.caller.Close()
 	s.admin = admin.NewServer(admin.Config{
-		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Pprof: cfg.Pprof, Version: cfg.Version,
+		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
 		Store: s.store, MemoryLimit: cfg.MemoryLimit,
 	})
 	return s.serve(ctx)
+}
+
+func (s *server) shareDescriptors() error {
+	limit, err := descriptorLimit()
+	if err != nil {
+		return err
+	}
+	s.shares, err = divideDescriptors(limit)
+	if err == nil && s.shares.clients < mostClients {
+		s.Log.Info("the limit on open files allows fewer clients than usual", "open_files", limit, "clients", s.shares.clients)
+	}
+	return err
 }
 
 // serve returns nil if it was the end of ctx that stopped it.
@@ -221,7 +241,7 @@ func (s *server) recordMembership(state *meta.State) error {
 }
 
 func (s *server) newFront(n *node.Node) *resp.Server {
-	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version}
+	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses}
 	if s.Credentials.HasPasswords() {
 		cfg.Authenticate = s.Credentials.Authenticate
 	}
@@ -291,6 +311,7 @@ func (s *server) cluster() meta.ClusterID {
 func newHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           h,
+		ConnContext:       admit.Context,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       30 * time.Second,

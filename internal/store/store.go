@@ -42,6 +42,8 @@ type Options struct {
 	Log *slog.Logger
 	// KeepFree raises the free space below which Room says that the disk is full.
 	KeepFree int64
+	// MaxOpenFiles is roughly the most descriptors that the store will hold. Zero means 1,000.
+	MaxOpenFiles int
 }
 
 // Store is an open data directory. After its first failure it does nothing more: see fuse.
@@ -54,6 +56,8 @@ type Store struct {
 	salt    uint64
 	space   space
 	ballast ballast
+
+	maxOpenFiles int
 
 	// work is held for each piece of background work, and by Scan. It is taken before mu.
 	work sync.Mutex
@@ -94,6 +98,7 @@ func Open(dir string, o Options) (*Store, error) {
 	s := &Store{dir: dir, fs: o.FS, log: o.Log, fuse: newFuse(o.Log),
 		wake: make(chan struct{}, 1), progress: make(chan struct{}, 1), closing: make(chan struct{})}
 	s.ballast = ballast{fs: o.FS, path: o.FS.PathJoin(dir, ballastName)}
+	s.maxOpenFiles = o.MaxOpenFiles
 	s.pacer.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -163,6 +168,7 @@ func (s *Store) tuning() *pebble.Options {
 		Lock:                        s.lock,
 		Logger:                      s.fuse,
 		EventListener:               s.fuse.listener(),
+		MaxOpenFiles:                s.maxOpenFiles,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   1 << 20,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/direct"
+	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/tcp"
 )
 
@@ -27,6 +28,9 @@ func newConn(l *link, stream net.Conn, dialled bool) *conn {
 	c := &conn{link: l, stream: stream, dialled: dialled, opened: time.Now()}
 	if peeked, ok := stream.(*peekedConn); ok {
 		stream = peeked.Conn
+	}
+	if admitted, ok := stream.(*admit.Conn); ok {
+		stream = admitted.Conn
 	}
 	c.raw, _ = stream.(direct.Trier)
 	return c
@@ -114,11 +118,20 @@ func (c *conn) closeWhenIdle() {
 func (c *conn) close() {
 	c.closed.Store(true)
 	c.link.forget(c)
-	socket(c.stream).Close()
+	hangUp(c.stream)
 }
 
-// socket returns the connection beneath any wrappers. Closing it never waits, as closing
-// TLS can; frames have lengths, so nobody needs TLS to say goodbye.
+// hangUp closes a connection beneath its TLS. That never waits, as closing TLS can; frames have
+// lengths, so nobody needs TLS to say goodbye.
+func hangUp(c net.Conn) {
+	if admitted := admit.Of(c); admitted != nil {
+		admitted.Close()
+	} else {
+		socket(c).Close()
+	}
+}
+
+// socket returns the connection beneath any wrappers.
 func socket(c net.Conn) net.Conn {
 	for {
 		wrapper, ok := c.(interface{ NetConn() net.Conn })

@@ -106,13 +106,13 @@ func (t *Transport) logRefusal(from net.Addr, v verdict) {
 func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stop := context.AfterFunc(ctx, func() { socket(stream).Close() })
+	stop := context.AfterFunc(ctx, func() { hangUp(stream) })
 	err := exchange()
 	if !stop() {
 		return tcp.ErrNoAnswer
 	}
 	if err != nil {
-		socket(stream).Close()
+		hangUp(stream)
 	}
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"github.com/brightgate/tutti/internal/network/admit"
 )
 
 // Split shares a listener between the peer protocol and another in which the client speaks
@@ -25,6 +27,8 @@ func Split(l net.Listener) (peers, other net.Listener) {
 				if err != nil {
 					return
 				}
+				// Under TLS, no byte can be read before the other end has shown a node's certificate.
+				admit.Of(c).Trust()
 				if c := (&peekedConn{Conn: c, unread: first[:]}); first[0] == magic[0] {
 					p.offer(c)
 				} else {
@@ -57,7 +61,7 @@ func (h *half) offer(c net.Conn) {
 	select {
 	case h.conns <- c:
 	case <-ctx.Done():
-		socket(c).Close()
+		hangUp(c)
 	}
 }
 

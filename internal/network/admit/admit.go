@@ -71,6 +71,11 @@ func (l *listener) Accept() (net.Conn, error) {
 		c := &Conn{Conn: socket, listener: l, source: auth.Source(socket.RemoteAddr().String()), opened: time.Now()}
 		c.closed, c.markClosed = context.WithCancel(context.Background())
 		loser := l.placeStranger(c)
+		for loser == c {
+			time.Sleep(time.Millisecond)
+			c.opened = time.Now()
+			loser = l.placeStranger(c)
+		}
 		if loser != nil {
 			loser.Close()
 			l.warn("too many connections have not authenticated, so some are being closed", "from", loser.source)

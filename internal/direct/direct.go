@@ -21,13 +21,13 @@ func Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener{l}, nil
+	return listener{l.(*net.TCPListener)}, nil
 }
 
-type listener struct{ net.Listener }
+type listener struct{ *net.TCPListener }
 
 func (l listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
+	c, err := l.TCPListener.Accept()
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,6 @@ func TestStrangersCannotStopANodeOrKeepOthersOut(t *testing.T) {
 	hold(t, at.HTTP(), "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\nGET /healthz HTTP/1.1\r\n")
 	hold(t, at.Peer(), "P")
 	hold(t, at.Client(), "PING\r\n")
-	time.Sleep(200 * time.Millisecond) // a stranger's place is its own for a moment
 
 	if code, _, err := target.Get(ctx, "/healthz"); err != nil || code != http.StatusOK {
 		t.Errorf("a health check gets %d, %v", code, err)

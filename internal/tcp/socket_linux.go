@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +30,23 @@ func FailWhenStuck(c *net.TCPConn, after time.Duration) {
 
 // control ignores errors: a socket that is closed needs no help, and one that refuses an
 // option is merely slower to recover.
-func control(c *net.TCPConn, f func(fd int)) {
+func control(c syscall.Conn, f func(fd int)) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
+}
+
+// Backlogged reports whether the kernel's queue of connections for l to accept is over half
+// full. Once it is full, the kernel ignores callers, whoever they are.
+func Backlogged(l net.Listener) (backlogged bool) {
+	socket, ok := l.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	control(socket, func(fd int) {
+		// For a listener, these two fields hold the queue's length and its limit.
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		backlogged = err == nil && info.Unacked > info.Sacked/2
+	})
+	return backlogged
 }

@@ -12,3 +12,6 @@ func Stalled(*net.TCPConn) bool { return false }
 
 // FailWhenStuck does nothing here.
 func FailWhenStuck(*net.TCPConn, time.Duration) {}
+
+// Backlogged cannot tell on this system.
+func Backlogged(net.Listener) bool { return false }

@@ -18,12 +18,16 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 const (
-	// grace is how long a stranger is safe from newcomers whose sources hold as many places as its
-	// own. Without it, a crowd of honest callers could end each other's handshakes for ever.
-	grace = 100 * time.Millisecond
+	// For a short grace, a stranger is safe from newcomers whose sources hold as many places as its
+	// own. Without that, a crowd of honest callers could end each other's handshakes for ever, and a
+	// flood could spend every core on handshakes. With few places the grace is shorter, so that the
+	// queue still moves.
+	longestGrace  = 100 * time.Millisecond
+	gracePerPlace = 400 * time.Microsecond
 	// acceptPause is the wait after a failure to accept, which is usually for want of a descriptor.
 	acceptPause = 20 * time.Millisecond
 	warnEvery   = 10 * time.Second
@@ -68,12 +72,13 @@ func (l *listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &Conn{Conn: socket, listener: l, source: auth.Source(socket.RemoteAddr().String()), opened: time.Now()}
+		c := &Conn{Conn: socket, listener: l, source: auth.Source(socket.RemoteAddr().String())}
 		c.closed, c.markClosed = context.WithCancel(context.Background())
 		loser := l.placeStranger(c)
-		for loser == c {
+		// Waiting serves callers in turn, even those that share an address with a flood. But a
+		// long queue delays every other address too, so then newcomers are refused.
+		for loser == c && !tcp.Backlogged(l.Listener) {
 			time.Sleep(time.Millisecond)
-			c.opened = time.Now()
 			loser = l.placeStranger(c)
 		}
 		if loser != nil {
@@ -86,13 +91,15 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-// placeStranger returns the connection that must go, which may be c itself, or nil if there was room.
+// placeStranger returns the connection that must go, which is c itself if it must wait, or nil if there was room.
 func (l *listener) placeStranger(c *Conn) (loser *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.opened = time.Now()
 	if len(l.strangers.conns) >= l.limits.Strangers {
 		loser = l.strangers.firstToGo()
 		holdsMore := l.strangers.held[loser.source] > l.strangers.held[c.source]+1
+		grace := min(longestGrace, time.Duration(l.limits.Strangers)*gracePerPlace)
 		if !holdsMore && c.opened.Sub(loser.opened) < grace {
 			return c
 		}

@@ -55,16 +55,12 @@ func (s *socket) Close() error {
 
 func isOpen(c *Conn) bool {
 	synctest.Wait()
-	return c != nil && len(c.Conn.(*socket).closed) == 0
+	return len(c.Conn.(*socket).closed) == 0
 }
 
-// connect returns nil if the connection is refused.
+// connect returns once the connection has a place.
 func (p *port) connect(from string) *Conn {
 	p.arrivals <- &socket{from: from, closed: make(chan struct{}, 1)}
-	synctest.Wait()
-	if len(p.accepted) == 0 {
-		return nil
-	}
 	return Of(<-p.accepted)
 }
 
@@ -115,15 +111,15 @@ func TestAFloodCostsOnlyItsOwnSource(t *testing.T) {
 func TestHeldPlacesAreTakenButHandshakesAreNotCutShort(t *testing.T) {
 	withPort(t, func(t *testing.T, p *port) {
 		first := p.connect("10.0.0.1")
-		for range 10 {
+		for range 3 {
 			p.connect("10.0.0.1")
 		}
-		if !isOpen(first) {
-			t.Error("a crowd ended a handshake that had just begun")
-		}
-		time.Sleep(grace)
+		began := time.Now()
 		if !isOpen(p.connect("10.0.0.1")) || isOpen(first) {
 			t.Error("idle connections keep out a newcomer from the same address")
+		}
+		if time.Since(began) < 4*gracePerPlace {
+			t.Error("a newcomer ended a handshake that had just begun")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/memory"
 	"github.com/brightgate/tutti/internal/server"
 )
 
@@ -26,7 +27,7 @@ type serveFlags struct {
 }
 
 func serveCommand() *cobra.Command {
-	var f serveFlags
+	f := serveFlags{memoryLimit: byteSize(memory.LimitFor(memory.Available(), 1))}
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -57,7 +58,7 @@ that starting it again will not help; the message says what will.`,
 	flags.StringVar(&f.Zone, "zone", "", "the node's failure domain, such as a rack or an availability zone")
 	flags.StringVar(&f.credentials, "credentials", "", "`directory` of certificates and passwords, as made by \"tutti certs\"")
 	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without credentials")
-	flags.Var(&f.memoryLimit, "memory-limit", "refuse growth once keys and values take this much memory, such as 4GiB (default no limit)")
+	flags.Var(&f.memoryLimit, "memory-limit", "refuse growth once the keys take this much memory, such as 4GiB; 0 is no limit, and the default is under half of the machine's or container's")
 	flags.Var(&f.diskReserve, "disk-reserve", "refuse growth when the disk has less than this free (default, and at least, what the node needs to go on deleting)")
 	flags.BoolVar(&f.Pprof, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")

@@ -35,7 +35,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("member", "Whether the node belongs to a cluster.", truth(n != nil))
 	m.gauge("disk_used_bytes", "Size of the store.", float64(c.cfg.Store.DiskBytes()))
 	m.gauge("disk_reserve_bytes", "Free space below which growth is refused.", float64(c.cfg.Store.ReserveBytes()))
-	m.gauge("memory_limit_bytes", "Size of keys and values above which growth is refused; 0 is no limit.", float64(c.cfg.MemoryLimit))
+	m.gauge("memory_limit_bytes", "Memory taken by keys above which growth is refused; 0 is no limit.", float64(c.cfg.MemoryLimit))
 	if free, err := c.cfg.Store.FreeBytes(); err == nil {
 		m.gauge("disk_free_bytes", "Free space on the store's disk.", float64(free))
 	}
@@ -62,7 +62,7 @@ func (m sink) protocol(n *node.Node) {
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
-	m.gauge("key_bytes", "Size of the keys and values held in memory.", float64(s.KeyBytes))
+	m.gauge("key_bytes", "Memory taken by the keys and their values.", float64(s.KeyBytes))
 	m.counter("transport_sent_bytes_total", "Bytes sent to other nodes.", t.SentBytes)
 	m.counter("transport_received_bytes_total", "Bytes received from other nodes.", t.ReceivedBytes)
 	m.counter("transport_dropped_total", "Messages dropped for a full queue or for want of a connection.", t.Dropped)

@@ -255,8 +255,11 @@ func (c *Core) release(h *hosted, tickBy mono.Time) {
 }
 
 func (c *Core) account(h *hosted) {
-	const bytesPerKey = 80
-	bytes := int64(h.Keys.Bytes() + bytesPerKey*h.Keys.Len())
+	bytes := int64(h.Keys.Footprint())
+	if h.Draft != nil {
+		// The two share whatever the repair has not changed.
+		bytes = max(bytes, int64(h.Draft.Footprint()))
+	}
 	c.keyBytes += bytes - h.bytes
 	h.bytes = bytes
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/memory"
 )
 
 // Config describes a local cluster. Only Dir is required.
@@ -141,7 +142,22 @@ func open(cfg Config) (c *Cluster, err error) {
 		}
 	}
 	c.http = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{IdleConnTimeout: 2 * time.Second, TLSClientConfig: c.admin.TLS}}
-	return c, c.load()
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	c.shareMemory()
+	return c, nil
+}
+
+// shareMemory gives each node its part of the machine's memory, where it would take the whole for
+// its own. A limit in ServeArgs comes later on the command line, and so wins.
+func (c *Cluster) shareMemory() {
+	if os.Getenv("TUTTI_MEMORY_LIMIT") != "" {
+		return
+	}
+	nodes := cmp.Or(len(c.nodes), c.cfg.Nodes)
+	limit := fmt.Sprintf("--memory-limit=%dMiB", memory.LimitFor(memory.Available(), nodes)>>20)
+	c.cfg.ServeArgs = append([]string{limit}, c.cfg.ServeArgs...)
 }
 
 // Init creates the cluster from all its nodes.

@@ -34,6 +34,8 @@ type page struct {
 	soonest Wall
 	parts   *[1 << partBits]part
 	large   []largeEntry
+	// footprint is the memory that the page took when its table last counted it.
+	footprint int
 	// shared is set while a Snapshot or a fork of the table may be reading slots, parts and large.
 	shared bool
 }

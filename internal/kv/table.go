@@ -29,6 +29,8 @@ type Table struct {
 	keys   int
 	bytes  int
 	digest Digest
+	// footprint is the sum of the pages' footprints, and of what large entries take.
+	footprint int
 	// soonest, here and in pages and parts, is a time before which none of their keys expires.
 	// Writes lower it, and Expired raises it.
 	soonest Wall
@@ -88,6 +90,7 @@ func (t *Table) Apply(change Entry) {
 		t.soonest = min(t.soonest, p.soonest)
 	}
 	p.trim()
+	t.recount(p)
 	t.resize()
 }
 
@@ -155,6 +158,9 @@ func (t *Table) Expired(now Wall, cursor int, visit func(Entry) (deletes bool)) 
 func (t *Table) count(e Entry, digest Digest, sign int) {
 	t.digest += digest * Digest(sign)
 	t.keys += sign
+	if e.isLarge() {
+		t.footprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
+	}
 	t.bytes += sign * (len(e.Key) + len(e.Value))
 }
 
@@ -190,13 +196,19 @@ func (t *Table) resize() {
 	switch n := len(t.pages); {
 	case t.keys == 0:
 		t.pages = nil
+		t.footprint = 0
 	case t.keys > n*splitKeys && n < maxPages:
 		low, high := t.pages[sibling(n)].split(t.hasher)
+		t.footprint -= t.pages[sibling(n)].footprint
+		t.recount(&low)
+		t.recount(&high)
 		t.pages[sibling(n)] = low
 		t.pages = append(t.pages, high)
 	case t.keys < n*mergeKeys && n > 1:
 		low := &t.pages[sibling(n-1)]
+		t.footprint -= low.footprint + t.pages[n-1].footprint
 		*low = merge(t.hasher, low, &t.pages[n-1])
+		t.recount(low)
 		if t.pages = slices.Delete(t.pages, n-1, n); 4*n < cap(t.pages) {
 			t.pages = slices.Clone(t.pages)
 		}

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/brightgate/tutti/internal/base/memory"
 )
 
 // By default Go lets the heap double between collections, because a collection usually costs in
@@ -28,4 +30,12 @@ func limitHeapGrowth() {
 
 func gcPercent(liveBytes uint64) int {
 	return int(max(100*heapHeadroom/max(liveBytes, heapHeadroom), leastGCPercent))
+}
+
+// keepHeapWithinMemory has the collector work harder when the heap comes near all the memory that
+// there is, unless the operator has set that limit.
+func keepHeapWithinMemory() {
+	if available := memory.Available(); available > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(available / 100 * 85)
+	}
 }

@@ -113,6 +113,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	limitHeapGrowth()
+	keepHeapWithinMemory()
 	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)

@@ -48,6 +48,8 @@ type Config struct {
 	Log   *slog.Logger
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
 	MemoryLimit int64
+	// BacklogBytes, unless zero, takes the place of maxBacklogBytes for a small disk.
+	BacklogBytes int
 	// GossipMode is gossip.Config.Mode.
 	GossipMode func() gossip.Mode
 	// RepairLimits is zero, for the defaults, except where a test wants many steps from few keys.

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -149,7 +152,12 @@ func (c *Core) afterSync(f func()) {
 }
 
 func (c *Core) backlogged() bool {
-	return c.open.saved+len(c.open.answers.bytes)+len(c.syncing.answers.bytes) > maxBacklogBytes
+	limit := cmp.Or(c.cfg.BacklogBytes, maxBacklogBytes)
+	// What has been saved must be written before anything can be deleted, so it must fit on the disk.
+	if c.diskRoom > room.Plenty {
+		limit /= 4
+	}
+	return c.open.saved+len(c.open.answers.bytes)+len(c.syncing.answers.bytes) > limit
 }
 
 func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {

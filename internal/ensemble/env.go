@@ -91,6 +91,9 @@ type Env struct {
 	sweptAt   mono.Time
 	sweptWork int
 
+	// repairTurn is the last peer that was allowed a repair while the node was overfull.
+	repairTurn *Peer
+
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
 	write, ack Message

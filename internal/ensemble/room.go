@@ -75,12 +75,32 @@ func (p *Peer) sitsOutWrite(m *Message) bool {
 }
 
 func (p *Peer) sitsOutSeal(m *Message) bool {
+	env := p.env
 	// The root's few keys say where all the others are, so it is never sat out.
-	if p.env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Bytes <= max(p.Keys.Bytes(), p.repaired().Bytes()) {
+	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
 		return false
 	}
-	needed := m.Urgent && !p.quorumBelow(room.Overfull)
-	return !needed
+	if m.Urgent && !p.quorumBelow(room.Overfull) {
+		return false
+	}
+	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())
+	if env.Health.Room >= room.Exhausted {
+		// Only a repair that frees much is worth the little room that is left.
+		affordable = p.Keys.Bytes() / 2
+	}
+	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
+}
+
+// takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps
+// both the old and the new value of each key, and there is no room for that in all of them at once.
+func (p *Peer) takeRepairTurn() bool {
+	env := p.env
+	holder := env.repairTurn
+	taken := holder != nil && holder != p && holder.repair != nil && env.Now < holder.repair.heardAt.Add(env.stall())
+	if !taken {
+		env.repairTurn = p
+	}
+	return !taken
 }
 
 // suspendRepair stops copying from a leader, and so stops drafting its writes. What has been copied stays.

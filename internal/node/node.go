@@ -107,7 +107,8 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit, GossipMode: gossipMode,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
+		BacklogBytes: cfg.Store.BacklogBytes(), GossipMode: gossipMode,
 	}, image)
 	if err != nil {
 		return nil, err

@@ -96,15 +96,16 @@ func (s *Store) workOnce() (bool, error) {
 	if s.compaction == nil && !space.starved.Load() {
 		s.holdRoom(2 * space.unit)
 	}
-	if s.compaction == nil && s.compactionDue() {
+	checkpointDue := s.checkpointDue()
+	compactFirst := checkpointDue && !s.roomToCheckpointAndCompact()
+	if s.compaction == nil && s.compactionDue(compactFirst) {
 		if err := s.beginCompaction(); err != nil {
 			return false, err
 		}
 	}
 
 	compacting := s.compaction != nil
-	behind := compacting && s.compaction.owed > 0
-	checkpointDue := s.checkpointDue()
+	behind := compacting && (compactFirst || s.compaction.owed > 0)
 	s.pacer.hurry.Store(s.Room() > room.Plenty || space.logUsed.Load() > 2*space.unit || behind && checkpointDue)
 	var err error
 	switch {
@@ -119,6 +120,21 @@ func (s *Store) workOnce() (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// roomToCheckpointAndCompact reports whether a compaction could still be finished after the next
+// checkpoint. As long as that holds, garbage alone can never fill the disk.
+func (s *Store) roomToCheckpointAndCompact() bool {
+	space := &s.space
+	checkpoint := int64(len(s.other.changes))
+	if s.other.empty() {
+		checkpoint = space.logUsed.Load()
+	}
+	copies := space.fresh.Load() + checkpoint
+	if c := s.compaction; c != nil {
+		copies = c.fresh * int64(len(c.bounds)+1) / int64(c.tables+1)
+	}
+	return space.free.Load() >= checkpoint+copies+2*space.unit
 }
 
 func (s *Store) checkpointDue() bool {

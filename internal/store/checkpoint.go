@@ -81,7 +81,7 @@ func (s *Store) checkpoint() error {
 func (s *Store) shrinkOtherLog() error {
 	largest := (maxLogUnits + 1) * s.space.unit
 	if s.Room() > room.Plenty {
-		largest = (lateLogUnits + 1) * s.space.unit
+		largest = (reservedLogUnits + 1) * s.space.unit
 	}
 	old := s.other
 	if int64(old.size) <= largest {

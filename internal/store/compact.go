@@ -49,6 +49,8 @@ type compaction struct {
 	// next is the key at which the next step starts, and bounds those at which later tables do.
 	next   []byte
 	bounds [][]byte
+	// tables is how many bounds there were at first.
+	tables int
 	// fresh is the size of the checkpoints that it will have absorbed, and keys counts what it copied.
 	fresh, keys int64
 	// Checkpoints go on meanwhile, and must not fill the disk before it ends. So each byte of
@@ -69,13 +71,14 @@ func (s *space) worthCompacting() int64 {
 	return max((s.tables.Load()-s.fresh.Load())/2, minGarbageUnits*s.unit)
 }
 
-func (s *Store) compactionDue() bool {
+func (s *Store) compactionDue(urgent bool) bool {
 	g, space := &s.garbage, &s.space
 	rested := time.Now().After(g.restUntil)
 	if space.starved.Load() && !rested {
 		return false
 	}
-	if s.Room() > room.Plenty && g.checkpoints > 0 && rested {
+	pressing := urgent || rested
+	if s.Room() > room.Plenty && g.checkpoints > 0 && pressing {
 		return true
 	}
 	fresh := space.fresh.Load()
@@ -95,6 +98,7 @@ func (s *Store) beginCompaction() error {
 	for _, table := range levels[len(levels)-1] {
 		c.bounds = append(c.bounds, bytes.Clone(table.Smallest.UserKey))
 	}
+	c.tables = len(c.bounds)
 	meanwhile := max(min(space.allowance(), (space.free.Load()-c.fresh)/2), space.unit)
 	c.pace = space.tables.Load()/meanwhile + 1
 	s.compaction = c

@@ -36,7 +36,6 @@ const (
 	// Each log has reservedLogUnits allocated. When its checkpoint is late it goes on growing,
 	// and at maxLogUnits commits wait.
 	reservedLogUnits = 2
-	lateLogUnits     = 3
 	maxLogUnits      = 8
 
 	ballastName = "BALLAST"
@@ -63,21 +62,31 @@ func (s *space) needed() int64 { return max(reserveUnits*s.unit, (s.tables.Load(
 
 func (s *space) reserve() int64 { return max(s.needed(), s.keepFree) }
 
+func (s *space) overfull() bool { return s.free.Load()-s.logUsed.Load() < s.needed()*3/4 }
+
+// logLimit returns the length of the log at which commits wait. When room is short, the log must
+// leave enough of it for its own checkpoint.
+func (s *space) logLimit() int64 {
+	if s.overfull() {
+		return maxLogUnits / 2 * s.unit
+	}
+	return maxLogUnits * s.unit
+}
+
 func (s *space) level() room.Level {
-	free, logUsed := s.free.Load(), s.logUsed.Load()
+	logUsed, logLimit := s.logUsed.Load(), s.logLimit()
 	starved := s.starved.Load()
-	logLimit := maxLogUnits * s.unit
 	if starved {
 		logLimit = min(logLimit, s.logReserved.Load())
 	}
 	switch {
-	case !starved && free >= s.reserve():
+	case !starved && s.free.Load() >= s.reserve():
 		return room.Plenty
-	case logUsed > logLimit*3/4:
+	case logUsed > logLimit*7/8:
 		return room.None // The rest of the log is for elections, without which there are no reads.
-	case starved || logUsed > lateLogUnits*s.unit:
+	case starved || logUsed > logLimit*5/8:
 		return room.Exhausted
-	case free+s.fresh.Load() < s.needed()/2:
+	case s.overfull():
 		return room.Overfull
 	}
 	return room.Full
@@ -88,12 +97,17 @@ func (s *Store) Room() room.Level { return s.space.level() }
 
 // FreeBytes returns the room left for the store, which includes its ballast.
 func (s *Store) FreeBytes() (uint64, error) {
+	s.ballast.mu.Lock()
+	defer s.ballast.mu.Unlock()
 	usage, err := s.fs.GetDiskUsage(s.dir)
 	return usage.AvailBytes + uint64(s.ballast.bytes.Load()), err
 }
 
 // ReserveBytes returns the FreeBytes below which there is no room to grow.
 func (s *Store) ReserveBytes() uint64 { return uint64(s.space.reserve()) }
+
+// BacklogBytes returns how much a caller should let wait for a commit: 64 MiB, or less on a small disk.
+func (s *Store) BacklogBytes() int { return int(maxLogUnits * s.space.unit) }
 
 func unitFor(disk vfs.FS, dir string) int64 {
 	usage, err := disk.GetDiskUsage(dir)

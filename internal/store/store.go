@@ -339,7 +339,7 @@ func (s *Store) commit(b *Batch) error {
 
 // awaitLog waits while the current log is as long as it may be.
 func (s *Store) awaitLog() error {
-	for s.space.logUsed.Load() >= maxLogUnits*s.space.unit && s.fuse.check() == nil {
+	for s.space.logUsed.Load() >= s.space.logLimit() && s.fuse.check() == nil {
 		if s.space.starved.Load() {
 			return ErrNoRoom
 		}

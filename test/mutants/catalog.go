@@ -16,6 +16,18 @@ var catalog = []mutant{
 	{"digests-without-secret", "keys are hashed without the cluster's secret",
 		[]edit{{"core", "kv.NewHasher(state.Cluster.Secret)", "kv.Hasher{}"}, {"core", "kv.NewHasher(im.secret)", "kv.Hasher{}"}}},
 
+	// The store, and full disks.
+	{"log-rewrites-its-tail", "a commit is written over the block that holds the one before",
+		[]edit{{"store", "f.first = l.tail.first", "f.first = l.tail.first; l.spare = l.tail.at"}}},
+	{"manifest-in-place", "Pebble's list of tables is written over, not replaced",
+		[]edit{{"store", "temporary := fs.PathJoin(dir, replacementName)", "temporary := name"}}},
+	{"gap-ends-the-log", "a damaged frame is taken for the end of the log",
+		[]edit{{"store", "newest = max(newest, f.last)", ""}}},
+	{"overfull-follower-grows", "a follower takes growth however full it is",
+		[]edit{{"ensemble", "return own >= level && p.quorumBelow(level)", "return own >= level && false"}}},
+	{"overfull-follower-never-helps", "an overfull follower stays behind even when a quorum needs it",
+		[]edit{{"ensemble", "m.Urgent && !p.quorumBelow(room.Overfull)", "false"}}},
+
 	// Readings of the clock.
 	{"read-clock-before-lock", "a read checks the lease as of before it waited for the ensemble's lock",
 		[]edit{{"core", "h.mu.Lock() defer h.mu.Unlock() now := c.cfg.Clock.Now() return h.Read(", "now := c.cfg.Clock.Now(); h.mu.Lock(); defer h.mu.Unlock(); return h.Read("}}},

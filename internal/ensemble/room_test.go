@@ -1,0 +1,37 @@
+package ensemble
+
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+func TestWhichWritesAFullNodeRefuses(t *testing.T) {
+	entry := func(key string, valueBytes int, expiry kv.Wall) kv.Entry {
+		return kv.Entry{Key: []byte(key), Value: make([]byte, valueBytes), Version: 1, Expiry: expiry}
+	}
+	var p Peer
+	p.Keys.Apply(entry("held", 100, 1000))
+	p.Keys.Apply(entry("sold", 100, 0))
+	p.Keys.Apply(entry("counter", 1, 0))
+	for name, c := range map[string]struct {
+		changes []kv.Entry
+		want    room.Level
+	}{
+		"a new key":                {[]kv.Entry{entry("new", 0, 0)}, room.Full},
+		"a longer value":           {[]kv.Entry{entry("sold", 101, 0)}, room.Full},
+		"a longer hold":            {[]kv.Entry{entry("held", 101, 2000)}, room.Full},
+		"a much longer confirm":    {[]kv.Entry{entry("held", 101+confirmBytes, 0)}, room.Full},
+		"a confirm with a new key": {[]kv.Entry{entry("held", 100, 0), entry("order", 1, 0)}, room.Full},
+		"an overwrite":             {[]kv.Entry{entry("sold", 100, 0)}, room.Exhausted},
+		"another digit":            {[]kv.Entry{entry("counter", 2, 0)}, room.Exhausted},
+		"a new key for an old":     {[]kv.Entry{{Key: []byte("sold")}, entry("new", 50, 0)}, room.Exhausted},
+		"a confirm":                {[]kv.Entry{entry("held", 100+confirmBytes, 0)}, room.None},
+		"a delete":                 {[]kv.Entry{{Key: []byte("sold")}}, room.None},
+	} {
+		if got := p.refusedAt(c.changes); got != c.want {
+			t.Errorf("%s is first refused at level %d, want %d", name, got, c.want)
+		}
+	}
+}

@@ -48,4 +48,5 @@ The last row shows no difference that the noise does not hide. Its load, and tha
 **The checkers.** All three had been written to let keys end one by one, and none does now. With the new model and workload, `chaos.TestSlice` on the old code (af427d5) breaks
 "a hold ends whole" 3 and 7 times in its two halves. In the simulator, random runs alone caught 4 of 12 deliberate bugs about when keys end. Looking at a hold's keys just as it ends, and striking
 its leader then, made that 6, though it lost one of the first four. Scripts catch all 12. The script for "a new leader's advance forgets the last one's" at first caught nothing, because it read
-before the faulty advance was committed.
+before the faulty advance was committed. And the script for a half-swept hold stopped catching its bug when repair was paced: the election then outlasted the
+allowance. It now uses fewer keys, and fails if the election is that slow.

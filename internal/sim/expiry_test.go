@@ -146,7 +146,7 @@ func (s *story) countBulk(n *node, keys int) int {
 // The successor is a peer that missed the whole sweep, so the horizon must reach it by repair.
 func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
-		const keys, ttl = 20_000, 100 * time.Millisecond
+		const keys, ttl = 4000, 100 * time.Millisecond
 		leader, heir, witness := cast[0], cast[1], cast[2]
 		// A read that meets an expired key makes sweeps prompt.
 		s.holdPair(leader, time.Millisecond)
@@ -158,9 +158,11 @@ func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
 		s.drop(all(kind(ensemble.Poll), from(witness)))
 		s.await("the sweep has begun", func() bool { return witness.peer(0).Keys.ClientKeys() < keys })
 		leader.crash()
+		allowanceEnds := s.now + time.Duration(kv.SkewAllowance)*time.Microsecond
 		s.await("the peer that is behind leads", func() bool { return heir.serves(0) })
 		s.require(heir.peer(0).Keys.ClientKeys() > keys/2, "the sweep was not cut short")
 		present := s.countBulk(heir, keys)
+		s.require(s.now < allowanceEnds-ttl/2, "the election took so long that the keys would have ended anyway")
 		s.require(present == 0, "%d of the hold's %d keys are left", present, keys)
 		s.cuts = nil
 	})

@@ -58,7 +58,7 @@ func (m sink) protocol(n *node.Node) {
 	m.counter("gossip_sent_bytes_total", "Bytes of gossip sent.", s.GossipSentBytes)
 	m.counter("lease_sent_bytes_total", "Bytes of heartbeats sent.", s.LeaseSentBytes)
 	m.counter("data_sent_bytes_total", "Bytes of ensembles' messages sent.", s.DataSentBytes)
-	m.counter("repair_bytes_total", "Bytes sent to bring peers up to date.", s.RepairBytes)
+	m.counter("repair_bytes_total", "Bytes of keys and values copied to bring this node's peers up to date.", s.RepairBytes)
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))

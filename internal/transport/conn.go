@@ -48,7 +48,7 @@ func (c *conn) read() {
 	// An accepted connection is written to only once it has carried a frame. A node that
 	// wakes from a pause finds many that their diallers gave up long ago.
 	offered := c.dialled
-	err := readFrames(c.stream, func(payload []byte, frames int) bool {
+	err := readFrames(c, func(payload []byte, frames int) bool {
 		// A removed node must dial again, and is then told why it was cut off.
 		if t.isRemoved(peer) {
 			return false
@@ -57,7 +57,6 @@ func (c *conn) read() {
 			offered = true
 			c.link.adopt(c)
 		}
-		c.used.Store(true)
 		t.receivedFrames.Add(uint64(frames))
 		t.receivedBytes.Add(uint64(frames*headerBytes + len(payload)))
 		t.cfg.Receive(peer, payload)
@@ -69,12 +68,31 @@ func (c *conn) read() {
 	}
 }
 
+// Read reads from the stream. Any byte counts as use, since on a slow link one frame may take longer
+// than a connection is allowed to be idle.
+func (c *conn) Read(b []byte) (int, error) {
+	n, err := c.stream.Read(b)
+	c.used.Store(true)
+	return n, err
+}
+
+// pieceBytes is the most that is written at once, so that a slow frame is seen to make progress.
+const pieceBytes = 256 << 10
+
 // write sends what is left of a sealed frame, and releases it.
 func (c *conn) write(f *frame) {
-	if n, _ := c.stream.Write(f.bytes[f.sent:]); !c.wrote(f, n) {
-		c.link.t.dropped.Add(uint64(f.payloads))
-		f.release()
-		c.close()
+	for {
+		rest := f.bytes[f.sent:]
+		n, err := c.stream.Write(rest[:min(len(rest), pieceBytes)])
+		if c.wrote(f, n) {
+			return
+		}
+		if err != nil {
+			c.link.t.dropped.Add(uint64(f.payloads))
+			f.release()
+			c.close()
+			return
+		}
 	}
 }
 

@@ -311,6 +311,32 @@ func TestIdleConnectionsClose(t *testing.T) {
 	a.reach(t, b, "second")
 }
 
+// slowListener's connections read 64 KiB in each millisecond at most.
+type slowListener struct{ net.Listener }
+
+type slowConn struct{ net.Conn }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return slowConn{c}, err
+}
+
+func (c slowConn) Read(b []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return c.Conn.Read(b[:min(len(b), 64<<10)])
+}
+
+func TestASlowFrameIsNotIdleness(t *testing.T) {
+	// The frame takes at least a second, which is more than two of these periods.
+	a, b := newPair(t)
+	a.idleAfter, b.idleAfter = 400*time.Millisecond, 400*time.Millisecond
+	go b.Serve(slowListener{b.listener})
+	a.reach(t, b, "first")
+	a.Send(b.id, Control, make([]byte, MaxPayload))
+	a.Flush()
+	eventually(t, "the whole frame", func() bool { return len(b.received.get()) > MaxPayload })
+}
+
 func TestSplitSharesATLSPortWithHTTP(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()

@@ -119,7 +119,9 @@ func (r *Receiver) Awaits(reply *Reply) bool {
 
 // Take takes in a reply that it Awaits. It returns the changes that the caller must make to the
 // receiving table, which alias the reply.
-func (r *Receiver) Take(own *kv.Table, reply *Reply) (changes []kv.Entry) {
+func (r *Receiver) Take(own *kv.Table, reply *Reply) []kv.Entry {
+	keys, _ := reply.Size()
+	changes := make([]kv.Entry, 0, keys)
 	questions := r.request.Questions
 	r.request.Questions = questions[:0]
 	for _, unanswered := range questions[reply.Answered:] {

@@ -115,6 +115,9 @@ func (e *Env) patience() time.Duration {
 	return max(1200*time.Millisecond, 2*e.Leases.Period()+200*time.Millisecond)
 }
 
+// repairPatience is how long each side of a repair carries on without hearing from the other.
+func (e *Env) repairPatience() time.Duration { return 16 * e.Leases.Period() }
+
 // settling is how long a node must have been fit before it is handed back its leaderships.
 func (e *Env) settling() time.Duration { return min(4*e.Leases.Period(), 5*time.Second) }
 

@@ -65,9 +65,10 @@ type follower struct {
 	// streaming is set while it is thought to be in step, and is sent each write.
 	streaming bool
 	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
-	// all of those after pulledAt.
+	// all of those after pulledSeq. Its last pull came at pulledAt.
 	pulling   bool
-	pulledAt  kv.Seq
+	pulledSeq kv.Seq
+	pulledAt  mono.Time
 	sealedSeq kv.Seq // of the last seal sent
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
@@ -107,6 +108,7 @@ func (p *Peer) leadUnderView() {
 			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
 			followers[i].slowUntil = old.slowUntil
 			followers[i].pulling = old.pulling
+			followers[i].pulledSeq = old.pulledSeq
 			followers[i].pulledAt = old.pulledAt
 		}
 	}
@@ -229,8 +231,9 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 			return
 		}
 		if !f.pulling {
-			f.pulledAt = p.Mark.Seq
+			f.pulledSeq = p.Mark.Seq
 		}
+		f.pulledAt = p.env.Now
 		f.streaming, f.pulling = false, true
 		f.asked = 0
 		p.sealWith(f, p.answer(&m.Request))
@@ -253,7 +256,7 @@ func (p *Peer) onAck(f *follower, m *Message) {
 	if m.Boot == f.trial && m.Round >= f.trialRound {
 		f.trialPassed = true
 	}
-	restIsOnItsWay := f.pulling && m.Seq >= f.pulledAt
+	restIsOnItsWay := f.pulling && m.Seq >= f.pulledSeq
 	if m.Seq == p.Mark.Seq || restIsOnItsWay {
 		f.streaming, f.pulling = true, false
 	}
@@ -375,6 +378,12 @@ func (p *Peer) chase(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
+		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
+		// it missed meanwhile would cost another pass, so they are sent for a while longer.
+		giveUp := f.pulledAt.Add(env.repairPatience())
+		if f.pulling && env.Now < giveUp {
+			return giveUp
+		}
 		f.pulling = false
 		return mono.Never
 	}

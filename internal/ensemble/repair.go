@@ -42,8 +42,8 @@ type repairing struct {
 	askedAt mono.Time // zero unless an answer is outstanding
 	// charged is what the throttle has been paid in advance for the reply that is awaited.
 	charged int
-	// unsynced is the cost of the replies taken in since a request last waited for the disk.
-	unsynced int
+	// unsyncedKeys and unsyncedBytes count what replies have brought since a request last waited for the disk.
+	unsyncedKeys, unsyncedBytes int
 }
 
 // The throttle counts bytes. A key costs it at least keyCost, since small keys take time out of
@@ -144,7 +144,8 @@ func (p *Peer) takeReply(reply *repair.Reply) {
 	env.RepairedBytes += uint64(bytes)
 	env.Repairs.charge(cost - r.charged)
 	r.copiedAt = env.Now
-	r.unsynced += cost
+	r.unsyncedKeys += len(changes)
+	r.unsyncedBytes += bytes
 	r.charged = 0
 	r.askedAt = 0
 }
@@ -209,7 +210,7 @@ func (p *Peer) tickRepair() mono.Time {
 		return p.revertDraft()
 	}
 	// The repair keeps its place, and goes on when a source next speaks.
-	sourceIsGone := r.epoch != p.Promised || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(8*env.stall())
+	sourceIsGone := r.epoch != p.Promised || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(env.repairPatience())
 	campaignIsOver := r.ask == Fetch && !p.holds(r.epoch)
 	if sourceIsGone || campaignIsOver {
 		return mono.Never
@@ -234,12 +235,12 @@ func (p *Peer) askSource() {
 	r.askedAt = env.Now
 	m := &Message{Kind: r.ask, Ensemble: p.id, View: p.View, Epoch: r.epoch, Serial: r.serial,
 		Request: r.Ask(p.repaired(), r.summary)}
-	if r.unsynced < repair.DefaultLimits.Bytes {
+	if r.unsyncedKeys < env.RepairLimits.Keys && r.unsyncedBytes < env.RepairLimits.Bytes {
 		env.Send(r.source, m)
 		return
 	}
 	// Waiting for the disk now and then keeps a repair from outrunning it, and so keeps batches small.
-	r.unsynced = 0
+	r.unsyncedKeys, r.unsyncedBytes = 0, 0
 	env.Answer(r.source, m)
 }
 

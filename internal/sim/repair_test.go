@@ -130,6 +130,11 @@ func TestRepairEndsWhileWritesGoOn(t *testing.T) {
 		{"nothing", 1, func(*story, *node, []*node) {}},
 		{"the leader crashes", 1, func(s *story, _ *node, others []*node) { others[0].crash() }},
 		{"the leader hands over", 1, func(s *story, _ *node, others []*node) { others[0].step(others[0].core.Leave) }},
+		{"the peer's disk keeps stalling", 1, func(s *story, behind *node, _ []*node) {
+			for i := range 4 {
+				s.after(s.leases(3.1*float64(i)), func() { behind.stalledUntil = s.now + s.leases(3) })
+			}
+		}},
 		{"the peer restarts", 2, func(s *story, behind *node, _ []*node) { behind.restart() }},
 		{"the peer is cut off", 2, func(s *story, behind *node, _ []*node) { behind.cutOff(true, true) }},
 		{"the power fails", 2, func(s *story, behind *node, others []*node) {
@@ -181,6 +186,7 @@ func TestARepairIsSavedInSmallBatches(t *testing.T) {
 				submit(cast[0], op, map[kv.Outcome]int{})
 				s.pass(s.leases(2))
 				before := len(behind.disk.synced)
+				s.latency, s.syncTime = s.lease/1000, s.lease/8
 				behind.boot()
 				s.await("the peer is in step", func() bool { return s.inStep(behind) })
 				for _, b := range behind.disk.synced[before:] {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/brightgate/tutti/internal/codec"
@@ -9,7 +10,11 @@ import (
 // Batch is a list of changes, which take effect in order and all together. Its methods
 // copy their arguments and do no I/O.
 type Batch struct {
-	bytes []byte
+	// A batch grows large when the disk is slow, and its caller holds a lock while adding to it. So it
+	// never moves what it has: earlier holds pieces that are full, and bytes the one that is filling.
+	earlier      [][]byte
+	earlierBytes int
+	bytes        []byte
 	// removes is set if any change is not a set, and oversized if any is beyond the limits.
 	removes, oversized bool
 }
@@ -58,7 +63,19 @@ func (b *Batch) Delete(key []byte) { b.add(remove, key, nil) }
 func (b *Batch) DeleteRange(from, to []byte) { b.add(removeRange, from, to) }
 
 // Len returns the size of the batch in bytes, which is zero if it has no changes.
-func (b *Batch) Len() int { return len(b.bytes) }
+func (b *Batch) Len() int { return b.earlierBytes + len(b.bytes) }
+
+// pieceBytes is about how large a piece of a batch gets.
+const pieceBytes = 768 << 10
+
+// join puts the whole batch in bytes.
+func (b *Batch) join() {
+	if len(b.earlier) > 0 {
+		b.bytes = slices.Concat(append(b.earlier, b.bytes)...)
+		b.earlier = nil
+		b.earlierBytes = 0
+	}
+}
 
 func (b *Batch) add(kind changeKind, key, value []byte) {
 	longestValue := maxValueBytes
@@ -68,6 +85,11 @@ func (b *Batch) add(kind changeKind, key, value []byte) {
 	}
 	if len(key) > maxKeyBytes || len(value) > longestValue {
 		b.oversized = true
+	}
+	if len(b.bytes) >= pieceBytes {
+		b.earlier = append(b.earlier, b.bytes)
+		b.earlierBytes += len(b.bytes)
+		b.bytes = make([]byte, 0, pieceBytes+pieceBytes/8)
 	}
 	b.bytes = codec.AppendBytes(codec.AppendBytes(append(b.bytes, byte(kind)), key), value)
 }

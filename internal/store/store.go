@@ -306,6 +306,7 @@ func (s *Store) commit(b *Batch) error {
 	if b.oversized || b.Len() > maxBatchBytes {
 		return errTooLarge
 	}
+	b.join()
 	if err := s.awaitLog(); err != nil {
 		return err
 	}

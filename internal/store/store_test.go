@@ -92,6 +92,24 @@ func crash(disk *vfs.MemFS, keepPercent int, seed uint64) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
 }
 
+func TestABatchOfManyPiecesKeepsItsOrder(t *testing.T) {
+	disk, want := vfs.NewMem(), contents{}
+	s := mustOpen(t, disk)
+	b := s.NewBatch()
+	for i := range 100 {
+		key, value := fmt.Sprint(i%70), fmt.Sprint(i, string(make([]byte, pieceBytes/20)))
+		b.Set([]byte(key), []byte(value))
+		want[key] = value
+	}
+	must(t, s.Commit(b))
+	must(t, s.Close())
+	got, err := load(disk)
+	must(t, err)
+	if !maps.Equal(got, want) {
+		t.Errorf("%d keys were read back, and some are wrong or missing", len(got))
+	}
+}
+
 func TestCommitsSurviveCrashes(t *testing.T) {
 	key := rapid.StringOfN(rapid.RuneFrom([]rune("\x00adt")), 0, 2, -1)
 	rapid.Check(t, func(t *rapid.T) {

@@ -220,7 +220,7 @@ func (p *Peer) tickRepair() mono.Time {
 		return overdue
 	}
 	if !r.urgent && r.charged == 0 {
-		cost := costOf(min(r.summary.Keys, env.RepairLimits.Keys), min(r.summary.Bytes, env.RepairLimits.Bytes))
+		cost := costOf(min(r.summary.Keys, env.RepairLimits.Keys), min(r.summary.Size(), env.RepairLimits.Bytes))
 		if !env.Repairs.take(env.Now, cost) {
 			return env.Now
 		}

@@ -139,7 +139,7 @@ func (w *world) checkPart(n *node, m *ensemble.Message) {
 	if keys > 1 && !withinLimits {
 		w.fail("%v sends %d keys and %d bytes in one step of a repair", n, keys, bytes)
 	}
-	if keys > 0 && 2*bytes > limits.Bytes && m.Summary.Bytes > 2*limits.Bytes {
+	if keys > 0 && 2*bytes > limits.Bytes && m.Summary.Size() > 2*limits.Bytes {
 		w.reach("repair in several parts")
 	}
 }

@@ -109,7 +109,7 @@ func (s *story) countCopies(n *node) *int {
 	return copied
 }
 
-func stored(n *node) int { return repair.Summarize(&n.peer(0).Keys).Bytes }
+func stored(n *node) int { return repair.Summarize(&n.peer(0).Keys).Size() }
 
 // leaveBehind restarts a follower after it has missed a new version of every key.
 func (s *story) leaveBehind(leader, follower *node) {

@@ -67,7 +67,7 @@ func (s Summary) Append(b []byte) []byte {
 
 // ReadSummary decodes what Summary.Append wrote.
 func ReadSummary(r *codec.Reader) Summary {
-	return Summary{Digest: kv.Digest(r.Fixed()), Keys: r.UintUpTo(math.MaxInt32), Bytes: r.UintUpTo(math.MaxInt)}
+	return Summary{Digest: kv.Digest(r.Fixed()), Keys: r.UintUpTo(math.MaxInt32), Bytes: r.UintUpTo(math.MaxInt / 4)}
 }
 
 // Append encodes q.

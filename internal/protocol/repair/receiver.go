@@ -60,7 +60,7 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 		ownKeys := own.LenOf(bucket)
 		sourceKeys := source.Keys >> bucket.Depth
 		isLeaf := bucket.Depth >= r.leafDepth && ownKeys <= r.limits.Keys
-		fitsInReply := 2*sourceKeys <= r.limits.Keys && 2*(source.Bytes>>bucket.Depth) <= r.limits.Bytes
+		fitsInReply := 2*sourceKeys <= r.limits.Keys && 2*(source.Size()>>bucket.Depth) <= r.limits.Bytes
 		allMissing := ownKeys == 0 && fitsInReply
 		if isLeaf || allMissing || bucket.Depth == kv.FinestDepth {
 			question.Copy = true
@@ -73,7 +73,7 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 // plan suits the depths to the larger of the two tables, and starts a pass if none is under way.
 func (r *Receiver) plan(own, source Summary) {
 	keys := max(own.Keys, source.Keys)
-	bytes := max(own.Bytes, source.Bytes)
+	bytes := max(own.Size(), source.Size())
 
 	// A leaf has 8 to 16 keys, which is as fine as a table keeps digests, or fewer if they are large.
 	leafKeys := min(16, max(2, r.limits.Keys/8))

@@ -31,20 +31,22 @@ var DefaultLimits = Limits{Keys: 1024, Bytes: 256 << 10}
 // Summary describes a whole table.
 type Summary struct {
 	Digest kv.Digest
-	Keys   int
-	// Bytes is about what the entries would take in messages.
-	Bytes int
+	// Keys and Bytes are the table's Len and Bytes.
+	Keys, Bytes int
 }
+
+// Size returns about what all the entries would take in messages.
+func (s Summary) Size() int { return s.Bytes + s.Keys*entryOverhead }
 
 // Summarize describes a table.
 func Summarize(t *kv.Table) Summary {
-	return Summary{Digest: t.Digest(), Keys: t.Len(), Bytes: t.Bytes() + t.Len()*entryOverhead}
+	return Summary{Digest: t.Digest(), Keys: t.Len(), Bytes: t.Bytes()}
 }
 
 // Quick reports whether a table is so small that even a whole copy takes only a few steps.
 func (l Limits) Quick(s Summary) bool {
 	const steps = 4
-	return s.Keys <= steps*l.Keys && s.Bytes <= steps*l.Bytes
+	return s.Keys <= steps*l.Keys && s.Size() <= steps*l.Bytes
 }
 
 // entryOverhead is about what an entry takes in a message beyond its key and value.

@@ -82,7 +82,7 @@ func TestAnyTableBecomesAnyOtherInOnePassOfSmallSteps(t *testing.T) {
 		x := newExchange(draw("the source"), draw("the receiver"), limits)
 		for !x.done() {
 			x.step()
-			if x.copiedBytes > Summarize(x.source.Keys).Bytes || x.steps > 20_000 {
+			if x.copiedBytes > Summarize(x.source.Keys).Size() || x.steps > 20_000 {
 				t.Fatalf("%d steps have copied %d bytes", x.steps, x.copiedBytes)
 			}
 		}
@@ -109,7 +109,7 @@ func TestAFewDifferencesCostLittle(t *testing.T) {
 	for !x.done() {
 		x.step()
 	}
-	if x.steps > 4 || x.copiedBytes+x.questionBytes > Summarize(source).Bytes/200 {
+	if x.steps > 4 || x.copiedBytes+x.questionBytes > Summarize(source).Size()/200 {
 		t.Errorf("%d steps, %d bytes of entries and %d of questions", x.steps, x.copiedBytes, x.questionBytes)
 	}
 }
@@ -150,7 +150,7 @@ func BenchmarkRepair(b *testing.B) {
 			}
 			slices.Sort(took)
 			b.ReportMetric(float64(x.steps), "steps")
-			b.ReportMetric(float64(x.copiedBytes+x.questionBytes)/float64(Summarize(source).Bytes), "sent/stored")
+			b.ReportMetric(float64(x.copiedBytes+x.questionBytes)/float64(Summarize(source).Size()), "sent/stored")
 			b.ReportMetric(took[len(took)/2].Seconds()*1e3, "ms/median-step")
 			b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "ms/p99-step")
 			b.ReportMetric(took[len(took)-1].Seconds()*1e3, "ms/longest-step")

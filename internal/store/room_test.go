@@ -344,3 +344,53 @@ func TestOverwritesDoNotFillTheDisk(t *testing.T) {
 	}
 	n.await("compaction", func() bool { return n.space.tables.Load() < 2*minGarbageUnits*n.space.unit })
 }
+
+// BenchmarkChurn fills half of a disk, overwrites keys at random, and deletes them all. It reports
+// the most space that the store took, and what it takes ten seconds after the deletes.
+func BenchmarkChurn(b *testing.B) {
+	const keys, valueBytes, perBatch = 2_000_000, 200, 1000
+	path := b.TempDir()
+	s, err := Open(path, Options{FS: sizedDisk{vfs.Default, 1 << 30}})
+	must(b, err)
+	defer s.Close()
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	var peak uint64
+	write := func(count int, change func(*Batch, int)) {
+		for i := 0; i < count; i += perBatch {
+			batch := s.NewBatch()
+			for j := range perBatch {
+				change(batch, i+j)
+			}
+			must(b, s.Commit(batch))
+			if i%(10*perBatch) == 0 {
+				peak = max(peak, s.DiskBytes())
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	key := func(i int) []byte { return fmt.Appendf(nil, "%03x:seat:%d", i%4096, i) }
+	set := func(batch *Batch, i int) { random.Read(value); batch.Set(key(i), value) }
+	write(keys, set)
+	write(3*keys, func(batch *Batch, _ int) { set(batch, int(random.Uint64()%keys)) })
+	write(keys, func(batch *Batch, i int) { batch.Delete(key(i)) })
+	time.Sleep(10 * time.Second)
+	b.ReportMetric(float64(peak>>20), "peak-MiB")
+	b.ReportMetric(float64(s.DiskBytes()>>20), "left-MiB")
+}
+
+// sizedDisk says that it has the given size, and that only the store is on it. It never fills.
+type sizedDisk struct {
+	vfs.FS
+	total uint64
+}
+
+func (d sizedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	var used uint64
+	names, err := d.List(dir)
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
+			used += uint64(info.Size())
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: d.total - min(used, d.total), TotalBytes: d.total}, err
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -73,9 +72,6 @@ func (s *space) worthCompacting() int64 {
 }
 
 func (s *Store) compactionDue(urgent bool) bool {
-	if pebbleCompacts {
-		return false
-	}
 	g, space := &s.garbage, &s.space
 	rested := time.Now().After(g.restUntil)
 	if space.starved.Load() && !rested {
@@ -194,6 +190,3 @@ func (s *Store) measureTables() (compacted int64) {
 	s.space.tables.Store(total.TablesSize - int64(total.VirtualTablesSize) + int64(metrics.Table.BackingTableSize))
 	return metrics.Levels[len(metrics.Levels)-1].TablesSize
 }
-
-// pebbleCompacts leaves compactions to Pebble, to compare the two. It does not survive a full disk.
-var pebbleCompacts = os.Getenv("TUTTI_PEBBLE_COMPACTS") != ""

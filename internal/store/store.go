@@ -180,12 +180,6 @@ func (s *Store) tuning() *pebble.Options {
 		LBaseMaxBytes:               1 << 50,
 	}
 	o.Levels[0].BlockSize = 32 << 10
-	if pebbleCompacts {
-		o.FS = s.fs
-		o.DisableAutomaticCompactions = false
-		o.DisableTableStats = false
-		o.LBaseMaxBytes = 0
-	}
 	o.Experimental.FileCacheShards = 1
 	// The default scheduler wakes ten times a second in case the number of compactions
 	// allowed has changed. Here it is always one. This is the same scheduler without the ticker.

@@ -124,11 +124,14 @@ func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		sick := s.leader(quorum.Root)
-		other := s.anyNode(func(n *node) bool { return n != sick && (n.serves(0) || n.serves(1)) })
+		old := s.anyNode(func(n *node) bool { return n != sick })
+		s.crown(old)
 		s.drop(all(data, to(sick)))
-		other.crash()
-		s.await("the root records the crash", func() bool { return s.latest.Node(other.id).Down })
+		old.step(old.core.Leave)
+		next := s.successor(old)
+		s.await("the root records the new leader", func() bool { return s.latest.Ensemble(0).Leader.Node == next.id })
 		s.order(root.SetHealAfter(time.Hour))
+		old.crash()
 		s.recoverAndAudit()
 	})
 }

@@ -61,3 +61,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The root never recorded a leader that was cut off from the root's leader alone** (simulator, lasting faults). The root's other peers dropped its reports, and now pass them on. `sim.TestTheRootHearsOfALeaderThroughItsOtherPeers`.
 - **A follower that was in step kept a repair's draft for ever** (simulator, 1 seed of 40,000). A seal overtook the write that it described, and only a later seal would have ended the repair. `sim.TestALateWriteEndsTheRepairThatItsAbsenceBegan`.
 - **Half a hold could be sold, extended or left behind after a change of leader** (an independent review; our own audit had seen it, and we had called it a gap). Keys now end by a replicated [horizon](whole-holds.md). `sim.TestAHoldEndsWholeThroughAChangeOfLeader`, and "a hold ends whole" in `tutti chaos`.
+- **Two nodes that received no data sent clients to each other** (simulator, lasting faults). One still took the other, which was set aside, for the leader. No node now sends clients to one that is set aside. `sim.TestNoClientIsSentToANodeThatIsSetAside`.
+- **A leader refused growth for ever, although three peers had room** (simulator, lasting faults). It was cut off from two of them, and kept its lease through a full one. That now counts as being stuck. `sim.TestALeaderThatCannotReachThePeersWithRoomGivesWay`.

@@ -51,12 +51,13 @@ five that slow, a leader that must leave doubles its wait, and is gone in 1.2 s.
 Half of all seeds now end with 48 leases of faults that do not heal (`sim/endure.go`). With the mechanism above in place, the fixed slice of 1,500 seeds passed at
 once, and we nearly believed it. Of 40,000 seeds, 42 failed. [bugs.md](bugs.md) lists the causes: none was in the new mechanism, and most were in elections and handovers.
 Then the new repair arrived, whose first replies are small enough to pass a broken link. Followers took that for progress and ignored probes for two leases,
-and 11 of 40,000 seeds were too slow. They now wait one.
+and 11 of 40,000 seeds were too slow. They now wait one. Those seeds then passed, and 4 of 40,000 fresh ones failed, which gave two more entries there.
 
-The check was wrong three times, and was corrected:
+The check was wrong four times, and was corrected:
 
 - Its client asked removed nodes for the way, at random. It now asks the ensemble's peers in turn.
 - A node given up in the storm, and not yet replaced, was not counted among the faulty. So two of three were.
+- It counted each ensemble's first leader as a change of leader.
 - It did not count a write that was acknowledged after its deadline, which the Go client does. That showed in one seed, where a leader could reach a
   quorum only through a slow disk and took up to 2.4 leases for each write. Such a leader limps but is not stuck, and stays.
 

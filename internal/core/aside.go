@@ -97,11 +97,11 @@ func (c *Core) tickAside() {
 }
 
 func appendStall(b []byte, s ensemble.Stall) []byte {
-	return codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since), s.NeedsRoom)
 }
 
 func readStall(r *codec.Reader) ensemble.Stall {
-	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int())}
+	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool()}
 }
 
 // onStalls has this node's peers challenge a neighbour's stuck leaders.

@@ -39,20 +39,21 @@ func (c *Core) route(id quorum.EnsembleID) meta.Route {
 		return meta.Route{}
 	}
 	route := meta.Route{Node: rec.Leader.Node, Epoch: rec.Leader.Number}
-	if rec.View.Has(route.Node) && !c.believedDead(route.Node) {
+	if rec.View.Has(route.Node) && !c.believedUnable(route.Node) {
 		return route
 	}
 	for next := range meta.Succession(id, rec.View.Members(), rec.Preferred) {
-		if route.Node = next; !c.believedDead(next) {
+		if route.Node = next; !c.believedUnable(next) {
 			break
 		}
 	}
 	return route
 }
 
-func (c *Core) believedDead(id quorum.NodeID) bool {
+// believedUnable reports whether a node is thought to be dead or set aside.
+func (c *Core) believedUnable(id quorum.NodeID) bool {
 	if n := c.env.Leases.Neighbour(id); n.Boot != 0 {
-		return !n.Up
+		return !n.Up || n.Aside
 	}
 	n := c.Meta().Node(id)
 	return id != c.cfg.Self && (n == nil || n.Down || n.State >= meta.Lost)

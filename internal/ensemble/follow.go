@@ -312,7 +312,7 @@ func (p *Peer) findRoute() meta.Route {
 		route = meta.Route{Node: p.leader.Node, Epoch: p.leader.Number}
 	case env.Now < p.courtedUntil && env.neighbour(p.Promised.Node).Up:
 		route.Node = p.Promised.Node
-	case p.rumour.Node != env.Self && p.rumour != p.released &&
+	case p.rumour.Node != env.Self && p.rumour != p.released && !rumoured.Aside &&
 		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Up && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node
 	case p.quorumInReach() && electable:

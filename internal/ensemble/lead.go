@@ -281,7 +281,7 @@ func (p *Peer) advance() {
 		seq := f.counted.seq
 		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
 			l.committed = seq
-			p.waitingSince = 0
+			p.noteProgress()
 		}
 		// The round shows that this epoch was still the latest after that boot began, so
 		// the boot now holds everything that its disk may have forgotten.

@@ -99,5 +99,5 @@ func (p *Peer) TestSelf(bytes int) (passed, done bool) {
 		return false, false
 	}
 	*pr = probe{}
-	return passed, true
+	return passed && !p.cutOffFromRoom(), true
 }

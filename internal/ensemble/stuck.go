@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -20,6 +21,8 @@ type Stall struct {
 	Ensemble quorum.EnsembleID
 	// Since is on the leader's clock.
 	Since mono.Time
+	// NeedsRoom is set if the leader refuses growth because it cannot reach enough members with room.
+	NeedsRoom bool
 }
 
 // watchdog is a peer's part in noticing stuck leaders, itself included.
@@ -51,7 +54,24 @@ func (p *Peer) waiting() bool {
 		return p.leader.Node == p.env.Self
 	}
 	roundAnswered := p.rule.Met(l.where(func(f *follower) bool { return f.counted.round == l.round }))
-	return l.committed < p.Mark.Seq || !roundAnswered || l.worriedAt != 0
+	return l.committed < p.Mark.Seq || !roundAnswered || l.worriedAt != 0 || p.cutOffFromRoom()
+}
+
+// cutOffFromRoom reports whether this peer, as leader, would have to refuse growth only because it
+// cannot hear some members. Another peer may hear them.
+func (p *Peer) cutOffFromRoom() bool {
+	if !p.env.AnyFull || p.id == quorum.Root || p.quorumBelow(room.Full) {
+		return false
+	}
+	// A member that is not up counts as having room.
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Room < room.Full }))
+}
+
+// noteProgress ends a stall after a commit, unless that shows nothing about growth.
+func (p *Peer) noteProgress() {
+	if !p.cutOffFromRoom() {
+		p.waitingSince = 0
+	}
 }
 
 // tickWatchdog tells the node when this peer is stuck.
@@ -80,7 +100,7 @@ func (p *Peer) Stuck() (stall Stall, bytes int, stuck bool) {
 	if p.waitingSince == 0 || waited < period || forgotten {
 		return Stall{}, 0, false
 	}
-	return Stall{p.id, p.waitingSince}, p.largestWrite, true
+	return Stall{p.id, p.waitingSince, p.cutOffFromRoom()}, p.largestWrite, true
 }
 
 // Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
@@ -89,6 +109,9 @@ func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	env, c := p.env, &p.challenge
 	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
 	if !following || p.retired() || env.Health.Aside {
+		return false
+	}
+	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
 		return false
 	}
 	if c.leader != p.leader || c.stall != stall {

@@ -198,6 +198,9 @@ type watch struct {
 
 func (w *world) startWatch(id quorum.EnsembleID) *watch {
 	c := &watch{w: w, id: id, at: w.leader(id), servedAt: w.now, largeOdds: pick(w.rand, 0, 0.05, 0.3)}
+	if c.at != nil {
+		c.epoch = c.at.peer(id).Committed().Epoch
+	}
 	c.write()
 	return c
 }

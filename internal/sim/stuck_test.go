@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
@@ -286,5 +287,31 @@ func TestALateWriteEndsTheRepairThatItsAbsenceBegan(t *testing.T) {
 		s.await("the follower pulls", func() bool { return pulls > 0 })
 		s.mend(late)
 		s.never(10, "the follower is in step, and still pulls", func() bool { return pulls > 1 })
+	})
+}
+
+func TestALeaderThatCannotReachThePeersWithRoomGivesWay(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cast[1].core.SetDiskRoom(room.Full)
+		s.drop(between(cast[0], cast[3], cast[4]))
+		began := s.now
+		next := s.successor(cast[0])
+		s.write(next, 0)
+		s.require(s.now-began < 2*time.Second, "the leader gave way after %v", s.now-began)
+		s.never(100, "the leadership returns", func() bool { return cast[0].serves(0) })
+	})
+}
+
+// Neither node receives data, so neither hears of the new leader.
+func TestNoClientIsSentToANodeThatIsSetAside(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		sick, uninformed := cast[0], cast[1]
+		s.drop(all(data, to(sick, uninformed)))
+		uninformed.crash()
+		uninformed.boot()
+		s.start(sick, set, 0)
+		s.successor(sick)
+		s.pass(s.lease)
+		s.require(uninformed.core.Routes().Leaders[0].Node != sick.id, "clients are still sent to the old leader")
 	})
 }

@@ -37,7 +37,10 @@ type report struct {
 	Confirmed, Leaving, DiskStalled, Full bool
 	Clock                                 wallclock.Status
 	// Aside says why the node is set aside, if it is.
-	Aside     string
+	Aside string
+	// AsideNeighbours speaks for nodes whose own reports are too large to get through.
+	AsideNeighbours quorum.List `json:",omitzero"`
+
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
@@ -78,7 +81,7 @@ func (s *Server) report() *report {
 		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0,
-		Aside:     status.Aside,
+		Aside:     status.Aside, AsideNeighbours: status.AsideNeighbours,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}

@@ -105,6 +105,7 @@ type assessment struct {
 
 	nodes     map[quorum.NodeID]*NodeStatus
 	lost      map[quorum.NodeID]bool
+	aside     map[quorum.NodeID]bool // by a neighbour's word
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
@@ -128,7 +129,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 			Confirmed: true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
-		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{},
+		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
 	}
 	for _, r := range reports {
@@ -178,6 +179,9 @@ func (a *assessment) index(r *report) {
 	for _, id := range r.Lost {
 		a.lost[id] = true
 	}
+	for _, id := range r.AsideNeighbours {
+		a.aside[id] = true
+	}
 	// Nodes answer at different moments, so two may have led the same ensemble.
 	for _, l := range r.Leads {
 		if l.Epoch >= a.leads[l.ID].Epoch {
@@ -204,6 +208,9 @@ func (a *assessment) addNode(n *meta.Node) {
 		status.State = meta.Lost.String()
 	}
 	r := a.reports[n.ID]
+	if r == nil && a.aside[n.ID] {
+		status.Warnings = []string{"SET ASIDE: its heartbeats arrive, but it could not commit; check its network and MTU"}
+	}
 	if r == nil {
 		return
 	}

@@ -74,6 +74,13 @@ func TestANodeThatIsSetAsideIsNamed(t *testing.T) {
 	if !s.Available || s.Healthy || !slices.Contains(s.Nodes[4].Warnings, "SET ASIDE: it could not commit") {
 		t.Errorf("available %v, healthy %v, warnings %q", s.Available, s.Healthy, s.Nodes[4].Warnings)
 	}
+	s = assessAfter(func(s scene) {
+		s.silence(5)
+		s.reports[1].AsideNeighbours = quorum.List{5}
+	})
+	if len(s.Nodes[4].Warnings) != 1 {
+		t.Errorf("a node that only its neighbours can hear has the warnings %q", s.Nodes[4].Warnings)
+	}
 }
 
 func TestOutagesNameWhoIsAwaited(t *testing.T) {

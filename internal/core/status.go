@@ -18,6 +18,8 @@ type Status struct {
 	Clock                      wallclock.Status
 	// Aside says why the node is set aside, and is empty if it is not.
 	Aside string
+	// AsideNeighbours lists the neighbours that say that they are set aside.
+	AsideNeighbours quorum.List
 	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
 	Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
@@ -62,7 +64,9 @@ func (c *Core) Status() Status {
 	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Room > room.Plenty,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
 	s.Aside = c.asideReason()
-	_, s.Silent = env.Leases.Neighbours(env.Now)
+	up, silent := env.Leases.Neighbours(env.Now)
+	s.Silent = silent
+	s.AsideNeighbours = slices.DeleteFunc(up, func(id quorum.NodeID) bool { return !env.Leases.Neighbour(id).Aside })
 	c.begin()
 	for _, h := range c.hosted {
 		if h.Members() != nil {

@@ -107,7 +107,7 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 	for _, n := range s.Nodes {
 		notes := n.Warnings
 		if !n.Up {
-			notes = []string{"NOT ANSWERING"}
+			notes = append([]string{"NOT ANSWERING"}, notes...)
 		} else if n.State == meta.Lost.String() {
 			notes = append(notes, "still running; see below")
 		} else if n.Behind > 0 {

@@ -38,6 +38,9 @@ func TestF1ForgottenPromiseIsNotCounted(t *testing.T) {
 		s.mend(cutP)
 		s.await("P is proven", func() bool { return p.peer(0).Status().Proven })
 
+		// If A could still hear D, it would soon give this epoch up and try to do without P.
+		s.drop(between(a, d))
+
 		// B promises too, which makes three. Yet C still commits, with D and P.
 		s.drop(between(c, b))
 		s.pass(s.lease)

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/memory"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // By default Go lets the heap double between collections, because a collection usually costs in
@@ -30,6 +33,43 @@ func limitHeapGrowth() {
 
 func gcPercent(liveBytes uint64) int {
 	return int(max(100*heapHeadroom/max(liveBytes, heapHeadroom), leastGCPercent))
+}
+
+// Go starts a collection just early enough to end at its target. When a burst of allocation takes
+// the heap past the target first, whoever allocates next has to finish the marking. With millions of
+// keys that takes tens of milliseconds, and it usually falls to the holder of the node's lock. So a
+// large heap is collected from the side, well before Go would.
+const (
+	// A heap smaller than largeHeap is marked in a millisecond or two.
+	largeHeap = 128 << 20
+	// earlyPercent is how much of the way from the live heap to the target may be used up.
+	earlyPercent = 50
+	// The heap is looked at often only while it is large and growing.
+	busyHeapPoll = 20 * time.Millisecond
+	idleHeapPoll = time.Second
+)
+
+// collectEarly runs until ctx ends.
+func collectEarly(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	var before uint64
+	for poll := idleHeapPoll; wait.For(ctx, poll); {
+		metrics.Read(samples)
+		live, target, used := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		poll = min(2*poll, idleHeapPoll)
+		if used >= largeHeap && used > before+1<<20 {
+			poll = busyHeapPoll
+		}
+		before = used
+		if collectionIsDue(live, target, used) {
+			runtime.GC()
+			before = 0
+		}
+	}
+}
+
+func collectionIsDue(live, target, used uint64) bool {
+	return live >= largeHeap && target > live && used > live+(target-live)/100*earlyPercent
 }
 
 // keepHeapWithinMemory has the collector work harder when the heap comes near all the memory that

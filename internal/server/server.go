@@ -117,6 +117,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
+	go collectEarly(s.ctx)
 	s.guesses = auth.NewGuessLimiter(cfg.Log)
 	if err := s.shareDescriptors(); err != nil {
 		return err

@@ -120,24 +120,25 @@ func (s *story) leaveBehind(leader, follower *node) {
 }
 
 func TestRepairEndsWhileWritesGoOn(t *testing.T) {
-	// Each of these happens halfway through. One that makes the peer miss writes may cost it one more
-	// pass, since at this rate the writes of a lease touch most buckets.
+	// Each of these happens halfway through, and has a limit on what is copied, as a percentage of what
+	// is stored. One that makes the peer miss many writes may cost it one more pass, since
+	// at this rate the writes of a lease touch most buckets.
 	upsets := []struct {
-		name   string
-		passes int
-		happen func(s *story, behind *node, others []*node)
+		name    string
+		percent int
+		happen  func(s *story, behind *node, others []*node)
 	}{
-		{"nothing", 1, func(*story, *node, []*node) {}},
-		{"the leader crashes", 1, func(s *story, _ *node, others []*node) { others[0].crash() }},
-		{"the leader hands over", 1, func(s *story, _ *node, others []*node) { others[0].step(others[0].core.Leave) }},
-		{"the peer's disk keeps stalling", 1, func(s *story, behind *node, _ []*node) {
+		{"nothing", 105, func(*story, *node, []*node) {}},
+		{"the leader crashes", 150, func(s *story, _ *node, others []*node) { others[0].crash() }},
+		{"the leader hands over", 150, func(s *story, _ *node, others []*node) { others[0].step(others[0].core.Leave) }},
+		{"the peer's disk keeps stalling", 105, func(s *story, behind *node, _ []*node) {
 			for i := range 4 {
 				s.after(s.leases(3.1*float64(i)), func() { behind.stalledUntil = s.now + s.leases(3) })
 			}
 		}},
-		{"the peer restarts", 2, func(s *story, behind *node, _ []*node) { behind.restart() }},
-		{"the peer is cut off", 2, func(s *story, behind *node, _ []*node) { behind.cutOff(true, true) }},
-		{"the power fails", 2, func(s *story, behind *node, others []*node) {
+		{"the peer restarts", 250, func(s *story, behind *node, _ []*node) { behind.restart() }},
+		{"the peer is cut off", 250, func(s *story, behind *node, _ []*node) { behind.cutOff(true, true) }},
+		{"the power fails", 250, func(s *story, behind *node, others []*node) {
 			for _, n := range append(others, behind) {
 				n.restart()
 			}
@@ -162,7 +163,7 @@ func TestRepairEndsWhileWritesGoOn(t *testing.T) {
 						s.busyUntil("half is copied", func() bool { return *copied > size/2 })
 						upset.happen(s, behind, others)
 						s.busyUntil("the peer is in step", func() bool { return s.inStep(behind) })
-						limit := size*upset.passes + size/2
+						limit := size * upset.percent / 100
 						s.require(*copied <= limit, "%d bytes were copied, of %d", *copied, size)
 						if cast[0].up() && cast[0].core.Status().Leaving {
 							cast[0].crash()

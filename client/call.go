@@ -39,6 +39,8 @@ type Call struct {
 	Items   []Item  // of Get
 	Version Version // of CompareAndSet
 	Reply   any     // of Do
+	// Replies has one for each command of a Relay, as it was encoded. They last until Done returns.
+	Replies [][]byte
 
 	kind    kind
 	write   bool
@@ -48,6 +50,7 @@ type Call struct {
 	values  []byte // backs the values of Items
 	invalid error
 	pinned  *node // the only node that may be asked, if any
+	relay   Relay
 
 	attempt
 	cancelled atomic.Bool
@@ -77,6 +80,7 @@ const (
 	kindDelete
 	kindOther
 	kindPoll
+	kindRelay
 )
 
 var errNoKeys = errors.New("a call needs a command and at least one key")
@@ -134,7 +138,7 @@ func (c *Call) Do(args ...string) {
 		write, key = false, len(args)
 	case "MSETEX":
 		key = 2
-	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT", "TUTTI.BY":
+	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT", "TUTTI.BY", "TUTTI.RELAY":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return
@@ -151,7 +155,7 @@ func (c *Call) Do(args ...string) {
 
 func (c *Call) describe(k kind, write bool, name string) {
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
-	c.request, c.Items = c.request[:0], c.Items[:0]
+	c.request, c.Items, c.relay = c.request[:0], c.Items[:0], Relay{}
 	prefetch.Next(c.request, 256)
 	addArg(c, name)
 }
@@ -200,6 +204,8 @@ func (c *Call) decode(reply []byte) error {
 		}
 	case kindDelete:
 		refused = r.number(':') == 0
+	case kindRelay:
+		r.bad = len(c.Replies) != c.relay.Commands
 	default:
 		c.Reply = r.value()
 	}

@@ -252,7 +252,7 @@ func (cn *conn) take(out []byte) []byte {
 		if len(out) >= keptBuffer {
 			break
 		}
-		if call.deadline <= now || call.cancelled.Load() {
+		if call.deadline <= now || call.cancelled.Load() || call.withdrawn(now, cn.client) {
 			cn.client.sweeper.expire(call)
 			taken++
 			continue

@@ -32,12 +32,16 @@ const (
 	laneRetriedRead
 	laneRetriedWrite
 	lanePoll
+	laneBulky
 	lanes
 )
 
 func (c *Call) lane() lane {
 	if c.kind == kindPoll {
 		return lanePoll
+	}
+	if c.relay.Bulky {
+		return laneBulky
 	}
 	l := laneRead
 	if c.write {
@@ -169,6 +173,9 @@ const maxHops = 3
 // answer acts on a node's reply to a call.
 func (b *batch) answer(call *Call, from *node, reply []byte) {
 	refusal, isError := replyError(reply)
+	if call.kind == kindRelay {
+		refusal, isError = call.splitReplies(reply)
+	}
 	if !isError {
 		call.finish(call.decode(reply))
 		return

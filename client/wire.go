@@ -40,7 +40,7 @@ func appendCommand(b []byte, args ...string) []byte {
 	return b
 }
 
-// parser reads RESP2. After the first surprise it is bad and returns zeros; it is also short if
+// parser reads RESP2, and skips what nodes send in RESP3. After the first surprise it is bad and returns zeros; it is also short if
 // the surprise was the end of the input.
 type parser struct {
 	rest       []byte
@@ -130,7 +130,11 @@ func (p *parser) skip(depth int) {
 		for n := p.number('*'); n > 0 && !p.bad; n-- {
 			p.skip(depth + 1)
 		}
-	case mark == '+' || mark == '-':
+	case mark == '%' && depth < maxReplyDepth:
+		for n := 2 * p.number('%'); n > 0 && !p.bad; n-- {
+			p.skip(depth + 1)
+		}
+	case mark == '+' || mark == '-' || mark == '_':
 		p.line()
 	default:
 		p.fail(false)

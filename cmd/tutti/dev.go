@@ -8,11 +8,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/gateway"
 )
 
 func devCommand() *cobra.Command {
 	var cfg devcluster.Config
+	var gatewayAddr string
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster in the foreground, a process for each node",
@@ -20,9 +23,11 @@ func devCommand() *cobra.Command {
 
 Node i listens on --port + 3i and logs to DIR/ni.log. A cluster already in DIR is resumed
 as it was. Once every ensemble is serving, DIR/nodes.json lists each node's pid and the
-command that starts it again. Nodes that die are not restarted. Ctrl-C stops them all.`,
+command that starts it again. Nodes that die are not restarted. Ctrl-C stops them all.
+
+A gateway runs in this process. Point any Redis client at the address that is printed.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd, cfg) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd, cfg, gatewayAddr) },
 	}
 	f := cmd.Flags()
 	f.IntVar(&cfg.Nodes, "nodes", 5, "number of nodes")
@@ -32,13 +37,14 @@ command that starts it again. Nodes that die are not restarted. Ctrl-C stops the
 	f.IntVar(&cfg.Zones, "zones", 0, "deal the nodes out to this many zones")
 	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")
 	f.IntVar(&cfg.Port, "port", 7379, "client port of the first node; 0 picks free ports")
+	f.StringVar(&gatewayAddr, "gateway", "", "`address` of the gateway (default "+defaultGatewayAddr+" if --port is not given and that is free, else any free port)")
 	f.StringVar(&cfg.Credentials, "credentials", "", "use TLS and passwords, from this `directory` made by \"tutti certs\"")
 	f.StringVar(&cfg.Backup, "restore", "", "create the cluster from the backup in this `directory`")
 	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")
 	return cmd
 }
 
-func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
+func runDev(cmd *cobra.Command, cfg devcluster.Config, gatewayAddr string) error {
 	ctx := cmd.Context()
 	if cfg.Nodes < 1 {
 		return fmt.Errorf("--nodes is %d: a cluster needs at least one", cfg.Nodes)
@@ -57,6 +63,11 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
 		return err
 	}
 	defer c.Stop()
+	g, err := startDevGateway(c, cfg.Credentials, devGatewayAddrs(cmd, gatewayAddr))
+	if err != nil {
+		return err
+	}
+	defer g.Stop()
 	if err := c.Publish(); err != nil {
 		return err
 	}
@@ -65,8 +76,8 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
 		how = "resumed"
 	}
 	first := c.Nodes()[0]
-	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes %s in %s\n  clients  %s\n  console  %s/\n",
-		len(c.Live()), how, c.Dir(), first.Addr, first.URL)
+	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes %s in %s\n  gateway  %s  (for any Redis client)\n  nodes    %s  (for the Go client and tutti's commands)\n  console  %s/\n",
+		len(c.Live()), how, c.Dir(), g.Addrs()[0], first.Addr, first.URL)
 	for _, n := range c.Nodes() {
 		go func() {
 			if _ = n.Wait(ctx); ctx.Err() == nil {
@@ -76,4 +87,35 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config) error {
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// devGatewayAddrs returns the addresses to try. Whoever chooses the nodes' ports may be running
+// several clusters, or Redis itself, so then Redis's port is left alone.
+func devGatewayAddrs(cmd *cobra.Command, chosen string) []string {
+	const anyPort = "127.0.0.1:0"
+	switch {
+	case chosen != "":
+		return []string{chosen}
+	case cmd.Flags().Changed("port"):
+		return []string{anyPort}
+	}
+	return []string{defaultGatewayAddr, anyPort}
+}
+
+// startDevGateway starts a gateway at the first of the addresses that is free.
+func startDevGateway(c *devcluster.Cluster, credentials string, addrs []string) (g *gateway.Gateway, err error) {
+	cfg := gateway.Config{Addrs: c.Addrs(), Version: version()}
+	if credentials != "" {
+		caFile, _ := auth.ClientFiles(credentials, auth.Read)
+		if cfg.ClusterTLS, err = auth.ClientTLS(caFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, cfg.Listen = range addrs {
+		g, err = gateway.Start(cfg)
+		if err == nil {
+			break
+		}
+	}
+	return g, err
 }

@@ -45,6 +45,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 	}
 	cmd.AddCommand(
 		serveCommand(),
+		gatewayCommand(),
 		initCommand(),
 		statusCommand(),
 		rebalanceCommand(),

@@ -83,15 +83,19 @@ func (f *serveFlags) resolve() (err error) {
 		return err
 	}
 	f.MemoryLimit, f.DiskReserve, f.Version = int64(f.memoryLimit), int64(f.diskReserve), version()
-	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
+	f.Log, err = newLog(f.logFormat, f.logLevel)
+	return err
+}
+
+func newLog(format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
 	case "text":
-		f.Log = slog.New(server.Throttle(slog.NewTextHandler(os.Stderr, options)))
+		return slog.New(server.Throttle(slog.NewTextHandler(os.Stderr, options))), nil
 	case "json":
-		f.Log = slog.New(server.Throttle(slog.NewJSONHandler(os.Stderr, options)))
-	default:
-		return fmt.Errorf("--log-format is text or json, not %q", f.logFormat)
+		return slog.New(server.Throttle(slog.NewJSONHandler(os.Stderr, options))), nil
 	}
-	return nil
+	return nil, fmt.Errorf("--log-format is text or json, not %q", format)
 }
 
 func (f *serveFlags) ownAddress(text string) (address.Address, error) {

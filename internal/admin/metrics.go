@@ -116,6 +116,9 @@ func (m sink) metadata(state *meta.State, confirmed bool) {
 	}
 }
 
+// CollectClients reports on a port for Redis clients. A gateway has the same metrics for its own.
+func CollectClients(out chan<- prometheus.Metric, s resp.Stats) { sink(out).clients(s) }
+
 func (m sink) clients(s resp.Stats) {
 	m.gauge("client_connections", "Open connections of clients.", float64(s.Connections))
 	m.gauge("client_buffer_bytes", "Memory lent to clients' large requests and deep pipelines.", float64(s.BufferBytes))

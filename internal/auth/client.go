@@ -33,11 +33,20 @@ func LoadClient(caFile, passwordFile string) (Client, error) {
 	case caFile == "":
 		return Client{}, nil
 	}
-	authority, err := loadAuthority(caFile)
+	config, err := ClientTLS(caFile)
 	if err != nil {
 		return Client{}, err
 	}
-	return Client{TLS: &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}, Password: password}, nil
+	return Client{TLS: config, Password: password}, nil
+}
+
+// ClientTLS is for connections to a cluster whose certificate authority is in caFile.
+func ClientTLS(caFile string) (*tls.Config, error) {
+	authority, err := loadAuthority(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}, nil
 }
 
 // ClientFiles returns LoadClient's arguments for a role, in a directory that Generate filled.

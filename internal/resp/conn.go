@@ -33,11 +33,11 @@ var (
 	memberLimits   = wire.Limits{Args: 1 << 15, Bytes: kv.MaxWriteBytes + 1<<20}
 	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
 
-	errNoBuffer = wire.Errorf(wire.TryAgain, "this node has too many large requests under way")
+	errNoBuffer = wire.Errorf(wire.TryAgain, "too many large requests are under way")
 	errGoodbye  = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from replies, counters, sender and outstanding, it belongs to the goroutine in serve.
+// conn is one client. Apart from replies, counters, sender, outstanding and overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
@@ -47,6 +47,12 @@ type conn struct {
 	sender   kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
+
+	// These are for a gateway. overdue is set if it has failed a request since input was last received.
+	upstream    Upstream
+	unforwarded []*Forwarded
+	received    time.Time
+	overdue     atomic.Bool
 
 	input     []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan loan
@@ -73,6 +79,7 @@ type conn struct {
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
 	incarnation quorum.Boot
+	terms       terms
 	kind        Kind
 	replyLoan   loan // for a large reply that was made on the spot
 	queued      bool // it was submitted, and will be counted when it finishes
@@ -95,8 +102,9 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
 	c.sender.HungUp = tcp.HangUpProbe(socket)
 	c.replies.init(c)
-	if s.Authenticate == nil {
-		c.role = auth.Admin
+	c.role = s.firstRole()
+	if s.Gateway != nil {
+		c.upstream = s.Gateway.Open(&c.sender)
 	}
 	return c
 }
@@ -107,12 +115,12 @@ func (c *conn) outstandingNear(slot int) *atomic.Int32 {
 
 func (c *conn) resetSession() {
 	c.endTransaction()
-	c.session = session{}
-	if c.server.Authenticate == nil {
-		c.setRole(auth.Admin)
-	} else {
-		c.setRole(auth.None)
+	if c.upstream != nil {
+		c.settle()
+		c.upstream.Logout()
 	}
+	c.session = session{}
+	c.setRole(c.server.firstRole())
 }
 
 // drop closes the connection for the client's fault, after the reply in hand.
@@ -154,6 +162,9 @@ func (c *conn) serve() {
 		c.endBatch()
 	}
 	c.replies.settle()
+	if c.upstream != nil {
+		c.upstream.Logout()
+	}
 	c.endTransaction()
 	c.input = nil
 	c.server.budget.cover(&c.inputLoan, 0)
@@ -224,7 +235,12 @@ func (c *conn) resize(size int) bool {
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
-	c.tx.Arrived = c.server.Backend.Now()
+	if c.upstream != nil {
+		c.received = c.arrived
+		c.overdue.Store(false)
+	} else {
+		c.tx.Arrived = c.server.Backend.Now()
+	}
 	ahead := newLookahead()
 	defer ahead.free()
 	rest := c.input
@@ -238,12 +254,7 @@ func (c *conn) runBatch() *wire.Error {
 				}
 			}
 			c.handle(args)
-			if c.replyLoan > 0 {
-				c.settle()
-				c.server.budget.cover(&c.replyLoan, 0)
-			} else if c.out.Len() >= batchOutput {
-				c.breakBatch()
-			}
+			c.afterReply()
 			if c.quitting {
 				return nil
 			}
@@ -261,6 +272,16 @@ func (c *conn) runBatch() *wire.Error {
 	}
 	c.slim()
 	return nil
+}
+
+// afterReply sends what has been collected, if that is much.
+func (c *conn) afterReply() {
+	if c.replyLoan > 0 {
+		c.settle()
+		c.server.budget.cover(&c.replyLoan, 0)
+	} else if c.out.Len() >= batchOutput {
+		c.breakBatch()
+	}
 }
 
 // slim lets go of what an unusually large request left behind.

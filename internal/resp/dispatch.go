@@ -26,7 +26,14 @@ const (
 	public flags = 1 << iota
 	// immediate commands run at once even after MULTI.
 	immediate
+	// nodesOnly commands are for the Go client, and so not served by a gateway.
+	nodesOnly
+	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
+	relayable
 )
+
+// queueable reports whether the command may be part of a transaction.
+func (h *handler) queueable() bool { return h.run == nil || h.Spec == command.Unwatch }
 
 // handlers is filled by init because some of them refer to it.
 var (
@@ -67,10 +74,14 @@ func init() {
 	handlers["watch"].Keys = command.Keys{First: 1, Last: -1, Step: 1}
 	handlers["unwatch"].run = (*conn).unwatch
 
-	add("tutti.clock", 1, (*conn).clock, 0)
-	add("tutti.by", -4, (*conn).by, immediate)
-	add("tutti.map", -1, (*conn).routeMap, 0)
-	add("tutti.peers", 2, (*conn).peers, 0)
+	add("tutti.clock", 1, (*conn).clock, nodesOnly)
+	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
+	add("tutti.map", -1, (*conn).routeMap, nodesOnly)
+	add("tutti.peers", 2, (*conn).peers, nodesOnly)
+	add("tutti.relay", -5, (*conn).relay, nodesOnly)
+	add("tutti.exec", -4, (*conn).execRelayed, nodesOnly|relayable)
+	add("tutti.count", 2, (*conn).countEnsemble, nodesOnly|relayable)
+	add("tutti.scan", -2, (*conn).scanEnsemble, nodesOnly|relayable)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
 }
 
@@ -86,13 +97,22 @@ func lookup(name []byte) *handler {
 
 // handle answers one request, or submits it.
 func (c *conn) handle(args command.Args) {
-	c.kind, c.queued, c.startBy = Other, false, 0
+	c.startBy = 0
 	caching := c.caching
-	if err := c.dispatch(args); err != nil {
-		c.fail(err)
-	}
+	c.answer(args)
 	if caching && !c.inMulti() {
 		c.caching = false
+	}
+}
+
+// answer answers or submits one command: a request, or one of those in a TUTTI.RELAY.
+func (c *conn) answer(args command.Args) {
+	c.kind, c.queued = Other, false
+	if err := c.dispatch(args); err != nil {
+		if invitesResend(err) {
+			c.terms.refuse()
+		}
+		c.fail(err)
 	}
 	if !c.queued {
 		c.answered[c.kind]++
@@ -102,12 +122,15 @@ func (c *conn) handle(args command.Args) {
 func (c *conn) dispatch(args command.Args) *wire.Error {
 	h := lookup(args[0])
 	slot, err := c.check(h, args)
+	relayed := c.terms.replyLimit > 0
 	switch {
 	case err != nil:
 		if c.inMulti() {
 			c.failTransaction()
 		}
 		return err
+	case relayed && h.run != nil && h.flags&relayable == 0:
+		return errRelayed
 	case c.inMulti() && h.flags&immediate == 0:
 		return c.queue(h, slot)
 	case h.run != nil:
@@ -127,6 +150,8 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, command.ErrArity(h.Name)
 	case c.role == auth.None && h.flags&public == 0:
 		return 0, errNoAuth
+	case h.flags&nodesOnly != 0 && c.upstream != nil:
+		return 0, errNodesOnly
 	case h.Writes && c.role < auth.Write:
 		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
 	case c.caching && h.Keys.First > 0:

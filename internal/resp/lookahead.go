@@ -58,7 +58,7 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 			a.requests = append(a.requests, a.args[len(a.args)-len(args):len(a.args):len(a.args)])
 		}
 	}
-	if len(a.requests) > 1 {
+	if len(a.requests) > 1 && c.upstream == nil {
 		cluster := c.server.Backend.Meta().Cluster
 		hasher := kv.NewHasher(cluster.Secret)
 		for _, args := range a.requests {
@@ -74,6 +74,10 @@ func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
 	h := lookup(args[0])
 	if h != nil && h.Name == "tutti.by" && len(args) > 3 {
 		args, h = args[3:], lookup(args[3])
+	}
+	if h != nil && h.Name == "tutti.relay" && len(args) > 4 {
+		n, _ := wire.ParseInt(args[3])
+		args, h = args[4:4+min(max(n, 0), int64(len(args)-4))], lookup(args[4])
 	}
 	if h == nil || !h.Accepts(len(args)) {
 		return

@@ -172,6 +172,7 @@ func (r *replies) send() {
 		r.drained.Signal()
 	}
 	r.sending = false
+	r.offerTurn()
 }
 
 // takeFinished unlinks the finished requests at the head of the line.

@@ -21,6 +21,7 @@ type operation struct {
 	// A large reply borrows from the budget. Whoever sends it pays the loan back.
 	budget *budget
 	loan   *loan
+	terms  terms
 
 	err     *wire.Error
 	changed bool
@@ -44,6 +45,10 @@ var errLongReply = wire.Errorf(wire.Err, "the reply would exceed %d bytes, so no
 // error, and the body's changes must be dropped.
 func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
+	if o.terms.wouldOvertake() {
+		o.err = errEarlierFirst
+		return false
+	}
 	o.err = o.body.Exec(tx, o.out)
 	copied, shared := o.out.Since(o.start)
 	// The first value is free, so that any one key can be read however scarce the budget is.
@@ -51,8 +56,12 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	switch {
 	case copied+shared > maxReply:
 		o.err = errLongReply
+	case o.terms.replyLimit > 0 && copied+shared > o.terms.replyLimit:
+		o.err = wire.Errorf(wire.TooBig, "%d", copied+shared)
+		o.terms.refuse()
 	case !o.budget.cover(o.loan, weight):
 		o.err = errNoBuffer
+		o.terms.refuse()
 	default:
 		return true
 	}
@@ -74,7 +83,10 @@ func (o *operation) kind() Kind {
 
 // try runs a body on the spot, which works for all that neither changes nor awaits anything.
 func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
-	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.server.budget, loan: &c.replyLoan}
+	if c.upstream != nil && slot != command.NoSlot {
+		return false, nil
+	}
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.server.budget, loan: &c.replyLoan, terms: c.terms}
 	if slot == command.NoSlot {
 		c.op.exec(nil)
 		return true, c.op.err
@@ -101,8 +113,11 @@ func (c *conn) runCall(slot int) *wire.Error {
 	done, err := c.try(slot, &c.call, writes)
 	if !done {
 		s := newSubmitted()
-		s.arguments = s.call.CopyFrom(&c.call, s.arguments)
-		s.op.body, s.op.writes, s.cost = &s.call, writes, s.call.Cost()
+		s.op.body, s.op.writes, s.cost = &c.call, writes, c.call.Cost()
+		if c.upstream == nil {
+			s.arguments = s.call.CopyFrom(&c.call, s.arguments)
+			s.op.body = &s.call
+		}
 		c.submit(slot, s)
 	}
 	return err
@@ -116,14 +131,23 @@ func (c *conn) submit(slot int, s *submitted) {
 		s.Sender = &c.sender
 	}
 	s.op.budget, s.op.loan = &c.server.budget, &s.replyLoan
+	s.op.terms = c.terms
+	if c.upstream != nil {
+		c.encode(s)
+	}
 	s.cost += submittedBytes
 	c.unsentCost += s.cost
 	room := c.replies.enqueue(c.out, s)
 	c.outstandingNear(slot).Add(1)
-	c.queued, c.unsent = true, append(c.unsent, &s.Request)
+	c.queued = true
+	if c.upstream != nil {
+		c.forward(s)
+	} else {
+		c.unsent = append(c.unsent, &s.Request)
+	}
 	if !room {
 		c.breakBatch()
-	} else if len(c.unsent) == submitBatch || c.unsentCost >= submitBatchCost {
+	} else if len(c.unsent)+len(c.unforwarded) == submitBatch || c.unsentCost >= submitBatchCost {
 		c.submitUnsent()
 	}
 }
@@ -135,6 +159,9 @@ const submitBatch = 64
 const submitBatchCost = 512 << 10
 
 func (c *conn) submitUnsent() {
+	if len(c.unforwarded) > 0 {
+		c.forwardUnsent()
+	}
 	if len(c.unsent) == 0 {
 		return
 	}
@@ -163,6 +190,7 @@ type submitted struct {
 	arguments []byte
 	reply     wire.Output
 	replyLoan loan
+	forwarded Forwarded // in a gateway
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
@@ -186,6 +214,9 @@ var spareSubmitted = sync.Pool{New: func() any {
 	s.Op, s.op.out = &s.op, &s.reply
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
 		s.outcome, s.leader = outcome, leader
+		if outcome == kv.Moved || invitesResend(failures[outcome]) {
+			s.op.terms.refuse()
+		}
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
@@ -234,6 +265,7 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
+	s.forwarded = Forwarded{}
 	s.Sender = nil
 	s.replyLoan = 0
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false

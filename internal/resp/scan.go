@@ -26,6 +26,7 @@ type survey struct {
 	ensemble int
 	read     func(*kv.Txn)
 	outcome  kv.Outcome
+	leader   quorum.NodeID // if the outcome is Moved
 }
 
 // Run implements kv.Op.
@@ -43,8 +44,9 @@ func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire
 			continue
 		}
 		finished.Add(1)
-		requests = append(requests, &kv.Request{Op: s, Slot: first, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {
+		requests = append(requests, &kv.Request{Op: s, Slot: first, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 			s.outcome = outcome
+			s.leader = leader
 			finished.Done()
 		}})
 	}
@@ -62,6 +64,9 @@ func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire
 
 func (c *conn) dbsize(command.Args) *wire.Error {
 	c.settle()
+	if c.upstream != nil {
+		return c.countUpstream()
+	}
 	leaders := c.server.Backend.Routes().Leaders
 	var surveys []*survey
 	var censuses []kv.Census
@@ -115,48 +120,73 @@ func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
 	return o, nil
 }
 
-// scan serves SCAN. A cursor is an ensemble, and in its low bits a place in that one's table.
-func (c *conn) scan(args command.Args) *wire.Error {
+func parseScan(args command.Args) (uint64, scanOptions, *wire.Error) {
 	cursor, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
 	if parseErr != nil {
-		return wire.Errorf(wire.Err, "invalid cursor")
+		return 0, scanOptions{}, wire.Errorf(wire.Err, "invalid cursor")
 	}
 	o, err := parseScanOptions(args[2:])
+	return cursor, o, err
+}
+
+func (o scanOptions) filter(keys [][]byte) [][]byte {
+	return slices.DeleteFunc(keys, func(key []byte) bool { return o.none || !matches(o.pattern, key) })
+}
+
+// ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
+// ScanPlaces, plus a place in that ensemble's table.
+const ScanPlaces = 1 << kv.MaxDepth
+
+// advanceCursor moves a cursor to the next place in its ensemble or, if that is zero, to the next ensemble.
+func advanceCursor(cursor uint64, next int) uint64 {
+	start := cursor - cursor%ScanPlaces
+	if next == 0 {
+		return start + ScanPlaces
+	}
+	return start + uint64(next)
+}
+
+func writeScan(out *wire.Output, cursor uint64, keys [][]byte) {
+	out.Array(2)
+	out.Text(strconv.FormatUint(cursor, 10))
+	out.Array(len(keys))
+	for _, key := range keys {
+		out.Value(key)
+	}
+}
+
+func (c *conn) scan(args command.Args) *wire.Error {
+	cursor, o, err := parseScan(args)
 	if err != nil {
 		return err
 	}
 	c.settle()
-	routes, places := c.server.Backend.Routes(), uint64(kv.MaxDepth.Buckets())
-	end := uint64(len(routes.Leaders)) * places
+	if c.upstream != nil {
+		return c.scanUpstream(cursor, o.count, args[2:])
+	}
+	routes := c.server.Backend.Routes()
+	end := uint64(len(routes.Leaders)) * ScanPlaces
 	var keys [][]byte
 	// A call may return few keys, so it stops at the first ensemble for which it has had to wait.
 	for left, waited := o.count, false; left > 0 && cursor < end && !waited; {
-		ensemble, next := cursor/places, 0
+		ensemble, next := cursor/ScanPlaces, 0
 		if routes.Leaders[ensemble].Node == c.server.Backend.Self() {
 			limit, earlier := left, len(keys)
 			read := func(tx *kv.Txn) {
 				keys = keys[:earlier]
-				next, left = tx.Scan(int(cursor%places), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
+				next, left = tx.Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
 			}
 			waited, err = c.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
 			if err != nil {
 				return err
 			}
 		}
-		if cursor = ensemble*places + uint64(next); next == 0 {
-			cursor += places
-		}
+		cursor = advanceCursor(cursor, next)
 	}
 	if cursor >= end {
 		cursor = 0
 	}
-	keys = slices.DeleteFunc(keys, func(key []byte) bool { return o.none || !matches(o.pattern, key) })
-	c.out.Array(2)
-	c.out.Text(strconv.FormatUint(cursor, 10))
-	c.out.Array(len(keys))
-	for _, key := range keys {
-		c.out.Value(key)
-	}
+	writeScan(c.out, cursor, o.filter(keys))
 	return nil
 }
 

@@ -45,10 +45,11 @@ type Backend interface {
 	Submit(requests []*kv.Request)
 }
 
-// Config is what a Server needs. All but Backend may be left zero.
+// Config is what a Server needs. It has either a Backend or a Gateway, and the rest may be left zero.
 type Config struct {
 	Backend Backend
-	// Authenticate checks credentials. If it is nil, every client is an administrator.
+	Gateway Gateway
+	// Authenticate checks credentials on a node. If it is nil, every client is an administrator.
 	Authenticate func(user, password string) auth.Role
 	// Guesses paces the calls of Authenticate. A node's ports should share one.
 	Guesses *auth.GuessLimiter
@@ -101,9 +102,26 @@ func NewServer(c Config) *Server {
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{}), evicted: make(map[*conn]struct{})}
 	s.life, s.endLife = context.WithCancel(context.Background())
-	s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
+	if c.Backend != nil {
+		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
+	}
 	s.budget.limit = c.BufferBytes
 	return s
+}
+
+// firstRole returns the role of a client that has not logged in.
+func (s *Server) firstRole() auth.Role {
+	if s.checksPasswords() {
+		return auth.None
+	}
+	return auth.Admin
+}
+
+func (s *Server) checksPasswords() bool {
+	if s.Gateway != nil {
+		return s.Gateway.ChecksPasswords()
+	}
+	return s.Authenticate != nil
 }
 
 // Serve accepts clients until l is closed. It returns nil if Shutdown closed it.

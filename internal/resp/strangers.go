@@ -111,8 +111,17 @@ func (c *conn) setRole(role auth.Role) {
 // login checks a password, once it is this client's turn.
 func (c *conn) login(user, password string) *wire.Error {
 	s := c.server
-	if s.Authenticate == nil {
+	if !s.checksPasswords() {
 		return nil
+	}
+	authenticate := func() auth.Role { return s.Authenticate(user, password) }
+	refusal := errWrongPass
+	if c.upstream != nil {
+		c.settle()
+		authenticate = func() (role auth.Role) {
+			role, refusal = c.loginUpstream(user, password)
+			return role
+		}
 	}
 	wait := context.Background()
 	if c.visit != nil {
@@ -121,7 +130,7 @@ func (c *conn) login(user, password string) *wire.Error {
 	wait, cancel := context.WithTimeout(wait, s.Patience)
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
-	role, err := s.Guesses.Attempt(wait, c.socket.RemoteAddr().String(), func() auth.Role { return s.Authenticate(user, password) })
+	role, err := s.Guesses.Attempt(wait, c.socket.RemoteAddr().String(), authenticate)
 	switch {
 	case err != nil:
 		c.drop()
@@ -131,7 +140,7 @@ func (c *conn) login(user, password string) *wire.Error {
 		if c.wrongPasswords == maxWrongPasswords {
 			c.drop()
 		}
-		return errWrongPass
+		return refusal
 	}
 	c.setRole(role)
 	return nil

@@ -57,20 +57,28 @@ func (s *Server) currentTopology() *topology {
 	routes := s.Backend.Routes()
 	t := s.topology.Load()
 	if t == nil || t.routes != routes {
-		t = newTopology(routes, s.Backend.Self())
+		self := s.Backend.Self()
+		t = newTopology(routes, self, mastersOf(routes.State, self))
 		s.topology.Store(t)
 	}
 	return t
 }
 
-func newTopology(routes *meta.Routes, self quorum.NodeID) *topology {
-	t := &topology{routes: routes, self: self, byID: make(map[quorum.NodeID]*master)}
-	for _, n := range routes.State.Nodes() {
+func mastersOf(state *meta.State, self quorum.NodeID) (masters []*master) {
+	for _, n := range state.Nodes() {
 		if n.State != meta.Removed || n.ID == self {
-			m := &master{Node: n, index: len(t.masters), id: redisID(n.ID)}
+			m := &master{Node: n, index: len(masters), id: redisID(n.ID)}
 			m.host, m.port = hostPort(n.ClientAddr)
-			t.masters, t.byID[n.ID] = append(t.masters, m), m
+			masters = append(masters, m)
 		}
+	}
+	return masters
+}
+
+func newTopology(routes *meta.Routes, self quorum.NodeID, masters []*master) *topology {
+	t := &topology{routes: routes, self: self, masters: masters, byID: make(map[quorum.NodeID]*master)}
+	for _, m := range masters {
+		t.byID[m.ID] = m
 	}
 	t.spans = sync.OnceValue(t.findSpans)
 	t.leading = sync.OnceValue(func() int { return len(t.spansByLeader()) })
@@ -180,10 +188,10 @@ func (t *topology) info() string {
 }
 
 // clusterInfo gives the revision of the metadata as the epoch, once that may be shown.
-func (s *Server) clusterInfo() string {
-	info := s.currentTopology().info()
-	if s.Backend.Confirmed() {
-		info += fields("cluster_current_epoch", s.Backend.Meta().Revision)
+func (c *conn) clusterInfo() string {
+	info := c.topology().info()
+	if backend := c.server.Backend; backend != nil && backend.Confirmed() {
+		info += fields("cluster_current_epoch", backend.Meta().Revision)
 	}
 	return info
 }
@@ -208,13 +216,13 @@ func (c *conn) cluster(args command.Args) *wire.Error {
 	case sub == "keyslot" && n == 1:
 		c.out.Int(int64(slot.Of(args[2])))
 	case (sub == "myid" || sub == "myshardid") && n == 0:
-		c.out.Text(redisID(c.server.Backend.Self()))
+		c.out.Text(redisID(c.topology().self))
 	case sub == "info" && n == 0:
-		c.out.Text(c.server.clusterInfo())
+		c.out.Text(c.clusterInfo())
 	case sub == "nodes" && n == 0:
-		c.out.Encoded(c.server.currentTopology().nodes())
+		c.out.Encoded(c.topology().nodes())
 	case (sub == "slots" || sub == "shards") && n == 0:
-		switch t := c.server.currentTopology(); {
+		switch t := c.topology(); {
 		case t.empty():
 			return errNoRoutes
 		case sub == "slots":

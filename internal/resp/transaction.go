@@ -26,12 +26,14 @@ type transaction struct {
 	// guarded is set if it depends on a watch. Then it must never get an error that invites a
 	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
 	guarded bool
-	split   bool // a command was queued for another slot; as in Redis, EXEC says so
-	writes  bool
-	cost    int
-	keys    int // watched and queued; a call without keys counts as one
-	loan    loan
-	reviews int // for which it has held a loan
+	// unwatched is set if a gateway could not carry out a WATCH. EXEC then replies null.
+	unwatched bool
+	split     bool // a command was queued for another slot; as in Redis, EXEC says so
+	writes    bool
+	cost      int
+	keys      int // watched and queued; a call without keys counts as one
+	loan      loan
+	reviews   int // for which it has held a loan
 }
 
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
@@ -108,6 +110,8 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		c.settle()
 	}
 	if !watching {
+		// The client may have sent EXEC already, and through a gateway that would not share this fate.
+		t.unwatched = t.unwatched || c.upstream != nil
 		t.cost, t.keys = costBefore, keysBefore
 		c.server.budget.cover(&t.loan, t.cost)
 		return nil
@@ -139,13 +143,13 @@ func (c *conn) begin(command.Args) *wire.Error {
 func (c *conn) queue(h *handler, at int) *wire.Error {
 	t := c.multi
 	err := c.makeRoom()
-	if h.run != nil && h.Spec != command.Unwatch {
+	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
 	if t.guarded && invitesResend(err) {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.guarded {
+	if err == nil && at != command.NoSlot && !t.guarded && c.upstream == nil {
 		// Stock clients expect the redirect here, not from EXEC.
 		routes := c.server.Backend.Routes()
 		if n := len(routes.Leaders); n > 0 {
@@ -159,16 +163,26 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 		return err
 	}
 	if !t.failed {
-		var call command.Call
-		call.CopyFrom(&c.call, nil)
-		t.Calls = append(t.Calls, call)
-		t.writes = t.writes || h.Writes
+		t.addCall(&c.call)
 	}
-	if at != command.NoSlot {
-		t.split, t.slot = t.split || t.excludes(at), at
-	}
+	t.addSlot(at)
 	c.out.Status("QUEUED")
 	return nil
+}
+
+// addCall queues a copy of a call.
+func (t *transaction) addCall(from *command.Call) {
+	var call command.Call
+	call.CopyFrom(from, nil)
+	t.Calls = append(t.Calls, call)
+	t.writes = t.writes || call.Spec.Writes
+}
+
+func (t *transaction) addSlot(at int) {
+	if at != command.NoSlot {
+		t.split = t.split || t.excludes(at)
+		t.slot = at
+	}
 }
 
 func (c *conn) exec(command.Args) *wire.Error {
@@ -187,6 +201,9 @@ func (c *conn) exec(command.Args) *wire.Error {
 		return errExpired
 	case t.failed:
 		return errAborted
+	case t.unwatched:
+		c.out.NullArray()
+		return nil
 	}
 	done, err := c.try(t.slot, t, t.writes)
 	if t.guarded && invitesResend(err) {

@@ -91,6 +91,8 @@ var All = []*Spec{
 	{"cas.set", -4, writes, Keys{First: 1, Last: -3, Step: 3}, casSet},
 	{"cas.del", -3, writes, Keys{First: 1, Last: -2, Step: 2}, casDel},
 
+	{"tutti.stamp", -2, reads, allKeys, stamp},
+
 	{"ping", -1, reads, Keys{}, ping},
 	{"echo", 2, reads, Keys{}, ping},
 	Unwatch,

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/wire"
@@ -29,6 +30,44 @@ func (w *Watch) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 	}
 	out.OK()
 	return nil
+}
+
+// A gateway cannot leave a watch on a node, which may fail before EXEC. It keeps the stamps itself,
+// and sends them along with the transaction. A stamp means the same to every leader of its ensemble.
+const stampBytes = 8
+
+// stamp is TUTTI.STAMP, which returns the stamps of its keys as one string.
+func stamp(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	var stamps []byte
+	for _, key := range args[1:] {
+		stamps = binary.BigEndian.AppendUint64(stamps, uint64(tx.Stamp(key)))
+	}
+	out.Bulk(stamps)
+	return nil
+}
+
+// Command returns the command of the given name on the watched keys.
+func (w *Watch) Command(name string) Args { return append(Args{[]byte(name)}, w.keys...) }
+
+// AppendStamps appends the watch's stamps, as TUTTI.STAMP gives them.
+func (w *Watch) AppendStamps(b []byte) []byte {
+	for _, stamp := range w.stamps {
+		b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+	}
+	return b
+}
+
+// SetStamps takes the watch's stamps from the start of b, and returns the rest. It reports whether
+// there were enough.
+func (w *Watch) SetStamps(b []byte) (rest []byte, ok bool) {
+	if len(b) < stampBytes*len(w.stamps) {
+		return nil, false
+	}
+	for i := range w.stamps {
+		w.stamps[i] = kv.Seq(binary.BigEndian.Uint64(b))
+		b = b[stampBytes:]
+	}
+	return b, true
 }
 
 func (w *Watch) intact(tx *kv.Txn) bool {

@@ -1,6 +1,10 @@
 package wire
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
 
 // Code is the first word of an error reply, by which clients decide what to do next.
 type Code uint8
@@ -22,13 +26,15 @@ const (
 	Timeout
 	// Goodbye is the last reply on a connection, and stands for every request not yet answered.
 	Goodbye
+	// TooBig is for gateways: the reply would exceed their limit. Its text is the reply's size.
+	TooBig
 	// Codes is the number of codes.
 	Codes
 )
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG",
 }
 
 func (c Code) String() string { return codeNames[c] }
@@ -45,3 +51,18 @@ func Errorf(code Code, format string, args ...any) *Error {
 }
 
 func (e *Error) String() string { return e.Code.String() + " " + e.Text }
+
+// ParseError reads a whole error reply. It returns nil for any other reply, and for an error that
+// does not start with one of the codes.
+func ParseError(reply []byte) *Error {
+	line, isError := bytes.CutPrefix(reply, []byte("-"))
+	if !isError {
+		return nil
+	}
+	word, text, hasText := bytes.Cut(bytes.TrimSuffix(line, []byte("\r\n")), []byte(" "))
+	code := slices.Index(codeNames[:], string(word))
+	if code < 0 || !hasText {
+		return nil
+	}
+	return &Error{Code(code), string(text)}
+}

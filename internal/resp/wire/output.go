@@ -110,6 +110,9 @@ func (o *Output) Encoded(b []byte) {
 	o.sharedBytes += len(b)
 }
 
+// Copy writes a copy of b, which is encoded already.
+func (o *Output) Copy(b []byte) { o.bytes = append(o.bytes, b...) }
+
 // Null writes the absence of a string.
 func (o *Output) Null() { o.null('$') }
 
@@ -182,7 +185,23 @@ func (o *Output) number(kind byte, n int64) {
 	o.bytes = append(strconv.AppendInt(append(o.bytes, kind), n, 10), "\r\n"...)
 }
 
-func bulk[S string | []byte](o *Output, s S) {
-	o.number('$', int64(len(s)))
-	o.bytes = append(append(o.bytes, s...), "\r\n"...)
+func bulk[S string | []byte](o *Output, s S) { o.bytes = AppendBulk(o.bytes, s) }
+
+// AppendBulk appends s as a bulk string, which is also how the arguments of a request are encoded.
+func AppendBulk[S string | []byte](b []byte, s S) []byte {
+	switch n := len(s); {
+	case n < 10:
+		b = append(b, '$', byte('0'+n), '\r', '\n')
+	case n < 100:
+		b = append(b, '$', byte('0'+n/10), byte('0'+n%10), '\r', '\n')
+	default:
+		b = append(strconv.AppendInt(append(b, '$'), int64(n), 10), "\r\n"...)
+	}
+	return append(append(b, s...), "\r\n"...)
+}
+
+// AppendBulkInt appends a number as a bulk string.
+func AppendBulkInt(b []byte, n int) []byte {
+	var digits [20]byte
+	return AppendBulk(b, strconv.AppendInt(digits[:0], int64(n), 10))
 }

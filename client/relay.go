@@ -1,0 +1,113 @@
+package client
+
+import (
+	"time"
+)
+
+// Relay is commands of one slot that a proxy passes on for one of its callers, without looking at
+// their replies. It is what `tutti gateway` uses; an application has no need of it.
+//
+// The commands run in order, each as a step of its own. The client sends them again only if none
+// has changed anything, and otherwise hands over all the replies. Errors among them are not
+// errors of the call.
+type Relay struct {
+	Slot int
+	// Encoded holds Args bulk strings: for each command the number of its arguments, and then those.
+	Encoded []byte
+	Args    int
+	// Commands is how many there are. The first Writes of them may write, and the others only read.
+	Commands, Writes int
+	// RESP3 selects the protocol of the replies.
+	RESP3 bool
+	// ReplyLimit bounds each reply. A command that would exceed it changes nothing, and gets TOOBIG.
+	ReplyLimit int
+	// Bulky keeps large or slow commands off the connections that ordinary ones share.
+	Bulky bool
+	// Sender, unless nil, is asked before each attempt to write.
+	Sender Sender
+}
+
+// Sender is whoever waits for the replies to a Relay.
+type Sender interface {
+	// Waiting reports whether the writes may still be sent. If not, the call ends with ErrNotApplied.
+	// They get their deadline from now, which was read before the question, so no pause after
+	// the answer can make them late. Waiting runs under a lock, and must not block.
+	Waiting(now time.Time) bool
+}
+
+// Relay makes c a call that passes commands on. Its result is Replies.
+func (c *Call) Relay(r Relay) {
+	c.describe(kindRelay, r.Writes > 0, "TUTTI.RELAY")
+	protocol := "2"
+	if r.RESP3 {
+		protocol = "3"
+	}
+	addArg(c, protocol)
+	c.addNumber(int64(r.ReplyLimit))
+	c.request = append(c.request, r.Encoded...)
+	c.argc += r.Args
+	c.slot = r.Slot
+	c.relay = r
+	c.relay.Encoded = nil
+}
+
+// withdrawn reports whether the call has writes that its sender no longer waits for.
+func (c *Call) withdrawn(now instant, client *Client) bool {
+	return c.write && c.relay.Sender != nil && !c.relay.Sender.Waiting(client.born.Add(now))
+}
+
+// splitReplies fills Replies. It returns an error that stands for the whole call if the node refused
+// the request as such, or turned down the first command and every write for a reason that may pass.
+func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
+	c.Replies = c.Replies[:0]
+	if c.relay.Commands == 1 {
+		c.Replies = append(c.Replies, reply)
+	} else if reply[0] == '-' {
+		return replyError(reply)
+	} else {
+		p := parser{rest: reply}
+		p.array(c.relay.Commands)
+		for len(p.rest) > 0 {
+			element := p.rest
+			p.skip(1)
+			c.Replies = append(c.Replies, element[:len(element)-len(p.rest)])
+		}
+	}
+	if len(c.Replies) != c.relay.Commands {
+		return "", false
+	}
+	for _, element := range c.Replies[:max(c.relay.Writes, 1)] {
+		refusal, isError := replyError(element)
+		if !isError {
+			return "", false
+		}
+		readTimedOut := refusal.Code() == "TIMEOUT" && !c.write
+		if refusal.Code() != "MOVED" && !refusal.passing() && !readTimedOut {
+			return "", false
+		}
+	}
+	return replyError(c.Replies[0])
+}
+
+// DecodeReply returns an encoded RESP2 reply in the form that [Client.Do] gives, or nil if it is malformed.
+func DecodeReply(reply []byte) any {
+	check := parser{rest: reply}
+	check.skip(0)
+	if check.bad {
+		return nil
+	}
+	p := parser{rest: reply}
+	return p.value()
+}
+
+// Ensembles returns how many ensembles share the slots.
+func (c *Client) Ensembles() int { return len(*c.routes.Load()) }
+
+// Addrs returns the addresses of all the nodes that the client has heard of.
+func (c *Client) Addrs() []string {
+	var addrs []string
+	for _, n := range c.allNodes() {
+		addrs = append(addrs, n.addr)
+	}
+	return addrs
+}

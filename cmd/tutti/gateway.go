@@ -1,0 +1,93 @@
+package main
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/gateway"
+	"github.com/brightgate/tutti/internal/server"
+)
+
+const defaultGatewayAddr = "127.0.0.1:6379"
+
+type gatewayFlags struct {
+	gateway.Config
+	ca, cert, key string
+	logFormat     string
+	logLevel      slog.Level
+}
+
+func gatewayCommand() *cobra.Command {
+	var f gatewayFlags
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Put one address in front of the cluster, for any Redis client",
+		Long: `Put one address in front of the cluster, for any Redis client.
+
+Run it beside the application. It looks like one Redis server that never fails over, and
+answers every command within 1.5 s. It keeps no state, and may start before the cluster.
+
+It has no password of its own. On a cluster with credentials, give it --ca; each caller
+then logs in with one of the cluster's passwords, and has just that password's rights.
+
+SIGTERM answers the commands that have been read before the gateway exits.`,
+		Example: "  tutti gateway --addr 10.0.0.1:7379,10.0.0.2:7379 --ca /etc/tutti/ca.crt",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if f.Socket != "" && !cmd.Flags().Changed("listen") {
+				f.Listen = ""
+			}
+			if err := f.resolve(); err != nil {
+				return server.Refusal(err.Error())
+			}
+			g, err := gateway.Start(f.Config)
+			if refusal, final := errors.AsType[gateway.Refusal](err); final {
+				return server.Refusal(refusal)
+			} else if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "ready: gateway at", strings.Join(g.Addrs(), " and "))
+			<-cmd.Context().Done()
+			return g.Stop()
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.Addrs, "addr", []string{defaultAddr}, "HOST:PORT of some of the cluster's nodes, comma-separated")
+	flags.StringVar(&f.ca, "ca", "", "connect to the cluster with TLS, trusting the certificate authority in this `file`")
+	flags.StringVar(&f.Listen, "listen", defaultGatewayAddr, "`address` to listen on")
+	flags.StringVar(&f.Socket, "socket", "", "listen on a Unix socket at this `path`; and then on TCP only if --listen is given")
+	flags.StringVar(&f.Advertise, "advertise", "", "`address` to tell cluster clients, if they come through a NAT (default: the one they reached)")
+	flags.StringVar(&f.HTTP, "http", "", "serve /metrics, /healthz and /readyz at this `address`")
+	flags.StringVar(&f.cert, "cert", "", "serve TLS with the certificate in this `file`")
+	flags.StringVar(&f.key, "key", "", "`file` with the key of --cert")
+	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without --ca, --cert and --key")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	cmd.MarkFlagsRequiredTogether("cert", "key")
+	return cmd
+}
+
+// resolve fills in the rest of f.Config.
+func (f *gatewayFlags) resolve() (err error) {
+	if f.ca != "" {
+		if f.ClusterTLS, err = auth.ClientTLS(f.ca); err != nil {
+			return err
+		}
+	}
+	if f.cert != "" {
+		certificate, err := tls.LoadX509KeyPair(f.cert, f.key)
+		if err != nil {
+			return fmt.Errorf("reading the gateway's certificate: %w", err)
+		}
+		f.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	f.Version = version()
+	f.Log, err = newLog(f.logFormat, f.logLevel)
+	return err
+}

@@ -1,0 +1,253 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+const (
+	// trustFor is how long the cluster's word on a password, or on its own health, is relied on.
+	trustFor = time.Second
+	// recheckWithin is how long a login with a known password waits for the cluster to confirm it.
+	recheckWithin = 250 * time.Millisecond
+	// keepUnusedFor is how long an account's connections outlast its last caller.
+	keepUnusedFor = time.Minute
+	// maxAccounts bounds the sets of credentials in use at once, each of which has its own connections.
+	maxAccounts = 256
+)
+
+var (
+	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
+	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
+)
+
+// account is the connections to the cluster that callers with the same credentials share. The
+// gateway has no credentials of its own, so a caller can do through it just what the nodes allow.
+type account struct {
+	// client is nil only for the anonymous account, until the cluster first answers.
+	client  atomic.Pointer[client.Client]
+	trouble atomic.Pointer[error] // why it is nil
+
+	// These are under the lock of accounts.
+	callers           int
+	checked, lastUsed time.Time
+	// revoked is set while the cluster's last word on the password is that it is wrong.
+	revoked bool
+}
+
+func (a *account) lastTrouble() error {
+	if err := a.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+type accounts struct {
+	cfg Config
+	// anonymous is for a cluster without credentials, and otherwise nil.
+	anonymous *account
+	// asking has a token while the cluster is asked about a new password. Nodes slow down an address
+	// from which wrong ones come, so a crowd of guesses would hold up the gateway's own connections.
+	asking chan struct{}
+
+	mu    sync.Mutex
+	known map[[sha256.Size]byte]*account
+}
+
+func newAccounts(cfg Config) *accounts {
+	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
+	if cfg.ClusterTLS == nil {
+		a.anonymous = new(account)
+	}
+	return a
+}
+
+// run connects the anonymous account, or else closes those that nobody uses, until ctx ends.
+func (a *accounts) run(ctx context.Context) {
+	if a.anonymous != nil {
+		a.connectAnonymous(ctx)
+		return
+	}
+	ticker := time.NewTicker(keepUnusedFor / 4)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			a.closeUnused(keepUnusedFor)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *accounts) connectAnonymous(ctx context.Context) {
+	for warned := false; ctx.Err() == nil; warned = true {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		cluster, err := a.dial(attempt, "", "")
+		if err == nil {
+			cancel()
+			a.anonymous.client.Store(cluster)
+			a.cfg.Log.Info("reached the cluster")
+			return
+		}
+		a.anonymous.trouble.Store(&err)
+		if !warned && ctx.Err() == nil {
+			a.cfg.Log.Warn("cannot reach the cluster yet; if it has credentials, give --ca", "error", err)
+		}
+		<-attempt.Done()
+		cancel()
+	}
+}
+
+// dial tries every node that any account knows of, since those of the configuration may be long gone.
+func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
+	addrs := slices.Clone(a.cfg.Addrs)
+	for _, cluster := range a.clients() {
+		addrs = append(addrs, cluster.Addrs()...)
+	}
+	return client.Dial(ctx, client.Options{Addrs: addrs, User: user, Password: password, TLS: a.cfg.ClusterTLS})
+}
+
+// clients returns those of all accounts.
+func (a *accounts) clients() []*client.Client {
+	if a.anonymous != nil {
+		if cluster := a.anonymous.client.Load(); cluster != nil {
+			return []*client.Client{cluster}
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var clients []*client.Client
+	for _, known := range a.known {
+		clients = append(clients, known.client.Load())
+	}
+	return clients
+}
+
+// login returns the account for credentials that the cluster accepts. The caller must release it.
+func (a *accounts) login(deadline time.Time, user, password string) (*account, *wire.Error) {
+	if password == "" {
+		return nil, errWrongPass
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	key := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(user), user, password))
+	if known := a.acquire(key); known != nil {
+		return a.recheck(ctx, known, user, password)
+	}
+	select {
+	case a.asking <- struct{}{}:
+		defer func() { <-a.asking }()
+	case <-ctx.Done():
+		return nil, errBusy
+	}
+	if known := a.acquire(key); known != nil {
+		return a.recheck(ctx, known, user, password)
+	}
+	if a.full() {
+		return nil, errManyAccounts
+	}
+	cluster, err := a.dial(ctx, user, password)
+	if err != nil {
+		if lasting := lastingError(err); lasting != nil {
+			return nil, lasting
+		}
+		return nil, notApplied(err)
+	}
+	created := &account{callers: 1, checked: time.Now()}
+	created.client.Store(cluster)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.known[key] = created
+	return created, nil
+}
+
+func (a *accounts) acquire(key [sha256.Size]byte) *account {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	known := a.known[key]
+	if known != nil {
+		known.callers++
+	}
+	return known
+}
+
+func (a *accounts) release(used *account) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	used.callers--
+	used.lastUsed = time.Now()
+}
+
+// recheck asks the cluster about a known password, unless it has lately. The account's connections
+// logged in long ago, and must not let in a newcomer whose password has since been withdrawn.
+// If the cluster does not answer, its last word stands.
+func (a *accounts) recheck(ctx context.Context, known *account, user, password string) (*account, *wire.Error) {
+	a.mu.Lock()
+	due := time.Since(known.checked) > trustFor
+	if due {
+		known.checked = time.Now()
+	}
+	revoked := known.revoked
+	a.mu.Unlock()
+
+	if due {
+		ctx, cancel := context.WithTimeout(ctx, recheckWithin)
+		defer cancel()
+		probe, err := a.dial(ctx, user, password)
+		if err == nil {
+			probe.Close()
+			revoked = false
+		} else if lastingError(err) != nil {
+			revoked = true
+		}
+		a.mu.Lock()
+		known.revoked = revoked
+		a.mu.Unlock()
+	}
+	if revoked {
+		a.release(known)
+		return nil, errWrongPass
+	}
+	return known, nil
+}
+
+// full reports whether there is no room for another account, even without those that nobody uses.
+func (a *accounts) full() bool {
+	if a.count() >= maxAccounts {
+		a.closeUnused(0)
+	}
+	return a.count() >= maxAccounts
+}
+
+func (a *accounts) count() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.known)
+}
+
+// closeUnused keeps the last account, for what it knows of the nodes' addresses.
+func (a *accounts) closeUnused(after time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key, known := range a.known {
+		if known.callers == 0 && time.Since(known.lastUsed) >= after && len(a.known) > 1 {
+			delete(a.known, key)
+			known.client.Load().Close()
+		}
+	}
+}
+
+func (a *accounts) close() {
+	for _, cluster := range a.clients() {
+		cluster.Close()
+	}
+}

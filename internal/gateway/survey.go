@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/resp"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// SCAN and DBSIZE are surveys: they ask one ensemble after another. Each question goes to its
+// ensemble's leader like any command, so a failover neither skips an ensemble nor counts one twice.
+const (
+	// maxSurveys bounds those under way at once, and so their memory. Others wait.
+	maxSurveys = 8
+	// scanFor is how long one SCAN goes on from ensemble to ensemble in search of keys.
+	scanFor = 20 * time.Millisecond
+	// maxScanReply is more than a node's longest reply to TUTTI.SCAN.
+	maxScanReply = 32 << 20
+)
+
+var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the gateway and the nodes of one version?")
+
+// survey runs ask once it is this caller's turn and the cluster has been reached.
+func (c *caller) survey(arrived time.Time, ask func(*client.Client, time.Time) *wire.Error) *wire.Error {
+	deadline := arrived.Add(answerWithin)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	for c.account.client.Load() == nil {
+		if ctx.Err() != nil {
+			return notApplied(c.account.lastTrouble())
+		}
+		time.Sleep(retryAfter)
+	}
+	select {
+	case c.gateway.surveys <- struct{}{}:
+		defer func() { <-c.gateway.surveys }()
+		return ask(c.account.client.Load(), deadline)
+	case <-ctx.Done():
+		return errBusy
+	}
+}
+
+// question returns a call that sends a command to the leader of an ensemble, and then gives done the
+// reply or an error.
+func question(cluster *client.Client, deadline time.Time, ensemble int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
+	encoded := wire.AppendBulkInt(nil, len(args))
+	for _, arg := range args {
+		encoded = wire.AppendBulk(encoded, arg)
+	}
+	first, _ := slot.Range(ensemble, cluster.Ensembles())
+	call := &client.Call{Timeout: max(time.Until(deadline), 1)}
+	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, ReplyLimit: maxScanReply, Bulky: true})
+	call.Done = func(*client.Call) {
+		switch {
+		case call.Err == nil:
+			done(call.Replies[0], wire.ParseError(call.Replies[0]))
+		case lastingError(call.Err) != nil:
+			done(nil, lastingError(call.Err))
+		default:
+			done(nil, notApplied(call.Err))
+		}
+	}
+	return call
+}
+
+// Count implements resp.Upstream. Each ensemble is counted at an instant of its own.
+func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
+	var (
+		mu      sync.Mutex
+		total   int
+		failure *wire.Error
+		counted sync.WaitGroup
+	)
+	add := func(reply []byte, err *wire.Error) {
+		defer counted.Done()
+		mu.Lock()
+		defer mu.Unlock()
+		keys, ok := client.DecodeReply(reply).(int64)
+		if err != nil {
+			failure = err
+		} else if !ok {
+			failure = errMalformed
+		}
+		total += int(keys)
+	}
+	err := c.survey(arrived, func(cluster *client.Client, deadline time.Time) *wire.Error {
+		calls := make([]*client.Call, cluster.Ensembles())
+		for ensemble := range calls {
+			calls[ensemble] = question(cluster, deadline, ensemble, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(ensemble))}, add)
+		}
+		counted.Add(len(calls))
+		cluster.Start(calls...)
+		counted.Wait()
+		return failure
+	})
+	return total, err
+}
+
+// Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.
+func (c *caller) Scan(arrived time.Time, cursor uint64, count int, options command.Args) (uint64, [][]byte, *wire.Error) {
+	var keys [][]byte
+	err := c.survey(arrived, func(cluster *client.Client, deadline time.Time) *wire.Error {
+		began, end := time.Now(), uint64(cluster.Ensembles())*resp.ScanPlaces
+		for cursor < end {
+			next, found, err := scanEnsemble(cluster, deadline, cursor, options)
+			if err != nil {
+				return err
+			}
+			cursor = next
+			keys = append(keys, found...)
+			if len(keys) >= count || time.Since(began) > scanFor {
+				break
+			}
+		}
+		if cursor >= end {
+			cursor = 0
+		}
+		return nil
+	})
+	return cursor, keys, err
+}
+
+// scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
+func scanEnsemble(cluster *client.Client, deadline time.Time, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
+	var page []any
+	ended := make(chan *wire.Error, 1)
+	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
+	cluster.Start(question(cluster, deadline, int(cursor/resp.ScanPlaces), args, func(reply []byte, err *wire.Error) {
+		page, _ = client.DecodeReply(reply).([]any)
+		ended <- err
+	}))
+	if err := <-ended; err != nil {
+		return 0, nil, err
+	}
+	if len(page) != 2 {
+		return 0, nil, errMalformed
+	}
+	digits, _ := page[0].(string)
+	next, parseErr := strconv.ParseUint(digits, 10, 64)
+	if parseErr != nil {
+		return 0, nil, errMalformed
+	}
+	names, _ := page[1].([]any)
+	for _, name := range names {
+		key, _ := name.(string)
+		keys = append(keys, []byte(key))
+	}
+	return next, keys, nil
+}

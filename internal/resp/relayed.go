@@ -1,0 +1,192 @@
+package resp
+
+import (
+	"math"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// This file is what a node does for gateways, which carry the commands of many callers on one
+// connection. Nothing here leaves any state on that connection. forward.go is the gateway's end.
+
+// terms are the conditions on which TUTTI.RELAY runs a command. The zero terms change nothing.
+type terms struct {
+	// replyLimit, unless zero, is the longest reply for which the gateway has room.
+	replyLimit int
+	// firstRefused, unless nil, is shared by commands that must take effect in order. It is the
+	// position of the first that has been turned down and may be sent again. Those after it do not
+	// run. A refusal comes before the next one's turn, unless the command had run and changed nothing.
+	firstRefused *atomic.Int32
+	position     int32
+}
+
+var (
+	errRelayed      = wire.Errorf(wire.Err, "a gateway's command is malformed, or holds one that cannot be relayed")
+	errEarlierFirst = wire.Errorf(wire.TryAgain, "an earlier command was not applied, and this one must follow it")
+)
+
+// refuse keeps later commands from overtaking one that was not applied.
+func (t terms) refuse() {
+	for t.firstRefused != nil {
+		first := t.firstRefused.Load()
+		if first <= t.position || t.firstRefused.CompareAndSwap(first, t.position) {
+			return
+		}
+	}
+}
+
+// wouldOvertake reports whether an earlier command has been refused.
+func (t terms) wouldOvertake() bool {
+	return t.firstRefused != nil && t.firstRefused.Load() < t.position
+}
+
+// splitCommands cuts a list of commands, each preceded by the number of its arguments.
+func splitCommands(list command.Args, commands []command.Args) ([]command.Args, bool) {
+	for len(list) > 0 {
+		n, ok := wire.ParseInt(list[0])
+		if !ok || n < 1 || n >= int64(len(list)) {
+			return nil, false
+		}
+		commands = append(commands, list[1:1+n])
+		list = list[1+n:]
+	}
+	return commands, true
+}
+
+// relay serves TUTTI.RELAY protocol limit n argument... [n argument...]. It runs commands one
+// after another, each as a step of its own. Several commands get an array of replies.
+func (c *conn) relay(args command.Args) *wire.Error {
+	var one [1]command.Args
+	commands, wellFormed := splitCommands(args[3:], one[:0])
+	limit, isNumber := wire.ParseInt(args[2])
+	if !wellFormed || !isNumber || limit < 1 || c.multi != nil {
+		return errRelayed
+	}
+	c.terms = terms{replyLimit: int(min(limit, maxReply))}
+	if len(commands) > 1 {
+		c.terms.firstRefused = new(atomic.Int32)
+		c.terms.firstRefused.Store(math.MaxInt32)
+		c.out.Array(len(commands))
+	}
+	ownProtocol := c.resp3
+	c.setProtocol(string(args[1]) == "3")
+	for _, relayed := range commands {
+		c.answer(relayed)
+		c.afterReply()
+		c.terms.position++
+	}
+	c.setProtocol(ownProtocol)
+	c.terms = terms{}
+	c.queued = true // The commands have been counted.
+	return nil
+}
+
+func (c *conn) setProtocol(resp3 bool) {
+	c.resp3 = resp3
+	c.out.RESP3 = resp3
+}
+
+// execRelayed serves TUTTI.EXEC stamps n argument... [n argument...], which is a whole
+// transaction. The stamps are what TUTTI.STAMP said of the keys of the WATCH commands in it.
+func (c *conn) execRelayed(args command.Args) *wire.Error {
+	stamps := args[1]
+	commands, wellFormed := splitCommands(args[2:], nil)
+	if !wellFormed || c.multi != nil {
+		return errRelayed
+	}
+	defer c.endTransaction()
+	t := c.transaction()
+	for _, queued := range commands {
+		h := lookup(queued[0])
+		at, err := c.check(h, queued)
+		if err == nil {
+			err = c.makeRoom()
+		}
+		if err != nil {
+			return err
+		}
+		switch {
+		case h.Name == "watch":
+			w := command.NewWatch(queued[1:])
+			rest, ok := w.SetStamps(stamps)
+			if !ok {
+				return errRelayed
+			}
+			stamps = rest
+			t.Watches = append(t.Watches, w)
+		case h.queueable():
+			t.addCall(&c.call)
+		default:
+			return errRelayed
+		}
+		t.addSlot(at)
+	}
+	t.open = true
+	return c.exec(nil)
+}
+
+// namedEnsemble checks the number of an ensemble, and also returns how many there are.
+func (c *conn) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.Error) {
+	ensembles = len(c.server.Backend.Routes().Leaders)
+	if ensembles == 0 {
+		return 0, 0, errNoRoutes
+	}
+	if number >= uint64(ensembles) {
+		return 0, 0, wire.Errorf(wire.Err, "there is no such ensemble")
+	}
+	return int(number), ensembles, nil
+}
+
+// surveyOne reads one ensemble, and redirects the client if another node leads it.
+func (c *conn) surveyOne(number uint64, read func(*kv.Txn)) *wire.Error {
+	ensemble, ensembles, err := c.namedEnsemble(number)
+	if err != nil {
+		return err
+	}
+	c.submitUnsent()
+	s := &survey{ensemble: ensemble, read: read}
+	_, err = c.survey(ensembles, s)
+	if s.outcome == kv.Moved {
+		first, _ := slot.Range(ensemble, ensembles)
+		return c.server.redirect(c.server.Backend.Meta(), first, s.leader)
+	}
+	return err
+}
+
+// countEnsemble serves TUTTI.COUNT ensemble, which is DBSIZE for one ensemble.
+func (c *conn) countEnsemble(args command.Args) *wire.Error {
+	number, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
+	if parseErr != nil {
+		return command.ErrInteger
+	}
+	var census kv.Census
+	err := c.surveyOne(number, func(tx *kv.Txn) { census = tx.Census() })
+	if err == nil {
+		c.out.Int(int64(census.Count()))
+	}
+	return err
+}
+
+// scanEnsemble serves TUTTI.SCAN, which is SCAN up to the end of the cursor's ensemble. Its cursor
+// then points at the next ensemble, even after the last.
+func (c *conn) scanEnsemble(args command.Args) *wire.Error {
+	cursor, o, err := parseScan(args)
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	var next int
+	err = c.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
+		keys = keys[:0]
+		next, _ = tx.Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
+	})
+	if err == nil {
+		writeScan(c.out, advanceCursor(cursor, next), o.filter(keys))
+	}
+	return err
+}

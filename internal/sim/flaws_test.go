@@ -213,6 +213,7 @@ func TestF9LostReleaseIsAskedForAgain(t *testing.T) {
 		s.pass(s.lease)
 		s.mend(lost)
 		s.successor(a)
+		s.require(a.core.Stats().SetAside == 0, "A's followers were freed only by its being set aside")
 		for _, n := range cast[1:] {
 			n.core.SetDiskRoom(room.Plenty)
 		}

@@ -63,3 +63,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Half a hold could be sold, extended or left behind after a change of leader** (an independent review; our own audit had seen it, and we had called it a gap). Keys now end by a replicated [horizon](whole-holds.md). `sim.TestAHoldEndsWholeThroughAChangeOfLeader`, and "a hold ends whole" in `tutti chaos`.
 - **Two nodes that received no data sent clients to each other** (simulator, lasting faults). One still took the other, which was set aside, for the leader. No node now sends clients to one that is set aside. `sim.TestNoClientIsSentToANodeThatIsSetAside`.
 - **A leader refused growth for ever, although three peers had room** (simulator, lasting faults). It was cut off from two of them, and kept its lease through a full one. That now counts as being stuck. `sim.TestALeaderThatCannotReachThePeersWithRoomGivesWay`.
+- **A leader whose writes alone were lost stayed, because its followers were for ever being repaired** (simulator, lasting faults, 1 seed of 60,000). A peer that is copying answers no probe. It now does if the leader's writes keep failing to arrive. `sim.TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost`.

@@ -37,7 +37,11 @@ At the default lease, against a target of 2 s. The machine was shared.
 | Simulator, nine kinds of loss | `go test ./internal/sim -v -run CannotCommit` | 0.79 to 0.80 s if its release arrives, 1.14 s if not; no second change in 70 s |
 | Real processes, one or two victims, six times each | `tutti chaos --each --seeds 6 --faults data-cut,small-mtu,kind-loss` | at worst 1.21, 1.32 and 1.22 s |
 
-In six scripts in which nobody could do better, such as syncs of 650 ms on every disk, nothing moves in 30 s.
+In six scripts in which nobody could do better, such as syncs of 650 ms on every disk, nothing moves in 30 s. On five real nodes that shared four cores with their load, and were offered
+over twice what they could take in values of 100 bytes, 64 KiB and 500 KB, none was set aside. With the large values there were elections all the same, whose cause we did not trace.
+
+Two scripts lost their edge, which only their deliberate bugs showed. A candidate that starts again never reached the flaw F1, and a leader that is set aside frees
+its followers without F9's query. Both scripts now close that way out.
 
 ## Slow heirs
 
@@ -51,7 +55,7 @@ five that slow, a leader that must leave doubles its wait, and is gone in 1.2 s.
 Half of all seeds now end with 48 leases of faults that do not heal (`sim/endure.go`). With the mechanism above in place, the fixed slice of 1,500 seeds passed at
 once, and we nearly believed it. Of 40,000 seeds, 42 failed. [bugs.md](bugs.md) lists the causes: none was in the new mechanism, and most were in elections and handovers.
 Then the new repair arrived, whose first replies are small enough to pass a broken link. Followers took that for progress and ignored probes for two leases,
-and 11 of 40,000 seeds were too slow. They now wait one. Those seeds then passed, and 4 of 40,000 fresh ones failed, which gave two more entries there.
+and 11 of 40,000 seeds were too slow. They now wait one. Those seeds then passed, and 4 of 40,000 fresh ones failed, which gave two more entries there; 60,000 gave a third.
 
 The check was wrong four times, and was corrected:
 

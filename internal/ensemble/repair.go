@@ -35,6 +35,8 @@ type repairing struct {
 	heardAt mono.Time
 	// seq is the last of the leader's writes in epoch that this peer has heard of.
 	seq kv.Seq
+	// misses counts the seals in epoch that told of writes which had not arrived.
+	misses int
 
 	// copiedAt is when the last reply was taken in.
 	copiedAt mono.Time
@@ -76,7 +78,12 @@ func (p *Peer) repairsFrom(leader quorum.Epoch) bool {
 // copying reports whether this peer is in the middle of a repair of several steps, and getting on.
 func (p *Peer) copying() bool {
 	r := p.repair
-	return r != nil && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
+	// A repair misses some writes as it begins. One that goes on missing them may never end.
+	const missesAtStart = 3
+	if r == nil || r.misses > missesAtStart {
+		return false
+	}
+	return r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
 }
 
 func (p *Peer) newRepair(source quorum.NodeID) *repairing {
@@ -113,6 +120,7 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
 	r := p.repair
 	if r.epoch != m.Epoch {
 		r.seq = 0
+		r.misses = 0
 		r.askedAt = 0
 	}
 	r.source = source
@@ -127,7 +135,10 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
 	r.ask = Pull
 	r.urgent = m.Urgent
 	r.serial = m.Serial
-	r.seq = max(r.seq, m.Seq)
+	if m.Seq > r.seq {
+		r.seq = m.Seq
+		r.misses++
+	}
 	// Every seal is answered, in case the last pull or its reply was lost. The leader can tell.
 	r.askedAt = 0
 	return r

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -313,5 +314,23 @@ func TestNoClientIsSentToANodeThatIsSetAside(t *testing.T) {
 		s.successor(sick)
 		s.pass(s.lease)
 		s.require(uninformed.core.Routes().Leaders[0].Node != sick.id, "clients are still sent to the old leader")
+	})
+}
+
+// Repairs get through, but each is out of date before it ends.
+func TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost(t *testing.T) {
+	p := calm(5, 5)
+	p.latency = p.lease / 12
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	tell(t, p, func(s *story) {
+		s.settle()
+		sick := s.leader(0)
+		s.drop(all(kind(ensemble.Write), from(sick)))
+		for i := 0; sick.serves(0); i++ {
+			s.require(i < 60, "the leader has committed nothing for six leases")
+			submit(sick, bulk{first: 10 * i, count: 10}, map[kv.Outcome]int{})
+			s.pass(s.lease / 10)
+		}
+		s.recoverAndAudit()
 	})
 }

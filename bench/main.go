@@ -25,6 +25,7 @@ type options struct {
 	runs, concurrency  int
 	duration           time.Duration
 	serverCPUs         cpuSet
+	gatewayCPUs        cpuSet
 	loadCPUs           cpuSet
 	verbose            bool
 }
@@ -55,6 +56,7 @@ func parseFlags() *options {
 	flag.DurationVar(&o.duration, "duration", 0, "length of each measurement (default: by scenario)")
 	flag.IntVar(&o.concurrency, "concurrency", 0, "requests under way in closed loops (default: by scenario)")
 	flag.Var(&o.serverCPUs, "server-cpus", "cores for the servers, such as 0-15")
+	flag.Var(&o.gatewayCPUs, "gateway-cpus", "cores for the gateway (default: the servers')")
 	flag.Var(&o.loadCPUs, "load-cpus", "cores for the load")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the servers keep their data; it must be on a real disk")
 	flag.StringVar(&o.json, "json", "", "append each result to this `file`, as a line of JSON")

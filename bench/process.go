@@ -76,7 +76,11 @@ func (s *cpuSet) pin(cmd *exec.Cmd) (err error) {
 }
 
 // spawn starts a server that lasts until the end of the trial. An empty program is this one.
-func (t *trial) spawn(name, program string, args ...string) (err error) {
+func (t *trial) spawn(name, program string, args ...string) error {
+	return t.spawnOn(t.serverCPUs, name, program, args...)
+}
+
+func (t *trial) spawnOn(cpus cpuSet, name, program string, args ...string) (err error) {
 	if program == "" {
 		if program, err = os.Executable(); err != nil {
 			return err
@@ -90,7 +94,7 @@ func (t *trial) spawn(name, program string, args ...string) (err error) {
 	cmd := exec.Command(program, args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := t.serverCPUs.pin(cmd); err != nil {
+	if err := cpus.pin(cmd); err != nil {
 		return err
 	}
 	if err := cmd.Start(); err != nil {

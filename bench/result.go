@@ -26,6 +26,8 @@ type result struct {
 	// time are each charged with all of it.
 	ServerMicros float64 `json:"server_cpu_us"`
 	LoadMicros   float64 `json:"load_cpu_us"`
+	// GatewayMicros is the gateway's part of ServerMicros.
+	GatewayMicros float64 `json:"gateway_cpu_us,omitempty"`
 	// MemoryMB is the most that all the servers had resident.
 	MemoryMB  int64       `json:"memory_mb"`
 	Footprint []footprint `json:"footprint,omitempty"`
@@ -71,6 +73,7 @@ var columns = []struct {
 		return float64(r.Summary.Failed.Count + r.Summary.Unknown.Count + r.Summary.Dropped)
 	}},
 	{"server CPU µs", "%.1f", func(r *result) float64 { return r.ServerMicros }},
+	{"gateway's part", "%.2f", func(r *result) float64 { return r.GatewayMicros }},
 	{"load CPU µs", "%.1f", func(r *result) float64 { return r.LoadMicros }},
 	{"elections", "%.0f", func(r *result) float64 { return float64(r.Elections) }},
 	{"MB", "%.0f", func(r *result) float64 { return float64(r.MemoryMB) }},

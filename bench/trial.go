@@ -15,7 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/onsale"
 )
 
-var systemNames = []string{"tutti", "tutti-rueidis", "tutti-tls", "baseline", "etcd", "redis", "floor"}
+var systemNames = []string{"tutti", "tutti-rueidis", "tutti-gateway", "tutti-tls", "baseline", "etcd", "redis", "floor"}
 
 // connector opens a store for one worker.
 type connector = func(context.Context) (onsale.Store, error)
@@ -23,6 +23,8 @@ type connector = func(context.Context) (onsale.Store, error)
 // cluster is a system that is running.
 type cluster struct {
 	pids []int
+	// gateway is the one of pids that is a gateway, or zero.
+	gateway int
 	// restart, for Tutti, kills a node, starts it again and waits until it has caught up.
 	restart func(context.Context) error
 	// elections, for Tutti, returns how many its nodes have won since they started.
@@ -70,6 +72,8 @@ func (t *trial) hold(ctx context.Context, s scenario) (err error) {
 		err = t.startSecureTutti(starting)
 	case "tutti-rueidis":
 		err = t.startTutti(starting, t.tutti, "", stockClient)
+	case "tutti-gateway":
+		err = t.startGateway(starting)
 	case "baseline":
 		err = t.startTutti(starting, t.baseline, "", goClient(auth.Client{}))
 	case "etcd":
@@ -94,11 +98,12 @@ func (t *trial) addr(offset int) string { return fmt.Sprint("127.0.0.1:", t.port
 func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error {
 	r := &result{Step: step}
 	var requests int64
-	var first, last struct{ servers, load time.Duration }
+	var first, last struct{ servers, gateway, load time.Duration }
 	seconds := 0
 	c.Progress = func(elapsed time.Duration, s onsale.Summary) {
 		var rss int64
 		last.servers, rss = usage(t.cluster.pids...)
+		last.gateway, _ = usage(t.cluster.gateway)
 		last.load, _ = usage(os.Getpid())
 		if seconds++; seconds == 1 {
 			first = last
@@ -128,6 +133,7 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 	r.Report, r.PerSecond = report, float64(answered(report.Summary))/report.Summary.Seconds
 	if requests > 0 {
 		r.ServerMicros = float64((last.servers - first.servers).Microseconds()) / float64(requests)
+		r.GatewayMicros = float64((last.gateway - first.gateway).Microseconds()) / float64(requests)
 		r.LoadMicros = float64((last.load - first.load).Microseconds()) / float64(requests)
 	}
 	if err := report.Err(); err != nil {

@@ -90,7 +90,19 @@ func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
 		cn.running = true
 		go cn.run()
 	}
-	return len(cn.queue) == 1 && cn.wakeOwed.CompareAndSwap(false, true), nil
+	justReady := cn.worthAPacket(len(cn.queue)) && !cn.worthAPacket(len(cn.queue)-1)
+	return justReady && cn.wakeOwed.CompareAndSwap(false, true), nil
+}
+
+// packetsInFlight is about how many packets a busy connection has under way.
+const packetsInFlight = 4
+
+// worthAPacket reports whether that many queued calls should be sent now, or wait for more to join
+// them. Packets cost more than the calls in them, so they grow with the load: each must hold a fair
+// share of the calls that await replies. A quiet connection therefore sends at once. On a busy one
+// a call waits for a like share of the time that a reply takes, and no timer is needed.
+func (cn *conn) worthAPacket(calls int) bool {
+	return calls > 0 && calls*packetsInFlight >= len(cn.sent)
 }
 
 func (cn *conn) wake() {
@@ -244,7 +256,7 @@ func (cn *conn) hangUp() {
 func (cn *conn) take(out []byte) []byte {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	if cn.stalled != 0 && len(cn.sent) > 0 || cn.socket == nil || len(cn.queue) == 0 {
+	if cn.stalled != 0 && len(cn.sent) > 0 || cn.socket == nil || !cn.worthAPacket(len(cn.queue)) {
 		return out
 	}
 	now, taken := cn.client.now(), 0
@@ -349,7 +361,7 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 			cn.limit.answered(now, now-call.sent, instant(cn.client.options.StartWithin), !bytes.HasPrefix(replies[i], tryAgain))
 		}
 	}
-	if cn.stalled != 0 {
+	if cn.stalled != 0 || cn.worthAPacket(len(cn.queue)) {
 		cn.wake()
 	}
 	cn.heard, cn.stalled = now, 0

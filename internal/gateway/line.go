@@ -55,6 +55,9 @@ type line struct {
 	encoded []byte
 	// grown is set once the line's buffers are too large to be worth reusing.
 	grown bool
+	// Most lines only ever have one command. These spare them memory elsewhere, which would be cold.
+	firstArrival, firstWaiting [1]*resp.Forwarded
+	firstReply                 [1][]byte
 }
 
 var spareLines sync.Pool
@@ -63,6 +66,9 @@ func newLine(c *caller, slot int) *line {
 	l, reused := spareLines.Get().(*line)
 	if !reused {
 		l = new(line)
+		l.arrivals = l.firstArrival[:0]
+		l.waiting = l.firstWaiting[:0]
+		l.call.Replies = l.firstReply[:0]
 		l.call.Done = func(*client.Call) { l.ended() }
 	}
 	l.caller = c

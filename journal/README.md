@@ -17,6 +17,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 |---|---|
 | [storage](storage.md), [key-table](key-table.md), [transport](transport.md) | the disk, the keys in memory, the sockets |
 | [time-of-day](time-of-day.md) | why no node goes by its own clock, or by its neighbours' |
+| [torn-writes](torn-writes.md), [full-disk](full-disk.md), [memory-limit](memory-limit.md) | a log that survives garbled blocks; going on with no room; what keys cost |
 | [keyed-hashes](keyed-hashes.md) | why names and values are hashed with a secret, and what that costs |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
 | [whole-holds](whole-holds.md) | why the seats of a hold end at one instant, and why one shared time is not enough |

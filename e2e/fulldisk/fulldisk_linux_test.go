@@ -24,6 +24,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 
 var (
 	diskMiB    = flag.Int("mib", 64, "the size of each node's filesystem")
+	ensembles  = flag.Int("ensembles", 32, "how many ensembles the cluster has")
 	filesystem = flag.String("fs", "", "tmpfs or ext4; by default the tests use one or the other")
 	overwrite  = flag.Duration("overwrite", 3*time.Second, "how long to overwrite keys on the full disks")
 )
@@ -65,7 +66,7 @@ func start(t *testing.T, kind string, larger int) *cluster {
 		}
 		mount(t, kind, filepath.Join(dir, fmt.Sprint("n", i)), mib)
 	}
-	c := &cluster{Cluster: devtest.Start(t, devcluster.Config{Dir: dir, Nodes: nodes}), t: t}
+	c := &cluster{Cluster: devtest.Start(t, devcluster.Config{Dir: dir, Nodes: nodes, Ensembles: *ensembles}), t: t}
 	var err error
 	c.client, err = client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()})
 	must(t, err)

@@ -236,6 +236,10 @@ func (p *Peer) takeHighest() {
 		p.startLeading(best.mark.Seq)
 		return
 	}
+	if p.declinesFetch() {
+		p.concede()
+		return
+	}
 	p.enter(fetching)
 	p.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Summary: best.summary})
 }

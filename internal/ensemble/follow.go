@@ -126,6 +126,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	} else {
 		p.endLeftoverRepair()
 	}
+	p.urgedSince = 0
 	if m.Vouch == p.env.Boot {
 		p.proven = true
 	}

@@ -45,6 +45,7 @@ type Peer struct {
 	proven bool
 
 	following
+	sparing
 	watchdog
 	campaign *campaign   // nil unless standing
 	lead     *leadership // nil unless sealing or leading; never both

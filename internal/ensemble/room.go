@@ -3,6 +3,7 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -64,6 +65,25 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 // were lost, for as long as the ensemble can do without it. It catches up when it has room again,
 // or when the ensemble has shrunk to what it holds.
 
+// sparing is what a peer remembers in order to spare an overfull node.
+type sparing struct {
+	// urgedSince is when the seals that it sits out became urgent, or zero.
+	urgedSince mono.Time
+	// Until mustFetchUntil, it does not decline another fetch.
+	mustFetchUntil mono.Time
+}
+
+// declinesFetch reports whether a candidate should leave the election to a peer that need copy
+// nothing. If it comes to that again soon, the others have had their turn and failed.
+func (p *Peer) declinesFetch() bool {
+	env := p.env
+	if env.Health.Room < room.Overfull || p.id == quorum.Root || env.Now < p.mustFetchUntil {
+		return false
+	}
+	p.mustFetchUntil = env.Now.Add(8 * env.stall())
+	return true
+}
+
 func (p *Peer) sitsOutWrite(m *Message) bool {
 	own := p.env.Health.Room
 	repeated := p.Mark.Epoch == m.Epoch && m.Seq <= p.Mark.Seq
@@ -80,7 +100,15 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
 		return false
 	}
-	if m.Urgent && !p.quorumBelow(room.Overfull) {
+	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.
+	if !m.Urgent {
+		p.urgedSince = 0
+	} else if p.urgedSince == 0 {
+		p.urgedSince = env.Now
+	}
+	needed := m.Urgent && env.Now >= p.urgedSince.Add(env.stall())
+	// At the last level a repair would stall the disk, and every other ensemble with it.
+	if needed && env.Health.Room < room.None {
 		return false
 	}
 	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())

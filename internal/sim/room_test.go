@@ -24,6 +24,31 @@ func TestAnOverfullFollowerSitsGrowthOutUntilItIsNeeded(t *testing.T) {
 	})
 }
 
+// After a power cut every peer must vote. One that has no room must not use up the rest on a copy.
+func TestElectionsSpareAnOverfullPeerThatIsBehind(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a, c := cast[0], cast[2]
+		c.core.SetDiskRoom(room.Overfull)
+		s.pass(s.lease)
+		held := c.peer(0).Keys.Len()
+		s.write(a, 0)
+		s.prefer(c)
+		s.pass(s.lease)
+		for _, n := range cast {
+			n.crash()
+		}
+		for _, n := range cast {
+			n.boot()
+			n.core.SetDiskRoom(room.Overfull)
+		}
+		s.never(10, "C grows", func() bool { return c.peer(0).Keys.Len() > held })
+		s.require(s.leader(0) != nil, "nobody leads")
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Plenty)
+		}
+	})
+}
+
 func TestAFullFollowerStaysInStep(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]

@@ -84,7 +84,8 @@ func (s *Store) shrinkOtherLog() error {
 		largest = (reservedLogUnits + 1) * s.space.unit
 	}
 	old := s.other
-	if int64(old.size) <= largest {
+	// On a disk with next to no room, another program would take the space of the new file.
+	if int64(old.size) <= largest || s.space.free.Load() < recoveredUnits*s.space.unit {
 		return nil
 	}
 	if err := errors.Join(old.file.Close(), s.fs.Remove(old.path)); err != nil {

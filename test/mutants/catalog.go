@@ -26,7 +26,11 @@ var catalog = []mutant{
 	{"overfull-follower-grows", "a follower takes growth however full it is",
 		[]edit{{"ensemble", "return own >= level && p.quorumBelow(level)", "return own >= level && false"}}},
 	{"overfull-follower-never-helps", "an overfull follower stays behind even when a quorum needs it",
-		[]edit{{"ensemble", "m.Urgent && !p.quorumBelow(room.Overfull)", "false"}}},
+		[]edit{{"ensemble", "needed && env.Health.Room < room.None", "needed && false"}}},
+	{"overfull-follower-copies", "an overfull follower takes every election for a sign that it is needed",
+		[]edit{{"ensemble", "env.Now >= p.urgedSince.Add(env.stall())", "true"}}},
+	{"overfull-candidate-copies", "an overfull peer that is behind copies the state in order to lead",
+		[]edit{{"ensemble", "if p.declinesFetch() {", "if false {"}}},
 
 	// Readings of the clock.
 	{"read-clock-before-lock", "a read checks the lease as of before it waited for the ensemble's lock",

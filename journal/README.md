@@ -11,6 +11,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
 | [identity](identity.md) | what a node is; `init` and joining |
 | [lost-by-mistake](lost-by-mistake.md) | nodes that start before their volumes are mounted; wiping a node that is leaving |
+| [restarts](restarts.md) | showing that a disk is current; going on after a power cut with a machine missing |
 | [old-views](old-views.md) | what a node may show while its disk could be an old one |
 
 | A node | |

@@ -14,7 +14,7 @@ import (
 )
 
 func devCommand() *cobra.Command {
-	var cfg devcluster.Config
+	cfg := devcluster.Config{RuntimeDirs: true}
 	var gatewayAddr string
 	cmd := &cobra.Command{
 		Use:   "dev",

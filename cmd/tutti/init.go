@@ -30,5 +30,6 @@ func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {
 	flags.IntVar(&req.Peers, "peers", req.Peers, "peers in each ensemble; fixed for the cluster's life")
 	flags.DurationVar(&req.Lease, "lease", admin.DefaultLease, "length of a leader's lease, and so about that of a failover; fixed for the cluster's life")
 	flags.DurationVar(&req.HealAfter, "heal-after", admin.DefaultHealAfter, healAfterUsage)
+	flags.DurationVar(&req.ResumeAfter, "resume-after", 0, resumeAfterUsage)
 	flags.IntVar(&req.Nodes, "expect", 0, "wait until this many nodes have been found")
 }

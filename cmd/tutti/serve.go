@@ -50,6 +50,7 @@ that starting it again will not help; the message says what will.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.Name, "name", "", "the node's name, unique in its cluster (required)")
 	flags.StringVar(&f.Data, "data", "", "the node's data `directory`, made if it is missing (required)")
+	flags.StringVar(&f.RuntimeDir, "runtime-dir", "", "a `directory` in memory, such as /run/tutti, by which a restarted node shows that its disk is current")
 	flags.StringVar(&f.listen, "listen", defaultAddr, "`address` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "`address` at which others reach this node, for its whole life (default --listen)")
 	flags.Uint16Var(&f.peerPort, "peer-port", 0, "`port` for other nodes, instead of PORT+1")

@@ -50,11 +50,14 @@ func start(t *testing.T, nodes, ensembles int) *fleet {
 }
 
 func launch(t testing.TB, nodes, ensembles int) *fleet {
+	return launchWith(t, devcluster.Config{Nodes: nodes, Ensembles: ensembles})
+}
+
+func launchWith(t testing.TB, cfg devcluster.Config) *fleet {
+	ensembles := cfg.Ensembles
 	f := &fleet{t: t, sold: map[string]uint64{}, switches: map[*node]*fault.Switch{}}
-	f.Cluster = devtest.Start(t, devcluster.Config{
-		Nodes: nodes, Ensembles: ensembles,
-		Attach: func(n *node, cmd *exec.Cmd) error { return f.switchOf(n).Attach(cmd) },
-	})
+	cfg.Attach = func(n *node, cmd *exec.Cmd) error { return f.switchOf(n).Attach(cmd) }
+	f.Cluster = devtest.Start(t, cfg)
 	var err error
 	f.Load, err = workload.Start(f.ctx(), workload.Config{Addrs: f.Addrs, Ensembles: ensembles, Seed: 1})
 	f.must(err)

@@ -38,11 +38,12 @@ type InitRequest struct {
 	// Addrs must all be founders. So are the nodes that they join, or are joined by.
 	Addrs []address.Address `json:"addrs"`
 	// Nodes is how many founders to wait for, at the least.
-	Nodes     int           `json:"nodes"`
-	Ensembles int           `json:"ensembles"`
-	Peers     int           `json:"peers"`
-	Lease     time.Duration `json:"lease_ns"`
-	HealAfter time.Duration `json:"heal_after_ns"`
+	Nodes       int           `json:"nodes"`
+	Ensembles   int           `json:"ensembles"`
+	Peers       int           `json:"peers"`
+	Lease       time.Duration `json:"lease_ns"`
+	HealAfter   time.Duration `json:"heal_after_ns"`
+	ResumeAfter time.Duration `json:"resume_after_ns,omitzero"`
 	// LeastGeneration and Restoring are set by a restore; see meta.Cluster. The generation itself
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
@@ -66,7 +67,7 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	cryptorand.Read(secret[:])
 	return meta.Cluster{
 		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
-		Restoring: r.Restoring,
+		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring,
 	}, nil
 }
 
@@ -75,15 +76,16 @@ type Verb string
 
 // The verbs. Each does what the function of the same name in package root says.
 const (
-	Drain         Verb = "drain"
-	Undrain       Verb = "undrain"
-	Remove        Verb = "remove"
-	Rebalance     Verb = "rebalance"
-	CancelMoves   Verb = "cancel-moves"
-	Prefer        Verb = "prefer"
-	AcceptLoss    Verb = "accept-loss"
-	SetHealAfter  Verb = "set-heal-after"
-	FinishRestore Verb = "finish-restore"
+	Drain          Verb = "drain"
+	Undrain        Verb = "undrain"
+	Remove         Verb = "remove"
+	Rebalance      Verb = "rebalance"
+	CancelMoves    Verb = "cancel-moves"
+	Prefer         Verb = "prefer"
+	AcceptLoss     Verb = "accept-loss"
+	SetHealAfter   Verb = "set-heal-after"
+	SetResumeAfter Verb = "set-resume-after"
+	FinishRestore  Verb = "finish-restore"
 )
 
 // Command is an operator's request to the root. Every one is safe to repeat.
@@ -91,10 +93,11 @@ type Command struct {
 	Verb Verb   `json:"verb"`
 	Node string `json:"node,omitzero"`
 	// Count is the moves at once for Rebalance, and the leaders for Prefer.
-	Count     int                 `json:"count,omitzero"`
-	Ensembles []quorum.EnsembleID `json:"ensembles,omitzero"`
-	HealAfter time.Duration       `json:"heal_after_ns,omitzero"`
-	Backup    uint64              `json:"backup,string,omitzero"`
+	Count       int                 `json:"count,omitzero"`
+	Ensembles   []quorum.EnsembleID `json:"ensembles,omitzero"`
+	HealAfter   time.Duration       `json:"heal_after_ns,omitzero"`
+	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
+	Backup      uint64              `json:"backup,string,omitzero"`
 	// DryRun works out the plan from the answering node's metadata, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
 }
@@ -130,6 +133,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
+	case SetResumeAfter:
+		return root.SetResumeAfter(c.ResumeAfter)
 	case SetHealAfter:
 		return root.SetHealAfter(c.HealAfter)
 	}

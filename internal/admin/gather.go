@@ -64,6 +64,9 @@ type unsettled struct {
 	ID              quorum.EnsembleID
 	Unproven, Empty bool        `json:",omitzero"`
 	WaitingFor      quorum.List `json:",omitzero"`
+	// These are as in ensemble.Status.
+	Resumes           bool          `json:",omitzero"`
+	Waited, ResumesIn time.Duration `json:",omitzero"`
 }
 
 type election struct {
@@ -90,7 +93,7 @@ func (s *Server) report() *report {
 		case p.Serving:
 			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind})
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
-			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor})
+			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}
 	}
 	for _, e := range status.Elections[max(0, len(status.Elections)-recentElections):] {

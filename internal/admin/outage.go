@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -17,6 +19,7 @@ const (
 	Creating   Reason = "creating"
 	Restoring  Reason = "restoring"
 	CutOff     Reason = "cut-off"
+	Resuming   Reason = "resuming"
 	Restarted  Reason = "restarted"
 	NoMajority Reason = "no-majority"
 	DataLost   Reason = "data-lost"
@@ -30,6 +33,10 @@ type Outage struct {
 	WaitingFor []string `json:"waiting_for"`
 	Why        string   `json:"why"`
 	Remedy     string   `json:"remedy"`
+	// Waited is the longest that any of their running peers has been without a leader.
+	Waited time.Duration `json:"waited_ns"`
+	// ResumesIn is, for Resuming, how long it will be until the last of them stops waiting.
+	ResumesIn time.Duration `json:"resumes_in_ns,omitzero"`
 }
 
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
@@ -64,11 +71,57 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent
 	case len(silent) > 0 && !majorityOfEach(e.View, proven):
+		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept, Excused: setOf(e.View, silent)}
+		_, resumes := a.resumesIn(e)
+		if resumes && e.View.Rule().Elects(votes) {
+			return Resuming, silent
+		}
 		return Restarted, silent
 	case len(unheard) > 0:
 		return CutOff, unheard
 	}
 	return Electing, nil
+}
+
+// resumesIn returns how soon the first of an ensemble's peers will stop waiting for a missing one.
+func (a *assessment) resumesIn(e *meta.Ensemble) (soonest time.Duration, resumes bool) {
+	for _, m := range e.View.Members() {
+		u := a.unsettled[peer{e.ID, m}]
+		sooner := !resumes || u.ResumesIn < soonest
+		if u.Resumes && sooner {
+			soonest = u.ResumesIn
+			resumes = true
+		}
+	}
+	return soonest, resumes
+}
+
+// addTimes says how long an outage has lasted and, if that is known, how long it has to go.
+func (a *assessment) addTimes(o *Outage) {
+	for _, id := range o.Ensembles {
+		e := a.state.Ensemble(id)
+		if e == nil {
+			continue
+		}
+		for _, m := range e.View.Members() {
+			o.Waited = max(o.Waited, a.unsettled[peer{id, m}].Waited)
+		}
+		if o.Reason == Resuming {
+			wait, _ := a.resumesIn(e)
+			o.ResumesIn = max(o.ResumesIn, wait)
+		}
+	}
+	o.tellTimes(o.WaitingFor)
+}
+
+// tellTimes puts the times into the explanation.
+func (o *Outage) tellTimes(who []string) {
+	if o.Waited >= time.Second {
+		o.Why += fmt.Sprintf(" (%v so far)", o.Waited.Truncate(time.Second))
+	}
+	if o.Reason == Resuming {
+		o.Remedy = fmt.Sprintf("Service resumes without %s in %v. %s", strings.Join(who, ", "), o.ResumesIn.Truncate(time.Second)+time.Second, o.Remedy)
+	}
 }
 
 func only(list quorum.List, keep func(quorum.NodeID) bool) quorum.List {
@@ -114,6 +167,8 @@ func explain(reason Reason, nodes []string) (why, remedy string) {
 		return "closed to clients until a backup has been loaded in full", "If tutti restore has stopped, run it again with the same backup."
 	case reason == CutOff:
 		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
+	case reason == Resuming:
+		return "waiting for " + who + ": most peers have restarted, and --resume-after has not yet passed", "To resume sooner, start " + who + "."
 	case reason == Restarted:
 		return "waiting for " + who + ": most peers have restarted, and none can tell whether its disk is old until all have answered", startOrRecover
 	case reason == NoMajority:

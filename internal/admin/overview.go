@@ -125,6 +125,8 @@ func byReason(outages []*Outage) []*Outage {
 		}
 		m := merged[i]
 		m.Ensembles, m.WaitingFor = append(m.Ensembles, o.Ensembles...), append(m.WaitingFor, o.WaitingFor...)
+		m.Waited = max(m.Waited, o.Waited)
+		m.ResumesIn = max(m.ResumesIn, o.ResumesIn)
 	}
 	for _, m := range merged {
 		slices.Sort(m.WaitingFor)
@@ -134,6 +136,7 @@ func byReason(outages []*Outage) []*Outage {
 			who = append(who[:listedNodes:listedNodes], fmt.Sprint("and ", more, " more"))
 		}
 		m.Why, m.Remedy = explain(m.Reason, who)
+		m.tellTimes(who)
 	}
 	return merged
 }

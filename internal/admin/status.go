@@ -20,11 +20,12 @@ type Status struct {
 	// Confirmed says that the root has confirmed the answering node's metadata since that node
 	// started. Until then Revision and the ensembles' views are left out, and the nodes' states,
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
-	Confirmed bool          `json:"confirmed"`
-	Revision  meta.Revision `json:"revision,omitzero"`
-	Peers     int           `json:"peers"`
-	Lease     string        `json:"lease"`
-	HealAfter string        `json:"heal_after"`
+	Confirmed   bool          `json:"confirmed"`
+	Revision    meta.Revision `json:"revision,omitzero"`
+	Peers       int           `json:"peers"`
+	Lease       string        `json:"lease"`
+	HealAfter   string        `json:"heal_after"`
+	ResumeAfter string        `json:"resume_after"`
 	// Available means that every ensemble is serving, the root included. Healthy means,
 	// besides, that every peer is caught up, no node is set aside and no view is pending.
 	Available bool `json:"available"`
@@ -126,7 +127,8 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	a := &assessment{
 		Status: &Status{
 			Cluster: c.ID.String(), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
-			Confirmed: true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
+			ResumeAfter: c.ResumeAfter.String(),
+			Confirmed:   true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
 		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
@@ -140,6 +142,9 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	for id := quorum.Root; int(id) < c.Ensembles; id++ {
 		a.addEnsemble(id)
+	}
+	for _, o := range a.Unavailable {
+		a.addTimes(o)
 	}
 	a.Returned = a.findReturned()
 	a.Available = len(a.Unavailable) == 0

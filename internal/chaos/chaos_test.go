@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 var slice = map[string][]string{
 	"disks": {
 		"power-cut slow-disk low-space", "old-disk stalled-disk", "empty-disk failing-sync", "corrupt-disk full-disk",
-		"amnesia", "blackout", "kill-majority", "overload restart",
+		"amnesia", "blackout", "kill-majority", "overload restart", "restart-beside-dead", "blackout-one-short",
 	},
 	"network": {
 		"partition clock-ahead", "deaf mute", "random-cuts stutter", "partial-cut clock-behind",

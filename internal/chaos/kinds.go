@@ -19,6 +19,8 @@ type Kind struct {
 	badDisk bool
 	// silences marks faults whose victims can take no part in any quorum.
 	silences bool
+	// alone marks faults that take all that the cluster can bear, and so share an episode with no other.
+	alone bool
 	// strike puts the fault in force. It registers with the blow whatever will heal it.
 	strike func(*blow) error
 }
@@ -107,6 +109,10 @@ var Kinds = []*Kind{
 		reach: majority, badDisk: true, strike: amnesia},
 	{Name: "blackout", family: "process", About: "a power cut on every node",
 		reach: everyone, silences: true, strike: cutPower},
+	{Name: "restart-beside-dead", family: "process", About: "two peers of an ensemble are dead, and a third is killed again and again; it must serve",
+		reach: majority, alone: true, strike: restartBesideDead},
+	{Name: "blackout-one-short", family: "process", About: "a power cut on every node, and one stays away; with --resume-after, the rest must serve",
+		reach: everyone, alone: true, strike: blackoutOneShort},
 	{Name: "random-cuts", family: "network", About: "a quarter of all links are cut, each direction by itself",
 		reach: everyone, strike: shred},
 	{Name: "bad-network", family: "network", About: "5% loss and 5 to 25 ms of delay between all nodes", reach: everyone,

@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	starting, cancel := context.WithTimeout(ctx, cfg.Patience)
 	defer cancel()
 	r.cluster, err = devcluster.Start(starting, devcluster.Config{
-		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Ensembles: cfg.Ensembles, Lease: cfg.Lease,
+		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Ensembles: cfg.Ensembles, Lease: cfg.Lease, RuntimeDirs: true,
 		Attach: func(n *node, cmd *exec.Cmd) error { return r.switchOf(n).Attach(cmd) },
 	})
 	if err != nil {

@@ -61,9 +61,14 @@ func Mixed(seed uint64, kinds []*Kind, length time.Duration) (schedule []Episode
 		for range random.IntN(3) {
 			picked = append(picked, kinds[random.IntN(len(kinds))])
 		}
+		first := picked[0]
 		aims := []Aim{AtAnyone, AtLeader, AtRoot}
 		if slices.Contains(picked, rebalance) || slices.Contains(kinds, rebalance) && random.IntN(4) == 0 {
 			picked, aims = slices.Insert(picked, 0, rebalance), append(aims, AtMover)
+		}
+		picked = slices.DeleteFunc(picked, func(k *Kind) bool { return k.alone })
+		if first.alone {
+			picked = []*Kind{first}
 		}
 		e, badDisks := Episode{Hold: 200*time.Millisecond + millis(3000)}, 0
 		for i, k := range picked {

@@ -29,7 +29,7 @@ func fatal(strike func(*blow) error) func(*blow) error {
 func kill(b *blow) error {
 	b.doom()
 	devcluster.Kill(b.victims...)
-	return nil
+	return b.maybeLoseMemory()
 }
 
 func terminate(b *blow) error {
@@ -49,7 +49,7 @@ func terminate(b *blow) error {
 		for _, n := range b.victims {
 			n.Thaw()
 		}
-		return exits.Wait()
+		return errors.Join(exits.Wait(), b.maybeLoseMemory())
 	})
 	return nil
 }
@@ -109,7 +109,7 @@ func cutPower(b *blow) error {
 			return fmt.Errorf("%s outlived its power cut", n)
 		}
 	}
-	return nil
+	return b.loseMemory()
 }
 
 // oldDisk goes back to the start of the episode or, half the time, to an earlier one.

@@ -46,6 +46,8 @@ type Config struct {
 	Disk  Disk
 	Net   Net
 	Log   *slog.Logger
+	// Token is the one that the node's last run was given, or nil if the node keeps none.
+	Token *Token
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
 	MemoryLimit int64
 	// BacklogBytes, unless zero, takes the place of maxBacklogBytes for a small disk.
@@ -75,6 +77,8 @@ type hosted struct {
 	due       mono.Time // mono.Never unless in Core.active
 	bytes     int64     // as counted in Core.keyBytes
 	markDirty bool
+	// proofChanges counts the times that it has become proven or unproven.
+	proofChanges uint32
 	// listedStuck is set while it is in Core.stuck.
 	listedStuck bool
 	reporting
@@ -120,6 +124,9 @@ func New(cfg Config, image *Image) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Token == nil {
+		cfg.Token = new(Token)
+	}
 	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
@@ -130,6 +137,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
 		Probes:    ensemble.Throttle{PerSecond: probeBytesPerSecond},
 
+		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
@@ -137,8 +145,15 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
+	c.adoptToken(image, state)
+	stillProven := 0
 	for _, p := range image.peers() {
-		c.host(p.id, p.Durable)
+		if c.host(p.id, p.Durable, cfg.Token.vouchesFor(p.id)).Proven() {
+			stillProven++
+		}
+	}
+	if stillProven > 0 {
+		cfg.Log.Info("the runtime directory shows that the disk is current", "peers_still_proven", stillProven)
 	}
 	for rec := range state.Ensembles() {
 		c.learn(rec)
@@ -216,8 +231,8 @@ func (c *Core) peer(id quorum.EnsembleID) *hosted {
 	return nil
 }
 
-func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable) *hosted {
-	h := &hosted{Peer: ensemble.NewPeer(&c.env, id, d), id: id, due: mono.Never}
+func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable, proven bool) *hosted {
+	h := &hosted{Peer: ensemble.NewPeer(&c.env, id, d, proven), id: id, due: mono.Never}
 	h.mu.Lock()
 	c.peers[id+1].Store(h)
 	c.hosted = append(c.hosted, h)
@@ -229,7 +244,7 @@ func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable) *hosted {
 }
 
 func (c *Core) hostEmpty(id quorum.EnsembleID) *hosted {
-	return c.host(id, ensemble.Durable{Keys: kv.NewTable(c.hasher)})
+	return c.host(id, ensemble.Durable{Keys: kv.NewTable(c.hasher)}, false)
 }
 
 // learn passes a record to its peer, which it creates if the view names this node.

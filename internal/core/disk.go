@@ -24,18 +24,20 @@ import (
 //	l                 the lost nodes
 //	m <record's key>  a record of the metadata
 //	r                 the metadata's revision
+//	t                 the stamp of the last batch; see Token
 //
 // Originals exist only during a repair. The keys' records then hold the peer's draft, and with the
 // originals laid over them, the state that its mark names. So a repair of any size is saved in small
 // batches, and takes effect in one more, which sets the mark and deletes the range of originals.
 const (
-	layoutVersion = 3
+	layoutVersion = 4
 
 	layoutTag   = 'a'
 	peerTag     = 'e'
 	lostTag     = 'l'
 	recordTag   = 'm'
 	revisionTag = 'r'
+	stampTag    = 't'
 
 	keyTag      = 'k'
 	markTag     = 'm'
@@ -124,6 +126,7 @@ type Image struct {
 	secret    meta.Secret
 	meta      meta.Delta
 	lost      quorum.List
+	stamp     uint64
 	// parts groups the peers by the first byte of their ids, as written in keys.
 	parts [slot.Count>>8 + 1][]*peerImage
 }
@@ -167,6 +170,8 @@ func (im *Image) Load(key, value []byte) error {
 		im.lost = quorum.ReadList(&r, meta.MaxNodes)
 	case recordTag:
 		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
+	case stampTag:
+		im.stamp = r.Fixed()
 	case revisionTag:
 		im.meta.To = meta.Revision(r.Uint())
 	default:

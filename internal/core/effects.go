@@ -62,6 +62,8 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 		c.countElection(c.peer(id), event == ensemble.Inherited)
 		c.reportSoon(c.peer(id))
 		c.onElected()
+	case ensemble.ProofChanged:
+		c.noteProof(c.peer(id))
 	case ensemble.Stuck:
 		c.noteStuck(c.peer(id))
 	case ensemble.Installed:
@@ -91,6 +93,7 @@ func (e *effects) SaveLost(lost quorum.List) {
 func (e *effects) Learned(news []meta.Record) {
 	c := e.core()
 	c.state.Store(c.gossip.State())
+	c.env.ResumeAfter = c.Meta().Cluster.ResumeAfter
 	c.routes.Store(nil)
 	c.cfg.Log.Debug("learned", "revision", c.Meta().Revision, "records", len(news))
 	for _, rec := range news {

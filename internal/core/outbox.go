@@ -84,6 +84,7 @@ type outbox struct {
 	open, syncing batch
 	cutAt         mono.Time // zero unless a sync is under way
 	dirtyMarks    []*hosted
+	stamp         uint64 // of the batch last cut; see Token
 
 	// loopback is this node's messages to itself, handled at the end of each event.
 	loopback []byte
@@ -105,6 +106,7 @@ func (c *Core) Cut() {
 		c.writeMark(h)
 	}
 	c.dirtyMarks = c.dirtyMarks[:0]
+	c.stampBatch()
 	c.open, c.syncing, c.cutAt = c.syncing, c.open, c.cfg.Clock.Now()
 }
 
@@ -115,6 +117,8 @@ func (c *Core) Synced() {
 	then := b.then
 	b.saved, b.then, c.cutAt = 0, nil, 0
 	c.stats.Syncs++
+	// A disk without this batch is an old one as soon as the first answer has left.
+	c.cfg.Token.synced.Store(c.stamp)
 	b.answers.drain(func(to quorum.NodeID, payload []byte) { c.transmit(to, DataTraffic, payload) })
 	for _, f := range then {
 		f()

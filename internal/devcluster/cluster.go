@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,6 +47,8 @@ type Config struct {
 	Zones int
 	// Credentials, if set, is a directory that tutti certs made. The cluster then uses TLS and passwords.
 	Credentials string
+	// RuntimeDirs gives each node a runtime directory in memory, until the cluster is stopped.
+	RuntimeDirs bool
 	// ServeArgs are added to every node's command line.
 	ServeArgs []string
 	// Attach, if set, may change the command before every start of a node. The node inherits
@@ -241,6 +244,17 @@ func (c *Cluster) plan(count int) ([]*Node, error) {
 // Dir returns the directory that holds the nodes' data and logs.
 func (c *Cluster) Dir() string { return c.cfg.Dir }
 
+// runtimeRoot returns the directory of the nodes' runtime directories, or "" if they have none.
+func (c *Cluster) runtimeRoot() string {
+	const memory = "/dev/shm"
+	_, err := os.Stat(memory)
+	if !c.cfg.RuntimeDirs || err != nil {
+		return ""
+	}
+	name := sha256.Sum256([]byte(c.cfg.Dir))
+	return filepath.Join(memory, fmt.Sprintf("tutti-dev-%d-%x", os.Getuid(), name[:8]))
+}
+
 // Resumed reports whether Dir held a cluster already.
 func (c *Cluster) Resumed() bool { return c.resumed }
 
@@ -336,6 +350,9 @@ func (c *Cluster) Stop() {
 // Kill ends every node at once and gives up the cluster's ports. Its files stay.
 func (c *Cluster) Kill() {
 	Kill(c.Nodes()...)
+	if dir := c.runtimeRoot(); dir != "" {
+		_ = os.RemoveAll(dir)
+	}
 	c.polling.Lock()
 	c.over = true
 	c.polling.Unlock()

@@ -69,11 +69,26 @@ func (c *Cluster) newNode(index int, spec nodeSpec) *Node {
 
 func (n *Node) String() string { return n.Name }
 
+// RuntimeDir returns the node's runtime directory, or "" if it has none.
+func (n *Node) RuntimeDir() string {
+	root := n.cluster.runtimeRoot()
+	if root == "" {
+		return ""
+	}
+	return filepath.Join(root, n.Name)
+}
+
+// LoseMemory removes the node's runtime directory, as a reboot of its machine would.
+func (n *Node) LoseMemory() error { return os.RemoveAll(n.RuntimeDir()) }
+
 // Argv returns the command line that starts the node.
 func (n *Node) Argv() []string {
 	argv := []string{n.cluster.cfg.Binary, "serve", "--name", n.Name, "--data", n.Data, "--listen", n.Addr}
 	if len(n.spec.Seeds) > 0 {
 		argv = append(argv, "--join", strings.Join(n.spec.Seeds, ","))
+	}
+	if dir := n.RuntimeDir(); dir != "" {
+		argv = append(argv, "--runtime-dir", dir)
 	}
 	if n.Zone != "" {
 		argv = append(argv, "--zone", n.Zone)
@@ -248,6 +263,9 @@ func (n *Node) Thaw() {
 
 // Snapshot is a copy of a data directory, kept in the cluster's directory.
 type Snapshot string
+
+// Remove deletes the copy.
+func (s Snapshot) Remove() { _ = os.RemoveAll(string(s)) }
 
 // Snapshot copies the node's disk. A running node is frozen meanwhile, so the copy is what a
 // crash would have left.

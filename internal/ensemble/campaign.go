@@ -200,6 +200,9 @@ func (p *Peer) onStand() {
 // votes returns the answers that count in the current phase.
 func (p *Peer) votes() (v quorum.Votes) {
 	c, env := p.campaign, p.env
+	if member, wait := p.excusable(); wait == 0 {
+		v.Excused = member
+	}
 	for i, id := range p.members {
 		if env.Lost.Has(id) {
 			v.Lost = v.Lost.With(i)

@@ -52,6 +52,8 @@ const (
 	Installed
 	// Stuck means that Peer.Stuck has become true.
 	Stuck
+	// ProofChanged means that Peer.Proven has a new result, and what that rests on has been saved.
+	ProofChanged
 )
 
 // Env is what all the peers of one node share. The node keeps it current.
@@ -73,6 +75,8 @@ type Env struct {
 	AnyFull bool
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
+	// ResumeAfter is meta.Cluster.ResumeAfter.
+	ResumeAfter time.Duration
 	// WokeUntil is the end of the moments after a pause of this node, during which what it
 	// reads from its sockets may be old, and its neighbours' silence means nothing.
 	WokeUntil mono.Time

@@ -23,7 +23,7 @@ func TestKeysInTheirSkewAllowanceAreNotSweptAtEveryTick(t *testing.T) {
 	const keys, tick, first = 400, 5 * time.Millisecond, kv.Wall(1e9)
 	const step = kv.Wall(tick / time.Microsecond)
 	env := &Env{Effects: unheeded{}, Self: 1, Leases: lease.New(1, 400*time.Millisecond, 0), Wall: first}
-	p := NewPeer(env, 0, Durable{View: quorum.View{Version: 2, Old: quorum.List{1}}, Mark: Mark{Seq: 1}})
+	p := NewPeer(env, 0, Durable{View: quorum.View{Version: 2, Old: quorum.List{1}}, Mark: Mark{Seq: 1}}, false)
 	for i := range keys {
 		p.Keys.Apply(kv.Entry{Key: []byte(strconv.Itoa(i)), Version: 1, Expiry: first + kv.Wall(i)*step})
 	}

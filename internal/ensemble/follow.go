@@ -128,7 +128,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	}
 	p.urgedSince = 0
 	if m.Vouch == p.env.Boot {
-		p.proven = true
+		p.setProven(true)
 	}
 	p.acknowledge(from, m)
 }

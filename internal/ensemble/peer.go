@@ -41,12 +41,14 @@ type Peer struct {
 	rule      quorum.Rule // of View
 	preferred quorum.NodeID
 
-	// proven is false after every start: the disk may be an old copy, and cannot tell.
+	// proven is false after a start, since the disk may be an old copy, unless the node can show
+	// that it is not (core.Token).
 	proven bool
 
 	following
 	sparing
 	watchdog
+	absence
 	campaign *campaign   // nil unless standing
 	lead     *leadership // nil unless sealing or leading; never both
 	repair   *repairing  // nil unless catching up, or giving up a Draft
@@ -56,9 +58,20 @@ type Peer struct {
 	reads, writes uint64
 }
 
-// NewPeer returns a peer with what its disk held, which may be nothing.
-func NewPeer(env *Env, id quorum.EnsembleID, d Durable) Peer {
-	return Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule()}
+// NewPeer returns a peer with what its disk held, which may be nothing. It starts proven only if
+// it was so in the node's last run, and d has all that it reported there.
+func NewPeer(env *Env, id quorum.EnsembleID, d Durable, proven bool) Peer {
+	return Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
+}
+
+// Proven reports whether the peer counts towards quorums.
+func (p *Peer) Proven() bool { return p.proven }
+
+func (p *Peer) setProven(proven bool) {
+	if p.proven != proven {
+		p.proven = proven
+		p.env.Notify(p.id, ProofChanged)
+	}
 }
 
 // Members returns the nodes of the peer's view, or nil if it is retired.
@@ -131,6 +144,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 // Learn, and whenever the Env's health or neighbours change.
 func (p *Peer) Tick() mono.Time {
 	due := mono.Never
+	p.tickAbsence()
 	if p.lead != nil {
 		due = p.tickLead()
 	}
@@ -162,7 +176,7 @@ func (p *Peer) adopt(v quorum.View) {
 		// Promised and View stay (F8), and so does the binding to the last leader.
 		p.clearKeys()
 		p.setMark(Mark{})
-		p.proven = false
+		p.setProven(false)
 	case p.lead != nil:
 		p.leadUnderView()
 	case p.campaign != nil:

@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -24,6 +26,11 @@ type Status struct {
 	// WaitingFor lists, without a leader, the members whose answers are missing, and Empty
 	// those that have no data.
 	WaitingFor, Empty quorum.List
+	// Waited is how long it has been without a leader.
+	Waited time.Duration
+	// Resumes is set if it will stop waiting for its one missing member, after ResumesIn.
+	Resumes   bool
+	ResumesIn time.Duration
 }
 
 // Status describes the peer.
@@ -42,6 +49,12 @@ func (p *Peer) Status() Status {
 	case p.led():
 		s.Leader = p.leader
 	default:
+		if p.leaderlessSince != 0 {
+			s.Waited = env.Now.Sub(p.leaderlessSince)
+		}
+		member, wait := p.excusable()
+		s.Resumes = member != 0
+		s.ResumesIn = wait
 		for _, id := range p.members {
 			b, answered := ballot{}, env.neighbour(id).Up
 			if p.campaign != nil {

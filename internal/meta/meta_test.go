@@ -38,7 +38,7 @@ func drawRecord(t *rapid.T, at Revision) Record {
 	}
 	return &Cluster{
 		Revision: at, ID: 7, Secret: Secret{1, 31: byte(n)}, Ensembles: 10 * n, Peers: n, Lease: time.Second,
-		Generation: uint32(id), HealAfter: time.Duration(n - 1), MaxMoves: n + id, Restoring: uint64(n * id),
+		Generation: uint32(id), HealAfter: time.Duration(n - 1), ResumeAfter: time.Duration(n), MaxMoves: n + id, Restoring: uint64(n * id),
 	}
 }
 

@@ -62,6 +62,9 @@ type Cluster struct {
 	Restoring uint64
 	// HealAfter is how long a node may be down before its peers are replaced; zero is for ever.
 	HealAfter time.Duration
+	// ResumeAfter is how long an ensemble whose peers have restarted waits for the last of them,
+	// before it elects without that one; zero is for ever.
+	ResumeAfter time.Duration
 	// MaxMoves is how many ensembles may be in a joint view at once; zero picks a default.
 	MaxMoves int
 }
@@ -167,7 +170,7 @@ func (c *Cluster) appendBody(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
 	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
-	return codec.AppendUint(b, c.Restoring)
+	return codec.AppendInt(codec.AppendUint(b, c.Restoring), c.ResumeAfter)
 }
 
 func (c *Cluster) readBody(r *codec.Reader) {
@@ -176,7 +179,8 @@ func (c *Cluster) readBody(r *codec.Reader) {
 	c.Ensembles, c.Peers = r.UintUpTo(slot.Count), r.UintUpTo(quorum.MaxPeers)
 	c.Lease, c.Generation = time.Duration(r.Int()), quorum.ReadGeneration(r)
 	c.HealAfter, c.MaxMoves, c.Restoring = time.Duration(r.Int()), r.UintUpTo(slot.Count), r.Uint()
-	r.Require(c.ID != 0 && c.Ensembles > 0 && c.Peers > 0 && c.Lease > 0 && c.HealAfter >= 0)
+	c.ResumeAfter = time.Duration(r.Int())
+	r.Require(c.ID != 0 && c.Ensembles > 0 && c.Peers > 0 && c.Lease > 0 && c.HealAfter >= 0 && c.ResumeAfter >= 0)
 }
 
 func (n *Node) appendBody(b []byte) []byte {

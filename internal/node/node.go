@@ -40,6 +40,8 @@ type Config struct {
 	Self quorum.NodeID
 	// Store stays the caller's, to close after the node.
 	Store *store.Store
+	// Token is as in core.Config.
+	Token *core.Token
 	// Genesis is the first metadata, used only if the store is empty.
 	Genesis meta.Delta
 	// TLS is for dialling other nodes; nil means plain TCP.
@@ -108,7 +110,7 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
-		BacklogBytes: cfg.Store.BacklogBytes(), GossipMode: gossipMode,
+		BacklogBytes: cfg.Store.BacklogBytes(), GossipMode: gossipMode, Token: cfg.Token,
 	}, image)
 	if err != nil {
 		return nil, err

@@ -226,6 +226,22 @@ func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
 	return err
 }
 
+// SetResumeAfter sets how long a restarted ensemble waits for its last peer.
+func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
+	_, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
+	if err == nil {
+		o.say("After a power cut, an ensemble %s.", resuming(d.String()))
+	}
+	return err
+}
+
+func resuming(after string) string {
+	if after == time.Duration(0).String() {
+		return "waits for all its peers"
+	}
+	return "goes on without one missing peer after " + after
+}
+
 // MarkLost goes on without the named nodes, and says whether that was enough.
 func (o Operator) MarkLost(ctx context.Context, nodes []string) error {
 	for _, node := range nodes {

@@ -100,6 +100,7 @@ func (o Operator) printSummary(s *admin.Status) {
 	}
 	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
+	o.say("             after a power cut, an ensemble %s", resuming(s.ResumeAfter))
 }
 
 func (o Operator) printNodes(s *admin.Status, all bool) {

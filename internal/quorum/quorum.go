@@ -49,14 +49,30 @@ type Votes struct {
 	// Lost is the peers that are known to be gone for good. One that has not voted counts
 	// as an empty disk that did.
 	Lost Set
+	// Excused is a peer that has been waited for as long as the operator allows, or empty.
+	Excused Set
 }
+
+// MinToExcuse is the shortest list that may elect without one of its peers when no majority is
+// proven. A shorter one would then be unable to bear even one old disk.
+const MinToExcuse = 5
 
 // Elects reports whether the votes are a quorum for an election. A list without a proven
 // majority is also satisfied by all of its peers, since at most a minority of them can hold
 // an old disk. Too many empty disks mean that this no longer holds, except in a list that is
 // only now being filled (F10).
+//
+// An excused peer counts as one of that minority, whatever its disk holds. It must be the only
+// member that has not voted, and a founding view, which chooses what data survives, excuses nobody.
 func (r Rule) Elects(v Votes) bool {
-	unanimous := func(list Set) bool { return list&^v.Given&^v.Lost == 0 && majority(list, v.Given) }
+	absent := (r.old | r.new) &^ v.Given
+	excused := absent == v.Excused && absent.size() == 1 && r.old != 0
+	unanimous := func(list Set) bool {
+		if excused && list.size() >= MinToExcuse {
+			return true
+		}
+		return list&^v.Given&^v.Lost == 0 && majority(list, v.Given)
+	}
 	proven := v.Given & v.Proven
 	return r != Rule{} &&
 		(majority(r.old, proven) || unanimous(r.old) && r.Intact(v.Given, v.Given&v.Marked)) &&

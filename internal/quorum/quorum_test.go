@@ -102,6 +102,49 @@ func TestAnElectionFindsEveryCommittedWrite(t *testing.T) {
 	}
 }
 
+// The same, when a peer may be excused: it then counts as one of the minority.
+func TestAnElectionWithoutOnePeerFindsEveryCommittedWrite(t *testing.T) {
+	for size := 1; size <= 7; size++ {
+		v := View{Version: 1, Old: List{1, 2, 3, 4, 5, 6, 7}[:size]}
+		rule, all := v.Rule(), everyone(v)
+		for n := range Set(1) << (3 * size) {
+			wrote, stale, excused := n&all, n>>size&all, n>>(2*size)
+			votes := Votes{Given: all &^ excused, Marked: all, Excused: excused}
+			if excused == 0 || !rule.Met(wrote) {
+				continue
+			}
+			if rule.Elects(votes) != (size >= 5 && excused.size() == 1) {
+				t.Fatalf("of %d peers, Elects(%+v) is %t", size, votes, rule.Elects(votes))
+			}
+			if rule.Elects(votes) && rule.Met(all&^stale&^excused) && votes.Given&wrote&^stale == 0 {
+				t.Fatalf("%+v elects, with the write on %b and %b stale", votes, wrote, stale)
+			}
+		}
+	}
+}
+
+func TestWhoMayBeExcused(t *testing.T) {
+	five := View{Version: 1, Old: List{1, 2, 3, 4, 5}}
+	for name, c := range map[string]struct {
+		view  View
+		votes Votes
+		want  bool
+	}{
+		"one of five":                 {five, Votes{Given: 0b01111, Marked: 0b01111, Excused: 0b10000}, true},
+		"not another":                 {five, Votes{Given: 0b01111, Marked: 0b01111, Excused: 0b01000}, false},
+		"not beside a lost one":       {five, Votes{Given: 0b00111, Marked: 0b00111, Lost: 0b01000, Excused: 0b10000}, false},
+		"not beside two empty ones":   {five, Votes{Given: 0b01111, Marked: 0b00011, Excused: 0b10000}, false},
+		"not a founder":               {View{}.Begin(five.Old), Votes{Given: 0b01111, Excused: 0b10000}, false},
+		"one of two long lists":       {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b111110, Marked: 0b011110, Excused: 0b1}, true},
+		"not one of each":             {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b001111, Marked: 0b001111, Excused: 0b110000}, false},
+		"not one of a short new list": {five.Begin(List{1, 2, 3}), Votes{Given: 0b11110, Marked: 0b11110, Excused: 0b1}, false},
+	} {
+		if c.view.Rule().Elects(c.votes) != c.want {
+			t.Errorf("%s: Elects is not %v", name, c.want)
+		}
+	}
+}
+
 func TestElections(t *testing.T) {
 	stable := View{Version: 1, Old: List{1, 2, 3}}
 	founding, joint := View{}.Begin(stable.Old), stable.Begin(List{3, 4, 5})
@@ -141,7 +184,8 @@ func TestMoreVotesNeverHurt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		v := drawView(t)
 		all := everyone(v)
-		more := Votes{drawSet(t, all, "given"), drawSet(t, all, "proven"), drawSet(t, all, "marked"), drawSet(t, all, "lost")}
+		more := Votes{drawSet(t, all, "given"), drawSet(t, all, "proven"), drawSet(t, all, "marked"), drawSet(t, all, "lost"),
+			drawSet(t, all, "excused")}
 		for given := range all + 1 {
 			fewer := more
 			if fewer.Given &= given; v.Rule().Elects(fewer) && !v.Rule().Elects(more) {

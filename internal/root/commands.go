@@ -251,6 +251,40 @@ func SetHealAfter(d time.Duration) Command {
 	}
 }
 
+// SetResumeAfter sets how long a restarted ensemble waits for its last peer; zero is for ever.
+func SetResumeAfter(d time.Duration) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		nodes := 0
+		for _, n := range s.Nodes() {
+			if n.State < meta.Lost {
+				nodes++
+			}
+		}
+		if err := checkResumeAfter(d, min(s.Cluster.Peers, nodes)); err != nil {
+			return nil, err
+		}
+		if s.Cluster.ResumeAfter == d {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.ResumeAfter = d
+		return []meta.Record{c}, nil
+	}
+}
+
+// checkResumeAfter refuses a setting that could have no effect. Safety does not rest on it, since
+// elections look at the length of each list.
+func checkResumeAfter(d time.Duration, peers int) error {
+	if d < 0 {
+		return errors.New("the time before resuming cannot be negative; 0 waits for ever")
+	}
+	if d > 0 && peers < quorum.MinToExcuse {
+		return fmt.Errorf("--resume-after needs %d peers in each ensemble, and this cluster has %d: without one of them, a single old disk could lose writes",
+			quorum.MinToExcuse, peers)
+	}
+	return nil
+}
+
 // FinishRestore lets clients in, now that a backup has been loaded in full.
 func FinishRestore(backup uint64) Command {
 	return func(s *meta.State) ([]meta.Record, error) {

@@ -26,6 +26,9 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 	case len(nodes) < 1 || len(nodes) > meta.MaxNodes:
 		return meta.Delta{}, fmt.Errorf("a cluster needs from 1 to %d nodes", meta.MaxNodes)
 	}
+	if err := checkResumeAfter(c.ResumeAfter, min(c.Peers, len(nodes))); err != nil {
+		return meta.Delta{}, err
+	}
 	c.Revision = 0
 	records := []meta.Record{&c}
 	names, ids := map[string]bool{}, map[quorum.NodeID]bool{}

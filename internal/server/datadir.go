@@ -53,16 +53,16 @@ type dataDir struct {
 
 // lockDir waits a little, since a process that has just been killed holds its lock until the
 // kernel has freed its memory.
-func lockDir(path string) (io.Closer, error) {
+func lockDir(path, kind, flag string) (io.Closer, error) {
 	for giveUp := time.Now().Add(2 * time.Second); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
 		lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
 		if _, cannotOpen := errors.AsType[*os.PathError](err); cannotOpen {
-			return nil, fmt.Errorf("locking the data directory: %w", err)
+			return nil, fmt.Errorf("locking the %s directory: %w", kind, err)
 		} else if err == nil {
 			return lock, nil
 		}
 	}
-	return nil, refusal("data directory %s is in use by another process: stop that one, or give this node its own --data", path)
+	return nil, refusal("%s directory %s is in use by another process: stop that one, or give this node its own %s", kind, path, flag)
 }
 
 // openDataDir locks the directory, and makes it and its identity if it is new.
@@ -70,7 +70,7 @@ func openDataDir(path, name string, at address.Address) (*dataDir, error) {
 	if err := durable.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
-	lock, err := lockDir(path)
+	lock, err := lockDir(path, "data", "--data")
 	if err != nil {
 		return nil, err
 	}

@@ -90,10 +90,10 @@ func TestRemovedNodeStopsAndCannotComeBack(t *testing.T) {
 
 func TestAStartOutwaitsTheLockOfADyingProcess(t *testing.T) {
 	dir := t.TempDir()
-	dying, err := lockDir(dir)
+	dying, err := lockDir(dir, "data", "--data")
 	must(t, err)
 	time.AfterFunc(50*time.Millisecond, func() { dying.Close() })
-	lock, err := lockDir(dir)
+	lock, err := lockDir(dir, "data", "--data")
 	must(t, err)
 	must(t, lock.Close())
 }

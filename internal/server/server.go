@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/network/admit"
@@ -36,6 +37,8 @@ const (
 type Config struct {
 	Name, Zone, Data  string
 	Listen, Advertise address.Address
+	// RuntimeDir, if set, is where the node keeps its core.Token.
+	RuntimeDir string
 	// Join lists nodes through which to find the cluster.
 	Join        []address.Address
 	Credentials auth.Node
@@ -74,6 +77,7 @@ type server struct {
 	Config
 	self      meta.Node
 	store     *store.Store
+	token     *core.Token // nil without a runtime directory
 	faults    node.Faults // nil in production
 	listeners *listeners
 	shares    descriptors
@@ -126,6 +130,14 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.dir.lock.Close()
+	if cfg.RuntimeDir != "" {
+		token, lock, err := openRuntimeDir(cfg.RuntimeDir, cfg.Log)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		s.token = token
+	}
 	s.self = meta.Node{
 		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone,
 		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
@@ -211,7 +223,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.faults,
+		MemoryLimit: s.MemoryLimit, Faults: s.faults, Token: s.token,
 	})
 	if err != nil {
 		return err

@@ -83,12 +83,21 @@ func (w *world) while() time.Duration {
 
 func (n *node) restart() {
 	n.crash()
+	if n.w.tokens && n.w.chance(0.2) {
+		n.loseMemory()
+	}
 	n.w.after(n.w.while(), n.boot)
 }
 
 func (n *node) restartFromBackup() {
 	w := n.w
 	n.restart()
+	if w.tokens && len(n.abandoned.synced) > 0 && w.chance(0.5) {
+		if n.swapDisk(n.abandoned, true) {
+			w.note(n, "disk swapped for one that diverged")
+		}
+		return
+	}
 	synced := len(n.disk.synced)
 	if n.rollBack(max(1, pick(w.rand, 1, synced-1, synced-2, synced-1-w.rand.IntN(8), 1+w.rand.IntN(synced)))) {
 		w.note(n, "disk rolled back", synced, len(n.disk.synced))
@@ -96,17 +105,25 @@ func (n *node) restartFromBackup() {
 }
 
 // rollBack leaves a stopped node only its first few batches, if the protocol tolerates that.
-func (n *node) rollBack(keep int) bool {
+func (n *node) rollBack(keep int) bool { return n.swapDisk(n.disk.asOf(keep), keep < n.answeredFrom) }
+
+// swapDisk gives a stopped node another disk, if the protocol tolerates that. A stale one lacks
+// something that the node may have reported.
+func (n *node) swapDisk(other disk, stale bool) bool {
 	disk, peers := n.disk, slices.Clone(n.peers)
-	n.disk = disk.asOf(keep)
+	n.disk = other
 	for i := range n.peers {
 		n.peers[i].rolledBack = true
 	}
-	if n.w.tolerable() {
-		return true
+	if !n.w.tolerable() {
+		n.disk, n.peers = disk, peers
+		return false
 	}
-	n.disk, n.peers = disk, peers
-	return false
+	if stale {
+		n.abandoned = disk
+		n.forgetProofs()
+	}
+	return true
 }
 
 // wipe replaces a node by a new one under the same name. The old one may well live on.
@@ -145,10 +162,17 @@ func (n *node) destroy() {
 	n.gone = true
 }
 
-// cutPower stops every node at once. Sometimes this one never comes back.
+// cutPower stops every node at once. Sometimes this one never comes back; and if the others may go
+// on without it, it comes back late.
 func (n *node) cutPower() {
 	for _, o := range n.w.nodes {
-		o.restart()
+		o.crash()
+		o.loseMemory()
+		if o == n && n.w.resumeAfter != 0 {
+			n.w.after(n.w.resumeAfter+n.w.leases(4)+n.w.while(), n.boot)
+		} else {
+			o.restart()
+		}
 	}
 	if n.w.chance(0.3) && n.giveUp() {
 		n.w.note(n, "machine gone after a power cut")

@@ -34,6 +34,11 @@ func (w *world) checkStep(n *node) {
 			w.note(n, "old disk is proven", l.id)
 			known.rolledBack = false
 		}
+		if p.Mark.Epoch.Boot == n.bootID && known.sealing != p.Mark.Epoch {
+			known.sealing = p.Mark.Epoch
+			w.noteElection(n, l.id)
+		}
+		n.noteProof(l.id)
 		w.checkCommit(n, l)
 		if n.serves(l.id) {
 			w.checkLease(n, l)
@@ -105,6 +110,9 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 	marked := func(n *node) bool { return votes(n) && !mark(n).IsZero() }
 	proven := func(n *node) bool { return marked(n) && n.peer(id).Status().Proven }
 	unanimous := func(list quorum.List) bool {
+		if w.mayExcuse(list) && !v.Founding() && w.count(v.Members(), votes) == len(v.Members())-1 {
+			return true
+		}
 		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
 	}
 	intact := func(n *node) bool { return marked(n) || votes(n) && v.Unsealed.Has(slices.Index(v.Old, n.id)) }
@@ -167,6 +175,7 @@ func (w *world) checkBoot(n *node) {
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
 		n.peers[l.id+1].view = 0
+		w.checkProof(n, l.id, want, got)
 		if p := n.peer(l.id); p != nil && p.Draft != nil {
 			w.reach("restart with a draft")
 		}

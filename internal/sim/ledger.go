@@ -32,6 +32,9 @@ type peerLedger struct {
 	view quorum.Version
 	// rolledBack is set from the time that it is given an old disk until it is proven.
 	rolledBack bool
+	proof      proof
+	// sealing is the last epoch of its own that it was seen to have a mark in.
+	sealing quorum.Epoch
 }
 
 func (w *world) ledger(id quorum.EnsembleID) *ledger { return w.ledgers[id+1] }
@@ -81,13 +84,17 @@ func (l *ledger) noteView(v quorum.View) {
 
 // tolerable reports whether the disks that are old or lost are few enough for the protocol's
 // claims to hold: a minority of every list, where an old disk counts against a past list until
-// it has a later view (A1).
+// it has a later view (A1). Where elections may do without a peer, that one counts as an old disk.
 func (w *world) tolerable() bool {
 	for _, l := range w.ledgers {
 		for _, v := range l.views {
-			bad := func(n *node) bool { return n.lost || n.peers[l.id+1].rolledBack && n.disk.peer(l.id).view <= v.Version }
+			old := func(n *node) bool { return n.peers[l.id+1].rolledBack && n.disk.peer(l.id).view <= v.Version }
+			bad := func(n *node) bool { return n.lost || old(n) }
 			for _, list := range [...]quorum.List{v.Old, v.New} {
 				if len(list) > 0 && 2*w.count(list, bad) >= len(list) {
+					return false
+				}
+				if w.mayExcuse(list) && 2*(w.count(list, old)+1) >= len(list) {
 					return false
 				}
 			}

@@ -23,6 +23,12 @@ type node struct {
 	name  string
 	clock clock
 	disk  disk
+	// answeredFrom is how many batches the disk had when the node last started or finished a sync.
+	answeredFrom int
+	// abandoned is the disk as it was before it was last rolled back, if it has been.
+	abandoned disk
+	// token is in the machine's memory, and is nil after a reboot.
+	token *core.Token
 	// No sync ends before stalledUntil.
 	stalledUntil time.Duration
 	// syncLag is added to every sync.
@@ -141,8 +147,9 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode,
-		RepairLimits: w.repairLimits}, image)
+		Token: n.findToken(), RepairLimits: w.repairLimits}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
+	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)
 	n.stepped()
 }
@@ -260,6 +267,7 @@ func (n *node) sync() {
 	n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+w.upTo(w.syncTime), func() {
 		w.say(n, "synced")
 		n.commit()
+		n.answeredFrom = len(n.disk.synced)
 		n.core.Synced()
 	})
 }

@@ -15,6 +15,9 @@ type params struct {
 	founders, peers, ensembles, keys int
 	lease, healAfter                 time.Duration
 	noPush                           bool
+	// tokens gives every node a runtime directory, and resumeAfter is the cluster's setting.
+	tokens      bool
+	resumeAfter time.Duration
 
 	// storm is how long faults are made for. The gaps are means, and zero means never.
 	storm, calmFirst              time.Duration

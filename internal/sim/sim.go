@@ -36,6 +36,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	w.params = drawParams(w.rand)
 	w.repairLimits = repairLimitsOf(seed)
+	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
 	return w.try(func() {
 		w.found()
 		w.suffer()
@@ -107,6 +108,7 @@ func (w *world) found() {
 	cluster := meta.Cluster{ID: 1, Secret: secret, Ensembles: w.ensembles, Peers: w.peers, Lease: w.lease, HealAfter: w.healAfter}
 	genesis, err := root.Genesis(cluster, records)
 	w.require(err == nil, "init: %v", err)
+	w.limitTheWait(genesis)
 	for _, n := range w.nodes {
 		n.install(genesis)
 		n.boot()

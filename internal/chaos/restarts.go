@@ -1,0 +1,101 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/brightgate/tutti/internal/devcluster"
+)
+
+// These faults leave a cluster that must serve again while they last, with no operator's help.
+
+const (
+	// resumeAfter is the cluster's setting for the length of a blackoutOneShort.
+	resumeAfter = time.Second
+	// resumePatience is how long service may take to come back. Without it, it never would.
+	resumePatience = 30 * time.Second
+)
+
+// loseMemory makes the victims' deaths reboots, after which they cannot show that their disks are current.
+func (b *blow) loseMemory() error {
+	var errs []error
+	for _, n := range b.victims {
+		errs = append(errs, n.LoseMemory())
+	}
+	return errors.Join(errs...)
+}
+
+// maybeLoseMemory is loseMemory for half of all faults.
+func (b *blow) maybeLoseMemory() error {
+	if b.Seed%2 == 1 {
+		return nil
+	}
+	b.note("the runtime directory is lost")
+	return b.loseMemory()
+}
+
+func (b *blow) awaitService() error {
+	ctx, cancel := context.WithTimeout(b.ctx, resumePatience)
+	defer cancel()
+	if err := b.cluster.WaitServing(ctx); err != nil {
+		return fmt.Errorf("service did not resume during %s: %w", b.Kind.Name, err)
+	}
+	return nil
+}
+
+// restartBesideDead leaves two victims dead, and kills the third a few times at random moments.
+func restartBesideDead(b *blow) error {
+	third := b.victims[0]
+	if third.RuntimeDir() == "" {
+		b.note("only a kill, since this machine has no directory in memory")
+		return kill(b)
+	}
+	b.doom()
+	devcluster.Kill(b.victims[1:]...)
+	for range 3 {
+		sleep(b.ctx, time.Duration(b.random.Int64N(int64(2*b.cfg.Lease))))
+		third.Kill()
+		if err := third.Start(b.ctx); err != nil {
+			return err
+		}
+	}
+	return b.awaitService()
+}
+
+// blackoutOneShort cuts the power of every node, and starts all but one again. Half the time, one of
+// those has an old disk, which with the missing node makes the two that are tolerated.
+func blackoutOneShort(b *blow) error {
+	if _, err := b.cluster.Admin(b.ctx, "set", "--resume-after", resumeAfter.String()); err != nil {
+		return err
+	}
+	b.onHeal(func() error {
+		_, err := b.cluster.Admin(b.ctx, "set", "--resume-after", "0")
+		return err
+	})
+	if err := b.cluster.WaitAgreed(b.ctx); err != nil {
+		return err
+	}
+	nodes := b.aim(b.Aim)
+	missing, forgetful := nodes[0], nodes[1]
+	old, err := forgetful.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer old.Remove()
+	b.note("%s stays away", missing)
+	if err := cutPower(b); err != nil {
+		return err
+	}
+	if b.Seed%2 == 0 {
+		b.note("%s forgets", forgetful)
+		if err := forgetful.Restore(old); err != nil {
+			return err
+		}
+	}
+	if err := devcluster.StartAll(b.ctx, nodes[1:]...); err != nil {
+		return err
+	}
+	return b.awaitService()
+}

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/brightgate/tutti/internal/core"
+)
+
+// openRuntimeDir locks the directory that holds the node's token (core.Token). Two nodes that wrote
+// to one token could vouch for each other's peers.
+func openRuntimeDir(path string, log *slog.Logger) (*core.Token, io.Closer, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, nil, refusal("cannot make the runtime directory: %v", err)
+	}
+	lock, err := lockDir(path, "runtime", "--runtime-dir")
+	if err != nil {
+		return nil, nil, err
+	}
+	token, err := openToken(path, log)
+	if err != nil {
+		return nil, nil, errors.Join(refusal("cannot use the runtime directory %s: %v", path, err), lock.Close())
+	}
+	return token, lock, nil
+}

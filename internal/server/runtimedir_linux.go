@@ -1,0 +1,112 @@
+package server
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/internal/core"
+)
+
+const (
+	tokenFile = "token"
+	// sharedMemory is where the token goes if the runtime directory is on a disk.
+	sharedMemory = "/dev/shm"
+	// tokenFormat must change with the layout of mappedToken.
+	tokenFormat = 1
+)
+
+// mappedToken is the contents of the token's file, which is mapped into the process so that a
+// commit updates it without a system call.
+type mappedToken struct {
+	// origin is a hash of the format, the kernel's boot id and the file's inode. It differs in a
+	// file that has been copied, or has somehow outlived a reboot; such a token may be an old one.
+	origin [sha256.Size]byte
+	core.Token
+}
+
+// openToken returns the token of a runtime directory that this process has locked, or nil if the
+// machine has no place for one. The token stays mapped until the process ends.
+//
+// A token on a disk could be rolled back together with the data, and would then vouch for it. So
+// if the directory is not in memory, it holds only a link to a token that is.
+func openToken(dir string, log *slog.Logger) (*core.Token, error) {
+	path := filepath.Join(dir, tokenFile)
+	if inMemory(dir) {
+		return mapToken(path)
+	}
+	if !inMemory(sharedMemory) {
+		log.Warn("ignoring --runtime-dir, which is not in memory: give a directory on a tmpfs, such as /run/tutti", "dir", dir)
+		return nil, nil
+	}
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	name := sha256.Sum256([]byte(absolute))
+	target := filepath.Join(sharedMemory, fmt.Sprintf("tutti-token-%x", name[:12]))
+	log.Warn("--runtime-dir is not in memory, so the token is kept elsewhere", "dir", dir, "token", target)
+	token, err := mapToken(target)
+	if err != nil {
+		return nil, err
+	}
+	linked, _ := os.Readlink(path)
+	if linked == target {
+		return token, nil
+	}
+	// Emptying the directory discards the token, as it would in memory.
+	token.Forget()
+	return token, errors.Join(os.RemoveAll(path), os.Symlink(target, path))
+}
+
+func inMemory(dir string) bool {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) != nil {
+		return false
+	}
+	kind := uint32(fs.Type)
+	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC
+}
+
+func mapToken(path string) (*core.Token, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return nil, err
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 {
+		return nil, fmt.Errorf("another user can write to %s: remove it", path)
+	}
+	// Writing the whole file claims its memory, so that a full tmpfs is an error here and not a fault later.
+	contents := make([]byte, unsafe.Sizeof(mappedToken{}))
+	if _, err := f.ReadAt(contents, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if _, err := f.WriteAt(contents, 0); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(f.Fd()), 0, len(contents), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	mapped := (*mappedToken)(unsafe.Pointer(&memory[0]))
+	// A sandbox may hide the boot id. A tmpfs does not outlive a reboot in any case.
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	origin := sha256.Sum256(fmt.Append(nil, tokenFormat, bootID, stat.Ino))
+	if mapped.origin != origin {
+		mapped.Forget()
+		mapped.origin = origin
+	}
+	return &mapped.Token, nil
+}

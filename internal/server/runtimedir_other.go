@@ -1,0 +1,14 @@
+//go:build !linux
+
+package server
+
+import (
+	"log/slog"
+
+	"github.com/brightgate/tutti/internal/core"
+)
+
+func openToken(dir string, log *slog.Logger) (*core.Token, error) {
+	log.Warn("ignoring --runtime-dir, which works only on Linux", "dir", dir)
+	return nil, nil
+}

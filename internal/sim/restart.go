@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// This file has the two ways in which restarted peers serve without all the others: tokens
+// (core.Token), and a limit on the wait for one missing peer (meta.Cluster.ResumeAfter).
+
+// restartsOf gives three seeds in seven tokens, and two a limit on the wait. The limit is given to
+// clusters of any size, though init would refuse it, since elections must not rely on that.
+func restartsOf(seed uint64, lease time.Duration) (tokens bool, resumeAfter time.Duration) {
+	kind := seed % 7
+	if kind == 4 || kind == 5 {
+		resumeAfter = lease << (seed / 7 % 4) / 4
+	}
+	return 2 <= kind && kind <= 4, resumeAfter
+}
+
+func (w *world) limitTheWait(genesis meta.Delta) {
+	for _, rec := range genesis.Records {
+		if cluster, ok := rec.(*meta.Cluster); ok {
+			cluster.ResumeAfter = w.resumeAfter
+		}
+	}
+}
+
+// mayExcuse reports whether an election in a list may do without one peer.
+func (w *world) mayExcuse(list quorum.List) bool { return w.resumeAfter != 0 && len(list) >= 5 }
+
+// proof is what the checkers know of whether a peer will be proven after a restart.
+type proof struct {
+	// may is set if it was proven when it last ran, and must if that had reached its disk too.
+	may, must bool
+}
+
+func (n *node) noteProof(id quorum.EnsembleID) {
+	known := &n.peers[id+1].proof
+	known.may = n.peer(id).Proven()
+	settled := n.syncing == nil && !n.core.NeedsSync()
+	known.must = known.may && n.token != nil && (known.must || settled)
+}
+
+// loseMemory reboots the machine of a node that has stopped.
+func (n *node) loseMemory() {
+	n.token = nil
+	n.forgetProofs()
+}
+
+func (n *node) forgetProofs() {
+	for i := range n.peers {
+		n.peers[i].proof = proof{}
+	}
+}
+
+// findToken returns what the node's runtime directory holds.
+func (n *node) findToken() *core.Token {
+	if n.w.tokens && n.token == nil {
+		n.token = new(core.Token)
+	}
+	return n.token
+}
+
+// checkProof checks a peer that has just started.
+func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) {
+	p, known := n.peer(id), n.peers[id+1].proof
+	if p == nil {
+		return
+	}
+	self := n.core.Meta().Node(n.id)
+	givenUp := n.core.Status().Lost.Has(n.id) || self != nil && self.State >= meta.Lost
+	switch {
+	case p.Proven() && (!known.may || givenUp || p.Mark.IsZero()):
+		w.fail("%v starts proven in ensemble %d, though it was unproven, is lost, or has an old disk", n, id)
+	case p.Proven():
+		w.note(n, "still proven after a restart", id)
+	case known.must && !givenUp && now.mark == before.mark:
+		w.fail("no recovery: %v starts unproven in ensemble %d, though its disk is current", n, id)
+	}
+}
+
+// noteElection counts the elections that only the limit on the wait can have allowed.
+func (w *world) noteElection(leader *node, id quorum.EnsembleID) {
+	v := leader.peer(id).View
+	absent := func(n *node) bool { return !n.lost && n.peers[id+1].promised != leader.peer(id).Promised }
+	if w.mayExcuse(v.Old) && w.count(v.Old, absent) == 1 && !w.most(v.Old, func(n *node) bool { return n.up() && n.peers[id+1].proof.may }) {
+		w.note(leader, "elected without a missing peer", id)
+	}
+}

@@ -1,0 +1,62 @@
+# Restarts that need no operator
+
+## The problem
+
+A restarted peer cannot tell its disk from an old copy, so it counted for nothing until a leader had proven it. That made a restart as bad as a
+death. An independent audit found that one graceful restart beside two dead nodes, or two beside one, stopped an ensemble until an operator
+declared the dead nodes lost (an earlier measurement). Three good disks of five were up the whole time. After a power cut, one dark machine did the same.
+
+These are two problems. A process that restarts leaves the machine's memory behind as a witness. A power cut leaves nothing.
+
+## A restart of the process
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Trust every disk, as Raft does | One restored snapshot then loses acknowledged writes. |
+| A "clean shutdown" flag on the disk | A snapshot of a stopped node has it too, and SIGKILL leaves none. |
+| A token that is written at shutdown | The same for SIGKILL, which is the case that matters. |
+| Ask the neighbours what this node last told them | The ones that know may be the dead ones. |
+| A token with the store's count of commits | Roll a disk back, run it, and put the first one back: the counts can be equal. This is the deliberate bug `stamp-counts-commits`. |
+| A token that says only "the disk is current" | An old disk is current by its second start. This is `token-proves-all`. |
+| **A stamp in every batch, and a token with two stamps and a bit for each proven peer** | Chosen. |
+
+The stamp is the run's random boot plus its count of batches. It is one word, so the token is updated by single stores to a mapped file, and SIGKILL
+cannot tear it. There are two stamps because the disk and the token cannot change together: the batch being synced may or may not have arrived, and
+nothing has been answered from it, so both disks are current. A commit pays two stores and 12 bytes in its batch, and no system call. That cost was
+counted, not timed: the machine was too busy to show so little.
+
+The bits need the opposite order on the way up and on the way down. A peer is proven in memory before the seal is on its disk, so its bit waits for the sync.
+A retired peer's keys may be gone from a disk that the token accepts, so its bit goes at once.
+
+Nothing else in the protocol changed. A node whose disk is current has lost only what it never reported, and its bindings to leaders. It still draws a new boot, so
+it cannot confirm an old promise (F1) or repeat an epoch (F7), and it still promises nobody for one lease.
+
+On five real nodes with 4,096 ensembles and two nodes dead, a write succeeded 0.12 to 0.58 s after a third was killed and started (median 0.14 s of seven,
+on a shared machine). The two slow ones are probably those in which the key's leader was the one killed.
+
+### A runtime directory that is on a disk
+
+The first plan was to warn, and to rely on the kernel's boot id. That is not enough: a volume can be rolled back with no reboot, and the token on it
+then agrees with the data beside it. Refusing is safe, but makes the flag useless wherever somebody passes a temporary directory. So the node keeps the token in
+`/dev/shm` and leaves a link to it. That also keeps the kernel's write-back from stalling a store to the token. The boot id and the file's inode are
+checked as well, which catches a token that was copied away and back.
+
+What still fools it is listed in [the guarantees](../docs/guarantees.md#assumptions). That is why it is a flag.
+
+## A power cut with a machine missing
+
+Five unproven peers elect because at most two have bad disks, and a write is on three. Four unproven peers include two of those three, so they may
+elect if at most **one** of the four is bad. Nothing can check that, so the operator must choose it: `--resume-after`.
+
+- **The missing machine may be alive, and even leading.** That does no harm. Its lease and its commits need two of the four, which promise only when unbound, and a
+  restarted node waits out a lease first. `TestTheMissingPeerMayBeLeadingBehindAPartition` does this with a wait of one nanosecond. So the time is no part of safety.
+- **It is not only about power cuts.** No peer can tell a power cut from two restarts and a partition. So with the setting on, two old disks at once are unsafe
+  whenever a third peer can be out of reach for that long. The simulator had to be told so: in those runs it allows one old disk in a list of five.
+- **Declaring the machine lost automatically** would have needed no new rule, but it would expel a good disk for being slow to boot.
+- **A lost peer and a missing one together** are within the arithmetic, but leave no room for any old disk. That is the reason for refusing lists of three, so it is refused too.
+- **The time counts from when only one is missing,** not from the start. Machines come up minutes apart, and the fifth may be just behind the fourth.
+- **Founding views excuse nobody.** After data has been given up, the missing peer may be the one that has most of it.
+
+With `--resume-after 10s`, all 4,097 ensembles of those five nodes were serving 10.5 s after four had been started (one run).

@@ -56,6 +56,7 @@ Half of all seeds now end with 48 leases of faults that do not heal (`sim/endure
 once, and we nearly believed it. Of 40,000 seeds, 42 failed. [bugs.md](bugs.md) lists the causes: none was in the new mechanism, and most were in elections and handovers.
 Then the new repair arrived, whose first replies are small enough to pass a broken link. Followers took that for progress and ignored probes for two leases,
 and 11 of 40,000 seeds were too slow. They now wait one. Those seeds then passed, and 4 of 40,000 fresh ones failed, which gave two more entries there; 60,000 gave a third.
+At d6f0b6c, `go test ./internal/sim -run 'Seeds$' -from 110001 -seeds 60000` has no failure. Each large run found something rarer, so a larger one may too.
 
 The check was wrong four times, and was corrected:
 

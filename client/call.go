@@ -138,7 +138,8 @@ func (c *Call) Do(args ...string) {
 		write, key = false, len(args)
 	case "MSETEX":
 		key = 2
-	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT", "TUTTI.BY", "TUTTI.RELAY":
+	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
+		"TUTTI.BY", "TUTTI.RELAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return

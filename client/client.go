@@ -88,7 +88,7 @@ type Client struct {
 
 	mu    sync.Mutex
 	nodes map[string]*node
-	known []*node // only appended to, like conns, so a copy of the slice is a snapshot
+	known []*node // never changed in place, like conns, so a copy of the slice is a snapshot
 	conns []*conn
 }
 

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/direct"
 	"github.com/brightgate/tutti/internal/prefetch"
 )
 
@@ -39,8 +39,13 @@ var clockProbe = new(Call)
 type conn struct {
 	client *Client
 	node   *node
-	work   chan struct{}
-	taken  atomic.Bool // has calls; only a hint, for pools
+	path   *path
+	// life ends when the client is closed, or the conn is retired because its path is no longer used.
+	life    context.Context
+	end     context.CancelFunc
+	retired bool // belongs to the sweeper
+	work    chan struct{}
+	taken   atomic.Bool // has calls; only a hint, for pools
 	// Whoever sets wakeOwed must wake the writer, and has the use of nextAsleep until then.
 	wakeOwed   atomic.Bool
 	nextAsleep *conn
@@ -57,18 +62,24 @@ type conn struct {
 	probed  instant // when the node last told the time
 	probing bool
 	limit   writeLimit
+	// overLimit counts the writes that were let in beyond the limit, while the conn was stalled.
+	overLimit int
 	// The sweeper need not look at the calls before reviewAt, unless the routes change.
 	reviewAt instant
 	reviewed *routes
 }
 
-func newConn(c *Client, n *node) *conn {
-	cn := &conn{client: c, node: n, work: make(chan struct{}, 1), reviewAt: never}
+func newConn(c *Client, n *node, p *path) *conn {
+	cn := &conn{client: c, node: n, path: p, work: make(chan struct{}, 1), reviewAt: never}
+	cn.life, cn.end = context.WithCancel(c.life)
 	cn.taken.Store(true)
 	return cn
 }
 
 func (cn *conn) pending() int { return len(cn.queue) + len(cn.sent) }
+
+// superseded reports whether the node has got a new path. It never goes back to an old one.
+func (cn *conn) superseded() bool { return cn.node.path.Load() != cn.path }
 
 // enqueue reports whether the caller must wake the writer.
 func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
@@ -77,10 +88,16 @@ func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
 	switch pending := cn.pending(); {
 	case cn.client.closed():
 		return false, errClosed
+	case cn.superseded():
+		return false, errSuperseded
 	case pending >= cn.client.options.MaxPending:
 		return false, errBusy
 	case call.lane() == laneWrite && cn.limit.exceeded(pending):
-		return false, errBusy
+		if cn.stalled == 0 {
+			return false, errBusy
+		}
+		// The node may have failed, and then the write should wait for the next leader.
+		cn.overLimit++
 	case pending == 0:
 		cn.heard, cn.limit = now, writeLimit{}
 	}
@@ -114,7 +131,6 @@ func (cn *conn) wake() {
 
 // run opens one socket after another, for as long as there is work.
 func (cn *conn) run() {
-	c := cn.client
 	for pause := firstRedial; cn.needed(); pause = min(2*pause, lastRedial) {
 		socket, replies, err := cn.open()
 		if err == nil {
@@ -124,7 +140,7 @@ func (cn *conn) run() {
 		cn.lost(err)
 		select {
 		case <-time.After(pause):
-		case <-c.life.Done():
+		case <-cn.life.Done():
 		}
 	}
 }
@@ -136,69 +152,19 @@ func (cn *conn) needed() bool {
 	return cn.running
 }
 
-// open connects, logs in and reads the node's clock. A frozen node still accepts connections,
-// so waiting for the clock also keeps writes away from one.
 func (cn *conn) open() (net.Conn, *replyReader, error) {
-	o := &cn.client.options
-	ctx, cancel := context.WithTimeout(cn.client.life, giveUpAfter)
-	defer cancel()
-	raw, err := o.Dial(ctx, "tcp", cn.node.addr)
+	l, err := cn.client.connect(cn.life, cn.node, cn.path.via)
 	if err != nil {
 		return nil, nil, err
 	}
-	socket := direct.Conn(raw)
-	if o.TLS != nil {
-		config := o.TLS.Clone()
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(cn.node.addr)
-		}
-		socket = tls.Client(socket, config)
-	}
-	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	replies := &replyReader{from: socket}
-	clock, err := greet(socket, replies, o)
-	if !stop() {
-		err = errSilent
-	}
-	if err != nil {
-		raw.Close()
-		return nil, nil, err
-	}
-
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	now := cn.client.now()
-	cn.socket, cn.trouble, cn.heard, cn.stalled = raw, nil, now, 0
-	clock.arrived = now
-	cn.clock, cn.probed, cn.probing = clock, now, false
-	return socket, replies, nil
-}
-
-func greet(socket net.Conn, replies *replyReader, o *Options) (nodeClock, error) {
-	var request []byte
-	owed := 1
-	if o.Password != "" && o.User != "" {
-		request, owed = appendCommand(nil, "AUTH", o.User, o.Password), 2
-	} else if o.Password != "" {
-		request, owed = appendCommand(nil, "AUTH", o.Password), 2
-	}
-	if _, err := socket.Write(appendCommand(request, "TUTTI.CLOCK")); err != nil {
-		return nodeClock{}, err
-	}
-	for {
-		got, err := replies.read()
-		for _, reply := range got {
-			if refusal, ok := replyError(reply); ok {
-				return nodeClock{}, refusal
-			}
-			if owed--; owed == 0 {
-				return parseClock(reply)
-			}
-		}
-		if err != nil {
-			return nodeClock{}, err
-		}
-	}
+	cn.socket, cn.trouble, cn.heard, cn.stalled = l.raw, nil, now, 0
+	cn.limit = writeLimit{}
+	l.clock.arrived = now
+	cn.clock, cn.probed, cn.probing = l.clock, now, false
+	return l.socket, l.replies, nil
 }
 
 // parseClock reads a reply to TUTTI.CLOCK. The caller must note when it arrived.
@@ -220,7 +186,7 @@ func (cn *conn) serve(socket net.Conn, replies *replyReader) error {
 		cn.hangUp()
 		ended <- err
 	}()
-	defer context.AfterFunc(cn.client.life, cn.hangUp)()
+	defer context.AfterFunc(cn.life, cn.hangUp)()
 	var out []byte
 	for {
 		if out = cn.take(out[:0]); len(out) > 0 {
@@ -361,14 +327,28 @@ func (cn *conn) match(calls []*Call, replies [][]byte, now instant) []*Call {
 			cn.limit.answered(now, now-call.sent, instant(cn.client.options.StartWithin), !bytes.HasPrefix(replies[i], tryAgain))
 		}
 	}
+	if cn.stalled != 0 {
+		cn.shed()
+	}
 	if cn.stalled != 0 || cn.worthAPacket(len(cn.queue)) {
 		cn.wake()
 	}
 	cn.heard, cn.stalled = now, 0
+	cn.node.race.heard.Store(int64(now))
 	if cn.pending() == 0 {
 		cn.taken.Store(false)
 	}
 	return calls
+}
+
+// shed refuses the writes that were let in for a stall, if the node turns out to be only overloaded.
+func (cn *conn) shed() {
+	for ; cn.overLimit > 0 && len(cn.queue) > 0 && cn.limit.exceeded(cn.pending()); cn.overLimit-- {
+		last := len(cn.queue) - 1
+		cn.client.sweeper.finishAt(cn.queue[last], 0, errBusy)
+		cn.queue = slices.Delete(cn.queue, last, last+1)
+	}
+	cn.overLimit = 0
 }
 
 // lost deals with the calls of a socket that failed or would not open. Reads go back into the

@@ -65,12 +65,13 @@ func (e ServerError) passing() bool {
 }
 
 var (
-	errBusy      = failure(ErrNotApplied, ErrBusy)
-	errClosed    = failure(ErrNotApplied, ErrClosed)
-	errReplaced  = failure(ErrUnknown, errors.New("the leader went quiet and was replaced"))
-	errSilent    = errors.New("the node stopped answering")
-	errMalformed = errors.New("malformed reply: is this the client port of a Tutti node?")
-	errGoodbye   = errors.New("the node is shutting down")
+	errBusy       = failure(ErrNotApplied, ErrBusy)
+	errClosed     = failure(ErrNotApplied, ErrClosed)
+	errReplaced   = failure(ErrUnknown, errors.New("the leader went quiet, and the client found another leader or another way to it"))
+	errSuperseded = errors.New("the node has a new path")
+	errSilent     = errors.New("the node stopped answering")
+	errMalformed  = errors.New("malformed reply: is this the client port of a Tutti node?")
+	errGoodbye    = errors.New("the node is shutting down")
 )
 
 func failure(o Outcome, cause error) error { return fmt.Errorf("%w: %w", o, cause) }

@@ -37,9 +37,13 @@ type fakeNode struct {
 	epoch   uint32
 	thaw    chan struct{} // non-nil while frozen
 	down    bool
-	sockets []net.Conn
-	seen    map[string]int // commands, by name
-	startBy int64          // of the latest write
+	// cut loses all that the client sends to the node directly, and refusing turns its dials away.
+	cut, refusing bool
+	lag           time.Duration // of each reply on the direct path
+	tunnels       int           // open through this node
+	sockets       []net.Conn
+	seen          map[string]int // commands, by name
+	startBy       int64          // of the latest write
 	// script may answer in the node's place. It runs without the lock, and may sleep.
 	script func(args []string) (reply string)
 }
@@ -104,16 +108,49 @@ func (f *fakeCluster) count(command string, nodes ...int) (total int) {
 }
 
 func (f *fakeCluster) connect(_ context.Context, _, addr string) (net.Conn, error) {
+	return f.open(addr, true)
+}
+
+func (f *fakeCluster) open(addr string, direct bool) (net.Conn, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	i := slices.IndexFunc(f.nodes, func(n *fakeNode) bool { return n.addr == addr })
-	if i < 0 || f.nodes[i].down {
+	if i < 0 || f.nodes[i].down || direct && f.nodes[i].refusing {
 		return nil, fmt.Errorf("dial %s: connection refused", addr)
 	}
 	ours, theirs := net.Pipe()
 	f.nodes[i].sockets = append(f.nodes[i].sockets, ours)
-	go f.nodes[i].serve(ours)
+	go f.nodes[i].serve(ours, direct)
 	return theirs, nil
+}
+
+// tunnel passes a connection's requests on to another node, until either end closes.
+func (n *fakeNode) tunnel(to string, near io.Writer, requests <-chan []string) {
+	far, err := n.cluster.open(to, false)
+	if err != nil {
+		io.WriteString(near, "-TRYAGAIN cannot reach it either\r\n")
+		return
+	}
+	defer far.Close()
+	n.cluster.with(func() { n.tunnels++ })
+	defer n.cluster.with(func() { n.tunnels-- })
+	io.WriteString(near, "+OK\r\n")
+	go func() {
+		defer far.Close()
+		for args := range requests {
+			n.waitForThaw()
+			far.Write(appendCommand(nil, args...))
+		}
+	}()
+	io.Copy(near, far)
+}
+
+func (n *fakeNode) waitForThaw() {
+	var thaw chan struct{}
+	n.cluster.with(func() { thaw = n.thaw })
+	if thaw != nil {
+		<-thaw
+	}
 }
 
 func (n *fakeNode) freeze() { n.cluster.with(func() { n.thaw = make(chan struct{}) }) }
@@ -153,10 +190,10 @@ func (n *fakeNode) on(command string, reply func() string) {
 func (n *fakeNode) clock() int64 { return int64(float64(time.Since(n.boot)) * n.rate) }
 
 // serve buffers requests as a kernel would, even while the node is frozen.
-func (n *fakeNode) serve(raw net.Conn) {
+func (n *fakeNode) serve(raw net.Conn, direct bool) {
 	defer raw.Close()
 	var socket io.ReadWriter = raw
-	if n.cluster.tls != nil {
+	if n.cluster.tls != nil && direct {
 		socket = tls.Server(raw, n.cluster.tls)
 	}
 	requests := make(chan []string, 4096)
@@ -177,7 +214,24 @@ func (n *fakeNode) serve(raw net.Conn) {
 		}
 	}()
 	for args := range requests {
+		var cut bool
+		var lag time.Duration
+		if direct {
+			n.cluster.with(func() { cut, lag = n.cut, n.lag })
+		}
+		if cut {
+			for range requests {
+			}
+			return
+		}
+		if args[0] == "TUTTI.TUNNEL" {
+			n.waitForThaw()
+			n.cluster.with(func() { n.seen[args[0]]++ })
+			n.tunnel(args[1], socket, requests)
+			return
+		}
 		reply := n.handle(args)
+		time.Sleep(lag)
 		if reply == hangUp {
 			return
 		}

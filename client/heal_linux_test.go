@@ -22,7 +22,7 @@ func onLoopback(t testing.TB) (*Client, *fakeNode, net.Listener) {
 	go func() {
 		for socket, err := l.Accept(); err == nil; socket, err = l.Accept() {
 			n.cluster.with(func() { n.sockets = append(n.sockets, socket) })
-			go n.serve(socket)
+			go n.serve(socket, true)
 		}
 	}()
 	c, err := Dial(t.Context(), Options{Addrs: []string{n.addr}, Timeout: time.Minute})

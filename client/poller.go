@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,26 +17,33 @@ const (
 	// any node's claim to lead.
 	patience = 2 * time.Second
 	slowPoll = 50 * time.Millisecond
+	// One new leader usually means many, each known at first only to its own peers. So for eagerFor
+	// after a map has brought news, a round asks about fanOut ensembles instead of one.
+	fanOut   = 4
+	eagerFor = 100 * time.Millisecond
+	// A connection that has been stalled for less than briefStall is most likely just busy.
+	briefStall = 50 * time.Millisecond
 )
 
 var errNoEnsembles = errors.New("the cluster has no ensembles yet: has `tutti init` been run?")
 
-// poller keeps the routes up to date. However many calls are in trouble, each tick it asks for at
-// most two maps: one from a node that MOVED named, and one from a peer of an ensemble whose
-// leader fails to serve. Peers know their leader first-hand, even while the root is down.
+// poller keeps the routes up to date. However many calls are in trouble, each round it asks for only
+// a few maps: from nodes that MOVED named, and from peers of ensembles whose leaders fail to serve.
+// Peers know their leader first-hand, even while the root is down.
 type poller struct {
 	client *Client
 	first  chan error // the fate of Dial
 
-	mu      sync.Mutex // taken after a conn's
-	named   *node      // by the latest MOVED
-	wanted  lead
-	leads   int          // offered since the last round; wanted is a fair pick of them
-	doubted map[int]bool // ensembles whose route is known to be wrong, whatever its epoch
-	guide   *node        // tells who an ensemble's peers are
-	began   instant      // the present run of searches
-	last    instant
-	err     error
+	mu         sync.Mutex     // taken after a conn's
+	named      map[*node]bool // by MOVED, and not asked since
+	wanted     []lead
+	leads      int          // offered since the last round; wanted is a fair pick of them
+	eagerUntil atomic.Int64 // an instant
+	doubted    map[int]bool // ensembles whose route is known to be wrong, whatever its epoch
+	guide      *node        // tells who an ensemble's peers are
+	began      instant      // the present run of searches
+	last       instant
+	err        error
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -52,6 +60,7 @@ type pollState struct {
 
 func (p *poller) init(c *Client) {
 	p.client, p.first, p.doubted = c, make(chan error, 1), map[int]bool{}
+	p.named = map[*node]bool{}
 }
 
 func (p *poller) lastError() error {
@@ -63,7 +72,8 @@ func (p *poller) lastError() error {
 func (p *poller) redirected(slot int, to *node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.named, p.doubted[p.client.routes.Load().ensemble(slot)] = to, true
+	p.named[to] = true
+	p.doubted[p.client.routes.Load().ensemble(slot)] = true
 	p.client.sweeper.wake()
 }
 
@@ -71,7 +81,20 @@ func (p *poller) stalled(slot int, suspect *node, since time.Duration) {
 	p.search(slot, suspect)
 	if since > patience {
 		p.doubt(slot)
+	} else if since >= briefStall {
+		// Trouble that has lasted elsewhere must not slow the search for this leader.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.began = max(p.began, p.client.now()-since)
 	}
+}
+
+// breadth returns how many ensembles a round asks about.
+func (p *poller) breadth(now instant) int {
+	if now < instant(p.eagerUntil.Load()) {
+		return fanOut
+	}
+	return 1
 }
 
 func (p *poller) doubt(slot int) {
@@ -83,8 +106,11 @@ func (p *poller) doubt(slot int) {
 func (p *poller) search(slot int, suspect *node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.leads++; rand.IntN(p.leads) == 0 {
-		p.wanted = lead{slot, suspect}
+	p.leads++
+	if len(p.wanted) < fanOut {
+		p.wanted = append(p.wanted, lead{slot, suspect})
+	} else if i := rand.IntN(p.leads); i < fanOut {
+		p.wanted[i] = lead{slot, suspect}
 	}
 }
 
@@ -93,17 +119,28 @@ func (p *poller) round(b *batch) (dialling bool) {
 	dialling = p.client.routes.Load() == nil
 	p.mu.Lock()
 	var questions []*Call
-	if p.named != nil && p.named.poll.asked == 0 {
-		questions, p.named = append(questions, p.askMap(p.named, true)), nil
+	for n := range p.named {
+		if n.poll.asked == 0 && len(questions) < fanOut {
+			questions = append(questions, p.askMap(n, true))
+			delete(p.named, n)
+		}
 	}
-	if (dialling || p.leads > 0) && p.searchDue(b.now) {
-		if guide := p.pickGuide(b.now); guide != nil && dialling {
-			questions, p.guide = append(questions, p.askMap(guide, true)), nil
-		} else if guide != nil {
-			questions = append(questions, p.askPeers(guide, p.wanted))
+	if dialling && p.searchDue(b.now) {
+		if guide := p.pickGuide(b.now, nil); guide != nil {
+			questions = append(questions, p.askMap(guide, true))
+			p.guide = nil
+		}
+	} else if p.leads > 0 && p.searchDue(b.now) {
+		rand.Shuffle(len(p.wanted), func(i, j int) { p.wanted[i], p.wanted[j] = p.wanted[j], p.wanted[i] })
+		wanted := p.wanted[:min(len(p.wanted), p.breadth(b.now))]
+		if guide := p.pickGuide(b.now, wanted[0].suspect); guide != nil {
+			for _, l := range wanted {
+				questions = append(questions, p.askPeers(guide, l))
+			}
 		}
 	}
 	p.leads = 0
+	p.wanted = p.wanted[:0]
 	p.mu.Unlock()
 	for _, q := range questions {
 		b.dispatch(q)
@@ -112,7 +149,7 @@ func (p *poller) round(b *batch) (dialling bool) {
 }
 
 func (p *poller) searchDue(now instant) bool {
-	if now-p.last > 2*longestPause {
+	if now-p.last > 2*longestPause || p.breadth(now) > 1 {
 		p.began = now
 	}
 	if now-p.began > patience && now-p.last < slowPoll {
@@ -122,18 +159,26 @@ func (p *poller) searchDue(now instant) bool {
 	return true
 }
 
-// pickGuide keeps to one node while it answers, and returns nil if its answer is still due.
-func (p *poller) pickGuide(now instant) *node {
-	if g := p.guide; g != nil && g != p.wanted.suspect {
-		if g.poll.asked == 0 {
-			return g
-		}
-		if now-g.poll.asked < p.client.options.Quiet {
-			return nil
-		}
+// pickGuide keeps to one node while it answers promptly, and returns nil if its answer is still
+// awaited. It is quick to change to a node that it has asked before, and slower to dial another.
+func (p *poller) pickGuide(now instant, suspect *node) *node {
+	g := p.guide
+	usable := g != nil && g != suspect
+	if usable && g.poll.asked == 0 {
+		return g
 	}
-	p.guide = pick(p.client.allNodes(), p.wanted.suspect)
-	return p.guide
+	if usable && now-g.poll.asked < tick {
+		return nil
+	}
+	candidates := p.client.allNodes()
+	if usable && now-g.poll.asked < p.client.options.Quiet {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.poll.etag == "" || n == suspect })
+	}
+	next := pick(candidates, suspect)
+	if next != nil {
+		p.guide = next
+	}
+	return next
 }
 
 // pick returns at random a node that owes no answer, the suspect only if there is no other.
@@ -243,8 +288,10 @@ func (p *poller) merge(from *node, offered routes) {
 		if slices.Equal(*known, offered) {
 			return
 		}
+		p.eagerUntil.Store(int64(p.client.now() + eagerFor))
 	}
 	p.client.routes.Store(&offered)
+	p.client.sweeper.hurry()
 	p.settleDial(nil)
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -55,9 +56,10 @@ func (c *Call) lane() lane {
 
 // node is one address of the cluster.
 type node struct {
-	addr  string
-	lanes [lanes]pool
-	poll  pollState
+	addr string
+	path atomic.Pointer[path]
+	race raceState
+	poll pollState
 }
 
 // pool holds a node's connections of one lane.
@@ -74,6 +76,7 @@ func (c *Client) node(addr string) *node {
 	n := c.nodes[addr]
 	if n == nil {
 		n = &node{addr: strings.Clone(addr)}
+		n.path.Store(new(path))
 		c.nodes[n.addr], c.known = n, append(c.known, n)
 	}
 	return n
@@ -91,9 +94,17 @@ func (c *Client) allConns() []*conn {
 	return c.conns
 }
 
+// forgetRetired drops the connections of paths that are no longer used, once they have no calls.
+func (c *Client) forgetRetired() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.conns = slices.DeleteFunc(slices.Clone(c.conns), func(cn *conn) bool { return cn.retired })
+}
+
 // conn picks a connection: an idle one, else a new one if allowed, else the next in turn.
 func (c *Client) conn(n *node, l lane) *conn {
-	p := &n.lanes[l]
+	way := n.path.Load()
+	p := &way.lanes[l]
 	if cn := p.only.Load(); cn != nil {
 		return cn
 	}
@@ -114,7 +125,7 @@ func (c *Client) conn(n *node, l lane) *conn {
 		p.turn = (p.turn + 1) % len(p.conns)
 		return p.conns[p.turn]
 	}
-	cn := newConn(c, n)
+	cn := newConn(c, n, way)
 	p.conns = append(p.conns, cn)
 	if limit == 1 {
 		p.only.Store(cn)
@@ -149,7 +160,9 @@ func (b *batch) dispatch(call *Call) {
 func (b *batch) send(call *Call, to *node) {
 	cn := b.client.conn(to, call.lane())
 	wake, err := cn.enqueue(call, b.now)
-	if err != nil {
+	if err == errSuperseded {
+		b.send(call, to)
+	} else if err != nil {
 		call.finish(err)
 	} else if wake {
 		cn.nextAsleep, b.asleep = b.asleep, cn

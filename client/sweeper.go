@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/tcp"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
 	tick         = 10 * time.Millisecond
+	shortestTick = time.Millisecond
 	longestPause = 160 * time.Millisecond
 	// pauseEach is how much longer a pause may be for each call that is waiting already. However
 	// many wait, they then retry about 2,000 times a second in all.
@@ -29,6 +31,7 @@ type sweeper struct {
 	client  *Client
 	awake   atomic.Bool
 	alarm   chan struct{}
+	news    chan struct{}
 	stopped chan struct{}
 
 	mu      sync.Mutex // taken after a conn's
@@ -45,7 +48,17 @@ type waiting struct {
 
 func (s *sweeper) start(c *Client) {
 	s.client, s.alarm, s.stopped = c, make(chan struct{}, 1), make(chan struct{})
+	s.news = make(chan struct{}, 1)
 	go s.run()
+}
+
+// hurry brings the next sweep forward, because calls may have somewhere new to go.
+func (s *sweeper) hurry() {
+	select {
+	case s.news <- struct{}{}:
+	default:
+	}
+	s.wake()
 }
 
 func (s *sweeper) wake() {
@@ -65,7 +78,11 @@ func (s *sweeper) run() {
 	for !c.closed() {
 		// Work that arrives from here on sounds the alarm, in case this sweep misses it.
 		s.awake.Store(false)
-		if !s.sweep() {
+		began := c.now()
+		busy := s.sweep()
+		// However much news there is, sweeps take only a part of the time.
+		rest := min(max(shortestTick, 3*(c.now()-began)), tick)
+		if !busy {
 			select {
 			case <-s.alarm:
 			case <-c.life.Done():
@@ -73,8 +90,11 @@ func (s *sweeper) run() {
 		}
 		s.awake.Store(true)
 		timer.Reset(tick)
+		restUntil := c.now() + rest
 		select {
 		case <-timer.C:
+		case <-s.news:
+			wait.For(c.life, restUntil-c.now())
 		case <-c.life.Done():
 		}
 	}
@@ -88,6 +108,9 @@ func (s *sweeper) sweep() (busy bool) {
 	table := c.routes.Load()
 	for _, cn := range c.allConns() {
 		busy = cn.sweep(b.now, table) || busy
+		if cn.retired {
+			c.forgetRetired()
+		}
 	}
 	for _, w := range s.due(b.now, table) {
 		if w.err != nil {
@@ -205,6 +228,12 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 	c := cn.client
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
+	superseded := cn.superseded()
+	if superseded && cn.anyCall(func(*Call) bool { return true }) == nil {
+		cn.retired = true
+		cn.end()
+		return false
+	}
 	if cn.pending() == 0 {
 		cn.taken.Store(false)
 		return false
@@ -212,14 +241,22 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 	if cn.stalled == 0 && now-cn.heard >= c.options.Quiet {
 		cn.stalled, cn.reviewAt = now, 0
 	}
-	if now >= cn.reviewAt || cn.stalled != 0 && table != cn.reviewed {
+	mayMove := superseded || table != cn.reviewed
+	if now >= cn.reviewAt || cn.stalled != 0 && mayMove {
 		cn.review(now, table)
 	}
 	if cn.stalled == 0 {
 		return true
 	}
-	if call := cn.anyRouted(); call != nil {
-		c.poller.stalled(call.slot, cn.node, now-cn.stalled)
+	for range c.poller.breadth(now) {
+		if call := cn.anyCall(func(call *Call) bool { return call.pinned == nil }); call != nil {
+			c.poller.stalled(call.slot, cn.node, now-cn.stalled)
+		}
+	}
+	// A question about routes can be put to another node, so it is not worth a tunnel.
+	overdue := !superseded && now-cn.heard >= c.options.Quiet*3/2
+	if overdue && cn.anyCall(func(call *Call) bool { return call.kind != kindPoll }) != nil {
+		c.suspectPath(cn.node, now)
 	}
 	if cn.socket != nil && len(cn.sent) > 0 && hopeless(cn.socket, now-cn.heard) {
 		cn.socket.SetDeadline(time.Unix(1, 0))
@@ -271,8 +308,12 @@ func (cn *conn) review(now instant, table *routes) {
 	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool { return leaves(call, false) })
 }
 
-// replaced reports whether, since the call was dispatched, another node has come to lead it.
+// replaced reports whether, since the call was dispatched, another node has come to lead it, or
+// there is a better way to this one.
 func (cn *conn) replaced(call *Call, table *routes) bool {
+	if cn.superseded() {
+		return true
+	}
 	if call.pinned != nil {
 		return false
 	}
@@ -280,8 +321,8 @@ func (cn *conn) replaced(call *Call, table *routes) bool {
 	return current != call.route && current.node != cn.node
 }
 
-// anyRouted picks a waiting call at random, so that the poller looks hardest where most wait.
-func (cn *conn) anyRouted() *Call {
+// anyCall picks a suitable call at random, so that the poller looks hardest where most wait.
+func (cn *conn) anyCall(suitable func(*Call) bool) *Call {
 	total := cn.pending()
 	if total == 0 {
 		return nil
@@ -294,7 +335,7 @@ func (cn *conn) anyRouted() *Call {
 		} else {
 			call = cn.queue[at-len(cn.sent)]
 		}
-		if call != nil && call != clockProbe && call.pinned == nil {
+		if call != nil && call != clockProbe && suitable(call) {
 			return call
 		}
 	}

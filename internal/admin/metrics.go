@@ -121,6 +121,7 @@ func CollectClients(out chan<- prometheus.Metric, s resp.Stats) { sink(out).clie
 
 func (m sink) clients(s resp.Stats) {
 	m.gauge("client_connections", "Open connections of clients.", float64(s.Connections))
+	m.gauge("tunnels", "Connections of clients that this node passes on to a node that they cannot reach.", float64(s.Tunnels))
 	m.gauge("client_buffer_bytes", "Memory lent to clients' large requests and deep pipelines.", float64(s.BufferBytes))
 	m.counter("client_connections_accepted_total", "Connections accepted.", s.Accepted)
 	m.counter("client_connections_rejected_total", "Connections refused for being too many.", s.Rejected)

@@ -58,11 +58,11 @@ func TestSlice(t *testing.T) {
 			devtest.Must(t, result.Verdicts.Err())
 			for _, v := range result.Verdicts {
 				// Whether a write times out is luck. Only lasting faults test progress, and they spare the majority.
-				spared := MinorityCarried
+				spared := []string{history.TimeoutsFinal, MinorityCarried, CutOffServed}
 				if name == "lasting" {
-					spared = history.RefusesWithoutMajority
+					spared = []string{history.TimeoutsFinal, history.RefusesWithoutMajority}
 				}
-				if v.Checked == 0 && v.Promise != history.TimeoutsFinal && v.Promise != spared {
+				if v.Checked == 0 && !slices.Contains(spared, v.Promise) {
 					t.Errorf("nothing tested that %s", v.Promise)
 				}
 			}

@@ -142,6 +142,38 @@ func (r *Result) checkMinorities() history.Verdict {
 	return v
 }
 
+// checkCutOff fails an episode in which the remote Go client came back to an ensemble only when its
+// link to the leader did. It holds that client to what checkMinorities demands for the others.
+func (r *Result) checkCutOff(remoteGaps []workload.Gap) history.Verdict {
+	v := history.Verdict{Promise: CutOffServed}
+	for _, e := range r.Episodes {
+		cutsClients := slices.ContainsFunc(e.Strikes, func(s *Strike) bool { return s.Kind.reach == clientsOf })
+		if !cutsClients || !e.plan.sparesMajority() || e.plan.Hold < longHold || !e.sparesAWay(r.Nodes) {
+			continue
+		}
+		v.Checked++
+		for _, g := range remoteGaps {
+			without := min(g.To, e.Recovered) - max(g.From, e.Strikes[0].From)
+			if without > e.plan.Hold*4/5 {
+				v.Fail("%v: ensemble %d took no write from the remote client for %v", e.Strikes, g.Ensemble, without.Round(time.Millisecond))
+				break
+			}
+		}
+	}
+	return v
+}
+
+// sparesAWay reports whether some node was no fault's victim, and so could carry a tunnel.
+func (e *Record) sparesAWay(nodes int) bool {
+	victims := make(map[string]bool)
+	for _, s := range e.Strikes {
+		for _, name := range s.Victims {
+			victims[name] = true
+		}
+	}
+	return len(victims) < nodes
+}
+
 // Summary adds up several runs.
 type Summary struct {
 	Runs     []*Result        `json:"runs"`

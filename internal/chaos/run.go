@@ -54,6 +54,7 @@ const (
 	NoCrash         = "no node panics"
 	HealsItself     = "health returns after each fault"
 	MinorityCarried = "service goes on without a minority"
+	CutOffServed    = "a cut-off Go client is served"
 	SaleAudit       = "the on-sale's audit is clean"
 )
 
@@ -147,7 +148,8 @@ func (r *run) perform(ctx context.Context) *Result {
 	}
 	result.measure(ops, r.load.Gaps(shortestGap, result.Length))
 	result.Verdicts = append(result.Verdicts,
-		heals, result.checkMinorities(), history.CheckRefusal(ops, r.outages...), stopWatching(), sale, crashes)
+		heals, result.checkMinorities(), result.checkCutOff(r.load.RemoteGaps(shortestGap, result.Length)),
+		history.CheckRefusal(ops, r.outages...), stopWatching(), sale, crashes)
 	return result
 }
 

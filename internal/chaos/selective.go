@@ -78,7 +78,8 @@ func shrinkMTU(b *blow) error {
 }
 
 // spoilClients puts the links between the victims and the remote clients into one of the given
-// conditions. Those clients must get right answers or none, and the others must not notice.
+// conditions. Those clients must get right answers or none, the Go client must find a way round,
+// and the others must not notice.
 func spoilClients(conditions ...fault.ClientLink) func(*blow) error {
 	return func(b *blow) error {
 		for _, n := range b.victims {

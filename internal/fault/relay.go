@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type ClientLink struct {
 	Requests, Replies Link
 	// ResetOdds is the chance that a connection is reset instead of passing on what it has just read.
 	ResetOdds float64
+	// Refused links turn new connections away, as a firewall may.
+	Refused bool
 }
 
 // Relay carries clients' connections through sockets of its own, so that it can spoil them. It runs
@@ -44,6 +47,9 @@ const heldPoll = 5 * time.Millisecond
 
 // Dial opens a connection through the relay. A handshake needs both directions.
 func (r *Relay) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	if r.link(addr).Refused {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+	}
 	for link := r.link(addr); link.Requests.Held || link.Replies.Held; link = r.link(addr) {
 		select {
 		case <-ctx.Done():

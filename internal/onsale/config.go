@@ -64,6 +64,8 @@ type Config struct {
 	// Apart, if set, picks rows by a key of theirs. Winning holds on the rest are also reported
 	// by themselves, to show what a fault does to bystanders.
 	Apart func(key string) bool `json:"-"`
+	// Observe, if set, is told of every request as it ends. It is called by all workers at once.
+	Observe func(ended time.Time, waited time.Duration, answered bool) `json:"-"`
 	// AuditWithin is how long the store has for the final reading of every seat.
 	AuditWithin time.Duration `json:"-"`
 	// Progress, if set, is told once a second about the requests that ended in that second.

@@ -203,6 +203,9 @@ func (w *worker) finish(op *Op, outcome Outcome, err error) {
 		w.audit.count(&e, err)
 	} else {
 		w.tally.count(&e, op.due, err, w.sale.bystanders)
+		if observe := w.sale.config.Observe; observe != nil {
+			observe(time.Unix(0, e.ended), time.Duration(e.ended-op.due), e.outcome == Done || e.outcome == Refused)
+		}
 	}
 
 	const keptSpare = 1 << 14

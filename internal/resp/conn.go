@@ -64,6 +64,11 @@ type conn struct {
 	visit          *visit
 	wrongPasswords int
 
+	// far is the other end of the tunnel that this client has opened, if it has.
+	far net.Conn
+	// tunnelled is set if this connection is itself the other end of a tunnel.
+	tunnelled atomic.Bool
+
 	// The batch in hand.
 	out      *wire.Output
 	arrived  time.Time
@@ -168,6 +173,9 @@ func (c *conn) serve() {
 	c.endTransaction()
 	c.input = nil
 	c.server.budget.cover(&c.inputLoan, 0)
+	if c.far != nil {
+		c.splice()
+	}
 	c.hangUp()
 }
 

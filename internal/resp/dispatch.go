@@ -82,6 +82,8 @@ func init() {
 	add("tutti.exec", -4, (*conn).execRelayed, nodesOnly|relayable)
 	add("tutti.count", 2, (*conn).countEnsemble, nodesOnly|relayable)
 	add("tutti.scan", -2, (*conn).scanEnsemble, nodesOnly|relayable)
+	add("tutti.tunnel", 2, (*conn).openTunnel, nodesOnly)
+	add("tutti.tunnelled", 1, (*conn).markTunnelled, nodesOnly|public)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
 }
 

@@ -237,6 +237,9 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	default:
 		kind, err = Other, failures[s.outcome]
 	}
+	if s.outcome == kv.HungUp && s.conn.tunnelled.Load() {
+		err = errTunnelledWrite
+	}
 	if s.guarded && invitesResend(err) {
 		// As when a watched key has changed, the client must start again from WATCH.
 		s.reply.Rewind(wire.Mark{})

@@ -9,6 +9,7 @@ package resp
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,6 +55,8 @@ type Config struct {
 	// Guesses paces the calls of Authenticate. A node's ports should share one.
 	Guesses *auth.GuessLimiter
 	Log     *slog.Logger
+	// FellowTLS is for opening tunnels to other nodes, if their client ports use TLS.
+	FellowTLS *tls.Config
 	// Version is Tutti's own, for INFO.
 	Version string
 	// MaxConnections defaults to 20,000.
@@ -85,6 +88,7 @@ type Server struct {
 	conns       map[*conn]struct{}
 	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
 	strangers   strangers
+	tunnels     int   // open or being opened
 	past        Stats // of everything but the open connections
 	recent      Stats
 	recentUntil time.Time
@@ -159,7 +163,7 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) admit(socket net.Conn) {
 	for {
 		s.mu.Lock()
-		full := len(s.conns)-len(s.evicted) >= s.MaxConnections
+		full := s.placesTaken() >= s.MaxConnections
 		var stranger *visit
 		if full || s.strangers.count >= maxStrangers {
 			stranger = s.strangers.firstToGo()
@@ -189,6 +193,9 @@ func (s *Server) admit(socket net.Conn) {
 		}
 	}
 }
+
+// placesTaken counts what MaxConnections bounds. It is called with mu held.
+func (s *Server) placesTaken() int { return len(s.conns) - len(s.evicted) + s.tunnels }
 
 // start begins to serve a connection. It is called with mu held.
 func (s *Server) start(socket net.Conn) {

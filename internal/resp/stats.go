@@ -26,11 +26,13 @@ const (
 
 func (k Kind) String() string { return [Kinds]string{"read", "write", "refusal", "other"}[k] }
 
-// Stats counts since the server was made, but for the two gauges.
+// Stats counts since the server was made, but for the gauges.
 type Stats struct {
 	// Connections and BufferBytes are gauges. BufferBytes is the part of the budget in use.
 	Connections int
 	BufferBytes int64
+	// Tunnels is a gauge too, of the connections that are being passed on to other nodes.
+	Tunnels int
 	// Rejected connections came beyond MaxConnections. Dropped ones were closed for malformed
 	// input, for slowness, for want of memory or for not authenticating.
 	Accepted, Rejected, Dropped uint64
@@ -85,6 +87,7 @@ func (s *Server) recentStats() Stats {
 func (s *Server) sumStats() Stats {
 	stats := s.past
 	stats.Connections, stats.BufferBytes = len(s.conns), s.budget.lent.Load()
+	stats.Tunnels = s.tunnels
 	for c := range s.conns {
 		c.counters.addTo(&stats)
 	}

@@ -28,6 +28,8 @@ type cluster struct {
 	views    history.ViewLog
 	// ready is how long it took from nothing until every ensemble was serving.
 	ready time.Duration
+	// observe is the onsale.Config.Observe of its sales.
+	observe func(ended time.Time, waited time.Duration, answered bool)
 }
 
 // setup is what a scenario needs of its cluster, beyond the Config.

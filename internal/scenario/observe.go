@@ -24,12 +24,13 @@ const (
 	leaseBytes  = "tutti_lease_sent_bytes_total"
 	revision    = "tutti_metadata_revision"
 	keysHeld    = "tutti_keys"
+	tunnels     = "tutti_tunnels"
 	// keyless counts the commands that touched no key: maps, handshakes and redirections.
 	keyless = `tutti_command_duration_seconds_count{kind="other"}`
 	refused = "tutti_errors_total"
 )
 
-var watched = []string{cpuSeconds, memoryBytes, goroutines, waiting, connections, gossipBytes, leaseBytes, revision, keysHeld, keyless, refused}
+var watched = []string{cpuSeconds, memoryBytes, goroutines, waiting, connections, gossipBytes, leaseBytes, revision, keysHeld, tunnels, keyless, refused}
 
 // sample is the metrics of the nodes that answered at about one moment.
 type sample struct {

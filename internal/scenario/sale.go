@@ -30,6 +30,7 @@ func (c *cluster) saleConfig() onsale.Config {
 	const mostPairs = 2400
 	cfg := onsale.Defaults()
 	cfg.Connect, cfg.Seats, cfg.Fans = onsale.Tutti(c.clientOptions()), c.Seats, 0
+	cfg.Observe = c.observe
 	cfg.Workers = max(2, min(c.result.Cores/4, mostPairs/c.Nodes))
 	return cfg
 }

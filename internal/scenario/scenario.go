@@ -72,6 +72,12 @@ var All = []Scenario{
 		Config{Nodes: 1000, Lease: longLease}, growth},
 	{"restart", "Restart every node in turn at peak",
 		Config{Nodes: 5}, rollingRestart},
+	{"blackout", "Kill every node at peak, start them again, and time the clients' return to normal",
+		Config{Nodes: 40, Pause: 5 * time.Second, Watch: 15 * time.Second, Trials: 3}, blackout},
+	{"cutoff", "Spoil the link between one client and one leader, in each of several ways",
+		Config{Nodes: 10, Pause: 2 * time.Second, Trials: 3}, cutOffClient},
+	{"follow", "Time how soon after an election a client finds the new leader",
+		Config{Nodes: 40, Trials: 5}, followLeaders},
 	{"election", "Time elections in an ensemble of many keys and in one of 200",
 		Config{Nodes: 5, Ensembles: 16, Seats: 1_000_000, Trials: 10}, compareElections},
 }

@@ -256,6 +256,7 @@ func (s *server) recordMembership(state *meta.State) error {
 
 func (s *server) newFront(n *node.Node) *resp.Server {
 	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses}
+	cfg.FellowTLS = s.Credentials.PeerTLS()
 	if s.Credentials.HasPasswords() {
 		cfg.Authenticate = s.Credentials.Authenticate
 	}

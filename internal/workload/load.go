@@ -39,9 +39,10 @@ const (
 	hotRows, rowUses, rowSeats = 4, 400, 4
 
 	// ProbeEvery is the pause between writes to each probed ensemble, and so the resolution of Gaps.
-	ProbeEvery = 50 * time.Millisecond
-	maxProbes  = 64
-	probeUses  = 1000
+	ProbeEvery      = 50 * time.Millisecond
+	maxProbes       = 64
+	maxRemoteProbes = 16
+	probeUses       = 1000
 )
 
 // Load is a running mix of clients that share a Recorder:
@@ -59,6 +60,8 @@ type Load struct {
 	seats, others rows
 	// probes has a hash tag for each probed ensemble.
 	probes []string
+	// remoteProbes is the same for the probes that write through the remote Go client.
+	remoteProbes []string
 	// remote is the Go client of the remote clients, or nil.
 	remote *client.Client
 
@@ -92,12 +95,12 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 			l.clients.Go(func() { a.loiter(fmt.Sprintf("loiter%s.%d", run, who)) })
 		}
 	}
-	l.startProbes("probe" + run)
+	l.probes = l.startProbes("probe"+run, maxProbes, l.client, 0)
 	l.startReaders()
 	if cfg.DialRemote == nil {
 		return l, nil
 	}
-	if err := l.startRemoteClients(ctx); err != nil {
+	if err := l.startRemoteClients(ctx, run); err != nil {
 		l.Stop()
 		l.Close()
 		return nil, err
@@ -106,12 +109,13 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 }
 
 // startRemoteClients adds fans, tinkerers and stock clients who contend for the same keys as the others.
-func (l *Load) startRemoteClients(ctx context.Context) error {
+func (l *Load) startRemoteClients(ctx context.Context, run string) error {
 	remote, err := client.Dial(ctx, client.Options{Addrs: l.cfg.Addrs(), Timeout: clientTimeout, Dial: l.cfg.DialRemote})
 	if err != nil {
 		return err
 	}
 	l.remote = remote
+	l.remoteProbes = l.startProbes("remote"+run, maxRemoteProbes, remote, firstRemoteClient+remoteClients)
 	for i := range remoteClients {
 		who := firstRemoteClient + i
 		a := &actor{Load: l, dial: l.cfg.DialRemote, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who)))}
@@ -162,22 +166,23 @@ func (l *Load) sleep(d time.Duration) bool { return wait.For(l.ctx, d) }
 
 func every(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
 
-func (l *Load) startProbes(name string) {
+func (l *Load) startProbes(name string, most int, via *client.Client, who int) (tags []string) {
 	taken := make(map[int]bool)
-	for i := 0; len(l.probes) < min(maxProbes, l.cfg.Ensembles); i++ {
+	for i := 0; len(tags) < min(most, l.cfg.Ensembles); i++ {
 		tag := fmt.Sprintf("{%s.%d}", name, i)
 		if e := slot.Ensemble(slot.Of(tag), l.cfg.Ensembles); !taken[e] {
 			taken[e] = true
-			l.probes = append(l.probes, tag)
+			tags = append(tags, tag)
 		}
 	}
-	for _, tag := range l.probes {
+	for _, tag := range tags {
 		uses := 0
 		l.repeat(every(ProbeEvery), func() {
-			l.Do(Put(fmt.Sprint(tag, uses/probeUses), l.Unique("p")))
+			l.doThrough(via, who, Put(fmt.Sprint(tag, uses/probeUses), l.Unique("p")))
 			uses++
 		})
 	}
+	return tags
 }
 
 // Gap is the time between two acknowledged writes of one probe.
@@ -188,7 +193,14 @@ type Gap struct {
 
 // Gaps returns the times, longer than atLeast, in which a probed ensemble acknowledged no write,
 // up to a time when the load was still on.
-func (l *Load) Gaps(atLeast, until time.Duration) (gaps []Gap) {
+func (l *Load) Gaps(atLeast, until time.Duration) []Gap { return l.gaps(l.probes, atLeast, until) }
+
+// RemoteGaps is Gaps as the remote Go client saw them.
+func (l *Load) RemoteGaps(atLeast, until time.Duration) []Gap {
+	return l.gaps(l.remoteProbes, atLeast, until)
+}
+
+func (l *Load) gaps(probes []string, atLeast, until time.Duration) (gaps []Gap) {
 	last := make(map[string]time.Duration)
 	note := func(tag string, at time.Duration) {
 		if at = min(at, until); at-last[tag] > atLeast {
@@ -199,11 +211,11 @@ func (l *Load) Gaps(atLeast, until time.Duration) (gaps []Gap) {
 	for _, op := range l.Ops() {
 		key := op.Keys[0].Key
 		tag := key[:strings.IndexByte(key, '}')+1]
-		if op.Outcome == history.Done && op.Writes() && slices.Contains(l.probes, tag) {
+		if op.Outcome == history.Done && op.Writes() && slices.Contains(probes, tag) {
 			note(tag, op.End)
 		}
 	}
-	for _, tag := range l.probes {
+	for _, tag := range probes {
 		note(tag, until)
 	}
 	return gaps

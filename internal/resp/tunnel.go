@@ -1,0 +1,166 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// A tunnel lets a client reach a node through another. The node in the middle copies bytes, once
+// and in order, and understands none of them. It logs in nowhere: the client does that itself at
+// the far end, so it gains no rights.
+const (
+	maxTunnels   = 1024
+	tunnelBuffer = 16 << 10
+	// tunnelOpensWithin limits the wait for a far node that is frozen or cut off.
+	tunnelOpensWithin = time.Second
+)
+
+var (
+	errTunnelChain     = wire.Errorf(wire.Err, "this connection comes through a tunnel, and cannot open another")
+	errTunnelPipelined = wire.Errorf(wire.Err, "send nothing after TUTTI.TUNNEL until it is answered")
+	errTunnelStranger  = wire.Errorf(wire.Err, "a tunnel can lead only to another member, at the address that TUTTI.MAP gives")
+	errTunnelsFull     = wire.Errorf(wire.TryAgain, "this node has no room for another tunnel")
+	errTunnelledWrite  = wire.Errorf(wire.Err, "a write that comes through a tunnel needs a deadline: send it under TUTTI.BY")
+)
+
+// openTunnel serves TUTTI.TUNNEL address. After its reply, serve hands the connection to splice.
+func (c *conn) openTunnel(args command.Args) *wire.Error {
+	s, addr := c.server, string(args[1])
+	switch {
+	case c.tunnelled.Load():
+		return errTunnelChain
+	case !bytes.HasSuffix(c.input, []byte(addr+"\r\n")):
+		return errTunnelPipelined
+	case !s.isFellow(addr):
+		return errTunnelStranger
+	case !s.reserveTunnel():
+		return errTunnelsFull
+	}
+	far, err := s.dialFellow(addr)
+	if err != nil {
+		s.releaseTunnel()
+		return wire.Errorf(wire.TryAgain, "this node cannot reach %s either: %v", addr, err)
+	}
+	c.far = far
+	c.quitting = true
+	// Only the far node can say which requests it has left unread, so this one must not say GOODBYE.
+	c.hasClock = false
+	return c.confirm(nil)
+}
+
+// markTunnelled serves TUTTI.TUNNELLED, which a node sends before any of its client's bytes. It only
+// takes rights away, so anybody may send it, and nothing undoes it.
+func (c *conn) markTunnelled(command.Args) *wire.Error {
+	c.tunnelled.Store(true)
+	// The node in the middle may hold a hang-up back, so a write without a deadline could apply after
+	// its client has given up and read. Such writes are refused, as if the client had gone already.
+	c.sender.Leave()
+	return c.confirm(nil)
+}
+
+func (s *Server) isFellow(addr string) bool {
+	for _, n := range s.Backend.Meta().Nodes() {
+		if n.ClientAddr == addr && n.ID != s.Backend.Self() && n.State < meta.Lost {
+			return true
+		}
+	}
+	return false
+}
+
+// reserveTunnel takes a place among the connections, since the far end needs a descriptor too.
+func (s *Server) reserveTunnel() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tunnels >= min(maxTunnels, s.MaxConnections/4) || s.placesTaken() >= s.MaxConnections {
+		return false
+	}
+	s.tunnels++
+	return true
+}
+
+func (s *Server) releaseTunnel() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tunnels--
+}
+
+// dialFellow returns a connection that the far node has agreed to treat as a tunnel's.
+func (s *Server) dialFellow(addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(s.life, tunnelOpensWithin)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	far := raw
+	if s.FellowTLS != nil {
+		far = tls.Client(raw, s.FellowTLS)
+	}
+	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	err = announceTunnel(far)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return far, nil
+}
+
+func announceTunnel(far net.Conn) error {
+	const agreed = "+OK\r\n"
+	if _, err := io.WriteString(far, "*1\r\n$15\r\nTUTTI.TUNNELLED\r\n"); err != nil {
+		return err
+	}
+	reply := make([]byte, len(agreed))
+	if _, err := io.ReadFull(far, reply); err != nil {
+		return err
+	}
+	if string(reply) != agreed {
+		return fmt.Errorf("its answer began with %q", reply)
+	}
+	return nil
+}
+
+// splice copies bytes both ways until either end hangs up, or the server shuts down.
+func (c *conn) splice() {
+	defer c.server.releaseTunnel()
+	c.socket.SetReadDeadline(time.Time{})
+	defer context.AfterFunc(c.server.life, func() { c.socket.SetReadDeadline(time.Now()) })()
+	requestsEnded := make(chan struct{})
+	go func() {
+		defer close(requestsEnded)
+		c.pour(c.far, c.socket)
+		// The far node is told at once, and has a moment for the replies that it owes.
+		c.far.SetReadDeadline(time.Now().Add(linger))
+		if half, ok := c.far.(interface{ CloseWrite() error }); ok {
+			half.CloseWrite()
+		}
+	}()
+	c.pour(c.socket, c.far)
+	c.socket.SetReadDeadline(time.Now())
+	c.far.Close()
+	<-requestsEnded
+}
+
+// pour copies until either side fails. It reads nothing while a write waits, which bounds its memory.
+func (c *conn) pour(to, from net.Conn) {
+	buffer := make([]byte, tunnelBuffer)
+	for {
+		n, readErr := from.Read(buffer)
+		to.SetWriteDeadline(time.Now().Add(c.server.Patience))
+		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			return
+		}
+	}
+}

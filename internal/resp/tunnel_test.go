@@ -1,0 +1,96 @@
+package resp
+
+import (
+	"io"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/meta"
+)
+
+// startPair returns a server, and another that it knows as a member.
+func startPair(t *testing.T, c Config) (middle, far *fixture) {
+	middle, far = start(t, c), start(t, c)
+	middle.node.with(func() {
+		routes := *middle.node.routes
+		routes.State, _ = new(meta.State).Merge(meta.Delta{Records: []meta.Record{
+			&meta.Cluster{Ensembles: fakeEnsembles},
+			&meta.Node{ID: self, ClientAddr: middle.address},
+			&meta.Node{ID: other, ClientAddr: far.address},
+			&meta.Node{ID: 3, ClientAddr: "127.0.0.1:1", State: meta.Removed},
+		}})
+		middle.node.routes = &routes
+	})
+	return middle, far
+}
+
+func (c *testClient) ask(request, reply string) {
+	c.t.Helper()
+	c.send(request)
+	c.expect(reply)
+}
+
+func TestATunnelGivesNoRightsAndTakesOnlyWritesWithDeadlines(t *testing.T) {
+	roles := map[string]auth.Role{"r": auth.Read, "w": auth.Write}
+	middle, far := startPair(t, Config{Authenticate: func(_, password string) auth.Role { return roles[password] }})
+	c := middle.dial()
+	c.ask("TUTTI.TUNNEL "+far.address, "NOAUTH...")
+	c.ask("AUTH w", "OK")
+	for _, stranger := range []string{middle.address, "127.0.0.1:1", "127.0.0.1:22"} {
+		c.ask("TUTTI.TUNNEL "+stranger, "ERR a tunnel can lead only...")
+	}
+	c.send("TUTTI.TUNNEL "+far.address, "PING")
+	c.expect("ERR send nothing...", "PONG")
+
+	c.ask("TUTTI.TUNNEL "+far.address, "OK")
+	c.ask("GET a", "NOAUTH...")
+	c.ask("AUTH r", "OK")
+	c.ask("SET a 1", "NOPERM...")
+	c.ask("RESET", "RESET")
+	c.ask("AUTH w", "OK")
+	c.ask("TUTTI.TUNNEL 10.0.0.2:7379", "ERR this connection comes through a tunnel...")
+	c.ask("SET a 1", "ERR a write that comes through a tunnel needs a deadline...")
+	c.ask("TUTTI.BY abcdef0123456789 2000 SET a 2", "OK")
+	direct := far.dial()
+	direct.ask("AUTH r", "OK")
+	direct.ask("EXISTS a", "1")
+}
+
+func TestTunnelsAreBoundedAndPassHangUpsOn(t *testing.T) {
+	middle, far := startPair(t, Config{MaxConnections: 8})
+	first, second, third := middle.dial(), middle.dial(), middle.dial()
+	first.ask("TUTTI.TUNNEL "+far.address, "OK")
+	second.ask("TUTTI.TUNNEL "+far.address, "OK")
+	third.ask("TUTTI.TUNNEL "+far.address, "TRYAGAIN...")
+
+	first.Close()
+	far.await("the hang-up has arrived", func() bool { return far.Stats().Connections == 1 })
+	second.ask("QUIT", "OK")
+	if rest, err := io.ReadAll(second.r); err != nil || len(rest) > 0 {
+		t.Errorf("after the far node hung up: %q, %v", rest, err)
+	}
+	middle.await("both places are free", func() bool { return middle.Stats().Tunnels == 0 })
+	third.ask("TUTTI.TUNNEL "+far.address, "OK")
+}
+
+// GOODBYE would tell the client that the far node will never run its unanswered writes.
+func TestOnlyTheFarNodeSaysGoodbye(t *testing.T) {
+	for _, middleStops := range []bool{true, false} {
+		middle, far := startPair(t, Config{})
+		c := middle.dial()
+		c.send("TUTTI.CLOCK")
+		c.reply()
+		c.ask("TUTTI.TUNNEL "+far.address, "OK")
+		c.send("TUTTI.CLOCK")
+		c.reply()
+		if middleStops {
+			go middle.Shutdown(t.Context())
+		} else {
+			go far.Shutdown(t.Context())
+			c.expect("GOODBYE...")
+		}
+		if rest, err := io.ReadAll(c.r); err != nil || len(rest) > 0 {
+			t.Errorf("the tunnel ended with %q, %v", rest, err)
+		}
+	}
+}

@@ -54,6 +54,8 @@ type Config struct {
 	BacklogBytes int
 	// GossipMode is gossip.Config.Mode.
 	GossipMode func() gossip.Mode
+	// DiskLags is ensemble.Env.DiskLags.
+	DiskLags func() bool
 	// RepairLimits is zero, for the defaults, except where a test wants many steps from few keys.
 	RepairLimits repair.Limits
 }
@@ -139,6 +141,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
+		DiskLags:     cfg.DiskLags,
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)

@@ -90,6 +90,8 @@ type Env struct {
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
 	RepairLimits  repair.Limits
 	RepairedBytes uint64
+	// DiskLags, unless it is nil, reports whether the store is taking in more than it can keep up.
+	DiskLags func() bool
 
 	// sweptWork is how much the peers have swept in the round of ticks that began at sweptAt.
 	sweptAt   mono.Time

@@ -24,7 +24,7 @@ import (
 type repairing struct {
 	repair.Receiver
 
-	// source is this node while the Draft is being given up. The fields below are then unused.
+	// source is this node while the Draft is being given up. Of the fields below, only copiedAt is then used.
 	source quorum.NodeID
 	ask    Kind // Pull or Fetch
 	epoch  quorum.Epoch
@@ -83,7 +83,7 @@ func (p *Peer) copying() bool {
 	if r == nil || r.misses > missesAtStart {
 		return false
 	}
-	return r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
+	return r.source != p.env.Self && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
 }
 
 func (p *Peer) newRepair(source quorum.NodeID) *repairing {
@@ -230,6 +230,9 @@ func (p *Peer) tickRepair() mono.Time {
 	if r.askedAt != 0 && env.Now < overdue {
 		return overdue
 	}
+	if p.yieldsToDisk() {
+		return env.Now
+	}
 	if !r.urgent && r.charged == 0 {
 		cost := costOf(min(r.summary.Keys, env.RepairLimits.Keys), min(r.summary.Size(), env.RepairLimits.Bytes))
 		if !env.Repairs.take(env.Now, cost) {
@@ -239,6 +242,14 @@ func (p *Peer) tickRepair() mono.Time {
 	}
 	p.askSource()
 	return env.Now.Add(env.Leases.Period())
+}
+
+// yieldsToDisk reports whether the next step should wait. A store that is pushed too far makes every
+// ensemble's commits wait, so while it lags a repair slows to a trickle. It does not stop, because
+// the lag may not be its doing, and a leader that hears nothing gives up.
+func (p *Peer) yieldsToDisk() bool {
+	env := p.env
+	return env.Now < p.repair.copiedAt.Add(env.retry()) && env.DiskLags != nil && env.DiskLags()
 }
 
 func (p *Peer) askSource() {
@@ -266,7 +277,8 @@ func (p *Peer) revertDraft() mono.Time {
 	if env.Health.Stalled {
 		return mono.Never
 	}
-	if env.Repairs.take(env.Now, 0) {
+	if !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
+		r.copiedAt = env.Now
 		request := r.Ask(p.Draft, p.summary())
 		reply := p.answer(&request)
 		changes := r.Take(p.Draft, &reply)

@@ -110,7 +110,7 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
-		BacklogBytes: cfg.Store.BacklogBytes(), GossipMode: gossipMode, Token: cfg.Token,
+		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token,
 	}, image)
 	if err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ type node struct {
 	token *core.Token
 	// No sync ends before stalledUntil.
 	stalledUntil time.Duration
+	// diskLags is what its store says when asked whether it is falling behind.
+	diskLags bool
 	// syncLag is added to every sync.
 	syncLag    time.Duration
 	clientLink clientLink
@@ -147,7 +149,7 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode,
-		Token: n.findToken(), RepairLimits: w.repairLimits}, image)
+		Token: n.findToken(), RepairLimits: w.repairLimits, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)

@@ -198,6 +198,19 @@ func TestARepairIsSavedInSmallBatches(t *testing.T) {
 	}
 }
 
+func TestARepairSlowsDownWhileTheStoreLags(t *testing.T) {
+	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
+		behind := cast[2]
+		s.leaveBehind(cast[0], behind)
+		size, copied := stored(cast[0]), s.countCopies(behind)
+		behind.diskLags = true
+		s.never(5, "the repair goes on at full speed", func() bool { return *copied > size/3 })
+		s.require(*copied > 0, "the repair stands still")
+		behind.diskLags = false
+		s.await("the peer is in step", func() bool { return s.inStep(behind) })
+	})
+}
+
 func TestARetiredPeerDropsItsKeysAndItsDraftAtOnce(t *testing.T) {
 	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 		behind := cast[2]

@@ -353,6 +353,10 @@ func (s *Store) awaitLog() error {
 	return s.fuse.check()
 }
 
+// Lags reports whether commits are outrunning the checkpoints. If that goes on they will have to
+// wait, so writes that can be put off should be. It may be called on any goroutine.
+func (s *Store) Lags() bool { return s.space.logUsed.Load() > 2*s.space.unit }
+
 // publishLog tells other goroutines about the current log. The caller holds mu.
 func (s *Store) publishLog() {
 	s.space.logUsed.Store(int64(s.current.used))

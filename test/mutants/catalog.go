@@ -131,6 +131,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "env.Answer(r.source, m)", "env.Send(r.source, m)"}}},
 	{"stall-stops-the-writes", "a peer whose disk stalls during a repair misses writes, and needs another pass",
 		[]edit{{"ensemble", "if f.pulling && env.Now < giveUp", "if false && env.Now < giveUp"}}},
+	{"repair-ignores-lag", "a repair keeps its pace although the store is falling behind",
+		[]edit{{"ensemble", "&& env.DiskLags()", "&& false"}}},
 	{"never-give-way", "a candidate that is far behind fetches while everybody waits",
 		[]edit{{"ensemble", "hasBestState || fetchIsQuick || p.gaveWay", "hasBestState || fetchIsQuick || true"}}},
 	{"always-give-way", "a candidate keeps giving way to a peer that cannot win",

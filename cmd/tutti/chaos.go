@@ -31,7 +31,7 @@ type chaosFlags struct {
 func chaosCommand() *cobra.Command {
 	var f chaosFlags
 	var kinds strings.Builder
-	for _, k := range chaos.Kinds {
+	for _, k := range slices.Concat(chaos.Kinds, chaos.GatewayKinds) {
 		fmt.Fprintf(&kinds, "\n  %-18s%s", k.Name, k.About)
 	}
 	cmd := &cobra.Command{
@@ -46,6 +46,7 @@ leaves its nodes' logs and data, and the history, in a directory that is printed
 Faults:` + kinds.String(),
 		Example: `  tutti chaos
   tutti chaos --seeds 40 --parallel 4 --duration 3m
+  tutti chaos --gateways 2
   tutti chaos --each --seeds 2
   tutti chaos --faults rebalance,power-cut,old-disk`,
 		Args: cobra.NoArgs,
@@ -59,6 +60,7 @@ Faults:` + kinds.String(),
 	flags.StringSliceVar(&f.faults, "faults", nil, "use only these `kinds` of fault")
 	flags.BoolVar(&f.each, "each", false, "run each fault of a minority alone, to measure its outage; ignores --duration")
 	flags.IntVar(&f.Nodes, "nodes", 6, "number of nodes")
+	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, which get clients and faults of their own")
 	flags.IntVar(&f.Ensembles, "ensembles", 32, "number of ensembles")
 	flags.DurationVar(&f.Lease, "lease", admin.DefaultLease, "length of a lease")
 	flags.IntVar(&f.SaleRate, "write-rate", 500, "the on-sale's writes a second; it reads ten times as often")
@@ -76,6 +78,9 @@ func (f *chaosFlags) run(cmd *cobra.Command) error {
 		return err
 	} else if len(kinds) == 0 {
 		kinds = chaos.Kinds
+		if f.Gateways > 0 {
+			kinds = slices.Concat(kinds, chaos.GatewayKinds)
+		}
 	}
 	if f.seeds < 1 || f.parallel < 1 || f.Ensembles < 1 || f.SaleRate < 1 || f.Lease <= 0 {
 		return errors.New("--seeds, --parallel, --ensembles, --write-rate and --lease must be positive")

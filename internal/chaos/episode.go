@@ -321,6 +321,9 @@ func (e *episode) awaitHealth(ctx context.Context) error {
 	if err := e.cluster.WaitAgreed(ctx); err != nil {
 		return err
 	}
+	if err := e.awaitGateways(ctx); err != nil {
+		return err
+	}
 	return e.cluster.WaitHealthy(ctx)
 }
 

@@ -128,12 +128,13 @@ var rebalance = &Kind{Name: "rebalance", family: "pressure", About: "a node is a
 
 // KindsNamed looks faults up by name.
 func KindsNamed(names ...string) (kinds []*Kind, err error) {
+	all := slices.Concat(Kinds, GatewayKinds)
 	for _, name := range names {
-		i := slices.IndexFunc(Kinds, func(k *Kind) bool { return k.Name == name })
+		i := slices.IndexFunc(all, func(k *Kind) bool { return k.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault called %q: tutti chaos --help lists them", name)
 		}
-		kinds = append(kinds, Kinds[i])
+		kinds = append(kinds, all[i])
 	}
 	return kinds, nil
 }

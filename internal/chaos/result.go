@@ -218,7 +218,7 @@ func Summarize(runs []*Result) *Summary {
 			}
 		}
 	}
-	for _, k := range Kinds {
+	for _, k := range slices.Concat(Kinds, GatewayKinds) {
 		if o, ok := outages[k]; ok {
 			s.Outages = append(s.Outages, o)
 		}

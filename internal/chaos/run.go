@@ -39,6 +39,8 @@ type Config struct {
 	Lease            time.Duration
 	Seed             uint64
 	Schedule         []Episode
+	// Gateways is how many gateways to run, with clients of their own.
+	Gateways int
 	// SaleRate is the on-sale's writes a second; it reads ten times as often.
 	SaleRate int
 	// NoPush leaves the spreading of metadata to periodic gossip.
@@ -109,7 +111,11 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	if err := r.cluster.WaitHealthy(starting); err != nil {
 		return nil, err
 	}
-	if r.load, err = workload.Start(starting, workload.Config{Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease, DialRemote: r.relay.Dial}); err != nil {
+	gateways, err := r.startGateways(starting)
+	if err != nil {
+		return nil, err
+	}
+	if r.load, err = workload.Start(starting, workload.Config{Gateways: gateways, Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease, DialRemote: r.relay.Dial}); err != nil {
 		return nil, err
 	}
 	defer r.load.Close()

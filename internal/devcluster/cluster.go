@@ -68,9 +68,10 @@ type Cluster struct {
 	admin   auth.Client
 	http    *http.Client
 
-	mu    sync.Mutex
-	nodes []*Node
-	ports portPool
+	mu       sync.Mutex
+	nodes    []*Node
+	gateways []*Node
+	ports    portPool
 }
 
 const (
@@ -349,7 +350,7 @@ func (c *Cluster) Stop() {
 
 // Kill ends every node at once and gives up the cluster's ports. Its files stay.
 func (c *Cluster) Kill() {
-	Kill(c.Nodes()...)
+	Kill(append(c.Nodes(), c.Gateways()...)...)
 	if dir := c.runtimeRoot(); dir != "" {
 		_ = os.RemoveAll(dir)
 	}
@@ -364,7 +365,7 @@ func (c *Cluster) Kill() {
 // Crashes returns an error that quotes every panic and data race in the nodes' logs.
 func (c *Cluster) Crashes() error {
 	var errs []error
-	for _, n := range c.Nodes() {
+	for _, n := range append(c.Nodes(), c.Gateways()...) {
 		errs = append(errs, n.crash())
 	}
 	return errors.Join(errs...)

@@ -27,8 +27,9 @@ type Node struct {
 	// Data is the data directory, and Log the file that collects every run's output.
 	Data, Log string
 
-	cluster *Cluster
-	spec    nodeSpec
+	cluster   *Cluster
+	spec      nodeSpec
+	isGateway bool
 
 	mu   sync.Mutex
 	proc *process
@@ -83,6 +84,9 @@ func (n *Node) LoseMemory() error { return os.RemoveAll(n.RuntimeDir()) }
 
 // Argv returns the command line that starts the node.
 func (n *Node) Argv() []string {
+	if n.isGateway {
+		return n.gatewayArgv()
+	}
 	argv := []string{n.cluster.cfg.Binary, "serve", "--name", n.Name, "--data", n.Data, "--listen", n.Addr}
 	if len(n.spec.Seeds) > 0 {
 		argv = append(argv, "--join", strings.Join(n.spec.Seeds, ","))
@@ -141,7 +145,7 @@ func (n *Node) launch() (*process, error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(procs))
 	}
-	if attach := n.cluster.cfg.Attach; attach != nil {
+	if attach := n.cluster.cfg.Attach; attach != nil && !n.isGateway {
 		if err := attach(n, cmd); err != nil {
 			return nil, err
 		}

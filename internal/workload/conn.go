@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,9 +19,12 @@ import (
 // node's clock, no redirection and no retries. One goroutine may send while another receives.
 type Conn struct {
 	net.Conn
-	recorder *Recorder
-	who      int
-	in       *bufio.Reader
+	recorder   *Recorder
+	who        int
+	in         *bufio.Reader
+	viaGateway bool
+	// brokeAt is when a reply first failed and the connection was closed, or zero.
+	brokeAt time.Duration
 }
 
 // FirstPlainClient is where the history's numbers for plain connections start.
@@ -60,6 +64,9 @@ func (c *Conn) Send(command Command) Sent {
 // Receive reads and records the reply to the oldest command that has none yet.
 func (c *Conn) Receive(s Sent) *history.Op {
 	reply, err := c.reply()
+	if c.viaGateway {
+		err = c.gatewayError(err)
+	}
 	return c.recorder.finish(s.op, s.command, reply, err)
 }
 
@@ -90,6 +97,7 @@ func (c *Conn) reply() (any, error) {
 		// Or a late reply would be taken for the next one.
 		c.Close()
 		c.in.Reset(c.Conn)
+		c.brokeAt = cmp.Or(c.brokeAt, c.recorder.Now())
 		return nil, err
 	}
 	if refusal, ok := reply.(client.ServerError); ok {

@@ -25,6 +25,8 @@ type Config struct {
 	Seed      uint64
 	// Lease is the cluster's. It may be left zero if it is no more than half a second.
 	Lease time.Duration
+	// Gateways, if there are any, adds clients that use only these addresses.
+	Gateways []string
 	// DialRemote, if set, adds remote clients, whose connections it opens and may spoil.
 	DialRemote func(ctx context.Context, network, addr string) (net.Conn, error)
 }
@@ -52,6 +54,7 @@ const (
 //   - stock clients, who do both over plain connections, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
 //   - remote clients of those three kinds, if asked for, whose links can be made to fail;
+//   - callers of gateways, if asked for, who do as stock clients do and also send pipelines;
 //   - a reader on every node, whether it leads or not and whether it answers or not;
 //   - a probe on every ensemble, up to 64, which writes steadily and so finds outages.
 type Load struct {
@@ -97,6 +100,9 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	}
 	l.probes = l.startProbes("probe"+run, maxProbes, l.client, 0)
 	l.startReaders()
+	if len(cfg.Gateways) > 0 {
+		l.startGatewayCallers()
+	}
 	if cfg.DialRemote == nil {
 		return l, nil
 	}

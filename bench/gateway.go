@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
 
 	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/onsale"
 )
 
 // startGateway runs Tutti with one gateway in front, and sends rueidis through it. The gateway shares
@@ -34,4 +36,65 @@ func (t *trial) startGateway(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// quiet has more writes than the usual mix, so that a short run gives a steady p99.
+func quiet(ctx context.Context, t *trial) error {
+	c := t.open(5000, 20*time.Second)
+	c.Reads, c.Writes = 4000, 1000
+	return t.measureWarm(ctx, c)
+}
+
+// crowd keeps 10,000 requests under way, each on a connection of its own. A cluster client needs a
+// pool for each master, and the busiest needs more than a fifth of the connections. So it may open
+// 18,000 in all, which still fits a limit of 20,000 open files.
+func crowd(ctx context.Context, t *trial) error {
+	const workers, masters = 10, 5
+	c := t.closed(25, 1)
+	c.Workers = workers
+	c.Concurrency = cmp.Or(t.concurrency, 10_000)
+	pool := c.Concurrency / workers
+	if t.cluster.gateway == 0 {
+		pool = pool * 18 / 10 / masters
+	}
+	c.Connect = t.cluster.connect(pool)
+	return t.measureWarm(ctx, c)
+}
+
+// measureWarm first holds a short sale on the same connections, so that opening them is not measured.
+func (t *trial) measureWarm(ctx context.Context, c onsale.Config) error {
+	idle := make(chan onsale.Store, 64)
+	defer func() {
+		close(idle)
+		for store := range idle {
+			store.Close()
+		}
+	}()
+	connect := c.Connect
+	c.Connect = func(ctx context.Context) (onsale.Store, error) {
+		select {
+		case store := <-idle:
+			return keptStore{store, idle}, nil
+		default:
+			store, err := connect(ctx)
+			return keptStore{store, idle}, err
+		}
+	}
+	warmUp := c
+	warmUp.Duration = 2 * time.Second
+	if _, err := onsale.Run(ctx, warmUp); err != nil {
+		return err
+	}
+	return t.measure(ctx, "", c)
+}
+
+// keptStore stays open for the next sale.
+type keptStore struct {
+	onsale.Store
+	idle chan<- onsale.Store
+}
+
+func (s keptStore) Close() error {
+	s.idle <- s.Store
+	return nil
 }

@@ -27,6 +27,7 @@ var scenarios = []scenario{
 		single(func(t *trial) onsale.Config { return t.open(1_560_000, time.Minute) })},
 	{"latency", "the on-sale's mix at 20,000 requests a second, beside the floor", append([]string{"floor"}, everyStore...),
 		single(func(t *trial) onsale.Config { return t.open(20_000, 20*time.Second) })},
+	{"quiet", "what a gateway adds to a hold, at 5,000 requests a second", []string{"tutti-rueidis", "tutti-gateway"}, quiet},
 	{"peak-mix", "closed loop, 25 reads to a write", everyStore,
 		single(func(t *trial) onsale.Config { return t.closed(25, 1) })},
 	{"peak-reads", "closed loop, 200 reads to a write, for the CPU cost of a read", everyStore,
@@ -34,8 +35,8 @@ var scenarios = []scenario{
 	{"peak-writes", "closed loop, writes that nearly all win", everyStore,
 		single(func(t *trial) onsale.Config { return winning(t.closed(0, 1)) })},
 	{"sweep", "latency against load, doubling until the system falls behind", everyStore, sweep},
-	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-rueidis", "redis"}, unpipelined(5000)},
-	{"crowd", "the same with 10,000 fans, through a gateway and on Redis Cluster", []string{"tutti-gateway", "redis"}, unpipelined(10_000)},
+	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-rueidis", "redis"}, unpipelined},
+	{"crowd", "the same with 10,000 fans, through a gateway and on Redis Cluster", []string{"tutti-gateway", "redis"}, crowd},
 	{"values", "the peak with values of 16 B to 16 KiB", everyStore, values},
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},
@@ -80,13 +81,11 @@ func sweep(ctx context.Context, t *trial) error {
 	}
 }
 
-func unpipelined(fans int) func(context.Context, *trial) error {
-	return single(func(t *trial) onsale.Config {
-		c := t.closed(25, 1)
-		c.Concurrency = cmp.Or(t.concurrency, fans)
-		c.Connect = t.cluster.connect(c.Concurrency)
-		return c
-	})
+func unpipelined(ctx context.Context, t *trial) error {
+	c := t.closed(25, 1)
+	c.Concurrency = cmp.Or(t.concurrency, 5000)
+	c.Connect = t.cluster.connect(c.Concurrency)
+	return t.measure(ctx, "", c)
 }
 
 func values(ctx context.Context, t *trial) error {

@@ -111,15 +111,22 @@ func (cn *conn) enqueue(call *Call, now instant) (wake bool, err error) {
 	return justReady && cn.wakeOwed.CompareAndSwap(false, true), nil
 }
 
-// packetsInFlight is about how many packets a busy connection has under way.
-const packetsInFlight = 4
+// A busy connection has about this many packets under way. Writes get more, since their replies
+// take so much longer.
+const readPackets, writePackets = 2, 8
 
 // worthAPacket reports whether that many queued calls should be sent now, or wait for more to join
 // them. Packets cost more than the calls in them, so they grow with the load: each must hold a fair
 // share of the calls that await replies. A quiet connection therefore sends at once. On a busy one
 // a call waits for a like share of the time that a reply takes, and no timer is needed.
 func (cn *conn) worthAPacket(calls int) bool {
-	return calls > 0 && calls*packetsInFlight >= len(cn.sent)
+	if calls == 0 {
+		return false
+	}
+	if cn.queue[0].write {
+		return calls*writePackets >= len(cn.sent)
+	}
+	return calls*readPackets >= len(cn.sent)
 }
 
 func (cn *conn) wake() {
@@ -243,7 +250,8 @@ func (cn *conn) take(out []byte) []byte {
 		} else {
 			out = appendHeader(out, '*', call.argc)
 		}
-		out, cn.sent = append(out, call.request...), append(cn.sent, call)
+		out = append(append(out, call.request...), call.relay.Encoded...)
+		cn.sent = append(cn.sent, call)
 		taken++
 	}
 	cn.queue = dropFront(cn.queue, taken)
@@ -402,7 +410,11 @@ func prefetchCalls(calls []*Call) {
 		prefetch.Value(call)
 	}
 	for _, call := range calls {
-		if call != nil && call != clockProbe {
+		switch {
+		case call == nil || call == clockProbe:
+		case call.relay.Sender != nil:
+			call.relay.Sender.Prefetch()
+		default:
 			prefetch.Slice(call.Items)
 			prefetch.Next(call.values[:0], 256)
 		}

@@ -13,6 +13,7 @@ import (
 type Relay struct {
 	Slot int
 	// Encoded holds Args bulk strings: for each command the number of its arguments, and then those.
+	// It is not copied, and must stay unchanged until the call is done.
 	Encoded []byte
 	Args    int
 	// Commands is how many there are. The first Writes of them may write, and the others only read.
@@ -33,6 +34,9 @@ type Sender interface {
 	// They get their deadline from now, which was read before the question, so no pause after
 	// the answer can make them late. Waiting runs under a lock, and must not block.
 	Waiting(now time.Time) bool
+	// Prefetch is told that the call is about to be done, so that it can have memory loaded. It too
+	// runs under a lock.
+	Prefetch()
 }
 
 // Relay makes c a call that passes commands on. Its result is Replies.
@@ -44,11 +48,9 @@ func (c *Call) Relay(r Relay) {
 	}
 	addArg(c, protocol)
 	c.addNumber(int64(r.ReplyLimit))
-	c.request = append(c.request, r.Encoded...)
 	c.argc += r.Args
 	c.slot = r.Slot
 	c.relay = r
-	c.relay.Encoded = nil
 }
 
 // withdrawn reports whether the call has writes that its sender no longer waits for.

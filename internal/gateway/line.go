@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -71,6 +72,7 @@ func newLine(c *caller, slot int) *line {
 		l.call.Replies = l.firstReply[:0]
 		l.call.Done = func(*client.Call) { l.ended() }
 	}
+	prefetch.Value(l)
 	l.caller = c
 	l.slot = slot
 	return l
@@ -170,7 +172,7 @@ func (l *line) prepare(now time.Time) bool {
 	}
 	relay.Commands, relay.Writes = l.length, l.writes
 	l.call.Relay(relay)
-	l.grown = l.grown || len(relay.Encoded) > keptBytes || cap(l.waiting) > keptCommands
+	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands
 	return true
 }
 
@@ -196,6 +198,12 @@ func runAtHead(commands []*resp.Forwarded) (length, writes int) {
 
 // Waiting implements client.Sender. The first write of a run is its oldest.
 func (l *line) Waiting(now time.Time) bool { return l.caller.mayWrite(l.waiting[0], now) == nil }
+
+// Prefetch implements client.Sender.
+func (l *line) Prefetch() {
+	prefetch.Value(l)
+	prefetch.Value(l.waiting[0])
+}
 
 // ended acts on the result of a run.
 func (l *line) ended() {

@@ -5,11 +5,13 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -62,11 +64,38 @@ type Forwarded struct {
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
 
-	request *submitted
 	// watch, unless nil, takes the reply, and the client is told OK.
 	watch *command.Watch
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
 	onTurn func()
+
+	// A busy gateway mostly waits for memory. So all that an ordinary command needs is in one piece,
+	// which can be fetched at once.
+	request       submitted
+	usualEncoding [192]byte
+	usualReply    [192]byte
+}
+
+var spareForwarded = sync.Pool{New: func() any {
+	f := new(Forwarded)
+	f.request.init()
+	f.request.forwarded = f
+	return f
+}}
+
+func newForwarded() *Forwarded {
+	f := spareForwarded.Get().(*Forwarded)
+	prefetch.Value(f)
+	f.Encoded = f.usualEncoding[:0]
+	f.Args = 0
+	f.request.reply.Use(f.usualReply[:])
+	return f
+}
+
+func (f *Forwarded) recycle() {
+	f.Encoded = nil
+	f.watch = nil
+	spareForwarded.Put(f)
 }
 
 // smallReply is the room that any forwarded command has for its reply, besides its own cost.
@@ -83,7 +112,7 @@ var (
 
 // Reply passes on a node's reply, which it copies.
 func (f *Forwarded) Reply(reply []byte) {
-	s := f.request
+	s := &f.request
 	switch {
 	case reply[0] == '-':
 		s.op.err = wire.ParseError(reply)
@@ -105,7 +134,7 @@ func (f *Forwarded) Reply(reply []byte) {
 
 // Fail ends the command with an error of the gateway's own.
 func (f *Forwarded) Fail(err *wire.Error) {
-	s := f.request
+	s := &f.request
 	s.op.err = err
 	s.conn.overdue.Store(true)
 	s.Finish(kv.Done, 0)
@@ -115,7 +144,7 @@ func (f *Forwarded) Fail(err *wire.Error) {
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.
 func (f *Forwarded) Reserve(size int, done func(*wire.Error)) {
-	s := f.request
+	s := &f.request
 	r := &s.conn.replies
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -152,18 +181,21 @@ func (r *replies) tryCharge(s *submitted, more int) bool {
 // offerTurn starts the request that is first in line, if it has been waiting for that. It is called
 // with mu held, when nothing is being sent.
 func (r *replies) offerTurn() {
-	if r.first == nil || r.first.forwarded.onTurn == nil {
+	if r.first == nil || r.first.forwarded == nil || r.first.forwarded.onTurn == nil {
 		return
 	}
 	go r.first.forwarded.onTurn()
 	r.first.forwarded.onTurn = nil
 }
 
-// encode makes s.forwarded of the command that s stands for.
+// encode fills in s.forwarded with the command that s stands for.
 func (c *conn) encode(s *submitted) {
-	f := &s.forwarded
-	*f = Forwarded{request: s, Slot: s.Slot, Writes: s.op.writes, RESP3: c.resp3, Encoded: s.arguments[:0],
-		ReplyLimit: smallReply + s.cost, Received: c.received, Arrived: c.arrival()}
+	f := s.forwarded
+	f.Slot = s.Slot
+	f.Writes = s.op.writes
+	f.RESP3 = c.resp3
+	f.ReplyLimit = smallReply + s.cost
+	f.Received, f.Arrived = c.received, c.arrival()
 	switch body := s.op.body.(type) {
 	case *command.Call:
 		f.addCommand(body.Args)
@@ -173,7 +205,6 @@ func (c *conn) encode(s *submitted) {
 	case *transaction:
 		f.addTransaction(body)
 	}
-	s.arguments = f.Encoded
 	s.op.body = nil
 }
 
@@ -212,7 +243,7 @@ func (c *conn) forwardUnsent() {
 
 // forward is the part of submit that is special to a gateway. The reply's place is kept already.
 func (c *conn) forward(s *submitted) {
-	f := &s.forwarded
+	f := s.forwarded
 	if f.Args > forwardedLimits.Args || len(f.Encoded) > forwardedLimits.Bytes {
 		f.Fail(errForwardSize)
 		return

@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,10 +52,21 @@ type replies struct {
 func (r *replies) init(c *conn) {
 	r.conn, r.drained.L = c, &r.mu
 	r.sendLater = func() {
+		if c.upstream != nil && r.awaitsMore() {
+			// A gateway's replies come from several nodes. Those that have arrived can share a packet.
+			runtime.Gosched()
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.send()
 	}
+}
+
+// awaitsMore reports whether the connection has several requests in line.
+func (r *replies) awaitsMore() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.first != r.last
 }
 
 // enqueue reserves the next place for s, after moving the replies in out into line. It

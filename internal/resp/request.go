@@ -112,7 +112,7 @@ func (c *conn) runCall(slot int) *wire.Error {
 	writes := c.call.Spec.Writes
 	done, err := c.try(slot, &c.call, writes)
 	if !done {
-		s := newSubmitted()
+		s := c.newSubmitted()
 		s.op.body, s.op.writes, s.cost = &c.call, writes, c.call.Cost()
 		if c.upstream == nil {
 			s.arguments = s.call.CopyFrom(&c.call, s.arguments)
@@ -190,7 +190,7 @@ type submitted struct {
 	arguments []byte
 	reply     wire.Output
 	replyLoan loan
-	forwarded Forwarded // in a gateway
+	forwarded *Forwarded // in a gateway, where it contains this
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
@@ -211,6 +211,11 @@ const submittedBytes = 1 << 10
 
 var spareSubmitted = sync.Pool{New: func() any {
 	s := new(submitted)
+	s.init()
+	return s
+}}
+
+func (s *submitted) init() {
 	s.Op, s.op.out = &s.op, &s.reply
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
 		s.outcome, s.leader = outcome, leader
@@ -220,10 +225,14 @@ var spareSubmitted = sync.Pool{New: func() any {
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
-	return s
-}}
+}
 
-func newSubmitted() *submitted { return spareSubmitted.Get().(*submitted) }
+func (c *conn) newSubmitted() *submitted {
+	if c.upstream != nil {
+		return &newForwarded().request
+	}
+	return spareSubmitted.Get().(*submitted)
+}
 
 // deliver writes the reply to a finished request and those that follow it, and recycles s.
 func (s *submitted) deliver(out *wire.Output, now time.Time) {
@@ -268,10 +277,13 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
-	s.forwarded = Forwarded{}
 	s.Sender = nil
 	s.replyLoan = 0
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
+	if s.forwarded != nil {
+		s.forwarded.recycle()
+		return
+	}
 	spareSubmitted.Put(s)
 }
 

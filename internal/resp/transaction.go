@@ -104,7 +104,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	watching, _ := c.try(at, w, false)
 	if !watching {
 		// What the next requests mean depends on how this one ends.
-		s := newSubmitted()
+		s := c.newSubmitted()
 		s.op.body, s.succeeded = w, &watching
 		c.submit(at, s)
 		c.settle()
@@ -211,7 +211,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 		return nil
 	}
 	if !done {
-		s := newSubmitted()
+		s := c.newSubmitted()
 		s.op.body, s.op.writes, s.cost, s.guarded = t, t.writes, t.cost, t.guarded
 		c.submit(t.slot, s)
 	}

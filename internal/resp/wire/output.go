@@ -54,6 +54,9 @@ func (o *Output) Reset(keep int) {
 	}
 }
 
+// Use makes o, which must be empty, write into buffer until that is full.
+func (o *Output) Use(buffer []byte) { o.bytes = buffer[:0] }
+
 // Len returns the size of the stream.
 func (o *Output) Len() int { return len(o.bytes) + o.sharedBytes }
 

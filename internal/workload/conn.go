@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -25,6 +26,8 @@ type Conn struct {
 	viaGateway bool
 	// brokeAt is when a reply first failed and the connection was closed, or zero.
 	brokeAt time.Duration
+	// unanswered has a key of each command that a gateway left without a reply.
+	unanswered []string
 }
 
 // FirstPlainClient is where the history's numbers for plain connections start.
@@ -66,6 +69,9 @@ func (c *Conn) Receive(s Sent) *history.Op {
 	reply, err := c.reply()
 	if c.viaGateway {
 		err = c.gatewayError(err)
+		if errors.Is(err, client.ErrUnknown) {
+			c.unanswered = append(c.unanswered, s.command.keys[0].Key)
+		}
 	}
 	return c.recorder.finish(s.op, s.command, reply, err)
 }

@@ -59,6 +59,10 @@ func (a *actor) callGateways(patience time.Duration) {
 			steps[a.random.IntN(len(steps))]()
 		}
 		conn.Close()
+		// These reads must be final, even if the gateway is frozen now and wakes later.
+		for _, key := range conn.unanswered {
+			a.Do(Read(key))
+		}
 	}
 }
 

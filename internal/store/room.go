@@ -35,7 +35,7 @@ const (
 
 	// Each log has reservedLogUnits allocated. When its checkpoint is late it goes on growing,
 	// and at maxLogUnits commits wait.
-	reservedLogUnits = 2
+	reservedLogUnits = 4
 	maxLogUnits      = 8
 
 	ballastName = "BALLAST"
@@ -64,11 +64,11 @@ func (s *space) reserve() int64 { return max(s.needed(), s.keepFree) }
 
 func (s *space) overfull() bool { return s.free.Load()-s.logUsed.Load() < s.needed()*3/4 }
 
-// logLimit returns the length of the log at which commits wait. When room is short, the log must
-// leave enough of it for its own checkpoint.
+// logLimit returns the length of the log at which commits wait. When room is short, the log stays
+// within what is allocated to it, and leaves the rest for its own checkpoint.
 func (s *space) logLimit() int64 {
 	if s.overfull() {
-		return maxLogUnits / 2 * s.unit
+		return reservedLogUnits * s.unit
 	}
 	return maxLogUnits * s.unit
 }
@@ -84,7 +84,7 @@ func (s *space) level() room.Level {
 		return room.Plenty
 	case logUsed > logLimit*7/8:
 		return room.None // The rest of the log is for elections, without which there are no reads.
-	case starved || logUsed > logLimit*5/8:
+	case starved || logUsed > logLimit/2:
 		return room.Exhausted
 	case s.overfull():
 		return room.Overfull

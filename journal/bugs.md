@@ -66,5 +66,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A leader whose writes alone were lost stayed, because its followers were for ever being repaired** (simulator, lasting faults, 1 seed of 60,000). A peer that is copying answers no probe. It now does if the leader's writes keep failing to arrive. `sim.TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost`.
 - **A torn block lost acknowledged commits without a word, and a batch of over 4 GiB reopened as corrupt** (an independent review). The log rewrote its last block, and lengths had 32 bits. See [torn-writes](torn-writes.md). `store.TestTornWritesSpareAcknowledgedCommits`, `store.TestWhatIsCommittedCanBeReadBack`.
 - **A filling disk killed all five nodes, and deletes freed nothing** (an independent review). See [full-disk](full-disk.md). `fulldisk.TestKeysFillEveryDisk`.
-- **With no room anywhere, nodes used up their logs and stalled** (`fulldisk.TestAnotherProgramTakesEveryByteThatComesFree`, twice). Once a peer that was behind probably copied state at an election; once overwrites were accepted beyond the log's allocation. See [full-disk](full-disk.md#only-some-disks-fill). `sim.TestElectionsSpareAnOverfullPeerThatIsBehind`.
+- **With no room anywhere, nodes used up their logs and stalled** (`fulldisk.TestAnotherProgramTakesEveryByteThatComesFree`, three times). The likely causes: a peer that was behind copied state at an election; overwrites were accepted beyond the log's allocation; a restarted node went on in the full one of its two logs. See [full-disk](full-disk.md#only-some-disks-fill). `sim.TestElectionsSpareAnOverfullPeerThatIsBehind`.
 - **A follower with a small disk filled it for good** (`fulldisk.TestTwoDisksOfFiveFill`, three times, while that work was under way). First it repaired every ensemble at once, each with two values for a key; then it counted new checkpoints as space that would come back; then its log took the room that the compaction needed. [full-disk](full-disk.md#only-some-disks-fill) has the fixes.

@@ -37,7 +37,7 @@ are refused in stages, and the end of the log is kept for elections.
 
 Refusing growth as soon as any peer is full would let one node stop a sale. Following regardless fills that node's disk with live keys, after which it
 cannot even take the deletes. Dropping out as soon as it is full would leave a cluster that fills evenly with three current copies of five. So a full
-follower goes on a little further, and then sits growth out. The tests on real filesystems failed five times before this held:
+follower goes on a little further, and then sits growth out. The tests on real filesystems failed six times before this held:
 
 1. A repair keeps both values of a key until it ends, and the follower repaired all its ensembles at once. It now takes them in turn, and lets less wait for the disk.
 2. We counted new checkpoints as space that would come back. When they held new keys, it did not. Only free space counts now.
@@ -48,6 +48,8 @@ follower goes on a little further, and then sits growth out. The tests on real f
    simulator script shows it copying. It now waits for the urgency to last, and lets others stand first.
 5. On disks of 64 MiB, confirms were refused and nodes stalled as soon as another program had taken everything. Overwrites were accepted until the log
    was longer than the part allocated to it, so nothing was left. The allocation is now twice as large, and overwrites stop at half of it.
+6. In one run of seven, a node could commit nothing after the restart. We did not trace it, but found two ways for that to happen, and closed both. A restarted
+   node went on in its full log while the other was empty; and a log whose checkpoint was late outgrew its allocation just before the disk filled.
 
 ## Results
 
@@ -60,7 +62,7 @@ holds, kills and restarts all five, reads every key, and deletes. The target for
 | tmpfs, 256 MiB, 4,096 ensembles | 67% | within 0.8 s | 0 of 30 |
 | ext4, 1 GiB | 62% | at once | 0 of 30 |
 
-These are single runs, from before the fifth fix. "At once" means that the space had come back while the deletes were still going on. The percentage is
+These are single runs, from before the last two fixes. "At once" means that the space had come back while the deletes were still going on. The percentage is
 that at the first refusal; a little more fits after the next compaction. On the smallest ext4 disks, whose syncs were slow, 40 to 70% of the
 overwrites were refused; on the larger ones, none. The review's own script filled disks of 1,500 MiB with 1.2 GB of keys, and no node died.
 

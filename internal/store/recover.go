@@ -140,6 +140,10 @@ func (s *Store) resume(chain []frame) {
 		s.current.remember(f.last, f.changes)
 	}
 	s.current.removesSince = time.Now() // It may have some.
+	// With no room, the background may never get as far as changing logs, and a whole one would go unused.
+	if s.other.empty() {
+		s.current, s.other = s.other, s.current
+	}
 }
 
 // testify writes the number and its complement, so that a torn write says nothing.

@@ -37,6 +37,8 @@ const (
 	// and at maxLogUnits commits wait.
 	reservedLogUnits = 4
 	maxLogUnits      = 8
+	// aheadLogUnits is how far the allocation of a late log stays ahead of its commits.
+	aheadLogUnits = 2
 
 	ballastName = "BALLAST"
 )
@@ -154,6 +156,15 @@ func (s *Store) holdRoom(leave int64) {
 		s.ballast.release()
 	}
 	s.ballast.grow(min(wanted, space.free.Load()-leave))
+}
+
+// allocateAhead leaves a late log room for elections, should another program fill the disk just then.
+func (s *Store) allocateAhead(l *logFile) {
+	unit := int(s.space.unit)
+	late := l.used >= (reservedLogUnits-1)*unit
+	if late && l.reserved < l.used+unit && !s.space.starved.Load() {
+		l.reserve(l.used + aheadLogUnits*unit)
+	}
 }
 
 // ballast is an empty file with blocks allocated to it.

@@ -291,6 +291,27 @@ func TestAStoreWithNoRoomAtAllStartsAndRecovers(t *testing.T) {
 	n.restart()
 }
 
+// The disk fills while a checkpoint is late. Small commits, such as an election's, must still succeed.
+func TestALateLogKeepsRoomForElections(t *testing.T) {
+	for _, units := range []int64{reservedLogUnits, maxLogUnits - 1} {
+		t.Run(fmt.Sprint(units), func(t *testing.T) {
+			disk := newSmallDisk(32 << 20)
+			n := newTenant(t, disk)
+			n.work.Lock()
+			for i := 0; n.space.logUsed.Load() < units*n.space.unit; i++ {
+				n.set(i)
+			}
+			disk.fill(true)
+			n.ballast.release()
+			n.work.Unlock()
+			for range 3 {
+				n.restart()
+				n.set(0)
+			}
+		})
+	}
+}
+
 // The frame fits, but not the zeroes after it. The commit is then made again in the other log.
 func TestACommitThatFoundNoRoomMayBeInBothLogs(t *testing.T) {
 	disk := newSmallDisk(32 << 20)

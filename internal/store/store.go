@@ -307,7 +307,7 @@ func (s *Store) commit(b *Batch) error {
 		return errTooLarge
 	}
 	b.join()
-	if err := s.awaitLog(); err != nil {
+	if err := s.awaitLog(b); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -325,6 +325,7 @@ func (s *Store) commit(b *Batch) error {
 	if b.removes && l.removesSince.IsZero() {
 		l.removesSince = time.Now()
 	}
+	s.allocateAhead(l)
 	s.publishLog()
 	if l.size > sizeBefore {
 		s.measureFree()
@@ -339,9 +340,14 @@ func (s *Store) commit(b *Batch) error {
 }
 
 // awaitLog waits while the current log is as long as it may be.
-func (s *Store) awaitLog() error {
+func (s *Store) awaitLog(b *Batch) error {
 	for s.space.logUsed.Load() >= s.space.logLimit() && s.fuse.check() == nil {
+		// With no checkpoint to wait for, small commits may use what is allocated, so that elections go on.
 		if s.space.starved.Load() {
+			small := int64(b.Len()) <= s.space.unit/4
+			if small && s.space.logUsed.Load() < (maxLogUnits+aheadLogUnits)*s.space.unit {
+				break
+			}
 			return ErrNoRoom
 		}
 		s.wakeBackground()

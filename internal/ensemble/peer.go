@@ -53,7 +53,9 @@ type Peer struct {
 	lead     *leadership // nil unless sealing or leading; never both
 	repair   *repairing  // nil unless catching up, or giving up a Draft
 
-	parked        []waiter // requests that have not run yet, in order of arrival
+	parked []waiter // requests that have not run yet, in order of arrival
+	// backlogged is set while requests are parked only because there was no time to run them.
+	backlogged    bool
 	route         meta.Route
 	reads, writes uint64
 }
@@ -132,7 +134,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	switch {
 	case steady && m.Kind == Write && p.Draft == nil:
 		return mono.Never
-	case steady && p.lead != nil && p.lead.calm():
+	case steady && p.lead != nil && p.lead.calm() && !p.backlogged:
 		return p.env.Now.Add(p.env.retry())
 	}
 	p.reroute()
@@ -153,6 +155,9 @@ func (p *Peer) Tick() mono.Time {
 	}
 	due = min(due, p.tickRepair())
 	p.reroute()
+	if p.backlogged {
+		due = p.env.Now
+	}
 	return min(due, p.expireRequests(), p.tickWatchdog())
 }
 

@@ -82,6 +82,10 @@ func (p *Peer) Submit(req *kv.Request) mono.Time {
 	w := waiter{Request: req, expires: env.Now.Add(env.patience()), stale: env.Now < env.WokeUntil && req.StartBy == 0}
 	if len(p.parked) > 0 || !p.start(w) {
 		p.parked = append(p.parked, w)
+		if p.backlogged {
+			// Each newcomer starts two, so the backlog shrinks however fast requests arrive.
+			p.unparkUpTo(2)
+		}
 		return env.Now
 	}
 	return env.Now.Add(env.retry())
@@ -208,14 +212,32 @@ func sizeOf(entries []kv.Entry) (n int) {
 	return n
 }
 
-func (p *Peer) unpark() {
-	started := 0
-	for started < len(p.parked) && p.start(p.parked[started]) {
-		started++
+// unparkTime is about how long one call may spend on parked requests. An election or a handover can
+// leave thousands, and running them all at once would hold the node's lock against its heartbeats.
+const unparkTime = time.Millisecond
+
+func (p *Peer) unpark() { p.unparkUpTo(len(p.parked)) }
+
+// unparkUpTo starts parked requests in order, until one must wait, or the time or the count is used up.
+func (p *Peer) unparkUpTo(count int) {
+	p.backlogged = false
+	if len(p.parked) == 0 {
+		return
 	}
-	if p.parked = slices.Delete(p.parked, 0, started); len(p.parked) == 0 {
-		p.parked = nil
+	until := p.env.Clock().Add(unparkTime)
+	for started := 0; len(p.parked) > 0; started++ {
+		outOfTime := started > 0 && p.env.Clock() >= until
+		if started == count || outOfTime {
+			p.backlogged = true
+			return
+		}
+		if !p.start(p.parked[0]) {
+			return
+		}
+		p.parked[0] = waiter{}
+		p.parked = p.parked[1:]
 	}
+	p.parked = nil
 }
 
 func (p *Peer) finishCommitted() {

@@ -66,3 +66,36 @@ func TestAReadHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
 		s.require(!<-answered, "a read is answered after the lease has run out")
 	})
 }
+
+// costlyRead takes a set time, and notes how many of its kind have run in one event.
+type costlyRead struct {
+	n            *node
+	event        time.Duration // the true time, which stands still during an event
+	inEvent      int
+	mostInAnyOne int
+}
+
+func (op *costlyRead) Run(*kv.Txn) {
+	if op.event != op.n.w.now {
+		op.event = op.n.w.now
+		op.inEvent = 0
+	}
+	op.inEvent++
+	op.mostInAnyOne = max(op.mostInAnyOne, op.inEvent)
+	op.n.clock.reading += 100 * time.Microsecond
+}
+
+func TestRequestsThatPiledUpAreRunAFewAtATime(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		const requests = 300
+		leader, op, outcomes := cast[0], &costlyRead{n: cast[0]}, map[kv.Outcome]int{}
+		silence := s.hold(all(heartbeats, to(leader)))
+		s.await("the lease has lapsed", func() bool { return !leader.serves(0) })
+		for range requests {
+			submit(leader, op, outcomes)
+		}
+		s.mend(silence)
+		s.await("all are answered", func() bool { return outcomes[kv.Done] == requests })
+		s.require(op.mostInAnyOne <= 50, "%d requests of 0.1 ms each ran without a break", op.mostInAnyOne)
+	})
+}

@@ -36,7 +36,7 @@ func (w *world) checkStep(n *node) {
 		}
 		if p.Mark.Epoch.Boot == n.bootID && known.sealing != p.Mark.Epoch {
 			known.sealing = p.Mark.Epoch
-			w.noteElection(n, l.id)
+			w.checkElection(n, l.id)
 		}
 		n.noteProof(l.id)
 		w.checkCommit(n, l)
@@ -125,6 +125,9 @@ func (w *world) checkMessage(n *node, m *ensemble.Message) {
 	known := &n.peers[m.Ensemble+1]
 	switch m.Kind {
 	case ensemble.Promise, ensemble.Confirmed:
+		if m.Proven && known.promisedProven.Less(m.Epoch) {
+			known.promisedProven = m.Epoch
+		}
 		if known.promised.Less(m.Epoch) || known.held.Less(m.Mark) {
 			w.fail("not durable: %v sends %v before its sync", n, m)
 		}

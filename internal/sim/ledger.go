@@ -33,6 +33,8 @@ type peerLedger struct {
 	// rolledBack is set from the time that it is given an old disk until it is proven.
 	rolledBack bool
 	proof      proof
+	// promisedProven is the highest epoch that it has told a candidate it promised while proven.
+	promisedProven quorum.Epoch
 	// sealing is the last epoch of its own that it was seen to have a mark in.
 	sealing quorum.Epoch
 }

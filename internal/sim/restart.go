@@ -83,11 +83,24 @@ func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) 
 	}
 }
 
-// noteElection counts the elections that only the limit on the wait can have allowed.
-func (w *world) noteElection(leader *node, id quorum.EnsembleID) {
-	v := leader.peer(id).View
-	absent := func(n *node) bool { return !n.lost && n.peers[id+1].promised != leader.peer(id).Promised }
-	if w.mayExcuse(v.Old) && w.count(v.Old, absent) == 1 && !w.most(v.Old, func(n *node) bool { return n.up() && n.peers[id+1].proof.may }) {
+// checkElection checks the promises on which a peer has begun to seal. Each list needs a proven
+// majority, or all of its peers that are not lost, or else the operator's leave to do without one.
+func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
+	v, epoch := leader.peer(id).View, leader.peer(id).Mark.Epoch
+	absent := func(n *node) bool { return n.peers[id+1].promised.Less(epoch) }
+	awaited := func(n *node) bool { return absent(n) && !n.lost }
+	proven := func(n *node) bool {
+		if n == leader {
+			return n.peers[id+1].proof.may
+		}
+		return !n.peers[id+1].promisedProven.Less(epoch)
+	}
+	for _, list := range [...]quorum.List{v.Old, v.New} {
+		if w.most(list, proven) || w.count(list, awaited) == 0 {
+			continue
+		}
+		excused := w.mayExcuse(list) && !v.Founding() && w.count(v.Members(), absent) == 1
+		w.require(excused, "%v is elected in ensemble %d with neither a proven majority nor all of %d", leader, id, list)
 		w.note(leader, "elected without a missing peer", id)
 	}
 }

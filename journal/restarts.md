@@ -60,3 +60,15 @@ elect if at most **one** of the four is bad. Nothing can check that, so the oper
 - **Founding views excuse nobody.** After data has been given up, the missing peer may be the one that has most of it.
 
 With `--resume-after 10s`, all 4,097 ensembles of those five nodes were serving 10.5 s after four had been started (one run).
+
+## What the tests showed
+
+Twelve deliberate bugs cover the two rules, and the stories catch them all. The 1,500 fixed seeds alone caught the eight in the token, but at first **none** of the four in
+the election: too few runs have the old disk that would turn a wrong election into a lost write. So the simulator now checks the promises behind every election, and
+the seeds catch three of the four. The fourth only resumes early, which is a matter for a story.
+
+The assumption is needed. When the simulator was allowed two old disks with `--resume-after` on, one seed of 8,000 found a quorum that could elect a state without an
+acknowledged write.
+
+In 170,000 seeds, on three commits, no check of safety failed. Three seeds missed the bound on an outage while a leader's node lost some kinds of message. No node had
+restarted during those faults, and every peer was proven.

@@ -136,6 +136,10 @@ func (c *Call) Do(args ...string) {
 	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG", "CLUSTER", "SCAN", "DBSIZE",
 		"TUTTI.CLOCK", "TUTTI.MAP", "TUTTI.PEERS":
 		write, key = false, len(args)
+	case "EVAL", "EVALSHA":
+		key = 3
+	case "EVAL_RO", "EVALSHA_RO":
+		write, key = false, 3
 	case "MSETEX":
 		key = 2
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",

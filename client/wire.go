@@ -126,15 +126,15 @@ func (p *parser) skip(depth int) {
 		p.bulk()
 	case mark == ':':
 		p.number(':')
-	case mark == '*' && depth < maxReplyDepth:
-		for n := p.number('*'); n > 0 && !p.bad; n-- {
+	case (mark == '*' || mark == '~') && depth < maxReplyDepth:
+		for n := p.number(mark); n > 0 && !p.bad; n-- {
 			p.skip(depth + 1)
 		}
 	case mark == '%' && depth < maxReplyDepth:
 		for n := 2 * p.number('%'); n > 0 && !p.bad; n-- {
 			p.skip(depth + 1)
 		}
-	case mark == '+' || mark == '-' || mark == '_':
+	case mark == '+' || mark == '-' || mark == '_' || mark == '#' || mark == ',':
 		p.line()
 	default:
 		p.fail(false)

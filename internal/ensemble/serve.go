@@ -79,7 +79,7 @@ func (p *Peer) Submit(req *kv.Request) mono.Time {
 		return mono.Never
 	}
 	env.Waiting++
-	w := waiter{Request: req, expires: env.Now.Add(env.patience()), stale: env.Now < env.WokeUntil && req.StartBy == 0}
+	w := waiter{Request: req, expires: env.Now.Add(env.patience() - req.Waited), stale: env.Now < env.WokeUntil && req.StartBy == 0}
 	if len(p.parked) > 0 || !p.start(w) {
 		p.parked = append(p.parked, w)
 		if p.backlogged {

@@ -162,6 +162,7 @@ func (l *line) prepare(now time.Time) bool {
 	l.length, l.writes = runAtHead(l.waiting)
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
+		relay.Bulky = relay.Bulky || f.Scripted
 	}
 	if l.length > 1 {
 		l.encoded = l.encoded[:0]

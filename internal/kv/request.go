@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -57,6 +59,8 @@ type Request struct {
 	Sender *Sender
 	// Arrived, unless zero, is a time by which the request had reached this node.
 	Arrived mono.Time
+	// Waited is taken off the time for which the request may wait, having been spent elsewhere on this node.
+	Waited time.Duration
 	// Finish is called exactly once, perhaps before the submission returns, perhaps under
 	// locks. It must not block or submit. The leader is set for Moved.
 	Finish func(outcome Outcome, leader quorum.NodeID)

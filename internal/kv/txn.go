@@ -67,6 +67,9 @@ type Txn struct {
 	depends    Seq
 	needsClock bool
 	advances   bool
+	bytesSet   int
+	// draft is nil unless this is the Txn of a Draft.
+	draft *Draft
 }
 
 const searchLimit = 16
@@ -81,7 +84,11 @@ func (tx *Txn) Begin(b Basis) {
 // absent. The entry's slices stay valid for ever.
 func (tx *Txn) Get(key []byte) (Entry, bool) {
 	if i := tx.find(key); i >= 0 {
+		tx.noteVersion()
 		return tx.changes[i], !tx.changes[i].Deletes()
+	}
+	if tx.draft != nil {
+		return tx.draft.fetch(key)
 	}
 	e, ok := tx.basis.get(key)
 	if !ok {
@@ -205,7 +212,10 @@ func (tx *Txn) Discard() {
 }
 
 // Version returns the version that the keys set by this transaction will have.
-func (tx *Txn) Version() Seq { return tx.basis.Next }
+func (tx *Txn) Version() Seq {
+	tx.noteVersion()
+	return tx.basis.Next
+}
 
 // Now returns the time of day. Call it only when the result matters: on a node whose clock
 // is not trusted it returns zero, and the run is thrown away.
@@ -246,6 +256,7 @@ func (tx *Txn) find(key []byte) int {
 }
 
 func (tx *Txn) change(e Entry) {
+	tx.bytesSet += len(e.Value)
 	if i := tx.find(e.Key); i >= 0 {
 		tx.changes[i] = e
 		return

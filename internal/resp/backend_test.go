@@ -43,6 +43,8 @@ type fakeNode struct {
 	flushes  int
 	// mayPass is what the last Read was told.
 	mayPass bool
+	// afterRead, unless nil, is called with mu held.
+	afterRead func()
 }
 
 type fakeRequest struct {
@@ -113,6 +115,9 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 	}
 	tx.Begin(n.basis(ensemble))
 	op.Run(tx)
+	if n.afterRead != nil {
+		n.afterRead()
+	}
 	return len(tx.Changes()) == 0
 }
 

@@ -81,6 +81,7 @@ type conn struct {
 	call    command.Call
 	op      operation
 	tx      kv.Txn
+	turn    turn
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
 	incarnation quorum.Boot

@@ -30,6 +30,8 @@ const (
 	nodesOnly
 	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
 	relayable
+	// lua commands run a script.
+	lua
 )
 
 // queueable reports whether the command may be part of a transaction.
@@ -44,6 +46,9 @@ var (
 func init() {
 	for _, spec := range command.All {
 		handlers[spec.Name] = &handler{Spec: spec}
+	}
+	for _, spec := range scriptSpecs {
+		handlers[spec.Name] = &handler{Spec: spec, flags: lua}
 	}
 	add := func(name string, arity int, run func(*conn, command.Args) *wire.Error, f flags) {
 		handlers[name] = &handler{&command.Spec{Name: name, Arity: arity}, run, f}
@@ -66,6 +71,7 @@ func init() {
 	add("cluster", -2, (*conn).cluster, 0)
 	add("scan", -2, (*conn).scan, 0)
 	add("dbsize", 1, (*conn).dbsize, 0)
+	add("script", -2, (*conn).script, 0)
 
 	add("multi", 1, (*conn).begin, immediate)
 	add("exec", 1, (*conn).exec, immediate)
@@ -137,6 +143,8 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
+	case h.flags&lua != 0:
+		return c.eval(slot)
 	}
 	return c.runCall(slot)
 }
@@ -154,12 +162,15 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, errNoAuth
 	case h.flags&nodesOnly != 0 && c.upstream != nil:
 		return 0, errNodesOnly
-	case h.Writes && c.role < auth.Write:
+	case h.Writes && c.role < auth.Write && h.flags&lua == 0: // A script is stopped if it comes to write.
 		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
 	c.call = command.Call{Spec: h.Spec, Args: args}
+	if h.flags&lua != 0 {
+		return scriptSlot(&c.call)
+	}
 	return c.call.Slot()
 }
 

@@ -55,6 +55,8 @@ type Forwarded struct {
 	Slot   int
 	Writes bool
 	RESP3  bool
+	// Scripted is set if it has a script, and so may keep a node's connection busy for long.
+	Scripted bool
 	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
 	Encoded []byte
 	Args    int
@@ -198,11 +200,13 @@ func (c *conn) encode(s *submitted) {
 	f.Received, f.Arrived = c.received, c.arrival()
 	switch body := s.op.body.(type) {
 	case *command.Call:
+		f.Scripted = isScript(body)
 		f.addCommand(body.Args)
 	case *command.Watch:
 		f.watch = body
 		f.addCommand(body.Command("TUTTI.STAMP"))
 	case *transaction:
+		f.Scripted = body.scripted
 		f.addTransaction(body)
 	}
 	s.op.body = nil

@@ -53,6 +53,9 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	copied, shared := o.out.Since(o.start)
 	// The first value is free, so that any one key can be read however scarce the budget is.
 	weight := copied + max(shared-kv.MaxValueBytes, 0)
+	if _, isScripted := o.body.(*attempt); isScripted {
+		weight = copied + shared // A script's reply shares nothing with the stored keys.
+	}
 	switch {
 	case copied+shared > maxReply:
 		o.err = errLongReply
@@ -125,6 +128,16 @@ func (c *conn) runCall(slot int) *wire.Error {
 
 // submit lines s up for the backend, and keeps its place among the replies.
 func (c *conn) submit(slot int, s *submitted) {
+	room := c.lineUp(slot, s)
+	if !room {
+		c.breakBatch()
+	} else if len(c.unsent)+len(c.unforwarded) == submitBatch || c.unsentCost >= submitBatchCost {
+		c.submitUnsent()
+	}
+}
+
+// lineUp is the part of submit that never waits. It reports whether there is room for more requests.
+func (c *conn) lineUp(slot int, s *submitted) bool {
 	s.conn, s.Slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
 	s.Incarnation = c.incarnation
 	if s.op.writes && s.StartBy == 0 {
@@ -145,11 +158,7 @@ func (c *conn) submit(slot int, s *submitted) {
 	} else {
 		c.unsent = append(c.unsent, &s.Request)
 	}
-	if !room {
-		c.breakBatch()
-	} else if len(c.unsent)+len(c.unforwarded) == submitBatch || c.unsentCost >= submitBatchCost {
-		c.submitUnsent()
-	}
+	return room
 }
 
 // submitBatch is how many requests may share one turn at the node's lock.
@@ -165,6 +174,15 @@ func (c *conn) submitUnsent() {
 	if len(c.unsent) == 0 {
 		return
 	}
+	if scheduler := &c.server.scheduler; scheduler.closedGates.Load() > 0 {
+		for _, req := range c.unsent {
+			scheduler.awaitGate(c.server.ensembleOf(req.Slot))
+		}
+	}
+	c.submitPastGates()
+}
+
+func (c *conn) submitPastGates() {
 	backend := c.server.Backend
 	arrived, needsSender := backend.Now(), false
 	for _, req := range c.unsent {
@@ -222,6 +240,9 @@ func (s *submitted) init() {
 		if outcome == kv.Moved || invitesResend(failures[outcome]) {
 			s.op.terms.refuse()
 		}
+		if a, isScripted := s.op.body.(*attempt); isScripted {
+			a.decide(answered)
+		}
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
@@ -265,7 +286,9 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		*s.succeeded = err == nil
 	}
 	out.Append(&s.following)
-	s.conn.counters.observe(kind, 1, now.Sub(s.arrived))
+	if err != nil || s.reply.Len() > 0 { // A script that runs again has no reply yet.
+		s.conn.counters.observe(kind, 1, now.Sub(s.arrived))
+	}
 	s.recycle()
 }
 
@@ -278,6 +301,7 @@ func (s *submitted) recycle() {
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
 	s.Sender = nil
+	s.Waited = 0
 	s.replyLoan = 0
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
 	if s.forwarded != nil {

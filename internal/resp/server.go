@@ -23,6 +23,7 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/redis/script"
 )
 
 // Backend is the node behind the server.
@@ -75,6 +76,8 @@ type Server struct {
 	started    time.Time
 	clockID    string // the backend's incarnation, as clients see it
 	budget     budget
+	scripts    script.Cache
+	scheduler  scheduler
 	topology   atomic.Pointer[topology]
 	closing    atomic.Bool
 	running    sync.WaitGroup
@@ -110,6 +113,7 @@ func NewServer(c Config) *Server {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	}
 	s.budget.limit = c.BufferBytes
+	s.scheduler.init()
 	return s
 }
 

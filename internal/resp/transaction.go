@@ -30,6 +30,7 @@ type transaction struct {
 	unwatched bool
 	split     bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes    bool
+	scripted  bool // it has a script
 	cost      int
 	keys      int // watched and queued; a call without keys counts as one
 	loan      loan
@@ -142,6 +143,10 @@ func (c *conn) begin(command.Args) *wire.Error {
 // queue adds the call in hand to the transaction, or else dooms the transaction.
 func (c *conn) queue(h *handler, at int) *wire.Error {
 	t := c.multi
+	if c.upstream != nil && h.flags&lua != 0 {
+		// If this fails, the call stays as it is, and a node reports the error in its place in EXEC's reply.
+		c.spellOut()
+	}
 	err := c.makeRoom()
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
@@ -176,6 +181,7 @@ func (t *transaction) addCall(from *command.Call) {
 	call.CopyFrom(from, nil)
 	t.Calls = append(t.Calls, call)
 	t.writes = t.writes || call.Spec.Writes
+	t.scripted = t.scripted || isScript(from)
 }
 
 func (t *transaction) addSlot(at int) {
@@ -205,7 +211,15 @@ func (c *conn) exec(command.Args) *wire.Error {
 		c.out.NullArray()
 		return nil
 	}
-	done, err := c.try(t.slot, t, t.writes)
+	var done bool
+	var err *wire.Error
+	runsHere := c.upstream == nil || t.slot == command.NoSlot
+	if t.scripted && runsHere {
+		done = true
+		err = c.runScripted(scripted{slot: t.slot, transaction: t, writes: t.writes})
+	} else {
+		done, err = c.try(t.slot, t, t.writes)
+	}
 	if t.guarded && invitesResend(err) {
 		c.out.NullArray()
 		return nil

@@ -168,10 +168,26 @@ func (g *generator) pipeline() (commands [][]string) {
 			}
 		case 3:
 			words = []string{g.pick("MGET", "DEL"), g.pick(g.keys...), "elsewhere"}
+		case 4, 5, 6, 7, 8, 9:
+			words = g.inScript(words)
 		}
 		commands = append(commands, words)
 	}
 	return commands
+}
+
+// inScript has a script call a command. The script fails only if the command does, since Redis
+// would keep what it had written before.
+func (g *generator) inScript(words []string) []string {
+	if slices.Contains([]string{"WATCH", "UNWATCH", "MULTI", "EXEC", "DISCARD"}, words[0]) {
+		return words
+	}
+	source := g.pick(
+		"return redis.call(unpack(ARGV))",
+		"return redis.pcall(unpack(ARGV))",
+		"redis.setresp(3) return redis.call(unpack(ARGV))",
+		"return {redis.call('get', KEYS[1]), redis.pcall(unpack(ARGV)), redis.call('get', KEYS[1])}")
+	return append([]string{"EVAL", source, "1", g.pick(g.keys...)}, words...)
 }
 
 func (g *generator) expand(form string) (words []string) {

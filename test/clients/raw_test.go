@@ -49,7 +49,7 @@ func (c rawConn) reply(t *testing.T) (elements []string) {
 			_, err = io.ReadFull(c.replies, body)
 			devtest.Must(t, err)
 			line = "$" + strconv.Quote(string(body[:n]))
-		case line[0] == '*':
+		case line[0] == '*' || line[0] == '~':
 			missing += max(n, 0)
 		case line[0] == '%':
 			missing += 2 * n

@@ -70,10 +70,13 @@ func (w *Watch) SetStamps(b []byte) (rest []byte, ok bool) {
 	return b, true
 }
 
-func (w *Watch) intact(tx *kv.Txn) bool {
-	for i, key := range w.keys {
-		if tx.Stamp(key) != w.stamps[i] {
-			return false
+// Intact reports whether no watched key has changed.
+func Intact(watches []*Watch, tx *kv.Txn) bool {
+	for _, w := range watches {
+		for i, key := range w.keys {
+			if tx.Stamp(key) != w.stamps[i] {
+				return false
+			}
 		}
 	}
 	return true
@@ -95,11 +98,9 @@ type Transaction struct {
 
 // Exec implements Body.
 func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
-	for _, w := range t.Watches {
-		if !w.intact(tx) {
-			out.NullArray()
-			return nil
-		}
+	if !Intact(t.Watches, tx) {
+		out.NullArray()
+		return nil
 	}
 	out.Array(len(t.Calls))
 	for i := range t.Calls {

@@ -28,13 +28,16 @@ const (
 	Goodbye
 	// TooBig is for gateways: the reply would exceed their limit. Its text is the reply's size.
 	TooBig
+	NoScript
+	// Custom is for an error that a script has worded. Its text includes its first word.
+	Custom
 	// Codes is the number of codes.
 	Codes
 )
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "CUSTOM",
 }
 
 func (c Code) String() string { return codeNames[c] }
@@ -50,7 +53,12 @@ func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{code, fmt.Sprintf(format, args...)}
 }
 
-func (e *Error) String() string { return e.Code.String() + " " + e.Text }
+func (e *Error) String() string {
+	if e.Code == Custom {
+		return e.Text
+	}
+	return e.Code.String() + " " + e.Text
+}
 
 // ParseError reads a whole error reply. It returns nil for any other reply, and for an error that
 // does not start with one of the codes.
@@ -60,7 +68,7 @@ func ParseError(reply []byte) *Error {
 		return nil
 	}
 	word, text, hasText := bytes.Cut(bytes.TrimSuffix(line, []byte("\r\n")), []byte(" "))
-	code := slices.Index(codeNames[:], string(word))
+	code := slices.Index(codeNames[:Custom], string(word))
 	if code < 0 || !hasText {
 		return nil
 	}

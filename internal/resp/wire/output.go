@@ -68,7 +68,10 @@ func (o *Output) OK() { o.Status("OK") }
 
 // Error writes an error. Its text may quote a client, so line breaks are blanked.
 func (o *Output) Error(e *Error) {
-	o.bytes = append(append(append(o.bytes, '-'), e.Code.String()...), ' ')
+	o.bytes = append(o.bytes, '-')
+	if e.Code != Custom {
+		o.bytes = append(append(o.bytes, e.Code.String()...), ' ')
+	}
 	for _, c := range []byte(e.Text) {
 		if c == '\r' || c == '\n' {
 			c = ' '
@@ -132,6 +135,47 @@ func (o *Output) Map(n int) {
 	} else {
 		o.Array(2 * n)
 	}
+}
+
+// Set starts n replies that have no order.
+func (o *Output) Set(n int) {
+	if o.RESP3 {
+		o.number('~', int64(n))
+	} else {
+		o.Array(n)
+	}
+}
+
+// Bool writes true or false, which in RESP2 are 1 and 0.
+func (o *Output) Bool(b bool) {
+	switch {
+	case !o.RESP3:
+		o.Flag(b)
+	case b:
+		o.bytes = append(o.bytes, "#t\r\n"...)
+	default:
+		o.bytes = append(o.bytes, "#f\r\n"...)
+	}
+}
+
+// Double writes a number that is formatted already.
+func (o *Output) Double(number string) {
+	if o.RESP3 {
+		o.bytes = append(append(append(o.bytes, ','), number...), "\r\n"...)
+	} else {
+		o.Text(number)
+	}
+}
+
+// Share is Append without copying. From must never change again.
+func (o *Output) Share(from *Output) {
+	shared := 0
+	for _, s := range from.shared {
+		o.Encoded(from.bytes[shared:s.at])
+		o.Encoded(s.data)
+		shared = s.at
+	}
+	o.Encoded(from.bytes[shared:])
 }
 
 // Append writes the replies in from.

@@ -1,0 +1,137 @@
+package kv
+
+import "slices"
+
+// Draft is a transaction that is worked out ahead, outside every lock, because that may take long.
+// It fetches each key as it needs it, so what it sees may be a mixture of instants, and nothing of
+// it may be shown. ApplyTo then reads the same keys again in one step. If none differs, the draft
+// is exactly what a run within that step would have made, but for a clock that was read earlier.
+type Draft struct {
+	// Txn has no Stamp, Scan, Census or Restore.
+	Txn
+
+	peek func(Op)
+	// reads holds what was fetched, in order. An absent key has only its name.
+	reads []Entry
+	// led is false if some peek found no leader here.
+	led bool
+	// showedVersion is set if the version that the write would get may have been seen.
+	showedVersion bool
+}
+
+// Start begins a draft, and reports whether there is a leader to read from. Peek must either run its
+// op on the leader's latest state, uncommitted writes included, and then throw the transaction away,
+// or else not run it at all.
+func (d *Draft) Start(peek func(Op)) bool {
+	*d = Draft{peek: peek}
+	d.draft = d
+	peek((*draftStart)(d))
+	return d.led
+}
+
+type draftStart Draft
+
+func (d *draftStart) Run(tx *Txn) {
+	d.basis = Basis{Next: tx.basis.Next, Now: tx.basis.Now, Inherited: tx.basis.Inherited}
+	d.led = true
+}
+
+func (d *Draft) fetch(key []byte) (Entry, bool) {
+	if !d.led {
+		return Entry{}, false
+	}
+	d.reads = append(d.reads, Entry{Key: key})
+	d.led = false
+	d.peek((*draftFetch)(d))
+	if e := d.reads[len(d.reads)-1]; !e.Deletes() {
+		return e, true
+	}
+	return Entry{}, false
+}
+
+type draftFetch Draft
+
+func (d *draftFetch) Run(tx *Txn) {
+	wanted := &d.reads[len(d.reads)-1]
+	if e, present := tx.Get(wanted.Key); present {
+		*wanted = e
+	}
+	d.led = true
+}
+
+// Size returns how many keys ApplyTo reads and writes, and the bytes of their names and new values.
+func (d *Draft) Size() (keys, bytes int) {
+	for _, e := range d.reads {
+		bytes += len(e.Key)
+	}
+	for _, e := range d.changes {
+		bytes += len(e.Key) + len(e.Value)
+	}
+	return len(d.reads) + len(d.changes), bytes
+}
+
+// ApplyTo makes the draft's reads and changes those of tx, and reports whether the draft still holds.
+// If not, tx is left as it was begun.
+func (d *Draft) ApplyTo(tx *Txn) bool {
+	if !d.holdsIn(tx) {
+		tx.Begin(tx.basis)
+		return false
+	}
+	for _, change := range d.changes {
+		if !change.Deletes() {
+			change.Version = tx.basis.Next
+		}
+		tx.change(change)
+	}
+	return true
+}
+
+func (d *Draft) holdsIn(tx *Txn) bool {
+	// Inherited decided which of the timers that the draft has kept are marked as another clock's.
+	if !d.led || d.basis.Inherited != tx.basis.Inherited {
+		return false
+	}
+	if d.showedVersion && d.basis.Next != tx.basis.Next {
+		return false
+	}
+	// While the clock is not trusted, asking for it makes tx wait, as any transaction does.
+	if d.needsClock && tx.Now() != 0 && d.basis.Now == 0 {
+		return false
+	}
+	for _, then := range d.reads {
+		now, present := tx.Get(then.Key)
+		if !present {
+			now = Entry{Key: then.Key}
+		}
+		// The version alone would not do: that of a write which was never committed is used again.
+		if !now.Equal(then) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteVersion is called whenever a transaction gives away the version of its own write.
+func (tx *Txn) noteVersion() {
+	if tx.draft != nil {
+		tx.draft.showedVersion = true
+	}
+}
+
+// Savepoint is the changes that a draft had at some point.
+type Savepoint struct{ changes []Entry }
+
+// Save returns a point to roll back to.
+func (d *Draft) Save() Savepoint { return Savepoint{slices.Clone(d.changes)} }
+
+// RollBack drops the changes made since a savepoint. What was read since then still counts, so an
+// error that tells of it is checked, and waits for commits, like any other result.
+func (d *Draft) RollBack(to Savepoint) {
+	d.Discard()
+	for _, change := range to.changes {
+		d.change(change)
+	}
+}
+
+// BytesSet returns the total length of the values that have been set, even if they were set again.
+func (d *Draft) BytesSet() int { return d.bytesSet }

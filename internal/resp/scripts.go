@@ -1,0 +1,184 @@
+package resp
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+// This file has the commands for scripts. scripted.go runs them, and turns.go says when.
+
+var scriptKeys = command.Keys{First: 3, Last: 3, Step: 1, Counted: true}
+
+var (
+	evalSpec      = &command.Spec{Name: "eval", Arity: -3, Writes: true, Keys: scriptKeys}
+	evalSHASpec   = &command.Spec{Name: "evalsha", Arity: -3, Writes: true, Keys: scriptKeys}
+	evalROSpec    = &command.Spec{Name: "eval_ro", Arity: -3, Keys: scriptKeys}
+	evalSHAROSpec = &command.Spec{Name: "evalsha_ro", Arity: -3, Keys: scriptKeys}
+
+	scriptSpecs = []*command.Spec{evalSpec, evalSHASpec, evalROSpec, evalSHAROSpec}
+)
+
+var (
+	errNoScript     = wire.Errorf(wire.NoScript, "No matching script. Please use EVAL.")
+	errNegativeKeys = wire.Errorf(wire.Err, "Number of keys can't be negative")
+	errMissingKeys  = wire.Errorf(wire.Err, "Number of keys can't be greater than number of args")
+)
+
+// noEnsemble stands for an ensemble in the turns of scripts that have no keys, and of SCRIPT LOAD.
+const noEnsemble = -1
+
+func isScript(call *command.Call) bool { return slices.Contains(scriptSpecs, call.Spec) }
+
+func bySHA(call *command.Call) bool { return call.Spec == evalSHASpec || call.Spec == evalSHAROSpec }
+
+// scriptSlot is Call.Slot for a script, which may have no keys.
+func scriptSlot(call *command.Call) (int, *wire.Error) {
+	keys, isNumber := wire.ParseInt(call.Args[2])
+	switch {
+	case !isNumber:
+		return 0, command.ErrInteger
+	case keys < 0:
+		return 0, errNegativeKeys
+	case keys > int64(len(call.Args)-scriptKeys.First):
+		return 0, errMissingKeys
+	case keys == 0:
+		return command.NoSlot, nil
+	}
+	return call.Slot()
+}
+
+// eval serves the script in hand.
+func (c *conn) eval(slot int) *wire.Error {
+	if c.upstream == nil || slot == command.NoSlot {
+		return c.runScripted(scripted{slot: slot, only: &c.call, writes: c.call.Spec.Writes})
+	}
+	if err := c.spellOut(); err != nil {
+		return err
+	}
+	return c.runCall(slot)
+}
+
+// spellOut makes the call in hand carry the text of its script. A gateway forwards every script like
+// that, so it does not matter what a node has cached, or which node leads.
+func (c *conn) spellOut() *wire.Error {
+	call := &c.call
+	if !bySHA(call) {
+		_, err := c.load(call.Args[1], false)
+		return err
+	}
+	known := c.server.scripts.BySHA(call.Args[1])
+	if known == nil {
+		return errNoScript
+	}
+	if call.Spec.Writes {
+		call.Spec = evalSpec
+	} else {
+		call.Spec = evalROSpec
+	}
+	call.Args[0] = []byte(call.Spec.Name)
+	call.Args[1] = known.Source
+	return nil
+}
+
+// findScript returns the script that a call names or holds.
+func (c *conn) findScript(call *command.Call) (*script.Script, *wire.Error) {
+	cache := &c.server.scripts
+	if bySHA(call) {
+		if known := cache.BySHA(call.Args[1]); known != nil {
+			return known, nil
+		}
+		return nil, errNoScript
+	}
+	if known := cache.BySource(call.Args[1]); known != nil {
+		return known, nil
+	}
+	return c.compile(call.Args[1], false)
+}
+
+// compile compiles a script and caches it. The connection must have a turn and a permit.
+func (c *conn) compile(source []byte, loaded bool) (*script.Script, *wire.Error) {
+	// briefSource can be compiled in about one slice.
+	const briefSource = 1 << 10
+	if len(source) > briefSource {
+		if err := c.turn.pause(); err != nil {
+			return nil, err
+		}
+	}
+	compiled, err := script.Compile(source)
+	if err == nil {
+		c.server.scripts.Add(compiled, loaded)
+	}
+	return compiled, err
+}
+
+// load makes sure that a script is cached, for a connection that has no turn.
+func (c *conn) load(source []byte, loaded bool) (*script.Script, *wire.Error) {
+	if known := c.server.scripts.BySource(source); known != nil {
+		if loaded {
+			c.server.scripts.Add(known, loaded)
+		}
+		return known, nil
+	}
+	if err := c.turn.take(&c.server.scheduler, noEnsemble, c.breakBatch); err != nil {
+		return nil, err
+	}
+	defer c.turn.end()
+	if err := c.turn.start(); err != nil {
+		return nil, err
+	}
+	return c.compile(source, loaded)
+}
+
+// script serves SCRIPT, which concerns only the node or the gateway that receives it.
+func (c *conn) script(args command.Args) *wire.Error {
+	var word wire.Word
+	switch sub, rest := string(word.Lower(args[1])), args[2:]; {
+	case sub == "load" && len(rest) == 1:
+		// Read-only credentials must not be able to push out what others have loaded.
+		compiled, err := c.load(rest[0], c.role >= auth.Write)
+		if err != nil {
+			return err
+		}
+		c.out.Text(compiled.SHA)
+	case sub == "exists" && len(rest) > maxDescribed:
+		return errManyNames
+	case sub == "exists" && len(rest) > 0:
+		c.out.Array(len(rest))
+		for _, sha := range rest {
+			c.out.Flag(c.server.scripts.BySHA(sha) != nil)
+		}
+	case sub == "flush" && len(rest) <= 1:
+		return c.flushScripts(rest)
+	case sub == "kill" && len(rest) == 0:
+		return wire.Errorf(wire.Custom, "NOTBUSY No scripts in execution right now.")
+	default:
+		return errSubcommand(args)
+	}
+	return nil
+}
+
+func (c *conn) flushScripts(options command.Args) *wire.Error {
+	if len(options) > 0 && !wire.Is(options[0], "sync") && !wire.Is(options[0], "async") {
+		return wire.Errorf(wire.Err, "SCRIPT FLUSH only support SYNC|ASYNC option")
+	}
+	if c.role < auth.Write {
+		return wire.Errorf(wire.NoPerm, "these credentials are read-only, and may not flush scripts")
+	}
+	c.server.scripts.Flush()
+	c.out.OK()
+	return nil
+}
+
+// restFor returns how long a permit rests after a run, for the work that the run leaves to others:
+// collecting its garbage, checking its keys under the node's lock, and copying its write to five disks.
+func restFor(allocated, keys, bytes int) time.Duration {
+	const perAllocated, perKey, perByte = 2 * time.Nanosecond, 500 * time.Nanosecond, 30 * time.Nanosecond
+	// A script that allocates no more than this causes no more garbage than other requests do in its time.
+	const freeAllocation = 512 << 10
+	return time.Duration(max(allocated-freeAllocation, 0))*perAllocated + time.Duration(keys)*perKey + time.Duration(bytes)*perByte
+}

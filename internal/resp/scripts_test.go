@@ -1,0 +1,144 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+const (
+	returnOne    = "return(1)"
+	returnOneSHA = "930269f31393d0be681588b6ab08dccee7d6bb67"
+	increment    = "return(redis.call('incr',KEYS[1]))"
+)
+
+func (c *testClient) do(args ...string) { c.Write(encode(args...)) }
+
+func TestScriptCommands(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.script(`
+		EVALSHA ` + returnOneSHA + ` 1 k => NOSCRIPT...
+		SCRIPT LOAD ` + returnOne + ` => ` + returnOneSHA + `
+		SCRIPT EXISTS ` + returnOneSHA + ` other => [1 0]
+		EVALSHA ` + returnOneSHA + ` 1 k => 1
+		EVALSHA_RO ` + returnOneSHA + ` 0 => 1
+		SCRIPT FLUSH ASYNC => OK
+		EVALSHA ` + returnOneSHA + ` 0 => NOSCRIPT...
+		EVAL ` + returnOne + ` 0 => 1
+		EVALSHA ` + returnOneSHA + ` 0 => 1
+		EVAL ` + returnOne + ` 2 a b => CROSSSLOT...
+		EVAL ` + returnOne + ` 2 a => ERR Number of keys can't be greater...
+		EVAL ` + returnOne + ` -1 => ERR Number of keys can't be negative
+		EVAL ( 0 => ERR Error compiling script...`)
+	c.do("EVAL_RO", increment, "1", "k")
+	c.do("EVAL", "return redis.call('get', 'k')", "0")
+	c.expect("ERR Write commands are not allowed...", "ERR Script attempted to access a key, but was given none...")
+
+	// A client must be sent to the leader before it is told to load the script.
+	f.node.giveAway(slot.Ensemble(slot.Of("k"), fakeEnsembles))
+	c.script("EVALSHA unknown 1 k => MOVED...")
+}
+
+func TestScriptsRespectReadOnlyCredentials(t *testing.T) {
+	c := start(t, Config{Authenticate: func(_, _ string) auth.Role { return auth.Read }}).dial()
+	c.script("EVAL " + returnOne + " 0 => NOAUTH...\nAUTH x => OK\nEVAL " + returnOne + " 1 k => 1\nSCRIPT FLUSH => NOPERM...")
+	c.do("EVAL", increment, "1", "k")
+	c.do("GET", "k")
+	c.expect("NOPERM...", "nil")
+}
+
+func TestScriptsKeepTheirPlaceInAPipeline(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	f.node.stall(true)
+	pipeline := append(encode("SET", "k", "10"), encode("EVAL", increment, "1", "k")...)
+	c.Write(append(pipeline, encode("INCRBY", "k", "100")...))
+	f.await("the script waits behind the write", func() bool { return f.node.pending() == 2 })
+	f.node.stall(false)
+	c.expect("OK", "11", "111")
+}
+
+func TestAFailedScriptInATransactionTakesBackOnlyItsOwnChanges(t *testing.T) {
+	f := start(t, Config{})
+	c, rival := f.dial(), f.dial()
+	c.send("MULTI", "SET k 1")
+	c.do("EVAL", "redis.call('incr', KEYS[1]) redis.call('set', '{k}2', 1) return {err = 'NO'}", "1", "k")
+	c.do("EVAL", increment, "1", "k")
+	c.send("EVALSHA unknown 0", "EXEC", "CAS.GET k {k}2")
+	c.expect("OK", "QUEUED", "QUEUED", "QUEUED", "QUEUED", "[OK NO 2 NOSCRIPT No matching script. Please use EVAL.]", "[[2 1] [nil 0]]")
+
+	c.script("WATCH k => OK\nMULTI => OK")
+	rival.script("SET k 5 => OK")
+	c.do("EVAL", increment, "1", "k")
+	c.send("EXEC", "GET k")
+	c.expect("QUEUED", "nil", "5")
+}
+
+func TestAScriptsErrorIsCheckedLikeAnyResult(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.script("SET k old => OK")
+	// The key changes just after the script has read it.
+	f.node.with(func() {
+		reads := 0
+		f.node.afterRead = func() {
+			if reads++; reads == 2 {
+				f.node.tables[slot.Ensemble(slot.Of("k"), fakeEnsembles)].Apply(kv.Entry{Key: []byte("k"), Value: []byte("new"), Version: 1})
+			}
+		}
+	})
+	c.do("EVAL", "return {err = 'SAW ' .. redis.call('get', KEYS[1])}", "1", "k")
+	c.expect("SAW new")
+}
+
+// A slow script must get its write in, and lose no update, while plain writes change its key without pause.
+func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
+	const runs = 20
+	const slow = "local n = redis.call('get', KEYS[1]) for i = 1, 2e4 do end return redis.call('cas.set', KEYS[1], redis.call('cas.get', KEYS[1])[1][2], n + 1)"
+	f := start(t, Config{})
+	c := f.dial()
+	c.script("SET k 0 => OK")
+	stop := make(chan struct{})
+	var writers sync.WaitGroup
+	var counts [2]int
+	for i := range counts {
+		w := f.dial()
+		writers.Go(func() {
+			for {
+				select {
+				case <-stop:
+					return
+				default:
+				}
+				w.send("INCR k")
+				w.reply()
+				counts[i]++
+			}
+		})
+	}
+	for range runs {
+		c.do("EVAL", slow, "1", "k")
+		if reply := c.reply(); strings.Trim(reply, "0123456789") != "" {
+			t.Errorf("the script got %s", reply)
+		}
+	}
+	close(stop)
+	writers.Wait()
+	c.script(fmt.Sprint("GET k => ", runs+counts[0]+counts[1]))
+}
+
+func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
+	c := start(t, Config{BufferBytes: 100 << 10}).dial()
+	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"
+	c.do("EVAL", source, "1", "k", "500000")
+	c.expect("TRYAGAIN...")
+	c.do("EVAL", source, "1", "k", "50000")
+	c.do("GET", "k")
+	c.expect(strings.Repeat("x", 50000), "1")
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,17 +19,26 @@ const (
 	gatewaySettles = 1500 * time.Millisecond
 )
 
-// startGatewayCallers adds clients that know only gateways, and contend for the same keys as the others.
+// startGatewayCallers adds clients that know only gateways, in teams. The first team contends for the
+// same keys as the other clients. The rest have rows of their own, since the checker's search grows
+// steeply with the commands that overlap on one row.
 func (l *Load) startGatewayCallers() {
+	const team = 3
+	keys := l
+	piped := &rows{name: l.others.name + "piped"}
 	for i := range gatewayCallers {
+		if i > 0 && i%team == 0 {
+			suffix := "team" + strconv.Itoa(i/team)
+			keys = &Load{Recorder: l.Recorder, cfg: l.cfg, ctx: l.ctx, seats: rows{name: l.seats.name + suffix}, others: rows{name: l.others.name + suffix}}
+		}
 		random := rand.New(rand.NewPCG(l.cfg.Seed, uint64(firstGatewayCaller+i)))
-		// A third of them give up on a command long before the gateway would.
+		// One of each team gives up on a command long before the gateway would.
 		patience := 2 * time.Second
-		if i%3 == 0 {
+		if i%team == 0 {
 			patience = 200 * time.Millisecond
 		}
-		a := &actor{Load: l, dial: new(net.Dialer).DialContext, random: random}
-		l.clients.Go(func() { a.callGateways(patience) })
+		a := &actor{Load: keys, dial: new(net.Dialer).DialContext, random: random}
+		l.clients.Go(func() { a.callGateways(patience, piped) })
 	}
 }
 
@@ -41,7 +51,7 @@ func (r *Recorder) connectGateway(addr string) (*Conn, error) {
 }
 
 // callGateways keeps to one gateway until its connection fails, and then picks another.
-func (a *actor) callGateways(patience time.Duration) {
+func (a *actor) callGateways(patience time.Duration, piped *rows) {
 	for a.sleep(10 * time.Millisecond) {
 		conn, err := a.connectGateway(a.cfg.Gateways[a.random.IntN(len(a.cfg.Gateways))])
 		if err != nil {
@@ -52,7 +62,7 @@ func (a *actor) callGateways(patience time.Duration) {
 			r := a.others.pick(a.random)
 			conn.transact(a.party(r), r.counter)
 		}
-		pipeline := func() { a.pipeline(conn) }
+		pipeline := func() { a.pipeline(conn, piped.pick(a.random)) }
 		steps := []func(){a.shop, a.tinker, transact, pipeline, pipeline}
 		for conn.brokeAt == 0 && a.sleep(2*a.think()) {
 			_ = conn.SetDeadline(time.Now().Add(patience))
@@ -68,12 +78,11 @@ func (a *actor) callGateways(patience time.Duration) {
 
 // pipeline sends several commands on one row without waiting. Their replies show in which order they
 // took effect.
-func (a *actor) pipeline(conn *Conn) {
-	r := a.others.pick(a.random)
+func (a *actor) pipeline(conn *Conn, r row) {
 	key := r.seats[a.random.IntN(len(r.seats))]
 	var sent []Sent
 	for range 2 + a.random.IntN(3) {
-		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key, r.counter), add(r.counter, 1)}
+		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key), add(r.counter, 1)}
 		sent = append(sent, conn.Send(commands[a.random.IntN(len(commands))]))
 	}
 	for _, s := range sent {

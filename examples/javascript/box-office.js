@@ -1,25 +1,17 @@
-// A box office on ioredis: hold a group of seats, then confirm or release it.
+// A box office on ioredis, through a gateway: hold a group of seats, then confirm or release it.
 //
-//   npm install && node box-office.js 127.0.0.1:7379
-//
-// Every step is safe to send twice. docs/clients.md says why, and explains the settings.
+//   npm install && node box-office.js 127.0.0.1:6379
 
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Cluster, Command, ReplyError } from "ioredis";
+import { Redis } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
-const GIVE_UP_MS = 30 * 1000;
-const SETTINGS = { slotsRefreshTimeout: 500, redisOptions: { commandTimeout: 500, connectTimeout: 500 } };
 
-/** Sells seats. The seats of one hold must share a {hash tag}. */
+/** Sells seats. The seats of one hold must share a {hash tag}. After an error, repeat the step. */
 export class BoxOffice {
-  #tutti;
-
-  constructor(addresses, settings = SETTINGS) {
-    this.#tutti = new Cluster(addresses, settings);
-    this.#tutti.on("error", (error) => console.error(error.message));
+  constructor(address) {
+    this.tutti = new Redis(address);
   }
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
@@ -35,40 +27,20 @@ export class BoxOffice {
 
   /** Frees the seats, unless the hold has ended. */
   async release({ seats, version }) {
-    await this.#send("CAS.DEL", seats.flatMap((seat) => [seat, version]));
-  }
-
-  close() {
-    this.#tutti.disconnect();
+    await this.tutti.call("CAS.DEL", ...seats.flatMap((seat) => [seat, version]));
   }
 
   async #swap(seats, version, value, ...expiry) {
-    const written = await this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...expiry]);
+    const written = await this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...expiry);
     if (written) return written;
-    // What refused this request may be an earlier copy of it.
-    const [[found, current]] = await this.#send("CAS.GET", [seats[0]]);
+    // If this step is being repeated, what refused it may be its own first attempt.
+    const [[found, current]] = await this.tutti.call("CAS.GET", seats[0]);
     return found === value ? current : null;
-  }
-
-  async #send(name, args) {
-    for (const deadline = Date.now() + GIVE_UP_MS; ; await sleep(50)) {
-      const command = new Command(name, args, { replyEncoding: "utf8" });
-      // ioredis would send a command that it does not know to a random node.
-      command.getKeys = () => [args[0]];
-      try {
-        return await this.#tutti.sendCommand(command);
-      } catch (error) {
-        const passing = !(error instanceof ReplyError) || error.message.startsWith("TIMEOUT");
-        if (!passing || Date.now() > deadline) throw error;
-        // A timeout alone does not make ioredis look for a new leader.
-        this.#tutti.refreshSlotsCache();
-      }
-    }
   }
 }
 
-async function main() {
-  const office = new BoxOffice(process.argv[2].split(","));
+if (process.argv[1] === fileURLToPath(import.meta.url)) {
+  const office = new BoxOffice(process.argv[2]);
   const show = randomUUID();
   const [one, two, three] = [1, 2, 3].map((seat) => `{${show}:row7}:${seat}`);
   const say = (what, result) => {
@@ -82,7 +54,5 @@ async function main() {
   const bob = say("Ann lets go, and Bob tries again", await office.hold("bob-2", [two, three]));
   say("Bob buys", await office.confirm(bob));
   say("Ann buys after all", await office.confirm(ann));
-  office.close();
+  office.tutti.disconnect();
 }
-
-if (process.argv[1] === fileURLToPath(import.meta.url)) await main();

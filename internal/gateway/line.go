@@ -213,13 +213,21 @@ func (l *line) ended() {
 		l.gotReplies(l.call.Replies)
 	case errors.Is(err, client.ErrNotApplied):
 		l.notSent(err)
+	case errors.Is(err, client.ErrUnknown):
+		l.timedOut()
 	default:
-		for _, f := range l.waiting[:l.writes] {
-			f.Fail(errUnknown)
-		}
-		l.dropFirst(l.writes)
-		l.advance()
+		// The Go client was closed, so it has not waited until the writes can no longer start.
+		time.AfterFunc(answerWithin, l.timedOut)
 	}
+}
+
+// timedOut ends the writes of a run, which have applied or never will. Its reads are sent again.
+func (l *line) timedOut() {
+	for _, f := range l.waiting[:l.writes] {
+		f.Fail(errUnknown)
+	}
+	l.dropFirst(l.writes)
+	l.advance()
 }
 
 // gotReplies answers the commands that are settled, and sends the rest again.

@@ -23,8 +23,17 @@ import (
 // Together they ask it to buffer about 2 GB of requests and 1,000 GB of replies. The race
 // detector is left out because it multiplies memory.
 func TestAbuse(t *testing.T) {
+	abuse(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0])
+}
+
+func TestAbuseOfAGateway(t *testing.T) {
+	gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).AddGateway(devtest.Context(t))
+	devtest.Must(t, err)
+	abuse(t, gateway)
+}
+
+func abuse(t *testing.T, node *devcluster.Node) {
 	const idle, hoarders, deaf, babblers = 10_000, 250, 100, 200
-	node := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0]
 	good, megabyte := dialRaw(t, node.Addr), strings.Repeat("v", 1<<20)
 	mustServe(t, good, "SET", "big", megabyte)
 	mustServe(t, good, "SET", "small", megabyte[:128])

@@ -24,7 +24,14 @@ var seeds = flag.Int("seeds", 20, "how many random sequences TestSameRepliesAsRe
 // TestSameRepliesAsRedis sends the same random pipelines to Tutti and to a real Redis cluster
 // of one node, and compares every reply, down to the text of errors.
 func TestSameRepliesAsRedis(t *testing.T) {
-	tuttiAddr := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0]
+	compareWithRedis(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0])
+}
+
+func TestSameRepliesAsRedisThroughAGateway(t *testing.T) {
+	compareWithRedis(t, startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3})))
+}
+
+func compareWithRedis(t *testing.T, tuttiAddr string) {
 	redisAddr := startRedis(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

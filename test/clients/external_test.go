@@ -31,9 +31,49 @@ func init() {
 		library{"redis-py", driver(python, "testdata/driver.py")},
 		library{"ioredis", driver("node", "testdata/driver.mjs")},
 		library{"redis-cli", openRedisCLI})
+	for _, kind := range []string{"", "cluster"} {
+		name := func(library string) string { return strings.TrimSpace(library + " " + kind) }
+		callers = append(callers,
+			caller{name("redis-py"), scriptSender(kind, python, "testdata/send.py")},
+			caller{name("ioredis"), scriptSender(kind, "node", "testdata/send.mjs", "ioredis")},
+			caller{name("node-redis"), scriptSender(kind, "node", "testdata/send.mjs", "node-redis")})
+	}
 }
 
-// driver opens one of the box offices in examples/, in a process of its own.
+// scriptSender opens a client of the given kind, in a process of its own.
+func scriptSender(kind, interpreter string, args ...string) func(testing.TB, string) sender {
+	return func(t testing.TB, addr string) sender {
+		cmd := exec.Command(interpreter, slices.Concat(args, []string{addr, kind})...)
+		cmd.Stderr = os.Stderr
+		requests, err := cmd.StdinPipe()
+		devtest.Must(t, err)
+		output, err := cmd.StdoutPipe()
+		devtest.Must(t, err)
+		devtest.Must(t, cmd.Start())
+		t.Cleanup(func() {
+			cmd.Process.Kill()
+			cmd.Wait()
+		})
+		results := json.NewDecoder(output)
+		return func(ctx context.Context, words ...string) (any, error) {
+			defer context.AfterFunc(ctx, func() { cmd.Process.Kill() })()
+			fmt.Fprintln(requests, strings.Join(words, " "))
+			var result struct {
+				Reply any
+				Error string
+			}
+			if err := results.Decode(&result); err != nil {
+				return nil, fmt.Errorf("%v gave no answer (has .ci/install-clients been run?): %w", args, err)
+			}
+			if result.Error != "" {
+				return nil, errors.New(result.Error)
+			}
+			return withIntegers(result.Reply), nil
+		}
+	}
+}
+
+// driver opens one of the box offices in testdata/, in a process of its own.
 func driver(interpreter, script string) func(testing.TB, []string, bool) office {
 	return func(t testing.TB, addrs []string, tuned bool) office {
 		cmd := exec.CommandContext(t.Context(), interpreter, script, strings.Join(addrs, ","), fmt.Sprint(tuned))
@@ -113,12 +153,13 @@ Bob buys: yes
 Ann buys after all: no
 `
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
+	gateway := startGateway(t, cluster)
 	for _, argv := range [][]string{
-		{"go", "run", "../../examples/go"},
-		{python, "../../examples/python/box_office.py"},
-		{"node", "../../examples/javascript/box-office.js"},
+		{"go", "run", "../../examples/go", cluster.Addrs()[0]},
+		{python, "../../examples/python/box_office.py", gateway},
+		{"node", "../../examples/javascript/box-office.js", gateway},
 	} {
-		if out := run(t, append(argv, cluster.Addrs()[0])...); out != story {
+		if out := run(t, argv...); out != story {
 			t.Errorf("%v printed:\n%s", argv, out)
 		}
 	}

@@ -85,14 +85,17 @@ func newRueidis(t testing.TB, addrs []string, tuned bool) rueidis.Client {
 }
 
 func openRueidis(t testing.TB, addrs []string, tuned bool) office {
-	c := newRueidis(t, addrs, tuned)
-	return sender(func(ctx context.Context, words ...string) (any, error) {
+	return rueidisSender(newRueidis(t, addrs, tuned)).step
+}
+
+func rueidisSender(c rueidis.Client) sender {
+	return func(ctx context.Context, words ...string) (any, error) {
 		reply, err := c.Do(ctx, c.B().Arbitrary(words[0]).Keys(words[1]).Args(words[2:]...).Build()).ToAny()
 		if rueidis.IsRedisNil(err) {
 			return nil, nil
 		}
 		return reply, err
-	}).step
+	}
 }
 
 // sender sends one command, whose first argument is a key. A null reply is not an error.

@@ -1,7 +1,7 @@
-// Drives the example's box office. A request is a line: verb, order, version and seats.
+// Drives the box office. A request is a line: verb, order, version and seats.
 
 import { createInterface } from "node:readline";
-import { BoxOffice } from "../../../examples/javascript/box-office.js";
+import { BoxOffice } from "./direct-office.mjs";
 
 const office = new BoxOffice(process.argv[2].split(","), process.argv[3] === "true" ? undefined : {});
 for await (const line of createInterface(process.stdin)) {

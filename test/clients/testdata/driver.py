@@ -1,10 +1,8 @@
-"""Drives the example's box office. A request is a line: verb, order, version and seats."""
+"""Drives the box office. A request is a line: verb, order, version and seats."""
 
 import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "examples" / "python"))
-from box_office import BoxOffice, Hold, RedisCluster, Tutti
+from direct_office import BoxOffice, Hold, RedisCluster, Tutti
 
 office = BoxOffice(sys.argv[1].split(","), Tutti if sys.argv[2] == "true" else RedisCluster)
 for line in sys.stdin:

@@ -1,0 +1,62 @@
+// A box office on ioredis that talks to the nodes without a gateway. docs/clients.md explains it.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster, Command, ReplyError } from "ioredis";
+
+const HOLD_MS = 10 * 60 * 1000;
+const GIVE_UP_MS = 30 * 1000;
+const SETTINGS = { slotsRefreshTimeout: 500, redisOptions: { commandTimeout: 500, connectTimeout: 500 } };
+
+/** Sells seats. The seats of one hold must share a {hash tag}. */
+export class BoxOffice {
+  #tutti;
+
+  constructor(addresses, settings = SETTINGS) {
+    this.#tutti = new Cluster(addresses, settings);
+    this.#tutti.on("error", (error) => console.error(error.message));
+  }
+
+  /** Takes all the seats for an order, whose id must be unique, or returns null. */
+  async hold(order, seats) {
+    const version = await this.#swap(seats, 0, `hold:${order}`, "PX", HOLD_MS);
+    return version && { order, seats, version };
+  }
+
+  /** Makes a hold permanent, or returns false if it has ended. */
+  async confirm({ order, seats, version }) {
+    return Boolean(await this.#swap(seats, version, `sold:${order}`));
+  }
+
+  /** Frees the seats, unless the hold has ended. */
+  async release({ seats, version }) {
+    await this.#send("CAS.DEL", seats.flatMap((seat) => [seat, version]));
+  }
+
+  close() {
+    this.#tutti.disconnect();
+  }
+
+  async #swap(seats, version, value, ...expiry) {
+    const written = await this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...expiry]);
+    if (written) return written;
+    // What refused this request may be an earlier copy of it.
+    const [[found, current]] = await this.#send("CAS.GET", [seats[0]]);
+    return found === value ? current : null;
+  }
+
+  async #send(name, args) {
+    for (const deadline = Date.now() + GIVE_UP_MS; ; await sleep(50)) {
+      const command = new Command(name, args, { replyEncoding: "utf8" });
+      // ioredis would send a command that it does not know to a random node.
+      command.getKeys = () => [args[0]];
+      try {
+        return await this.#tutti.sendCommand(command);
+      } catch (error) {
+        const passing = !(error instanceof ReplyError) || error.message.startsWith("TIMEOUT");
+        if (!passing || Date.now() > deadline) throw error;
+        // A timeout alone does not make ioredis look for a new leader.
+        this.#tutti.refreshSlotsCache();
+      }
+    }
+  }
+}

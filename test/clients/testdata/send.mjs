@@ -1,0 +1,25 @@
+// Sends commands through ioredis or node-redis at their default settings. A line in is a command, and
+// a line out is JSON.
+
+import { createInterface } from "node:readline";
+import { Cluster, Redis } from "ioredis";
+import { createClient, createCluster } from "redis";
+
+const [library, address, kind] = process.argv.slice(2);
+const url = `redis://${address}`;
+let send;
+if (library === "ioredis") {
+  const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
+  send = (words) => tutti.call(...words);
+} else if (kind === "cluster") {
+  const tutti = await createCluster({ rootNodes: [{ url }] }).connect();
+  send = (words) => tutti.sendCommand(words[1], false, words);
+} else {
+  const tutti = await createClient({ url }).connect();
+  send = (words) => tutti.sendCommand(words);
+}
+for await (const line of createInterface(process.stdin)) {
+  const result = await send(line.split(" ")).then((reply) => ({ reply }), (error) => ({ error: error.message }));
+  console.log(JSON.stringify(result));
+}
+process.exit();

@@ -58,6 +58,15 @@ func TestAWriteThatMayHaveAppliedIsNeverSentAgain(t *testing.T) {
 	c.expect("1", "TIMEOUT...", "3", "3")
 }
 
+func TestAReadNeverSeesALaterWriteWhoseOutcomeWasUnknown(t *testing.T) {
+	n, _, c := setUp(t)
+	c.script("SET k 0 => OK")
+	// The read is turned down after the commands behind it have had their turn.
+	n.inTurn(kv.Unknown, kv.Done, kv.Done, kv.Done)
+	c.send("GET k", "SETNX k 5", "INCR k", "GET k")
+	c.expect("0", "0", "1", "1")
+}
+
 func TestWhichCommandsOfARunAreSettled(t *testing.T) {
 	const done, refused, unknown = ":1\r\n", "-MOVED 1 a:1\r\n", "-TIMEOUT who knows\r\n"
 	for _, test := range []struct {

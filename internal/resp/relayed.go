@@ -23,10 +23,14 @@ type terms struct {
 	// run. A refusal comes before the next one's turn, unless the command had run and changed nothing.
 	firstRefused *atomic.Int32
 	position     int32
+	// onTrial is set for a command that must change nothing, so that it is as safe to send again as a
+	// read. A write is then answered only if its condition does not hold.
+	onTrial bool
 }
 
 var (
 	errRelayed      = wire.Errorf(wire.Err, "a gateway's command is malformed, or holds one that cannot be relayed")
+	errWouldWrite   = wire.Errorf(wire.TryAgain, "the command would write, and was sent as one that does not")
 	errEarlierFirst = wire.Errorf(wire.TryAgain, "an earlier command was not applied, and this one must follow it")
 )
 
@@ -58,13 +62,15 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 	return commands, true
 }
 
-// relay serves TUTTI.RELAY protocol limit n argument... [n argument...]. It runs commands one
-// after another, each as a step of its own. Several commands get an array of replies.
+// relay serves TUTTI.RELAY protocol limit writes n argument... [n argument...]. It runs commands one
+// after another, each as a step of its own. Only so many at the start may write. Several commands get
+// an array of replies.
 func (c *conn) relay(args command.Args) *wire.Error {
 	var one [1]command.Args
-	commands, wellFormed := splitCommands(args[3:], one[:0])
-	limit, isNumber := wire.ParseInt(args[2])
-	if !wellFormed || !isNumber || limit < 1 || c.multi != nil {
+	commands, wellFormed := splitCommands(args[4:], one[:0])
+	limit, hasLimit := wire.ParseInt(args[2])
+	writes, hasWrites := wire.ParseInt(args[3])
+	if !wellFormed || !hasLimit || !hasWrites || limit < 1 || c.multi != nil {
 		return errRelayed
 	}
 	c.terms = terms{replyLimit: int(min(limit, maxReply))}
@@ -76,6 +82,7 @@ func (c *conn) relay(args command.Args) *wire.Error {
 	ownProtocol := c.resp3
 	c.setProtocol(string(args[1]) == "3")
 	for _, relayed := range commands {
+		c.terms.onTrial = int64(c.terms.position) >= writes
 		c.answer(relayed)
 		c.afterReply()
 		c.terms.position++

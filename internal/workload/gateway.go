@@ -82,7 +82,7 @@ func (a *actor) pipeline(conn *Conn, r row) {
 	key := r.seats[a.random.IntN(len(r.seats))]
 	var sent []Sent
 	for range 2 + a.random.IntN(3) {
-		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key), add(r.counter, 1)}
+		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key), Read(key), Swap(a.Unique("v"), 0, Seat{Key: key}), add(r.counter, 1)}
 		sent = append(sent, conn.Send(commands[a.random.IntN(len(commands))]))
 	}
 	for _, s := range sent {

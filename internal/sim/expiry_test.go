@@ -78,12 +78,12 @@ func TestAHoldIsNotSeenEndedUntilThatIsCommitted(t *testing.T) {
 
 func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
-		const ttl, ahead = time.Second, 200 * time.Millisecond
+		const ttl = time.Second
 		heir := cast[1]
-		heir.clock.step = ahead
-		s.pass(s.leases(20))
 		s.holdPair(cast[0], ttl)
 		end := s.now + ttl
+		// The heir cannot know how far its time is ahead of the one that stamped the hold.
+		allowanceEnds := end + time.Duration(kv.SkewAllowance)*time.Microsecond - 10*time.Millisecond
 		s.handOver(heir)
 		rewrite := s.newRequest(heir, 0, set, 0)
 		rewrite.keepsTimers = true
@@ -96,11 +96,11 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 			s.require(s.countBulk(heir, 1) == 1, "a short timer ends early")
 			s.pass(2 * time.Millisecond)
 			s.require(s.countBulk(heir, 1) == 0, "a short timer ends late")
-			// The audit judges these.
-			s.call(heir, 0, get, 0, 1)
+			read := s.call(heir, 0, get, 0, 1)
+			whole := read.seen[0] != 0 && read.seen[1] != 0
+			s.require(whole || s.now >= allowanceEnds, "the inherited hold ends %v before its skew allowance", allowanceEnds-s.now)
 		}
 		s.require(!s.sees(heir, byName, 0), "the inherited hold never ends")
-		heir.clock.step = 0
 	})
 }
 

@@ -68,3 +68,9 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A filling disk killed all five nodes, and deletes freed nothing** (an independent review). See [full-disk](full-disk.md). `fulldisk.TestKeysFillEveryDisk`.
 - **With no room anywhere, nodes used up their logs and stalled** (`fulldisk.TestAnotherProgramTakesEveryByteThatComesFree`, three times). The likely causes: a peer that was behind copied state at an election; overwrites were accepted beyond the log's allocation; a restarted node went on in the full one of its two logs. See [full-disk](full-disk.md#only-some-disks-fill). `sim.TestElectionsSpareAnOverfullPeerThatIsBehind`.
 - **A follower with a small disk filled it for good** (`fulldisk.TestTwoDisksOfFiveFill`, three times, while that work was under way). First it repaired every ensemble at once, each with two values for a key; then it counted new checkpoints as space that would come back; then its log took the room that the compaction needed. [full-disk](full-disk.md#only-some-disks-fill) has the fixes.
+- **A leader whose large packets were lost stayed for over 2 s** (simulator, seed 15714 at dbe9838 and 389706 at dd0b53c; traced by an independent review). Followers ignored probes while their repairs got on. The challenger took that wait for slow disks, and waited twice as long again. Later commits had only changed the first seed's draws. A follower now declines a probe, and the time until it accepts is not counted. `sim.TestARepairThatStopsHalfwayDoesNotPutOffTheObjection`.
+- **A candidate that was set aside kept the others from standing for two more leases** (an independent review; seed 396834 at dd0b53c). It went on asking for promises, and each request held the others back for a lease. It now gives up. `sim.TestACandidateThatIsSetAsideStopsCampaigning`.
+- **Sweeps used the room that is kept for elections** (an independent review, by reading and then a script). When no node had room even for a client's delete, leaders went on deleting ended holds. Sweeps now wait; holds still end. `sim.TestSweepsWaitWhileThereIsNoRoomEvenForDeletes`.
+- **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now refuses writes during a stall. `sim.TestALonePeerPilesNoWritesUpBehindAStalledDisk`.
+- **Four other seeds that failed at dbe9838 were traced by that review,** by applying single later changes to that commit. Seeds 107990 and 112261 are the two nodes that sent clients to each other, and 139698 is the leader that refused growth; 87d4402 mends all three. In 112465 the check counted the first leader as a change.
+- **Open: a handover to a node whose disk has just become slow can stop the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision.

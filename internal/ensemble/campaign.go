@@ -24,7 +24,9 @@ type campaign struct {
 	phase     phase
 	epoch     quorum.Epoch // zero while polling
 	inherited bool
-	ballots   map[quorum.NodeID]ballot
+	// lastResort is set if the node was set aside already when the campaign began.
+	lastResort bool
+	ballots    map[quorum.NodeID]ballot
 
 	source quorum.NodeID // the promiser with the highest mark, once fetching
 	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
@@ -53,8 +55,9 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.concede()
 		return env.Now
 	}
-	if env.Health.Aside && env.Now < p.rumourUntil {
-		// There is a leader after all. Polling on would put this peer first when that one fails.
+	if env.Health.Aside && (!c.lastResort || env.Now < p.rumourUntil) {
+		// Either the others have not had their turns, or there is a leader after all. Going on would
+		// keep them from standing, or put this peer first when that leader fails.
 		p.concede()
 		return env.Now
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 )
@@ -93,6 +94,10 @@ func (p *Peer) sweepDelay() kv.Wall {
 func (p *Peer) nextSweep() mono.Time {
 	l, env := p.lead, p.env
 	if l == nil || env.Wall == 0 || l.heir != 0 || l.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
+		return mono.Never
+	}
+	// A sweep is a delete like any other, and the last of the room is kept for elections.
+	if env.AnyFull && !p.quorumBelow(room.None) {
 		return mono.Never
 	}
 	const minute = 60_000_000

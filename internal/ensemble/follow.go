@@ -246,7 +246,7 @@ func (p *Peer) tickFollow() mono.Time {
 	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
 		return turn
 	}
-	p.campaign = &campaign{}
+	p.campaign = &campaign{lastResort: env.Health.Aside}
 	return p.tickCampaign()
 }
 

@@ -9,9 +9,9 @@ import (
 )
 
 // A probe finds out whether a peer could commit a write, without its leading. It is a Write of
-// no epoch, which changes nothing, and each member answers it with an Ack of no epoch. It is
-// not a message of its own kind because it must take a write's path and share a write's fate:
-// the same connection, the same size, the same queue for the disk.
+// no epoch, which changes nothing, and each member answers it with an Ack of no epoch, or declines
+// it with a Gap. It is not a message of its own kind because it must take a write's path and share
+// a write's fate: the same connection, the same size, the same queue for the disk.
 
 // MinProbeBytes is more than a jumbo frame, since small writes travel together in large packets.
 const MinProbeBytes = 16 << 10
@@ -26,6 +26,10 @@ type probe struct {
 	// without is a member that is not asked, or zero.
 	without  quorum.NodeID
 	answered quorum.List
+	// declined lists the members that were being repaired when they were asked, the last of them at
+	// declinedAt. timedFrom is began or, if one of those has answered since, that later time.
+	declined              quorum.List
+	declinedAt, timedFrom mono.Time
 	// passedAt is when a quorum had answered, and zero before.
 	passedAt mono.Time
 }
@@ -43,6 +47,7 @@ func (p *Peer) sendProbe(pr *probe, bytes int) {
 	}
 	if pr.began == 0 {
 		pr.began = env.Now
+		pr.timedFrom = env.Now
 	}
 	pr.sentAt = env.Now
 	m := &Message{Kind: Write, Round: uint64(pr.began)}
@@ -58,25 +63,39 @@ func (p *Peer) sendProbe(pr *probe, bytes int) {
 
 // isProbe reports whether m is a probe or its answer.
 func (m *Message) isProbe() bool {
-	return m.Epoch.IsZero() && (m.Kind == Write || m.Kind == Ack)
+	return m.Epoch.IsZero() && (m.Kind == Write || m.Kind == Ack || m.Kind == Gap)
 }
 
 func (p *Peer) onProbe(from quorum.NodeID, m *Message) {
-	if m.Kind == Ack {
+	switch {
+	case m.Kind != Write:
 		p.countAnswer(&p.challenge.probe, from, m)
 		p.countAnswer(&p.selfTest, from, m)
-		return
-	}
-	// A peer in the middle of a long repair could acknowledge no leader's write.
-	if !p.retired() && !p.copying() {
+	case p.retired():
+	case p.copying():
+		// A peer in the middle of a long repair could acknowledge no leader's write.
+		p.reply(from, m, &Message{Kind: Gap, Round: m.Round})
+	default:
 		p.reply(from, m, &Message{Kind: Ack, Round: m.Round})
 	}
 }
 
 func (p *Peer) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
 	awaited := pr.began != 0 && pr.passedAt == 0 && m.Round == uint64(pr.began)
-	if !awaited || !m.Proven || from == pr.without || pr.answered.Has(from) {
+	if !awaited || from == pr.without || pr.answered.Has(from) {
 		return
+	}
+	if m.Kind == Gap {
+		pr.declined = append(pr.declined.Without(from), from)
+		pr.declinedAt = p.env.Now
+		return
+	}
+	if !m.Proven {
+		return
+	}
+	// The wait for a member that declined says nothing of how slow its disk or its link is.
+	if pr.declined.Has(from) {
+		pr.timedFrom = pr.declinedAt
 	}
 	pr.answered = append(pr.answered, from)
 	if p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return pr.answered.Has(id) })) {

@@ -168,6 +168,9 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.TooLarge
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
 		return kv.Overloaded
+	case env.Health.Stalled && len(p.members) == 1:
+		// Any other leader loses its lease to a stall. This one would fill its memory with timed-out writes.
+		return kv.Overloaded
 	case !p.hasRoomFor(changes):
 		return kv.Full
 	}

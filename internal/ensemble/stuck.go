@@ -123,7 +123,7 @@ func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	}
 	// The probe left after the leader's write, and waited for the same disks. If the leader is
 	// still stuck well after it has passed, they did not merely both come to the end of a hiccup.
-	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*c.passedAt.Sub(c.began)))
+	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*c.passedAt.Sub(c.timedFrom)))
 }
 
 // CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 func TestAnOverfullFollowerSitsGrowthOutUntilItIsNeeded(t *testing.T) {
@@ -57,5 +59,44 @@ func TestAFullFollowerStaysInStep(t *testing.T) {
 		s.write(a, 0)
 		s.await("C has the write", func() bool { return c.peer(0).Mark == a.peer(0).Mark })
 		c.core.SetDiskRoom(room.Plenty)
+	})
+}
+
+// What is left of the logs at the last level is for elections, without which there are no reads.
+func TestSweepsWaitWhileThereIsNoRoomEvenForDeletes(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		keys := cast[0].peer(0).Keys.ClientKeys
+		before := keys()
+		submit(cast[0], bulk{count: 1000, ttl: time.Second}, map[kv.Outcome]int{})
+		held := keys()
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.None)
+		}
+		s.never(20, "a sweep takes room that a client's delete is refused", func() bool { return keys() < held })
+		outcomes := map[kv.Outcome]int{}
+		submit(s.leader(0), peek{}, outcomes)
+		s.await("a read that ends a hold is answered", func() bool { return outcomes[kv.Done] == 1 })
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Full)
+		}
+		s.await("all are swept", func() bool { return keys() == before })
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Plenty)
+		}
+	})
+}
+
+// A peer that is a quorum by itself needs nobody's support, so a stalled disk does not end its lease.
+func TestALonePeerPilesNoWritesUpBehindAStalledDisk(t *testing.T) {
+	onStage(t, 1, 1, func(s *story, cast []*node) {
+		lone, outcomes := cast[0], map[kv.Outcome]int{}
+		lone.stalledUntil = s.now + s.leases(60)
+		for range 50 {
+			submit(lone, bulk{count: 1}, outcomes)
+			s.pass(s.lease)
+		}
+		waiting := lone.peer(0).Mark.Seq - lone.peer(0).Committed().Seq
+		s.require(waiting <= 4, "%d writes wait in memory for the disk, after outcomes %v", waiting, outcomes)
+		s.pass(s.leases(10))
 	})
 }

@@ -334,3 +334,39 @@ func TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost(t *testing.T) {
 		s.recoverAndAudit()
 	})
 }
+
+// The followers decline probes while their repairs get on. That must not pass for slow disks, for
+// which a stuck leader is given more time.
+func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
+	p := calm(4, 1)
+	p.latency = p.lease / 50
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		sick, began := cast[0], s.now
+		s.drop(all(kind(ensemble.Write), from(sick)))
+		submit(sick, bulk{count: 2000}, map[kv.Outcome]int{})
+		s.pass(s.leases(2))
+		s.drop(all(messages, from(sick)))
+		s.successor(sick)
+		s.require(s.now-began < s.leases(outageLeases), "the leader gave way after %v", s.now-began)
+	})
+}
+
+// Each of its requests for a promise would keep the others from standing for another lease.
+func TestACandidateThatIsSetAsideStopsCampaigning(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		sick := s.leader(1)
+		s.crown(s.anyNode(func(n *node) bool { return n != sick && n != s.root() }))
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			return p.to == sick && m != nil && (m.Kind == ensemble.Promise || m.Kind == ensemble.Ack && isOf(m, 1))
+		})
+		s.send(s.newRequest(sick, 1, set, 0), 0, 0)
+		s.pass(s.leases(1.75))
+		s.prefer(sick)
+		s.await("it is set aside", func() bool { return sick.core.Status().Aside != "" })
+		s.require(s.leader(0) == nil, "it was set aside before the handover")
+		asideAt := s.now
+		s.successor(sick)
+		s.require(s.now-asideAt < s.leases(1.5), "the next leader came %v later", s.now-asideAt)
+	})
+}

@@ -85,6 +85,8 @@ type Client struct {
 	poller  poller
 	sweeper sweeper
 	waiters sync.Pool
+	// nodeCount is len(known), for those who hold a conn's lock.
+	nodeCount atomic.Int32
 
 	mu    sync.Mutex
 	nodes map[string]*node

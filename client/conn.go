@@ -40,6 +40,7 @@ type conn struct {
 	client *Client
 	node   *node
 	path   *path
+	lane   lane
 	// life ends when the client is closed, or the conn is retired because its path is no longer used.
 	life    context.Context
 	end     context.CancelFunc
@@ -69,8 +70,8 @@ type conn struct {
 	reviewed *routes
 }
 
-func newConn(c *Client, n *node, p *path) *conn {
-	cn := &conn{client: c, node: n, path: p, work: make(chan struct{}, 1), reviewAt: never}
+func newConn(c *Client, n *node, p *path, l lane) *conn {
+	cn := &conn{client: c, node: n, path: p, lane: l, work: make(chan struct{}, 1), reviewAt: never}
 	cn.life, cn.end = context.WithCancel(c.life)
 	cn.taken.Store(true)
 	return cn
@@ -233,7 +234,8 @@ func (cn *conn) take(out []byte) []byte {
 		return out
 	}
 	now, taken := cn.client.now(), 0
-	for _, call := range cn.queue {
+	first := cn.firstToSend()
+	for _, call := range cn.queue[first:] {
 		if len(out) >= keptBuffer {
 			break
 		}
@@ -254,7 +256,14 @@ func (cn *conn) take(out []byte) []byte {
 		cn.sent = append(cn.sent, call)
 		taken++
 	}
-	cn.queue = dropFront(cn.queue, taken)
+	if first == 0 {
+		cn.queue = dropFront(cn.queue, taken)
+		return out
+	}
+	cn.queue = slices.Delete(cn.queue, first, first+taken)
+	if taken > 0 && len(out) == 0 {
+		cn.wake() // they had all expired, so no reply will prompt the next turn
+	}
 	return out
 }
 

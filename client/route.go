@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strings"
@@ -34,6 +35,7 @@ const (
 	laneRetriedWrite
 	lanePoll
 	laneBulky
+	laneBacklog
 	lanes
 )
 
@@ -43,6 +45,9 @@ func (c *Call) lane() lane {
 	}
 	if c.relay.Bulky {
 		return laneBulky
+	}
+	if c.overdue {
+		return laneBacklog
 	}
 	l := laneRead
 	if c.write {
@@ -78,6 +83,7 @@ func (c *Client) node(addr string) *node {
 		n = &node{addr: strings.Clone(addr)}
 		n.path.Store(new(path))
 		c.nodes[n.addr], c.known = n, append(c.known, n)
+		c.nodeCount.Add(1)
 	}
 	return n
 }
@@ -125,7 +131,7 @@ func (c *Client) conn(n *node, l lane) *conn {
 		p.turn = (p.turn + 1) % len(p.conns)
 		return p.conns[p.turn]
 	}
-	cn := newConn(c, n, way)
+	cn := newConn(c, n, way, l)
 	p.conns = append(p.conns, cn)
 	if limit == 1 {
 		p.only.Store(cn)
@@ -158,6 +164,8 @@ func (b *batch) dispatch(call *Call) {
 }
 
 func (b *batch) send(call *Call, to *node) {
+	call.began = cmp.Or(call.began, b.now)
+	call.overdue = call.joinsBacklog(b.now)
 	cn := b.client.conn(to, call.lane())
 	wake, err := cn.enqueue(call, b.now)
 	if err == errSuperseded {

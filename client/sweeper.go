@@ -305,7 +305,21 @@ func (cn *conn) review(now instant, table *routes) {
 			cn.sent[i] = nil
 		}
 	}
-	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool { return leaves(call, false) })
+	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool {
+		if leaves(call, false) {
+			return true
+		}
+		joins := !call.overdue && call.joinsBacklog(now)
+		if joins {
+			call.obstacle = cmp.Or(cn.trouble, call.obstacle)
+			s.resend(call)
+		}
+		return joins
+	})
+	if cn.lane == laneBacklog && len(cn.queue) > backlogWindow {
+		// Some call of a long backlog expires in every tick, and a review looks at them all.
+		cn.reviewAt = max(cn.reviewAt, now+reviewEvery)
+	}
 }
 
 // replaced reports whether, since the call was dispatched, another node has come to lead it, or

@@ -70,7 +70,7 @@ func (e *endings) normalFrom(from, end time.Time) time.Time {
 }
 
 func blackout(r *run) error {
-	return r.withCluster(setup{}, func(c *cluster) error {
+	return r.withCluster(setup{clientCores: true}, func(c *cluster) error {
 		if err := c.findPeak(); err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type setup struct {
 	zones int
 	// hooks are left out unless needed, since they slow the disk.
 	hooks bool
+	// clientCores is for scenarios that measure the clients. It cannot be combined with hooks.
+	clientCores bool
 }
 
 // withCluster gives f a healthy cluster. If anything fails, the nodes' logs and data are kept.
@@ -50,6 +52,12 @@ func (r *run) withCluster(s setup, f func(*cluster) error) error {
 		ServeArgs: []string{"--log-level=debug", "--log-format=json"}}
 	if s.hooks {
 		cfg.Attach = func(n *devcluster.Node, cmd *exec.Cmd) error { return c.switchOf(n).Attach(cmd) }
+	}
+	if s.clientCores {
+		cfg.Attach = func(_ *devcluster.Node, cmd *exec.Cmd) error {
+			leaveCoresForClients(cmd)
+			return nil
+		}
 	}
 	if err := c.host(cfg, f); err != nil {
 		return fmt.Errorf("%w\nthe nodes' logs are in %s", err, dir)

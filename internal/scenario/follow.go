@@ -16,7 +16,7 @@ import (
 // followLeaders measures the client's share of a failover: from each election, as the winner logs
 // it, until a client that is waiting for that ensemble has an answer.
 func followLeaders(r *run) error {
-	return r.withCluster(setup{}, func(c *cluster) error {
+	return r.withCluster(setup{clientCores: true}, func(c *cluster) error {
 		if err := c.findPeak(); err != nil {
 			return err
 		}

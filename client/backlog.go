@@ -34,3 +34,13 @@ func (cn *conn) firstToSend() int {
 	}
 	return max(0, len(cn.queue)-room)
 }
+
+// restAfterReview keeps a long backlog from taking all the sweeper's time. A review looks at every
+// call, and in an outage some call expires, or some route changes, in every tick.
+func (cn *conn) restAfterReview() time.Duration {
+	const eachCall, longest = 10 * time.Microsecond, 100 * time.Millisecond
+	if cn.lane != laneBacklog {
+		return 0
+	}
+	return min(time.Duration(len(cn.queue))*eachCall, longest)
+}

@@ -68,6 +68,8 @@ type conn struct {
 	// The sweeper need not look at the calls before reviewAt, unless the routes change.
 	reviewAt instant
 	reviewed *routes
+	// It does not look at them before restUntil in any case.
+	restUntil instant
 }
 
 func newConn(c *Client, n *node, p *path, l lane) *conn {

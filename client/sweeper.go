@@ -28,11 +28,12 @@ const (
 // sweeper is the client's one timer. While any call is under way it ticks, to end calls whose
 // time is up, notice quiet connections, move calls to new leaders and pace the poller.
 type sweeper struct {
-	client  *Client
-	awake   atomic.Bool
-	alarm   chan struct{}
-	news    chan struct{}
-	stopped chan struct{}
+	client     *Client
+	awake      atomic.Bool
+	alarm      chan struct{}
+	news       chan struct{}
+	stopped    chan struct{}
+	lastExpiry atomic.Pointer[expiry]
 
 	mu      sync.Mutex // taken after a conn's
 	waiting []waiting
@@ -134,7 +135,7 @@ func (s *sweeper) due(now instant, table *routes) (due []waiting) {
 	defer s.mu.Unlock()
 	s.waiting = slices.DeleteFunc(s.waiting, func(w waiting) bool {
 		if w.err == nil && (w.call.deadline <= now || w.call.cancelled.Load()) {
-			w.err = timeout(ErrNotApplied, w.call.obstacle)
+			w.err = s.timedOut(w.call.obstacle)
 		} else if w.at > now && (w.err != nil || table.of(w.call.slot) == w.call.route) {
 			return false
 		}
@@ -181,7 +182,21 @@ func (s *sweeper) pause(call *Call, now instant, down bool) {
 func (s *sweeper) finishAt(call *Call, at instant, err error) { s.add(waiting{call, at, err}) }
 func (s *sweeper) resend(call *Call)                          { s.add(waiting{call: call}) }
 func (s *sweeper) expire(call *Call) {
-	s.finishAt(call, 0, timeout(ErrNotApplied, call.obstacle))
+	s.finishAt(call, 0, s.timedOut(call.obstacle))
+}
+
+// expiry is the error of calls that ran out of time behind one obstacle.
+type expiry struct{ obstacle, err error }
+
+// timedOut returns the error of a call that was not applied in time. In an outage a great many
+// share one obstacle, so they share the error too.
+func (s *sweeper) timedOut(obstacle error) error {
+	last := s.lastExpiry.Load()
+	if last == nil || last.obstacle != obstacle {
+		last = &expiry{obstacle, timeout(ErrNotApplied, obstacle)}
+		s.lastExpiry.Store(last)
+	}
+	return last.err
 }
 
 func (s *sweeper) add(w waiting) bool {
@@ -242,8 +257,10 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 		cn.stalled, cn.reviewAt = now, 0
 	}
 	mayMove := superseded || table != cn.reviewed
-	if now >= cn.reviewAt || cn.stalled != 0 && mayMove {
+	due := now >= cn.reviewAt || cn.stalled != 0 && mayMove
+	if due && now >= cn.restUntil {
 		cn.review(now, table)
+		cn.restUntil = now + cn.restAfterReview()
 	}
 	if cn.stalled == 0 {
 		return true
@@ -316,10 +333,6 @@ func (cn *conn) review(now instant, table *routes) {
 		}
 		return joins
 	})
-	if cn.lane == laneBacklog && len(cn.queue) > backlogWindow {
-		// Some call of a long backlog expires in every tick, and a review looks at them all.
-		cn.reviewAt = max(cn.reviewAt, now+reviewEvery)
-	}
 }
 
 // replaced reports whether, since the call was dispatched, another node has come to lead it, or

@@ -28,8 +28,9 @@ func (cn *conn) firstToSend() int {
 		return 0
 	}
 	window := max(leastBacklogWindow, backlogWindow/int(cn.client.nodeCount.Load()))
+	// Waiting for some room keeps the packets full.
 	room := window - len(cn.sent)
-	if room < window/packetsInFlight {
+	if room < window/4 {
 		return len(cn.queue)
 	}
 	return max(0, len(cn.queue)-room)

@@ -36,11 +36,12 @@ func (cn *conn) firstToSend() int {
 	return max(0, len(cn.queue)-room)
 }
 
-// restAfterReview keeps a long backlog from taking all the sweeper's time. A review looks at every
-// call, and in an outage some call expires, or some route changes, in every tick.
+// restAfterReview keeps the queues of a long outage from taking all the sweeper's time. A review looks
+// at every call, and some call expires, or some route changes, in every tick. A mere failover makes
+// no backlog, and so is not delayed by this.
 func (cn *conn) restAfterReview() time.Duration {
-	const eachCall, longest = 10 * time.Microsecond, 100 * time.Millisecond
-	if cn.lane != laneBacklog {
+	const eachCall, longest = 20 * time.Microsecond, 100 * time.Millisecond
+	if cn.client.sweeper.backlog < backlogWindow {
 		return 0
 	}
 	return min(time.Duration(len(cn.queue))*eachCall, longest)

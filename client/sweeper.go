@@ -35,6 +35,10 @@ type sweeper struct {
 	stopped    chan struct{}
 	lastExpiry atomic.Pointer[expiry]
 
+	// backlog is how many overdue calls the last sweep found, and counted is that for the present
+	// one. They belong to the sweeper's goroutine.
+	backlog, counted int
+
 	mu      sync.Mutex // taken after a conn's
 	waiting []waiting
 	over    bool
@@ -113,6 +117,8 @@ func (s *sweeper) sweep() (busy bool) {
 			c.forgetRetired()
 		}
 	}
+	s.backlog = s.counted
+	s.counted = 0
 	for _, w := range s.due(b.now, table) {
 		if w.err != nil {
 			w.call.finish(w.err)
@@ -253,6 +259,9 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 		cn.taken.Store(false)
 		return false
 	}
+	if cn.lane == laneBacklog {
+		c.sweeper.counted += len(cn.queue)
+	}
 	if cn.stalled == 0 && now-cn.heard >= c.options.Quiet {
 		cn.stalled, cn.reviewAt = now, 0
 	}
@@ -322,11 +331,13 @@ func (cn *conn) review(now instant, table *routes) {
 			cn.sent[i] = nil
 		}
 	}
+	long := len(cn.queue) > leastBacklogWindow
 	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool {
 		if leaves(call, false) {
 			return true
 		}
-		joins := !call.overdue && call.joinsBacklog(now)
+		// A short queue does no harm, and on another connection it would have to stall all over again.
+		joins := long && !call.overdue && call.joinsBacklog(now)
 		if joins {
 			call.obstacle = cmp.Or(cn.trouble, call.obstacle)
 			s.resend(call)

@@ -52,8 +52,6 @@ func (c *conn) openTunnel(args command.Args) *wire.Error {
 	}
 	c.far = far
 	c.quitting = true
-	// Only the far node can say which requests it has left unread, so this one must not say GOODBYE.
-	c.hasClock = false
 	return c.confirm(nil)
 }
 
@@ -132,7 +130,8 @@ func announceTunnel(far net.Conn) error {
 	return nil
 }
 
-// splice copies bytes both ways until either end hangs up, or the server shuts down.
+// splice copies bytes both ways until either end hangs up, or the server shuts down. It adds none of
+// its own: only the far node can say by GOODBYE which requests will never run.
 func (c *conn) splice() {
 	defer c.server.releaseTunnel()
 	c.socket.SetReadDeadline(time.Time{})

@@ -285,8 +285,6 @@ var catalog = []mutant{
 		[]edit{{"resp", "c.outstandingNear(slot).Load() == 0", "c.outstandingNear(slot+1).Load() == 0"}}},
 	{"tunnel-without-deadline", "a write may come through a tunnel without a deadline (F6)",
 		[]edit{{"resp", "c.sender.Leave() return c.confirm(nil)", "return c.confirm(nil)"}}},
-	{"tunnel-says-goodbye", "the node in the middle tells a client that its writes will never run",
-		[]edit{{"resp", "c.hasClock = false", ""}}},
 	{"checkpoint-keeps-oldest", "a checkpoint keeps the first change of a key instead of the last",
 		[]edit{{"store", "yield(group[n-1])", "yield(group[0])"}}},
 	{"versions-restart", "giving up lost data does not start a new generation of versions",

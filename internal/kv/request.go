@@ -61,6 +61,9 @@ type Request struct {
 	Arrived mono.Time
 	// Waited is taken off the time for which the request may wait, having been spent elsewhere on this node.
 	Waited time.Duration
+	// More, on the last request of a submission, says that another submission will follow at once,
+	// even if an empty one. Until then the node need not send or sync anything.
+	More bool
 	// Finish is called exactly once, perhaps before the submission returns, perhaps under
 	// locks. It must not block or submit. The leader is set for Moved.
 	Finish func(outcome Outcome, leader quorum.NodeID)

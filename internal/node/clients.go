@@ -19,6 +19,8 @@ func (n *Node) Prefetch(hints []kv.Hint) { n.core.Prefetch(hints) }
 
 // Submit starts requests, in order. Any later Read or Submit of their keys takes effect after them.
 func (n *Node) Submit(requests []*kv.Request) {
+	// A request may be reused as soon as it has finished.
+	more := len(requests) > 0 && requests[len(requests)-1].More
 	n.mu.Lock()
 	for _, req := range requests {
 		if n.restoring() {
@@ -26,6 +28,11 @@ func (n *Node) Submit(requests []*kv.Request) {
 		} else {
 			n.core.Submit(n.owner(req.Slot), req)
 		}
+	}
+	if more {
+		n.armTimer()
+		n.mu.Unlock()
+		return
 	}
 	n.unlock()
 }

@@ -185,10 +185,7 @@ func (n *Node) unlock() {
 
 // unlockQuietly is unlock for a caller that flushes by itself.
 func (n *Node) unlockQuietly() {
-	if due := n.core.Due(); due < n.armed {
-		n.armed = due
-		n.timer.Reset(due.Sub(n.clock.Now()))
-	}
+	n.armTimer()
 	needsSync := n.core.NeedsSync()
 	n.mu.Unlock()
 	if needsSync {
@@ -196,6 +193,13 @@ func (n *Node) unlockQuietly() {
 		case n.sync <- struct{}{}:
 		default:
 		}
+	}
+}
+
+func (n *Node) armTimer() {
+	if due := n.core.Due(); due < n.armed {
+		n.armed = due
+		n.timer.Reset(due.Sub(n.clock.Now()))
 	}
 }
 

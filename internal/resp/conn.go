@@ -76,6 +76,8 @@ type conn struct {
 	// unsent is the requests that the backend has not been given yet.
 	unsent     []*kv.Request
 	unsentCost int
+	// heldBack counts the scripts that have been submitted with More since the last submission without.
+	heldBack int
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call

@@ -175,14 +175,25 @@ func (c *conn) submitUnsent() {
 		c.forwardUnsent()
 	}
 	if len(c.unsent) == 0 {
+		c.releaseHeldBack()
 		return
 	}
 	if scheduler := &c.server.scheduler; scheduler.closedGates.Load() > 0 {
+		c.releaseHeldBack()
 		for _, req := range c.unsent {
 			scheduler.awaitGate(c.server.ensembleOf(req.Slot))
 		}
 	}
+	c.heldBack = 0
 	c.submitPastGates()
+}
+
+// releaseHeldBack makes the submission that More has promised.
+func (c *conn) releaseHeldBack() {
+	if c.heldBack > 0 {
+		c.heldBack = 0
+		c.server.Backend.Submit(nil)
+	}
 }
 
 func (c *conn) submitPastGates() {
@@ -305,6 +316,7 @@ func (s *submitted) recycle() {
 	s.op = operation{out: &s.reply}
 	s.Sender = nil
 	s.Waited = 0
+	s.More = false
 	s.replyLoan = 0
 	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
 	if s.forwarded != nil {

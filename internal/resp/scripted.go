@@ -37,12 +37,15 @@ var errConflict = wire.Errorf(wire.TryAgain, "the script's keys changed before i
 
 // runScripted answers or submits a request.
 func (c *conn) runScripted(request scripted) *wire.Error {
-	c.submitUnsent() // Earlier requests take effect first.
+	// Earlier requests take effect first.
+	if len(c.unsent) > 0 || c.heldBack >= submitBatch {
+		c.submitUnsent()
+	}
 	ensemble := noEnsemble
 	if request.slot != command.NoSlot {
 		ensemble = c.server.ensembleOf(request.slot)
 	}
-	if err := c.turn.take(&c.server.scheduler, ensemble, c.breakBatch); err != nil {
+	if err := c.turn.take(c, ensemble); err != nil {
 		return err
 	}
 	room, err := c.runUntilAccepted(request)
@@ -182,10 +185,14 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 	s.cost = a.cost
 	s.guarded = request.transaction != nil && request.transaction.guarded
 	s.Waited = max(time.Since(c.turn.began)-freeWait, 0)
+	// Scripts are submitted one by one, but those of a pipeline can still share packets and a sync.
+	s.More = true
+	c.heldBack++
 	room = c.lineUp(request.slot, s)
 	c.submitPastGates()
 	if a.verdict.Load() == undecided {
 		c.turn.standAside()
+		c.releaseHeldBack()
 		<-a.decided
 	}
 	return room

@@ -124,7 +124,7 @@ func (c *conn) load(source []byte, loaded bool) (*script.Script, *wire.Error) {
 		}
 		return known, nil
 	}
-	if err := c.turn.take(&c.server.scheduler, noEnsemble, c.breakBatch); err != nil {
+	if err := c.turn.take(c, noEnsemble); err != nil {
 		return nil, err
 	}
 	defer c.turn.end()
@@ -177,8 +177,11 @@ func (c *conn) flushScripts(options command.Args) *wire.Error {
 // restFor returns how long a permit rests after a run, for the work that the run leaves to others:
 // collecting its garbage, checking its keys under the node's lock, and copying its write to five disks.
 func restFor(allocated, keys, bytes int) time.Duration {
-	const perAllocated, perKey, perByte = 2 * time.Nanosecond, 500 * time.Nanosecond, 30 * time.Nanosecond
-	// A script that allocates no more than this causes no more garbage than other requests do in its time.
-	const freeAllocation = 512 << 10
-	return time.Duration(max(allocated-freeAllocation, 0))*perAllocated + time.Duration(keys)*perKey + time.Duration(bytes)*perByte
+	const perAllocated, perKey, perByte = 4 * time.Nanosecond, 500 * time.Nanosecond, 200 * time.Nanosecond
+	// Up to these amounts, a script leaves no more than other requests would in its time.
+	const freeAllocation, freeBytes = 1 << 20, 64 << 10
+	rest := perKey * time.Duration(keys)
+	rest += perAllocated * time.Duration(max(allocated-freeAllocation, 0))
+	rest += perByte * time.Duration(max(bytes-freeBytes, 0))
+	return rest
 }

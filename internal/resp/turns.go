@@ -89,6 +89,7 @@ func (s *scheduler) awaitGate(ensemble int) {
 // turn is one request's time at the head of its queue. It belongs to the connection's goroutine,
 // which must not wait for its client meanwhile.
 type turn struct {
+	conn      *conn
 	scheduler *scheduler
 	queue     *scriptQueue
 	began     time.Time
@@ -98,15 +99,16 @@ type turn struct {
 	wasLong bool
 }
 
-// take waits for the turn. It calls beforeWaiting first, if it must wait.
-func (t *turn) take(s *scheduler, ensemble int, beforeWaiting func()) *wire.Error {
-	*t = turn{scheduler: s, queue: s.queue(ensemble), began: time.Now()}
+// take waits for the turn.
+func (t *turn) take(c *conn, ensemble int) *wire.Error {
+	s := &c.server.scheduler
+	*t = turn{conn: c, scheduler: s, queue: s.queue(ensemble), began: time.Now()}
 	select {
 	case t.queue.turn <- struct{}{}:
 		return nil
 	default:
 	}
-	beforeWaiting()
+	c.breakBatch()
 	select {
 	case t.queue.turn <- struct{}{}:
 		return nil
@@ -141,6 +143,7 @@ func (t *turn) acquire(permits chan *permit) *wire.Error {
 	case t.permit = <-permits:
 	default:
 		t.openGate()
+		t.conn.releaseHeldBack()
 		select {
 		case t.permit = <-permits:
 		case <-time.After(t.timeLeft()):
@@ -159,6 +162,7 @@ func (t *turn) isLong() bool { return t.permit != nil && t.permit.home == t.sche
 func (t *turn) pause() *wire.Error {
 	if !t.isLong() {
 		t.standAside()
+		t.conn.releaseHeldBack()
 		t.wasLong = true
 		return t.acquire(t.scheduler.long)
 	}

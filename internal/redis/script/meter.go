@@ -30,6 +30,7 @@ const (
 	// longestSlice is the most that one slice counts towards MaxTime. A longer one is probably the
 	// fault of a busy machine.
 	longestSlice = 2 * time.Millisecond
+	briefSteps   = 2000
 
 	// The clock is read every usualStride steps, but more often once there is a long string, which
 	// can make any instruction slow.
@@ -85,12 +86,16 @@ func (m *machine) checkLimits() {
 	if ran < Slice {
 		return
 	}
+	// One slow slice in which little was done is the fault of a busy machine too.
+	excused := s.time == 0 && s.steps < briefSteps
 	s.time += min(ran, longestSlice)
 	if s.time > MaxTime {
 		m.stop(errTime)
 	}
-	if err := s.Pause(); err != nil {
-		m.stop(err)
+	if !excused {
+		if err := s.Pause(); err != nil {
+			m.stop(err)
+		}
 	}
 	s.sliceBegan = time.Since(epoch)
 }

@@ -43,6 +43,7 @@ func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
 	if s.steps > MaxSteps {
 		return errSteps
 	}
+	m := machines.Get().(*machine)
 	// Time between scripts, as for compiling, counts for nothing.
 	s.sliceBegan = time.Since(epoch) - s.sliceUsed
 	defer func() { s.sliceUsed = time.Since(epoch) - s.sliceBegan }()
@@ -51,7 +52,6 @@ func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
 	if s.Draft != nil {
 		before = s.Draft.Save()
 	}
-	m := machines.Get().(*machine)
 	err := m.run(s, call, out)
 	if m.stopped == nil {
 		// A machine that was stopped in mid-instruction cannot be trusted again.

@@ -119,15 +119,16 @@ func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 	}
 	keys, bytes := a.draft.Size()
 	a.cost = bytes + keys*keyCost + min(a.reply.Len(), allowance) // A longer reply has a loan of its own.
-	if keys > briefKeys || bytes > briefBytes {
+	if keys > briefKeys || bytes > briefBytes || session.Allocated() > freeAllocation {
 		if err := c.turn.pause(); err != nil {
 			return nil, err
 		}
 	}
-	if c.turn.isLong() {
-		c.turn.permit.owed += restFor(session.Allocated(), keys, bytes)
+	if c.turn.running == withPermit {
+		// It keeps the permit while it submits, so that few such writes ever wait for the node's lock.
+		c.turn.owed += restFor(session.Allocated(), keys, bytes)
 	} else {
-		c.turn.releasePermit()
+		c.turn.stopRunning()
 	}
 	return a, nil
 }
@@ -184,7 +185,7 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 	s.op.writes = request.writes
 	s.cost = a.cost
 	s.guarded = request.transaction != nil && request.transaction.guarded
-	s.Waited = max(time.Since(c.turn.began)-freeWait, 0)
+	s.Waited = max(c.turn.elapsed()-freeWait, 0)
 	// Scripts are submitted one by one, but those of a pipeline can still share packets and a sync.
 	s.More = true
 	c.heldBack++
@@ -192,7 +193,6 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 	c.submitPastGates()
 	if a.verdict.Load() == undecided {
 		c.turn.standAside()
-		c.releaseHeldBack()
 		<-a.decided
 	}
 	return room

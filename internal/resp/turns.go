@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -13,40 +14,48 @@ import (
 // can take from others is processor time, and a moment of the node's lock to apply their writes.
 //
 //   - The scripts of one ensemble take turns, in the order of arrival, so they never conflict.
-//   - A script needs a permit to use a processor. It starts with a brief one, and changes to a long
-//     one after its first slice. So slow scripts do not hold up quick ones, and some processors are
-//     always left for everything else.
+//   - Most scripts are brief: they end within their first slice. Together those get a share of the
+//     processors' time, and wait only when it is used up.
+//   - To go on after its first slice, a script needs one of a few permits. So slow scripts do not hold
+//     up brief ones, and some processors are always left for everything else.
 //   - If plain writes keep changing what a script has read, it closes the ensemble's gate, and they
 //     wait while it runs again.
 
 const (
 	// turnPatience is how long a script may wait to run, in all.
 	turnPatience = time.Second
-	// fewProcessors is the number below which permits alone would leave no processor free. Go polls
-	// sockets only when one is, so a permit then rests for as long as it has been used.
-	fewProcessors = 4
+
+	// briefShare is the part of each processor's time that first slices may take. What they have left
+	// unused is saved for briefBurst at the most.
+	briefShare = 0.4
+	briefBurst = 2 * time.Millisecond
+
+	// There is a permit for every so many processors. With fewer there is one, which rests for as long
+	// as it has been used: Go polls sockets only when some processor has nothing to do.
+	processorsPerPermit = 4
 	// shortestRest is how much rest is saved up before it is taken. Go's timers are no finer.
 	shortestRest = time.Millisecond
-	// longestUse is the most that one use of a permit counts. A longer one is the fault of a busy machine.
-	longestUse = 4 * time.Millisecond
+
+	// These are the most that a first slice, and one use of a permit, count. A longer time is the
+	// fault of a busy machine.
+	longestBrief, longestUse = 3 * script.Slice, 4 * time.Millisecond
 )
 
-var errNoTurn = wire.Errorf(wire.TryAgain, "too many scripts are waiting to run on this node")
+var errNoTurn = wire.Errorf(wire.TryAgain, "too many scripts are waiting to run")
 
 // scheduler hands out turns and permits.
 type scheduler struct {
-	brief, long chan *permit
-	rests       bool
+	began      time.Time
+	processors int
+	// briefAt is the time since began at which the first slices so far are paid for.
+	briefAt atomic.Int64
+	// briefLine holds an element while a script waits for briefAt. Others wait behind it.
+	briefLine chan struct{}
+	// permits holds the free ones. Each is how long it still has to rest.
+	permits chan time.Duration
 	// closedGates lets a plain write pass with one atomic load.
 	closedGates atomic.Int32
 	ensembles   sync.Map // from an ensemble's number to its *scriptQueue
-}
-
-// permit is the right to run Lua.
-type permit struct {
-	home chan *permit
-	// owed is how long it must rest.
-	owed time.Duration
 }
 
 type scriptQueue struct {
@@ -57,19 +66,16 @@ type scriptQueue struct {
 }
 
 func (s *scheduler) init() {
-	processors := runtime.GOMAXPROCS(0)
-	s.brief = newPermits(max(processors/2, 1))
-	s.long = newPermits(max(processors/4, 1))
-	s.rests = processors < fewProcessors
+	s.began = time.Now()
+	s.processors = runtime.GOMAXPROCS(0)
+	s.briefLine = make(chan struct{}, 1)
+	s.permits = make(chan time.Duration, max(s.processors/processorsPerPermit, 1))
+	for range cap(s.permits) {
+		s.permits <- 0
+	}
 }
 
-func newPermits(n int) chan *permit {
-	permits := make(chan *permit, n)
-	for range n {
-		permits <- &permit{home: permits}
-	}
-	return permits
-}
+func (s *scheduler) now() time.Duration { return time.Since(s.began) }
 
 func (s *scheduler) queue(ensemble int) *scriptQueue {
 	q, exists := s.ensembles.Load(ensemble)
@@ -86,118 +92,153 @@ func (s *scheduler) awaitGate(ensemble int) {
 	}
 }
 
+// chargeBrief pays for a first slice that began at the given time, and has just ended.
+func (s *scheduler) chargeBrief(began time.Duration) {
+	now := s.now()
+	price := int64(float64(min(now-began, longestBrief)) / (briefShare * float64(s.processors)))
+	for {
+		old := s.briefAt.Load()
+		if s.briefAt.CompareAndSwap(old, max(old, int64(now-briefBurst))+price) {
+			return
+		}
+	}
+}
+
 // turn is one request's time at the head of its queue. It belongs to the connection's goroutine,
-// which must not wait for its client meanwhile.
+// which must not wait for its client meanwhile. Its times are the scheduler's.
 type turn struct {
 	conn      *conn
 	scheduler *scheduler
 	queue     *scriptQueue
-	began     time.Time
-	permit    *permit // or nil
-	usedSince time.Time
-	// wasLong is set once it has needed a long permit.
+	began     time.Duration
+
+	running      running
+	runningSince time.Duration
+	// owed is how long its permit must rest.
+	owed time.Duration
+	// wasLong is set once it has needed a permit.
 	wasLong bool
 }
+
+// running says by what right a turn is using a processor.
+type running uint8
+
+const (
+	notRunning running = iota
+	briefly
+	withPermit
+)
 
 // take waits for the turn.
 func (t *turn) take(c *conn, ensemble int) *wire.Error {
 	s := &c.server.scheduler
-	*t = turn{conn: c, scheduler: s, queue: s.queue(ensemble), began: time.Now()}
+	*t = turn{conn: c, scheduler: s, queue: s.queue(ensemble), began: s.now()}
 	select {
 	case t.queue.turn <- struct{}{}:
 		return nil
 	default:
 	}
 	c.breakBatch()
+	return t.join(t.queue.turn)
+}
+
+// join waits for the one place in a line.
+func (t *turn) join(line chan struct{}) *wire.Error {
 	select {
-	case t.queue.turn <- struct{}{}:
+	case line <- struct{}{}:
 		return nil
 	case <-time.After(t.timeLeft()):
 		return errNoTurn
 	}
 }
 
-func (t *turn) timeLeft() time.Duration { return turnPatience - time.Since(t.began) }
+func (t *turn) elapsed() time.Duration { return t.scheduler.now() - t.began }
+
+func (t *turn) timeLeft() time.Duration { return turnPatience - t.elapsed() }
 
 func (t *turn) end() {
-	t.standAside()
+	t.openGate()
+	t.stopRunning()
 	<-t.queue.turn
 }
 
-// standAside gives up all but the turn itself.
+// standAside comes before any wait. It gives up all that could hold up others, but the turn itself.
 func (t *turn) standAside() {
 	t.openGate()
-	t.releasePermit()
+	t.stopRunning()
+	t.conn.releaseHeldBack()
 }
 
-// start gets the permit with which a run begins.
+// start comes before each run.
 func (t *turn) start() *wire.Error {
-	if t.permit != nil {
+	if t.running != notRunning {
 		return nil
 	}
-	return t.acquire(t.scheduler.brief)
+	s := t.scheduler
+	now := s.now()
+	if len(s.briefLine) > 0 || time.Duration(s.briefAt.Load()) > now {
+		t.standAside()
+		if err := t.join(s.briefLine); err != nil {
+			return err
+		}
+		time.Sleep(time.Duration(s.briefAt.Load()) - s.now())
+		<-s.briefLine
+		now = s.now()
+	}
+	t.running = briefly
+	t.runningSince = now
+	return nil
 }
 
-func (t *turn) acquire(permits chan *permit) *wire.Error {
-	select {
-	case t.permit = <-permits:
-	default:
-		t.openGate()
-		t.conn.releaseHeldBack()
+// pause is called before any work that is not brief, and between slices of it.
+func (t *turn) pause() *wire.Error {
+	if t.running == withPermit {
+		t.noteUse()
+		t.rest()
+	} else {
+		t.standAside()
+		t.wasLong = true
 		select {
-		case t.permit = <-permits:
+		case t.owed = <-t.scheduler.permits:
+			t.running = withPermit
 		case <-time.After(t.timeLeft()):
 			return errNoTurn
 		}
 	}
-	if t.scheduler.rests {
-		t.usedSince = time.Now()
-	}
-	return nil
-}
-
-func (t *turn) isLong() bool { return t.permit != nil && t.permit.home == t.scheduler.long }
-
-// pause is called before any work that a brief permit does not cover, and between slices of it.
-func (t *turn) pause() *wire.Error {
-	if !t.isLong() {
-		t.standAside()
-		t.conn.releaseHeldBack()
-		t.wasLong = true
-		return t.acquire(t.scheduler.long)
-	}
-	t.noteUse()
-	if t.permit.owed >= shortestRest {
-		time.Sleep(t.permit.owed)
-		t.permit.owed = 0
-	} else {
-		runtime.Gosched()
-	}
-	t.usedSince = time.Now()
+	t.runningSince = t.scheduler.now()
 	return nil
 }
 
 func (t *turn) noteUse() {
-	if t.scheduler.rests {
-		t.permit.owed += min(time.Since(t.usedSince), longestUse)
+	if t.scheduler.processors < processorsPerPermit {
+		t.owed += min(t.scheduler.now()-t.runningSince, longestUse)
 	}
 }
 
-// releasePermit makes the next script wait for any rest that is owed, not this one.
-func (t *turn) releasePermit() {
-	p := t.permit
-	if p == nil {
+func (t *turn) rest() {
+	if t.owed < shortestRest {
+		runtime.Gosched()
 		return
 	}
-	t.noteUse()
-	t.permit = nil
-	if p.owed < shortestRest {
-		p.home <- p
-		return
+	time.Sleep(t.owed)
+	t.owed = 0
+}
+
+func (t *turn) stopRunning() {
+	switch t.running {
+	case briefly:
+		t.scheduler.chargeBrief(t.runningSince)
+	case withPermit:
+		t.noteUse()
+		// It is the next script that waits for any rest, not this one.
+		permits := t.scheduler.permits
+		if t.owed < shortestRest {
+			permits <- t.owed
+		} else {
+			time.AfterFunc(t.owed, func() { permits <- 0 })
+		}
 	}
-	rest := p.owed
-	p.owed = 0
-	time.AfterFunc(rest, func() { p.home <- p })
+	t.running = notRunning
 }
 
 func (t *turn) closeGate() {

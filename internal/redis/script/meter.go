@@ -13,7 +13,7 @@ const (
 	// MaxSteps counts instructions. Library functions pay for their work in the same unit.
 	MaxSteps = 500_000
 	// MaxMemory counts all that is allocated, whether or not it is still in use.
-	MaxMemory = 16 << 20
+	MaxMemory = 8 << 20
 	// MaxTime catches what steps miss: a few instructions, such as a comparison of long strings, are
 	// slow without taking memory.
 	MaxTime = 50 * time.Millisecond

@@ -185,18 +185,6 @@ func (c *conn) submitUnsent() {
 		}
 	}
 	c.heldBack = 0
-	c.submitPastGates()
-}
-
-// releaseHeldBack makes the submission that More has promised.
-func (c *conn) releaseHeldBack() {
-	if c.heldBack > 0 {
-		c.heldBack = 0
-		c.server.Backend.Submit(nil)
-	}
-}
-
-func (c *conn) submitPastGates() {
 	backend := c.server.Backend
 	arrived, needsSender := backend.Now(), false
 	for _, req := range c.unsent {
@@ -207,7 +195,19 @@ func (c *conn) submitPastGates() {
 		// The sender remembers the answer, which usually spares the backend from asking under its lock.
 		c.sender.Connected(backend.Now())
 	}
-	backend.Submit(c.unsent)
+	c.handOver()
+}
+
+// releaseHeldBack makes the submission that More has promised.
+func (c *conn) releaseHeldBack() {
+	if c.heldBack > 0 {
+		c.heldBack = 0
+		c.server.Backend.Submit(nil)
+	}
+}
+
+func (c *conn) handOver() {
+	c.server.Backend.Submit(c.unsent)
 	c.unsentCost = 0
 	c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
 }

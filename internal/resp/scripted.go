@@ -96,7 +96,8 @@ func (c *conn) runUntilAccepted(request scripted) (room bool, err *wire.Error) {
 func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 	a := &attempt{keyless: request.slot == command.NoSlot, terms: c.terms}
 	a.reply.RESP3 = c.resp3
-	session := script.Session{Slot: request.slot, MayWrite: c.role >= auth.Write, Pause: c.turn.pause}
+	session := &a.session
+	*session = script.Session{Slot: request.slot, MayWrite: c.role >= auth.Write, Pause: c.turn.pause}
 	if !a.keyless {
 		session.Draft = &a.draft
 		peek := func(op kv.Op) {
@@ -109,10 +110,10 @@ func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 		}
 	}
 	if request.only != nil {
-		a.err = c.runScript(&session, request.only, &a.reply)
+		a.err = c.runScript(session, request.only, &a.reply)
 	} else {
 		a.watches = request.transaction.Watches
-		a.err = c.runQueued(&session, request.transaction, &a.reply)
+		a.err = c.runQueued(session, request.transaction, &a.reply)
 	}
 	if a.err == errNoTurn {
 		return nil, a.err
@@ -179,6 +180,8 @@ func (c *conn) runQueued(session *script.Session, t *transaction, out *wire.Outp
 func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 	// A request is answered within a quarter of a second more than the backend's own patience.
 	const freeWait = 250 * time.Millisecond
+	// senderRecheck is well within the time for which the backend trusts what a sender has said.
+	const senderRecheck = 500 * time.Microsecond
 	a.decided = make(chan struct{})
 	s := c.newSubmitted()
 	s.op.body = a
@@ -190,7 +193,12 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 	s.More = true
 	c.heldBack++
 	room = c.lineUp(request.slot, s)
-	c.submitPastGates()
+	// The scripts of a pipeline arrive together, so they can share a question to their sender.
+	s.Arrived = c.tx.Arrived
+	if now := c.server.Backend.Now(); s.Sender != nil && !c.sender.SeenAfter(max(s.Arrived, now.Add(-senderRecheck))) {
+		c.sender.Connected(now)
+	}
+	c.handOver()
 	if a.verdict.Load() == undecided {
 		c.turn.standAside()
 		<-a.decided
@@ -201,6 +209,7 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 // attempt is the command.Body that checks a draft, and makes its write and its reply the request's.
 type attempt struct {
 	draft   kv.Draft
+	session script.Session
 	keyless bool
 	watches []*command.Watch
 	reply   wire.Output

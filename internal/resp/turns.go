@@ -2,12 +2,12 @@ package resp
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
 )
 
 // This file decides when scripts run. They run under none of the node's locks, so all that they
@@ -55,7 +55,8 @@ type scheduler struct {
 	permits chan time.Duration
 	// closedGates lets a plain write pass with one atomic load.
 	closedGates atomic.Int32
-	ensembles   sync.Map // from an ensemble's number to its *scriptQueue
+	// queues has a place for noEnsemble and for each ensemble, which is filled at its first use.
+	queues [1 + slot.Count]atomic.Pointer[scriptQueue]
 }
 
 type scriptQueue struct {
@@ -78,11 +79,11 @@ func (s *scheduler) init() {
 func (s *scheduler) now() time.Duration { return time.Since(s.began) }
 
 func (s *scheduler) queue(ensemble int) *scriptQueue {
-	q, exists := s.ensembles.Load(ensemble)
-	if !exists {
-		q, _ = s.ensembles.LoadOrStore(ensemble, &scriptQueue{turn: make(chan struct{}, 1)})
+	place := &s.queues[ensemble-noEnsemble]
+	if place.Load() == nil {
+		place.CompareAndSwap(nil, &scriptQueue{turn: make(chan struct{}, 1)})
 	}
-	return q.(*scriptQueue)
+	return place.Load()
 }
 
 // awaitGate waits if an ensemble's gate is closed. A gate is closed only while Lua is running.

@@ -149,9 +149,13 @@ func (m *machine) isFrozen(table *lua.LTable) bool {
 
 // forget ends a run.
 func (m *machine) forget() {
-	m.globals.RawSetString("KEYS", lua.LFalse)
-	m.globals.RawSetString("ARGV", lua.LFalse)
-	m.commandReply.Reset(4 << 10)
+	const keptBytes = 4 << 10
+	// The next run replaces these, so all that matters is the memory that they hold until then.
+	if m.session.memory > keptBytes {
+		m.globals.RawSetString("KEYS", lua.LFalse)
+		m.globals.RawSetString("ARGV", lua.LFalse)
+	}
+	m.commandReply.Reset(keptBytes)
 	m.runState = runState{stopped: m.stopped}
 }
 

@@ -24,6 +24,9 @@ type Relay struct {
 	ReplyLimit int
 	// Bulky keeps large or slow commands off the connections that ordinary ones share.
 	Bulky bool
+	// BriefScripts is for commands with scripts, unless they are Bulky. They have connections of their own,
+	// on which a script that would take long, or have to wait, changes nothing and gets "TOOBIG slow".
+	BriefScripts bool
 	// Sender, unless nil, is asked before each attempt to write.
 	Sender Sender
 }
@@ -45,6 +48,9 @@ func (c *Call) Relay(r Relay) {
 	protocol := "2"
 	if r.RESP3 {
 		protocol = "3"
+	}
+	if r.BriefScripts {
+		protocol += "b"
 	}
 	addArg(c, protocol)
 	c.addNumber(int64(r.ReplyLimit))

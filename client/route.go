@@ -35,6 +35,7 @@ const (
 	laneRetriedWrite
 	lanePoll
 	laneBulky
+	laneScript
 	laneBacklog
 	lanes
 )
@@ -45,6 +46,9 @@ func (c *Call) lane() lane {
 	}
 	if c.relay.Bulky {
 		return laneBulky
+	}
+	if c.relay.BriefScripts {
+		return laneScript
 	}
 	if c.overdue {
 		return laneBacklog

@@ -98,9 +98,11 @@ func quantile(values []float64, q float64) float64 {
 func BenchmarkHostileScripts(b *testing.B) {
 	const attackers = 200
 	c, ctx := devtest.Start(b, devcluster.Config{Ensembles: 256}), b.Context()
+	const throughGateway = "gateway"
 	devtest.Must(b, c.WaitHealthy(ctx))
 	for _, attack := range [][2]string{
 		{"loop", "while true do end"},
+		{throughGateway, "while true do end"},
 		{"brief", "for i = 1, 1e4 do end"},
 		{"pattern", "return (('a'):rep(40)):find(('a*'):rep(40) .. 'b')"},
 		{"compare", "local a = ('x'):rep(2e6) local b = a .. 'y' while a < b do end"},
@@ -115,7 +117,11 @@ func BenchmarkHostileScripts(b *testing.B) {
 			devtest.Must(b, err)
 			target := c.Nodes()[0]
 			keys := keyOfEachEnsemble(before, target)
-			victim, hostile := plainClient(b, target.Addr, 3), plainClient(b, target.Addr, attackers)
+			addr := target.Addr
+			if attack[0] == throughGateway {
+				addr = startGateway(b, c)
+			}
+			victim, hostile := plainClient(b, addr, 3), plainClient(b, addr, attackers)
 			requests := map[string][]any{"GET": {"GET", keys[0]}, "SET": {"SET", keys[0] + "2", "x"}, "EVAL": {"EVAL", "return 1", 1, keys[0]}}
 			times := map[string][]float64{}
 			var mu sync.Mutex

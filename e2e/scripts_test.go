@@ -15,14 +15,15 @@ import (
 	"github.com/brightgate/tutti/internal/gateway"
 )
 
-// gatewayClient returns a plain client, which never sends a command twice, behind a new gateway.
-func gatewayClient(t testing.TB, c *devcluster.Cluster, connections int) *redis.Client {
+// startGateway runs a gateway in this process, and returns its address.
+func startGateway(t testing.TB, c *devcluster.Cluster) string {
 	g, err := gateway.Start(gateway.Config{Addrs: c.Addrs(), Listen: "127.0.0.1:0"})
 	devtest.Must(t, err)
 	t.Cleanup(func() { g.Stop() })
-	return plainClient(t, g.Addrs()[0], connections)
+	return g.Addrs()[0]
 }
 
+// plainClient never sends a command twice.
 func plainClient(t testing.TB, addr string, connections int) *redis.Client {
 	client := redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1, PoolSize: connections, ReadTimeout: devtest.Patience})
 	t.Cleanup(func() { client.Close() })
@@ -39,7 +40,7 @@ func TestScriptsThroughAGatewaySurviveFailovers(t *testing.T) {
 		redis.call('mset', KEYS[1], n, '{row}copy', n)
 		return n`
 	c, ctx := devtest.Start(t, devcluster.Config{Ensembles: 4}), devtest.Context(t)
-	client := gatewayClient(t, c, workers)
+	client := plainClient(t, startGateway(t, c), workers)
 	sha, err := client.ScriptLoad(ctx, source).Result()
 	devtest.Must(t, err)
 

@@ -56,6 +56,8 @@ type line struct {
 	answered time.Time
 	// obstacle is why the last run was not applied, or nil.
 	obstacle error
+	// slow is set once a node has said that one of the line's scripts is not brief.
+	slow bool
 
 	call    client.Call
 	encoded []byte
@@ -90,6 +92,7 @@ func (l *line) free() {
 	l.caller = nil
 	l.answered = time.Time{}
 	l.obstacle = nil
+	l.slow = false
 	spareLines.Put(l)
 }
 
@@ -165,9 +168,14 @@ func (l *line) prepare(now time.Time) bool {
 	relay := client.Relay{Slot: l.slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
 	relay.Bulky = first.ReplyLimit > bulkyBytes // The limit includes the request's own size.
 	l.length, l.writes = runAtHead(l.waiting)
+	scripted := false
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
-		relay.Bulky = relay.Bulky || f.Scripted
+		scripted = scripted || f.Scripted
+	}
+	if scripted {
+		relay.Bulky = relay.Bulky || l.slow
+		relay.BriefScripts = !relay.Bulky
 	}
 	if l.length > 1 {
 		l.encoded = l.encoded[:0]
@@ -261,12 +269,16 @@ func (l *line) gotReplies(replies [][]byte) {
 		return
 	}
 	refusal := wire.ParseError(replies[settled])
-	if refusal.Code == wire.TooBig {
+	switch {
+	case *refusal == *resp.ErrNotBrief:
+		l.slow = true
+		l.advance()
+	case refusal.Code == wire.TooBig:
 		l.makeRoom(refusal)
-		return
+	default:
+		l.obstacle = client.ServerError(refusal.String())
+		l.advance()
 	}
-	l.obstacle = client.ServerError(refusal.String())
-	l.advance()
 }
 
 // settledCommands returns how many commands at the start of a run are not to be sent again. The

@@ -117,7 +117,7 @@ func (c *conn) handle(args command.Args) {
 func (c *conn) answer(args command.Args) {
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
-		if invitesResend(err) {
+		if invitesResend(err) || err == ErrNotBrief {
 			c.terms.refuse()
 		}
 		c.fail(err)

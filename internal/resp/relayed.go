@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 	"sync/atomic"
@@ -26,7 +27,13 @@ type terms struct {
 	// onTrial is set for a command that must change nothing, so that it is as safe to send again as a
 	// read. A write is then answered only if its condition does not hold.
 	onTrial bool
+	// briefOnly is set on a connection that many callers' scripts share. One that would keep them waiting
+	// gets ErrNotBrief.
+	briefOnly bool
 }
+
+// ErrNotBrief tells a gateway to send a script again, on a connection where it may take its time.
+var ErrNotBrief = wire.Errorf(wire.TooBig, "slow")
 
 var (
 	errRelayed      = wire.Errorf(wire.Err, "a gateway's command is malformed, or holds one that cannot be relayed")
@@ -64,7 +71,7 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 
 // relay serves TUTTI.RELAY protocol limit writes n argument... [n argument...]. It runs commands one
 // after another, each as a step of its own. Only so many at the start may write. Several commands get
-// an array of replies.
+// an array of replies. The protocol is 2 or 3, followed by b if only brief scripts may run.
 func (c *conn) relay(args command.Args) *wire.Error {
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[4:], one[:0])
@@ -73,14 +80,15 @@ func (c *conn) relay(args command.Args) *wire.Error {
 	if !wellFormed || !hasLimit || !hasWrites || limit < 1 || c.multi != nil {
 		return errRelayed
 	}
-	c.terms = terms{replyLimit: int(min(limit, maxReply))}
+	protocol, briefOnly := bytes.CutSuffix(args[1], []byte("b"))
+	c.terms = terms{replyLimit: int(min(limit, maxReply)), briefOnly: briefOnly}
 	if len(commands) > 1 {
 		c.terms.firstRefused = new(atomic.Int32)
 		c.terms.firstRefused.Store(math.MaxInt32)
 		c.out.Array(len(commands))
 	}
 	ownProtocol := c.resp3
-	c.setProtocol(string(args[1]) == "3")
+	c.setProtocol(string(protocol) == "3")
 	for _, relayed := range commands {
 		c.terms.onTrial = int64(c.terms.position) >= writes
 		c.answer(relayed)

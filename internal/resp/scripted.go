@@ -104,7 +104,11 @@ func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 			c.tx.MayPass = false
 			c.server.Backend.Read(request.slot, &c.tx, op)
 		}
-		if !a.draft.Start(peek) {
+		leads := a.draft.Start(peek)
+		if !leads && c.terms.briefOnly {
+			return nil, ErrNotBrief
+		}
+		if !leads {
 			// Submitting the attempt finds out where the leader is, or waits until it is here.
 			return a, nil
 		}
@@ -115,7 +119,7 @@ func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 		a.watches = request.transaction.Watches
 		a.err = c.runQueued(session, request.transaction, &a.reply)
 	}
-	if a.err == errNoTurn {
+	if deniesRun(a.err) {
 		return nil, a.err
 	}
 	keys, bytes := a.draft.Size()
@@ -162,7 +166,7 @@ func (c *conn) runQueued(session *script.Session, t *transaction, out *wire.Outp
 		} else {
 			err = session.Exec(call, out)
 		}
-		if err == errNoTurn {
+		if deniesRun(err) {
 			return err
 		}
 		if err != nil {

@@ -43,6 +43,9 @@ const (
 
 var errNoTurn = wire.Errorf(wire.TryAgain, "too many scripts are waiting to run")
 
+// deniesRun reports whether an error is the scheduler's, and so ends the whole request.
+func deniesRun(err *wire.Error) bool { return err == errNoTurn || err == ErrNotBrief }
+
 // scheduler hands out turns and permits.
 type scheduler struct {
 	began      time.Time
@@ -139,6 +142,9 @@ func (t *turn) take(c *conn, ensemble int) *wire.Error {
 		return nil
 	default:
 	}
+	if c.terms.briefOnly {
+		return ErrNotBrief
+	}
 	c.breakBatch()
 	return t.join(t.queue.turn)
 }
@@ -193,6 +199,9 @@ func (t *turn) start() *wire.Error {
 
 // pause is called before any work that is not brief, and between slices of it.
 func (t *turn) pause() *wire.Error {
+	if t.conn.terms.briefOnly {
+		return ErrNotBrief
+	}
 	if t.running == withPermit {
 		t.noteUse()
 		t.rest()

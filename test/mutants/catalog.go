@@ -332,4 +332,14 @@ var catalog = []mutant{
 		[]edit{{"root", "Version: e.View.Version + 1, New: list", "Version: e.View.Version + quorum.Version(rank(!e.View.Founding())), New: list"}}},
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",
 		[]edit{{"core", "c.mustReach != 0 && c.Meta().Revision >= c.mustReach", "true"}}},
+
+	// Scripts.
+	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
+		[]edit{{"resp", "if !a.keyless && !a.draft.ApplyTo(tx) {", "if !a.keyless && !a.draft.ApplyTo(tx) && false {"}}},
+	{"script-overtakes-pipeline", "a script runs before the writes that were sent ahead of it",
+		[]edit{{"resp", "if len(c.unsent) > 0 || c.heldBack >= submitBatch { c.submitUnsent() }", "later := c.unsent; c.unsent = nil; defer func() { c.unsent = append(c.unsent, later...) }()"}}},
+	{"script-ignores-role", "read-only credentials can write through a script",
+		[]edit{{"resp", "MayWrite: c.role >= auth.Write", "MayWrite: c.role >= auth.Read"}}},
+	{"script-ignores-watch", "a transaction with a script runs although a watched key has changed",
+		[]edit{{"resp", "a.watches = request.transaction.Watches", ""}}},
 }

@@ -39,7 +39,9 @@ type machine struct {
 	threads []*lua.LState
 	hook    instructionHook
 	// entry is what a thread runs first. It calls its first argument with the others.
-	entry   *lua.LFunction
+	entry *lua.LFunction
+	// onError is throwTop as a value, so that setting it allocates nothing.
+	onError func(*lua.LState)
 	globals *lua.LTable
 	// sealedGlobals shows the globals, but has none of its own that an assignment could replace.
 	sealedGlobals *lua.LTable
@@ -55,6 +57,7 @@ type machine struct {
 // runState is all that a run changes in its machine.
 type runState struct {
 	session  *Session
+	main     lua.LFunction
 	readOnly bool
 	// resp3 is set by redis.setresp(3).
 	resp3 bool
@@ -77,6 +80,7 @@ func newMachine() *machine {
 	m.hook = instructionHook{context.Background(), m}
 	thread := m.addThread()
 	m.entry = m.function(enter)
+	m.onError = m.throwTop
 	m.jsonNull = thread.NewUserData()
 	m.globals = thread.G.Global
 	m.frozen = thread.CreateTable(0, 0)
@@ -169,7 +173,7 @@ func (m *machine) stop(reason *wire.Error) {
 }
 
 func enter(c call) int {
-	c.thread.Panic = c.throwTop
+	c.thread.Panic = c.onError
 	c.thread.Call(c.count()-1, lua.MultRet)
 	return c.count()
 }

@@ -109,15 +109,15 @@ func (m *machine) run(s *Session, call Invocation, out *wire.Output) (err *wire.
 	}
 	m.globals.RawSetString("KEYS", m.stringList(call.Keys))
 	m.globals.RawSetString("ARGV", m.stringList(call.Argv))
-	main := &lua.LFunction{Proto: call.Script.code, Env: m.globals}
+	m.main = lua.LFunction{Proto: call.Script.code, Env: m.globals}
 	if call.Script.assignsGlobals {
-		main.Env = m.sealedGlobals
+		m.main.Env = m.sealedGlobals
 	}
 
 	thread := m.threads[0]
 	defer thread.SetTop(0)
 	thread.Push(m.entry)
-	thread.Push(main)
+	thread.Push(&m.main)
 	if thrown := m.protect(thread); thrown != nil {
 		return errorReply(fmt.Sprintf("%.900s script: %s, on @%s.", thrownText(thrown), call.Script.SHA, m.thrownAt))
 	}

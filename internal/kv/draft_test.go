@@ -1,0 +1,73 @@
+package kv
+
+import "testing"
+
+func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
+	seat, free, other := []byte("seat"), []byte("free"), []byte("other")
+	held := Entry{Key: seat, Value: []byte("ann"), Version: 90, Expiry: 1000}
+	read := func(d *Draft) {
+		d.Get(seat)
+		d.Get(free)
+		d.Set(other, nil, 0)
+	}
+	for _, c := range []struct {
+		name   string
+		run    func(*Draft)
+		change func(*Basis)
+		holds  bool
+	}{
+		{"nothing happens", read, func(*Basis) {}, true},
+		{"a key that it only writes is written", read, func(b *Basis) { b.Keys.Apply(Entry{Key: other, Version: 100}); b.Next++ }, true},
+		{"an absent key appears", read, func(b *Basis) { b.Keys.Apply(Entry{Key: free, Version: 100}) }, false},
+		{"a key is deleted", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat}) }, false},
+		{"a key ends", read, func(b *Basis) { b.Now = 2000 }, false},
+		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat, Version: 90, Expiry: 1000}) }, false},
+		{"leadership has been elsewhere", read, func(b *Basis) { b.Inherited = 99 }, false},
+		{"the version that it told of is taken", func(d *Draft) { d.Version() }, func(b *Basis) { b.Next++ }, false},
+		{"the version that it read back is taken", func(d *Draft) { read(d); d.Get(other) }, func(b *Basis) { b.Next++ }, false},
+	} {
+		basis := newBasis(held)
+		var tx Txn
+		var draft Draft
+		draft.Start(func(op Op) {
+			tx.Begin(basis)
+			op.Run(&tx)
+		})
+		c.run(&draft)
+		c.change(&basis)
+		tx.Begin(basis)
+		if holds := draft.ApplyTo(&tx); holds != c.holds {
+			t.Errorf("%s: the draft holds is %v", c.name, holds)
+		}
+		changes := tx.Changes()
+		if c.holds && (len(changes) != 1 || changes[0].Version != basis.Next) {
+			t.Errorf("%s: the write is %v", c.name, changes)
+		}
+		if !c.holds && (len(changes) > 0 || tx.Depends() > 0) {
+			t.Errorf("%s: the transaction is not empty", c.name)
+		}
+	}
+}
+
+// A script's error may tell what it read, so that must be committed first, and an end that it saw must last.
+func TestADraftThatIsRolledBackKeepsWhatItRead(t *testing.T) {
+	uncommitted := Entry{Key: []byte("a"), Version: 99}
+	due := Entry{Key: []byte("b"), Version: 5, Expiry: 2}
+	basis := newBasis(uncommitted, due)
+	basis.Now = 10
+	var tx Txn
+	var draft Draft
+	draft.Start(func(op Op) {
+		tx.Begin(basis)
+		op.Run(&tx)
+	})
+	start := draft.Save()
+	draft.Delete(uncommitted.Key)
+	draft.Get(due.Key)
+	draft.RollBack(start)
+
+	tx.Begin(basis)
+	if !draft.ApplyTo(&tx) || tx.Depends() != uncommitted.Version || !tx.Advances() || len(tx.Changes()) != 1 {
+		t.Errorf("the result depends on %d, and writes %v", tx.Depends(), tx.Changes())
+	}
+}

@@ -44,19 +44,32 @@ func (c *cluster) countFalseElections(chart *Chart) error {
 	if err := c.findPeak(); err != nil {
 		return err
 	}
-	_, err := c.duringSale(nil, func() error {
+	type stretch struct{ began, ended time.Time }
+	var stretches []stretch
+	report, err := c.duringSale(nil, func() error {
 		for _, n := range noises {
-			began := time.Now()
+			began := c.nextSecond()
 			if err := errors.Join(n.make(c), c.heal(), c.awaitPlan()); err != nil {
 				return err
 			}
 			count := float64(len(c.elections(began)))
 			c.note(fmt.Sprintf("false elections: %v, %s", c.Lease, n.name), count)
 			chart.add(n.name, ms(c.Lease), count)
+			stretches = append(stretches, stretch{began, c.nextSecond()})
 		}
 		return nil
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	for i, s := range stretches {
+		during := report.Between(s.began, s.ended)
+		label := fmt.Sprintf("%v, %s", c.Lease, noises[i].name)
+		c.note("ms longest wait of a hold: "+label, during.Holds.Max)
+		c.note("ms hold p99: "+label, during.Holds.P99)
+		c.note("requests failed or unknown: "+label, failed(during))
+	}
+	return nil
 }
 
 // hogCPU runs two spinning processes for each core.

@@ -72,6 +72,7 @@ func oneScenarioCommand(s scenario.Scenario) *cobra.Command {
 	}
 	if c.Victim != "" {
 		f.StringVar(&c.Victim, "victim", c.Victim, "node, root (its leader) or zone (one of five)")
+		f.BoolVar(&c.Kill, "kill", false, "kill the victims and start them again, instead of freezing them")
 	}
 	if c.Add != 0 {
 		f.IntVar(&c.Add, "add", c.Add, "how many nodes join")

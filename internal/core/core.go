@@ -221,6 +221,7 @@ func (c *Core) begin() {
 		env.WokeUntil = now.Add(period / 2)
 	}
 	env.Now = now
+	env.Leases.Advance(now)
 	env.Wall = c.wall.At(now)
 	if env.Wall == 0 {
 		c.wallNews.lapsed = true

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"maps"
 	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -28,6 +29,9 @@ type campaign struct {
 	lastResort bool
 	ballots    map[quorum.NodeID]ballot
 
+	// round counts the rounds of confirming. Each covers the promises that had arrived when it began (F1).
+	round uint64
+
 	source quorum.NodeID // the promiser with the highest mark, once fetching
 	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
 	silent     quorum.List
@@ -38,12 +42,14 @@ type campaign struct {
 
 // ballot is one peer's answer to the poll or, later, its promise.
 type ballot struct {
-	at        mono.Time
-	boot      quorum.Boot
-	proven    bool
-	mark      Mark
-	summary   repair.Summary
-	confirmed bool
+	at      mono.Time
+	boot    quorum.Boot
+	proven  bool
+	mark    Mark
+	summary repair.Summary
+	// firstRound is the first round of confirming that can count this promise, and confirmed the
+	// last that the peer has answered.
+	firstRound, confirmed uint64
 }
 
 // hopeless reports whether polls have failed for so long that clients should not wait.
@@ -62,7 +68,7 @@ func (p *Peer) tickCampaign() mono.Time {
 		return env.Now
 	}
 	if silent := p.silentPromisers(); len(silent) > 0 {
-		// No promise may be added once confirming has begun (F1), so others need a new epoch.
+		// The source was chosen from the promises in hand, so doing without it takes a new epoch.
 		c.silent = silent
 		p.prepare()
 	}
@@ -88,20 +94,34 @@ func (p *Peer) ask() {
 	if c.phase == polling && !p.mayPromise(env.Self) {
 		return
 	}
+	if c.phase == confirming && c.hasUncoveredPromise() {
+		c.round++
+	}
 	for _, id := range p.members {
 		b, answered := c.ballots[id]
 		switch {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
 			p.send(id, &Message{Kind: Poll, Released: p.released, Heir: p.heir})
-		case c.phase == preparing && p.shuns(id):
-		case c.phase == preparing && !answered:
+		case !answered && (c.phase == fetching || p.shuns(id)):
+		case !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
-		case c.phase == confirming && answered && !b.confirmed, c.phase == fetching && answered:
+		case c.phase == confirming && b.confirmed < c.round, c.phase == fetching:
 			// During a long fetch, this keeps the others from standing.
-			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch})
+			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch, Round: c.round})
 		}
 	}
+}
+
+// hasUncoveredPromise reports whether a promise has arrived since the last round of confirming began.
+// If that round is slow, as when one of its peers has exited, the next can use the newcomer instead.
+func (c *campaign) hasUncoveredPromise() bool {
+	for _, b := range c.ballots {
+		if b.firstRound > c.round {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Peer) enter(next phase) {
@@ -119,8 +139,8 @@ func (p *Peer) prepare() {
 	p.enter(preparing)
 }
 
-// campaignUnderView carries on under a new view. Promises stay good, but once confirming has
-// begun no more may be added, and those in hand may no longer be a quorum.
+// campaignUnderView carries on under a new view. Promises stay good, but those that have been
+// confirmed may no longer be a quorum.
 func (p *Peer) campaignUnderView() {
 	if p.campaign.phase > preparing {
 		p.prepare()
@@ -140,14 +160,16 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	switch {
 	case m.Kind == Unwilling && c.phase == polling:
 		delete(c.ballots, from)
-	case m.Kind == Willing && c.phase == polling, m.Kind == Promise && c.phase == preparing:
+	case m.Kind == Willing && c.phase == polling, m.Kind == Promise && c.phase == preparing,
+		m.Kind == Promise && c.phase == confirming && !promised:
 		if c.ballots == nil {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
-		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, summary: m.Summary}
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, summary: m.Summary,
+			firstRound: c.round + 1}
 	case m.Kind == Confirmed && c.phase == confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
-		b.confirmed = true
+		b.confirmed = max(b.confirmed, m.Round)
 		c.ballots[from] = b
 	case m.Kind == State && c.phase == fetching && from == c.source:
 		p.onState(m)
@@ -155,16 +177,31 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	default:
 		return
 	}
-	if votes := p.votes(); votes.Given.Has(p.index(env.Self)) && p.rule.Elects(votes) {
-		switch c.phase {
-		case polling:
+	switch c.phase {
+	case polling:
+		if p.elects(func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
 			p.standOrGiveWay()
-		case preparing:
+		}
+	case preparing:
+		if p.elects(func(ballot) bool { return true }) {
 			p.enter(confirming)
-		case confirming:
-			p.takeHighest()
+		}
+	case confirming:
+		if m.Kind == Confirmed {
+			p.closeRound(m.Round)
 		}
 	}
+}
+
+// closeRound ends the confirming if a quorum have answered the given round, or a later one.
+func (p *Peer) closeRound(round uint64) {
+	tooLate := func(_ quorum.NodeID, b ballot) bool { return b.firstRound > round }
+	if !p.elects(func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
+		return
+	}
+	// The round says nothing of a promise that arrived after it began, so no seal may prove that boot.
+	maps.DeleteFunc(p.campaign.ballots, tooLate)
+	p.takeHighest()
 }
 
 // standOrGiveWay follows a successful poll. Nobody is served while a candidate fetches, and marks
@@ -200,8 +237,13 @@ func (p *Peer) onStand() {
 	}
 }
 
-// votes returns the answers that count in the current phase.
-func (p *Peer) votes() (v quorum.Votes) {
+// elects reports whether the ballots that count are enough to elect this peer, and include its own.
+func (p *Peer) elects(counts func(ballot) bool) bool {
+	votes := p.votes(counts)
+	return votes.Given.Has(p.index(p.env.Self)) && p.rule.Elects(votes)
+}
+
+func (p *Peer) votes(counts func(ballot) bool) (v quorum.Votes) {
 	c, env := p.campaign, p.env
 	if member, wait := p.excusable(); wait == 0 {
 		v.Excused = member
@@ -211,7 +253,7 @@ func (p *Peer) votes() (v quorum.Votes) {
 			v.Lost = v.Lost.With(i)
 		}
 		b, ok := c.ballots[id]
-		if !ok || c.phase == polling && env.Now >= b.at.Add(env.Leases.Period()) || c.phase == confirming && !b.confirmed {
+		if !ok || !counts(b) {
 			continue
 		}
 		v.Given = v.Given.With(i)

@@ -31,6 +31,10 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
 	gaveWay bool
+	// poller is the last candidate that was turned down because this peer still had a leader, at
+	// polledAt. It is told as soon as that changes, and need not ask again.
+	poller   quorum.NodeID
+	polledAt mono.Time
 }
 
 // onRequest handles whatever a candidate or leader asks of a peer.
@@ -49,7 +53,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		p.onPrepare(from, m)
 	case m.Kind == Confirm && m.Epoch == p.Promised:
 		p.court()
-		p.reply(from, m, &Message{Kind: Confirmed})
+		p.reply(from, m, &Message{Kind: Confirmed, Round: m.Round})
 	case m.Kind == Fetch:
 		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
 	case m.Kind == Seal:
@@ -64,16 +68,27 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 func (p *Peer) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
 		Summary: p.summary()}
-	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Up
+	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Responsive()
 	// If a leader's releases are lost, its own poll is the first that the heir hears of them.
 	heirsTurn := p.heir != 0 && p.heir != from && p.Promised == p.released && p.env.Now < p.orphanedAt.Add(p.env.turn())
 	if p.retired() || p.env.Health.Stalled || courted || heirsTurn || !p.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
+			p.poller = from
+			p.polledAt = p.env.Now
 		}
 	}
 	p.send(from, answer)
+}
+
+// answerPollAgain follows the loss of a leader. Peers stop supporting it at different moments.
+func (p *Peer) answerPollAgain() {
+	poller := p.poller
+	p.poller = 0
+	if poller != 0 && p.env.Now < p.polledAt.Add(p.env.Leases.Period()/2) {
+		p.onPoll(poller)
+	}
 }
 
 func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
@@ -225,6 +240,7 @@ func (p *Peer) tickFollow() mono.Time {
 		p.campaign, p.orphanedAt = nil, 0
 		return mono.Never
 	}
+	p.answerPollAgain()
 	if p.campaign != nil {
 		return p.tickCampaign()
 	}
@@ -240,7 +256,7 @@ func (p *Peer) tickFollow() mono.Time {
 	if env.Health.Aside {
 		start = start.Add(env.LastResort())
 	}
-	if env.neighbour(p.Promised.Node).Up {
+	if env.neighbour(p.Promised.Node).Responsive() {
 		start = max(start, p.courtedUntil)
 	}
 	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
@@ -265,7 +281,7 @@ func (p *Peer) succession() (first quorum.NodeID, rank int) {
 	for id := range meta.Succession(p.id, p.members, preferred) {
 		if n := p.env.neighbour(id); n.Fit && (p.stays(id) || id == p.heir) {
 			good = append(good, id)
-		} else if n.Up {
+		} else if n.Responsive() {
 			poor = append(poor, id)
 		}
 	}
@@ -311,10 +327,10 @@ func (p *Peer) findRoute() meta.Route {
 		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
 	case p.led():
 		route = meta.Route{Node: p.leader.Node, Epoch: p.leader.Number}
-	case env.Now < p.courtedUntil && env.neighbour(p.Promised.Node).Up:
+	case env.Now < p.courtedUntil && env.neighbour(p.Promised.Node).Responsive():
 		route.Node = p.Promised.Node
 	case p.rumour.Node != env.Self && p.rumour != p.released && !rumoured.Aside &&
-		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Up && rumoured.Boot == p.rumour.Boot):
+		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Responsive() && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node
 	case p.quorumInReach() && electable:
 		route.Node, _ = p.succession()

@@ -73,6 +73,8 @@ type follower struct {
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
 	asked     int // times since it last answered
+	// sealedUnder is its node's support for this one when the last seal was sent.
+	sealedUnder *lease.Grant
 
 	pace
 }
@@ -158,6 +160,7 @@ func (p *Peer) sealWith(f *follower, reply repair.Reply) {
 	l := p.lead
 	urgent := !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
+	f.sealedUnder = p.env.neighbour(f.id).Grant
 	f.asked++
 	l.seals++
 	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals,
@@ -354,7 +357,7 @@ func (p *Peer) tickLead() mono.Time {
 		if l.worriedAt == 0 {
 			l.worriedAt = env.Now
 		}
-		if due = l.worriedAt.Add(env.Leases.Period() / 2); !l.established {
+		if due = l.worriedAt.Add(env.Leases.Period()); !l.established {
 			due = l.worriedAt.Add(env.stall())
 		}
 		if env.Now >= due {
@@ -391,7 +394,9 @@ func (p *Peer) chase(f *follower) mono.Time {
 		return mono.Never
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
-	if env.Now >= again() {
+	// Support that has resumed is of no use to the lease until the follower has acknowledged under it.
+	resumed := f.streaming && n.Grant != nil && n.Grant != f.grant && n.Grant != f.sealedUnder
+	if env.Now >= again() || resumed {
 		p.seal(f)
 	}
 	return again()

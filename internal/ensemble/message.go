@@ -87,7 +87,8 @@ type Message struct {
 	Proven bool
 	Count  uint64
 
-	// Round and Seq say how far the leader was when it spoke; an Ack echoes them.
+	// Round and Seq say how far the leader was when it spoke; an Ack echoes them. A
+	// candidate numbers its rounds of Confirm in the same way.
 	Round uint64
 	Seq   kv.Seq
 	// Changes is the write with that Seq.
@@ -136,7 +137,8 @@ var fieldsOf = [kinds]fields{
 	Unwilling: fPromised,
 	Prepare:   fReleased,
 	Promise:   fSender | fMark | fSummary,
-	Confirmed: fSender,
+	Confirm:   fRound,
+	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
 	State:     fMark | fSummary | fReply,
 	Seal:      fRound | fVouch | fSerial | fSummary | fReply,

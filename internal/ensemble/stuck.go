@@ -165,7 +165,7 @@ func (p *Peer) silentPromisers() (silent quorum.List) {
 		return nil
 	case c.phase == confirming && waited >= env.retry():
 		for _, id := range p.members {
-			if b, promised := c.ballots[id]; promised && !b.confirmed {
+			if b, promised := c.ballots[id]; promised && b.confirmed == 0 {
 				silent = append(silent, id)
 			}
 		}

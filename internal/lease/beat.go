@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/mono"
@@ -24,11 +26,12 @@ type Beat struct {
 	Echo Echo
 }
 
-// Echo names a heartbeat of the receiver, and the generation under which it won support.
+// Echo names a heartbeat of the receiver, the generation under which it won support, and for how long.
 type Echo struct {
 	Boot  quorum.Boot
 	Sent  mono.Time
 	Count uint64
+	Term  time.Duration
 }
 
 // Health is what a node says of itself.
@@ -56,7 +59,8 @@ func (b Beat) Append(out []byte) []byte {
 		}
 	}
 	out = codec.AppendInt(codec.AppendFixed(append(out, flags, byte(b.Health.Room)), b.Boot), b.Sent)
-	return codec.AppendUint(codec.AppendInt(codec.AppendFixed(out, b.Echo.Boot), b.Echo.Sent), b.Echo.Count)
+	out = codec.AppendUint(codec.AppendInt(codec.AppendFixed(out, b.Echo.Boot), b.Echo.Sent), b.Echo.Count)
+	return codec.AppendInt(out, b.Echo.Term)
 }
 
 // ReadBeat decodes what Beat.Append wrote.
@@ -64,7 +68,7 @@ func ReadBeat(r *codec.Reader) Beat {
 	flags := r.Byte()
 	level := room.Level(r.UintUpTo(int(room.None)))
 	b := Beat{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int())}
-	b.Echo = Echo{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Count: r.Uint()}
+	b.Echo = Echo{Boot: quorum.Boot(r.Fixed()), Sent: mono.Time(r.Int()), Count: r.Uint(), Term: time.Duration(r.Int())}
 	b.Health.Room = level
 	for i, set := range b.flags() {
 		*set = flags&(1<<i) != 0

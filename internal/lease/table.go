@@ -1,7 +1,8 @@
 // Package lease keeps the heartbeats between a node and its neighbours, on which the
 // leases of all its ensembles rest.
 //
-// A node that receives a heartbeat supports the sender for one period on its own clock.
+// A node that receives a heartbeat supports the sender for a term on its own clock: at
+// most one period, and usually half (term.go).
 // The sender counts that support from when it sent the heartbeat, less a margin for drift,
 // so it always stops counting first. Package ensemble ties support to ensembles: a peer
 // promises nobody else while it supports the leader that it last acknowledged.
@@ -20,9 +21,9 @@ import (
 
 const (
 	// beatsPerPeriod sets the slack: an echo can be two heartbeats old when it is relied
-	// on, so a node can stall for about 0.65 of a period before its leases lapse.
+	// on, so a node can stall for 0.9 of a term, less a quarter of a period, before its leases lapse.
 	beatsPerPeriod = 8
-	// driftDivisor gives up a tenth of each period, so two clocks may differ that much in rate.
+	// driftDivisor gives up a tenth of each term, so two clocks may differ that much in rate.
 	driftDivisor = 10
 )
 
@@ -35,10 +36,16 @@ type Neighbour struct {
 	Room       room.Level
 	// Supported means that this node supports it.
 	Supported bool
-	Boot      quorum.Boot
+	// Overdue means that it is Up, but has been silent until its term ran out. It may well be dead,
+	// so it is not Fit, and nobody waits for it.
+	Overdue bool
+	Boot    quorum.Boot
 	// Grant is its current support for this node, or nil.
 	Grant *Grant
 }
+
+// Responsive reports whether an answer can be expected from it soon.
+func (n Neighbour) Responsive() bool { return n.Up && !n.Overdue }
 
 type link struct {
 	id     quorum.NodeID
@@ -49,6 +56,10 @@ type link struct {
 	last    Beat
 	heardAt mono.Time
 
+	hiccup hiccup // the worst of late
+
+	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
+	askedAt      mono.Time
 	supportUntil mono.Time
 	echo         Echo
 	grants       grants
@@ -70,6 +81,12 @@ type Table struct {
 	beatAt  mono.Time
 	due     mono.Time
 	changed bool
+
+	// now is the time of the last Advance. heardAt is when any neighbour was last heard, and deafAt
+	// when this node last found that it had been hearing nobody.
+	now, heardAt, deafAt mono.Time
+	// lastHiccup is that of the neighbour which had one last. sharedHiccup lengthens everybody's terms.
+	lastHiccup, sharedHiccup hiccup
 }
 
 // New returns the table of a node that has just started.
@@ -77,7 +94,7 @@ func New(boot quorum.Boot, period time.Duration, now mono.Time) *Table {
 	return &Table{boot: boot, period: period, started: now, byID: map[quorum.NodeID]*link{}}
 }
 
-// Period returns how long one heartbeat wins support for.
+// Period returns the longest that one heartbeat wins support for.
 func (t *Table) Period() time.Duration { return t.period }
 
 // QuietUntil returns when support given before this boot has certainly run out. Until then
@@ -100,10 +117,13 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	if b.Boot == l.last.Boot && b.Sent <= l.last.Sent {
 		return
 	}
-	if !t.hears(l, now) || b.Boot != l.last.Boot {
+	// A sender that is late is running out of support, and should not wait for the next round of echoes.
+	late := t.noteLateness(l, b, now)
+	if !t.hears(l, now) || b.Boot != l.last.Boot || late >= t.interval() {
 		t.owe(l)
 	}
-	l.last, l.heardAt = b, now
+	l.last = b
+	l.heardAt, t.heardAt = now, now
 
 	if l.deservesSupport(b, now) {
 		if now >= l.supportUntil {
@@ -111,12 +131,16 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 			l.echo.Count = t.count
 			t.owe(l)
 		}
-		l.supportUntil = now.Add(t.period)
+		l.echo.Term = t.termFor(l, b, now)
+		l.askedAt = now
+		// An earlier, longer term has been promised, and stands.
+		l.supportUntil = max(l.supportUntil, now.Add(l.echo.Term))
 		l.echo.Boot, l.echo.Sent = b.Boot, b.Sent
 	}
 	if b.Echo.Boot == t.boot && b.Echo.Sent <= now {
 		g := l.grants.of(Generation{b.Boot, b.Echo.Count})
-		g.until.Store(int64(max(g.End(), b.Echo.Sent.Add(t.period-t.period/driftDivisor))))
+		term := min(b.Echo.Term, t.period)
+		g.until.Store(int64(max(g.End(), b.Echo.Sent.Add(term-term/driftDivisor))))
 	}
 	t.observe(l, now)
 }
@@ -134,7 +158,7 @@ func (l *link) deservesSupport(b Beat, now mono.Time) bool {
 func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat)) {
 	all := now >= t.beatAt || health != t.health
 	if all {
-		t.health, t.beatAt = health, now.Add(t.period/beatsPerPeriod)
+		t.health, t.beatAt = health, now.Add(t.interval())
 	}
 	due := t.beatAt
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
@@ -247,7 +271,8 @@ func (t *Table) hears(l *link, now mono.Time) bool {
 
 func (t *Table) observe(l *link, now mono.Time) {
 	up := t.hears(l, now) && l.last.Hears && !l.last.Health.Stalled
-	belief := Neighbour{Up: up, Fit: up && l.last.Health.Fit,
+	overdue := up && now >= l.supportUntil && l.askedAt == l.heardAt
+	belief := Neighbour{Up: up, Overdue: overdue, Fit: up && !overdue && l.last.Health.Fit,
 		Aside: up && l.last.Health.Aside, Supported: now < l.supportUntil, Boot: l.last.Boot, Grant: l.grants.current(now)}
 	if up {
 		belief.Room = l.last.Health.Room

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -129,13 +130,23 @@ func (f *freezer) writeAll(t *trial) error {
 
 func (f *freezer) strike(t *trial, pause time.Duration) error {
 	f.trials, t.frozen = append(f.trials, t), time.Now()
-	each(t.victims, func(_ int, n *devcluster.Node) { n.Freeze() })
+	if f.Kill {
+		devcluster.Kill(t.victims...)
+	} else {
+		each(t.victims, func(_ int, n *devcluster.Node) { n.Freeze() })
+	}
 	err := f.writeAll(t)
 	t.writable = time.Since(t.frozen)
 	f.say("trial %d: %d ensembles were writable after %.0f ms", len(f.trials), len(t.led), ms(t.writable))
 	f.sleep(max(time.Until(t.frozen.Add(pause)), f.Lease))
-	each(t.victims, func(_ int, n *devcluster.Node) { n.Thaw() })
-	return err
+	if !f.Kill {
+		each(t.victims, func(_ int, n *devcluster.Node) { n.Thaw() })
+		return err
+	}
+	for _, n := range t.victims {
+		err = errors.Join(err, f.within(n.Start))
+	}
+	return errors.Join(err, f.within(f.nodes.WaitHealthy))
 }
 
 func (f *freezer) judgeTrials() {
@@ -164,7 +175,7 @@ func (f *freezer) judgeTrials() {
 	f.note("ms from the lease's end to the last election, median", median(afterLease))
 	f.target("ms from the lease's end to the last election, worst", most(afterLease), 100)
 	f.note("ms from the freeze until all were written, median", median(writable))
-	f.target("ms from the freeze until all were written, worst", most(writable), 500)
+	f.target("ms from the freeze until all were written, worst", most(writable), 250)
 	f.target("elections for each ensemble that they led", theirs/led, 1.1)
 	f.target("elections elsewhere", others, 0)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Trials int `json:"trials,omitzero"`
 	// Victim is "node", "root" or "zone".
 	Victim string `json:"victim,omitzero"`
+	// Kill has the victims killed and started again, instead of frozen and woken.
+	Kill bool `json:"kill,omitzero"`
 	// Add is how many nodes join.
 	Add    int             `json:"add,omitzero"`
 	Faults bool            `json:"faults,omitzero"`

@@ -41,7 +41,7 @@ type Options struct {
 	Timeout time.Duration
 	// StartWithin is how long a node has to start a write once it is sent, and so how long
 	// the client waits before it gives up a write that is stuck on a failed leader. A write
-	// that arrives later is refused, and sent again with twice the time. The default is 220 ms.
+	// that arrives later is refused, and sent again with twice the time. The default is 200 ms.
 	StartWithin time.Duration
 	// Quiet is how long a connection may owe a reply before the client holds back new work
 	// and looks for another leader. Keep it above the round trip. The default is 40 ms.
@@ -59,7 +59,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.Timeout = cmp.Or(o.Timeout, 5*time.Second)
-	o.StartWithin = cmp.Or(o.StartWithin, 220*time.Millisecond)
+	o.StartWithin = cmp.Or(o.StartWithin, 200*time.Millisecond)
 	o.Quiet = cmp.Or(o.Quiet, 40*time.Millisecond)
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<18)
 	o.Connections = cmp.Or(o.Connections, 1)

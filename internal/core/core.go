@@ -65,6 +65,9 @@ const (
 	// does them in bulk.
 	tickGap = 5 * time.Millisecond
 
+	// busyFor is how long after a sync a node counts as being at work.
+	busyFor = 20 * time.Millisecond
+
 	repairBytesPerSecond = 96 << 20
 	handoversPerSecond   = 1500
 )
@@ -188,6 +191,7 @@ func (c *Core) Tick() {
 	}
 	c.tickAside()
 	changed := c.checkHealth()
+	env.Leases.SetBusy(env.Now < c.syncedAt.Add(busyFor))
 	env.Leases.Tick(env.Now, env.Health, c.sendBeat)
 	if env.Leases.Changed() || changed {
 		c.neighboursChanged()

@@ -83,6 +83,7 @@ func recycle(b []byte) []byte {
 type outbox struct {
 	open, syncing batch
 	cutAt         mono.Time // zero unless a sync is under way
+	syncedAt      mono.Time
 	dirtyMarks    []*hosted
 	stamp         uint64 // of the batch last cut; see Token
 
@@ -116,6 +117,7 @@ func (c *Core) Synced() {
 	b := &c.syncing
 	then := b.then
 	b.saved, b.then, c.cutAt = 0, nil, 0
+	c.syncedAt = c.env.Now
 	c.stats.Syncs++
 	// A disk without this batch is an old one as soon as the first answer has left.
 	c.cfg.Token.synced.Store(c.stamp)

@@ -108,7 +108,7 @@ func (p *Peer) ask() {
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
 		case c.phase == confirming && b.confirmed < c.round, c.phase == fetching:
 			// During a long fetch, this keeps the others from standing.
-			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch, Round: c.round})
+			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch, Round: c.round, Vouch: b.boot})
 		}
 	}
 }

@@ -52,8 +52,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Prepare:
 		p.onPrepare(from, m)
 	case m.Kind == Confirm && m.Epoch == p.Promised:
-		p.court()
-		p.reply(from, m, &Message{Kind: Confirmed, Round: m.Round})
+		p.onConfirm(from, m)
 	case m.Kind == Fetch:
 		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
 	case m.Kind == Seal:
@@ -98,6 +97,14 @@ func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	p.promise(m.Epoch)
 	p.court()
 	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary()})
+}
+
+// onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
+func (p *Peer) onConfirm(from quorum.NodeID, m *Message) {
+	p.court()
+	if m.Vouch == p.env.Boot {
+		p.send(from, &Message{Kind: Confirmed, Epoch: m.Epoch, Round: m.Round, Boot: p.env.Boot})
+	}
 }
 
 // mayPromise reports whether no lease can rest on this peer, other than the candidate's own.

@@ -93,7 +93,8 @@ type Message struct {
 	Seq   kv.Seq
 	// Changes is the write with that Seq.
 	Changes []kv.Entry
-	// Vouch is the boot of the receiver that becomes proven by accepting this seal.
+	// Vouch is the boot of the receiver that becomes proven by accepting this seal, or whose
+	// promise is to be confirmed.
 	Vouch quorum.Boot
 	// Serial numbers the seals of an epoch. A Pull echoes the last one that its sender has seen.
 	Serial uint64
@@ -137,7 +138,7 @@ var fieldsOf = [kinds]fields{
 	Unwilling: fPromised,
 	Prepare:   fReleased,
 	Promise:   fSender | fMark | fSummary,
-	Confirm:   fRound,
+	Confirm:   fRound | fVouch,
 	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
 	State:     fMark | fSummary | fReply,

@@ -22,6 +22,9 @@ type Beat struct {
 	// support: a leader that can send but not hear must not bind its followers for ever.
 	Hears bool
 
+	// Brisk is set if the sender's next heartbeat follows in half the usual time.
+	Brisk bool
+
 	// Echo is the last request for support that the sender granted.
 	Echo Echo
 }
@@ -46,8 +49,8 @@ type Health struct {
 	Aside bool
 }
 
-func (b *Beat) flags() [5]*bool {
-	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Aside}
+func (b *Beat) flags() [6]*bool {
+	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Aside, &b.Brisk}
 }
 
 // Append encodes b.

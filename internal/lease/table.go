@@ -82,6 +82,9 @@ type Table struct {
 	due     mono.Time
 	changed bool
 
+	// brisk is what busy was at the last round of heartbeats.
+	busy, brisk bool
+
 	// now is the time of the last Advance. heardAt is when any neighbour was last heard, and deafAt
 	// when this node last found that it had been hearing nobody.
 	now, heardAt, deafAt mono.Time
@@ -158,7 +161,9 @@ func (l *link) deservesSupport(b Beat, now mono.Time) bool {
 func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat)) {
 	all := now >= t.beatAt || health != t.health
 	if all {
-		t.health, t.beatAt = health, now.Add(t.interval())
+		t.health = health
+		t.brisk = t.busy
+		t.beatAt = now.Add(t.intervalAfter(t.brisk))
 	}
 	due := t.beatAt
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
@@ -169,7 +174,7 @@ func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat
 		}
 		if (all || l.owed) && (l.wanted || l.last.Wants) {
 			send(l.id, Beat{Boot: t.boot, Sent: now, Health: health,
-				Wants: l.wanted, Hears: t.hears(l, now), Echo: l.echo})
+				Wants: l.wanted, Hears: t.hears(l, now), Brisk: t.brisk, Echo: l.echo})
 		}
 		l.owed = false
 		if l.supportUntil > now {

@@ -33,42 +33,40 @@ func compareLeases(r *run) error {
 	defer func() { r.chart(chart) }()
 	for i := range r.Leases {
 		r.Lease = r.Leases[len(r.Leases)-1-i] // the last, and longest, sets the rate
-		if err := r.withCluster(setup{hooks: true}, func(c *cluster) error { return c.countFalseElections(&chart) }); err != nil {
-			return err
+		// Nodes remember hiccups and grow patient, so each noise gets a cluster that has known none.
+		for _, n := range noises {
+			if err := r.withCluster(setup{hooks: true}, func(c *cluster) error { return c.endure(n, &chart) }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (c *cluster) countFalseElections(chart *Chart) error {
-	if err := c.findPeak(); err != nil {
-		return err
-	}
-	type stretch struct{ began, ended time.Time }
-	var stretches []stretch
-	report, err := c.duringSale(nil, func() error {
-		for _, n := range noises {
-			began := c.nextSecond()
-			if err := errors.Join(n.make(c), c.heal(), c.awaitPlan()); err != nil {
-				return err
-			}
-			count := float64(len(c.elections(began)))
-			c.note(fmt.Sprintf("false elections: %v, %s", c.Lease, n.name), count)
-			chart.add(n.name, ms(c.Lease), count)
-			stretches = append(stretches, stretch{began, c.nextSecond()})
+func (c *cluster) endure(n noise, chart *Chart) error {
+	if c.Writes == 0 {
+		if err := c.findPeak(); err != nil {
+			return err
 		}
-		return nil
+	}
+	var began time.Time
+	var count float64
+	report, err := c.duringSale(nil, func() error {
+		began = c.nextSecond()
+		err := errors.Join(n.make(c), c.heal(), c.awaitPlan())
+		count = float64(len(c.elections(began)))
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	for i, s := range stretches {
-		during := report.Between(s.began, s.ended)
-		label := fmt.Sprintf("%v, %s", c.Lease, noises[i].name)
-		c.note("ms longest wait of a hold: "+label, during.Holds.Max)
-		c.note("ms hold p99: "+label, during.Holds.P99)
-		c.note("requests failed or unknown: "+label, failed(during))
-	}
+	during := report.Between(began, report.Ended.Add(time.Second))
+	label := fmt.Sprintf("%v, %s", c.Lease, n.name)
+	c.note("false elections: "+label, count)
+	c.note("ms longest wait of a hold: "+label, during.Holds.Max)
+	c.note("ms hold p99: "+label, during.Holds.P99)
+	c.note("requests failed or unknown: "+label, failed(during))
+	chart.add(n.name, ms(c.Lease), count)
 	return nil
 }
 

@@ -13,6 +13,8 @@ import (
 type leadership struct {
 	epoch     quorum.Epoch
 	inherited bool
+	// tookOver is the mark of the state that the election chose.
+	tookOver Mark
 	// established is set once a quorum is sealed. Nothing is committed before.
 	established bool
 	committed   kv.Seq
@@ -88,6 +90,7 @@ func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round),
 
 func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
+	l.tookOver = c.ballots[c.source].mark
 	l.lastArrival = p.env.Now
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq

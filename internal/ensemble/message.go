@@ -64,12 +64,15 @@ const (
 	Release
 	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
 	Stand
+	// Inquire asks a leader which state it started from; TookOver gives that state's mark.
+	Inquire
+	TookOver
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "inquire", "took over"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -150,6 +153,7 @@ var fieldsOf = [kinds]fields{
 	Refuse:    fPromised,
 	Query:     fPromised,
 	Release:   fReleased,
+	TookOver:  fMark,
 }
 
 // HasLists reports whether the message carries its view whole.

@@ -56,6 +56,8 @@ type Peer struct {
 	parked []waiter // requests that have not run yet, in order of arrival
 	// backlogged is set while requests are parked only because there was no time to run them.
 	backlogged    bool
+	stranded      []stranded // oldest first
+	inquireAt     mono.Time  // when to ask about them again
 	route         meta.Route
 	reads, writes uint64
 }
@@ -130,6 +132,10 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRelease(m.Released, m.Heir)
 	case Stand:
 		p.onStand()
+	case Inquire:
+		p.onInquire(from)
+	case TookOver:
+		p.onTookOver(from, m.Mark)
 	}
 	switch {
 	case steady && m.Kind == Write && p.Draft == nil:
@@ -158,7 +164,7 @@ func (p *Peer) Tick() mono.Time {
 	if p.backlogged {
 		due = p.env.Now
 	}
-	return min(due, p.expireRequests(), p.tickWatchdog())
+	return min(due, p.expireRequests(), p.tickStranded(), p.tickWatchdog())
 }
 
 func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
@@ -221,7 +227,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 	}
 	p.onRelease(l.epoch, heir)
 	for _, w := range l.waiters {
-		p.abandon(w)
+		p.strand(w, l.epoch)
 	}
 }
 

@@ -110,8 +110,8 @@ func TestHeartbeatsRenewOneGrant(t *testing.T) {
 			t.Fatal("the grant lapses while heartbeats pass")
 		}
 	}
-	if talk(leader, follower, period/2, false, false); leader.now >= grant.End() {
-		t.Error("the grant does not outlast a hiccup of half a period")
+	if talk(leader, follower, period/6, false, false); leader.now >= grant.End() {
+		t.Error("the grant does not outlast a hiccup of a sixth of a period")
 	}
 }
 

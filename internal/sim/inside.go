@@ -137,7 +137,7 @@ func (w *world) checkMessage(n *node, m *ensemble.Message) {
 		}
 	case ensemble.Seal, ensemble.State:
 		w.checkPart(n, m)
-	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch, ensemble.Stand:
+	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch, ensemble.Stand, ensemble.TookOver:
 		w.reach(m.Kind.String())
 	}
 }

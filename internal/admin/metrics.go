@@ -60,6 +60,7 @@ func (m sink) protocol(n *node.Node) {
 	m.counter("data_sent_bytes_total", "Bytes of ensembles' messages sent.", s.DataSentBytes)
 	m.counter("repair_bytes_total", "Bytes of keys and values copied to bring this node's peers up to date.", s.RepairBytes)
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
+	m.gauge("lease_term_seconds", "How long this node waits for a silent leader; it rises after hiccups.", s.LeaseTerm.Seconds())
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
 	m.gauge("key_bytes", "Memory taken by the keys and their values.", float64(s.KeyBytes))

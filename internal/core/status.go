@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
@@ -54,6 +55,8 @@ type Stats struct {
 	Keys            int
 	// KeyBytes is what the memory limit applies to.
 	KeyBytes int64
+	// LeaseTerm is how long this node usually goes on supporting a leader that falls silent.
+	LeaseTerm time.Duration
 }
 
 const recentElections = 128
@@ -83,6 +86,7 @@ func (c *Core) Stats() Stats {
 	s := c.stats
 	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.keyBytes
 	up, silent := c.env.Leases.Neighbours(c.env.Now)
+	s.LeaseTerm = c.env.Leases.UsualTerm(c.env.Now)
 	s.Neighbours = len(up) + len(silent)
 	for _, h := range c.hosted {
 		if h.Members() != nil {

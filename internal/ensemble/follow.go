@@ -102,7 +102,8 @@ func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 // onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
 func (p *Peer) onConfirm(from quorum.NodeID, m *Message) {
 	p.court()
-	if m.Vouch == p.env.Boot {
+	promisedByThisBoot := m.Vouch == p.env.Boot
+	if promisedByThisBoot {
 		p.send(from, &Message{Kind: Confirmed, Epoch: m.Epoch, Round: m.Round, Boot: p.env.Boot})
 	}
 }

@@ -56,7 +56,8 @@ type link struct {
 	last    Beat
 	heardAt mono.Time
 
-	hiccup hiccup // the worst of late
+	// patience lengthens its terms.
+	patience patience
 
 	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
 	askedAt      mono.Time
@@ -88,8 +89,8 @@ type Table struct {
 	// now is the time of the last Advance. heardAt is when any neighbour was last heard, and deafAt
 	// when this node last found that it had been hearing nobody.
 	now, heardAt, deafAt mono.Time
-	// lastHiccup is that of the neighbour which had one last. sharedHiccup lengthens everybody's terms.
-	lastHiccup, sharedHiccup hiccup
+	// patience lengthens every link's terms.
+	patience patience
 }
 
 // New returns the table of a node that has just started.

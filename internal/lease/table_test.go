@@ -49,6 +49,8 @@ func (s *side) tick() {
 func talk(a, b *side, d time.Duration, aHeard, bHeard bool) {
 	for end := a.now.Add(d); a.now < end; {
 		a.now, b.now = a.now.Add(time.Millisecond), b.now.Add(time.Millisecond)
+		a.Advance(a.now)
+		b.Advance(b.now)
 		a.sendTo(b, aHeard)
 		b.sendTo(a, bHeard)
 	}
@@ -85,6 +87,7 @@ func TestGrantNeverOutlastsSupport(t *testing.T) {
 			"to follower": deliver(leader, follower),
 			"to leader":   deliver(follower, leader),
 			"talk":        func(*rapid.T) { talk(leader, follower, period/4, true, true) },
+			"be busy":     func(t *rapid.T) { leader.SetBusy(rapid.Bool().Draw(t, "busy")) },
 			"wait": func(t *rapid.T) {
 				d := period / 20 * time.Duration(rapid.IntRange(1, 21).Draw(t, "twentieths"))
 				leader.now, follower.now = leader.now.Add(d*9/10), follower.now.Add(d)
@@ -93,6 +96,7 @@ func TestGrantNeverOutlastsSupport(t *testing.T) {
 				grant, broken = leader.Grant(followerID, Generation{2, follower.Count(leaderID)}), false
 			},
 			"": func(t *rapid.T) {
+				follower.Advance(follower.now)
 				if broken = broken || !follower.Supports(leaderID, follower.now); broken && leader.now < grant.End() {
 					t.Fatal("the leader counts on support that has lapsed")
 				}
@@ -156,5 +160,33 @@ func TestUnwantedLinkFallsSilent(t *testing.T) {
 	b.Want(b.now, nil)
 	if talk(a, b, 3*period, true, true); len(a.links)+len(b.links) > 0 {
 		t.Error("a link lasts that neither side wants")
+	}
+}
+
+func TestAShortTermDoesNotEndALongerOne(t *testing.T) {
+	leader, follower := newPair()
+	talk(leader, follower, period, true, true)
+	// A heartbeat without an echo says nothing of the link's length, and so wins a whole period.
+	follower.Receive(follower.now, leaderID, Beat{Boot: 1, Sent: leader.now + 1, Hears: true})
+	promised := follower.now.Add(period)
+	talk(leader, follower, period/4, true, true)
+	if !follower.Supports(leaderID, promised-1) {
+		t.Error("support ends before the time that was promised")
+	}
+}
+
+func TestSupportThatHasEndedIsNotProlonged(t *testing.T) {
+	leader, follower := newPair()
+	talk(leader, follower, 2*period, true, true)
+	// A third node keeps the follower from doubting its own ears, until its support has ended.
+	for follower.Supports(leaderID, follower.now) {
+		follower.now = follower.now.Add(time.Millisecond)
+		follower.Advance(follower.now)
+		follower.Receive(follower.now, 3, Beat{Boot: 3, Sent: follower.now})
+	}
+	follower.now = follower.now.Add(period / 4)
+	follower.Advance(follower.now)
+	if follower.Supports(leaderID, follower.now) {
+		t.Error("support resumes without a new generation")
 	}
 }

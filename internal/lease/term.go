@@ -15,23 +15,34 @@ import (
 const (
 	// hiccupMargin is how many times as long as the worst recent hiccup a term is.
 	hiccupMargin = 3
-	// hiccupPeriods is how long a hiccup is remembered.
-	hiccupPeriods = 64
+	// A hiccup is remembered for hiccupPeriods or, if the shortest term would have taken it for a
+	// death, for falseAlarmPeriods. So where needless elections would be common, terms stay long.
+	hiccupPeriods     = 64
+	falseAlarmPeriods = 1024
 )
 
-// hiccup is a heartbeat that came late, from a node that turned out to be alive.
-type hiccup struct {
-	from quorum.NodeID
-	// term is long enough to sit out another like it, and is given until the hiccup is forgotten.
-	term     time.Duration
-	forgetAt mono.Time
+// patience is the longer term that is given for a while after a hiccup: a heartbeat that came
+// late, from a node that turned out to be alive.
+type patience struct {
+	term  time.Duration
+	until mono.Time
 }
 
-func (h hiccup) termAt(now mono.Time) time.Duration {
-	if now >= h.forgetAt {
+func (p patience) termAt(now mono.Time) time.Duration {
+	if now >= p.until {
 		return 0
 	}
-	return h.term
+	return p.term
+}
+
+// raise keeps whichever has the longer term, and of equal ones that which lasts longer.
+func (p *patience) raise(other patience, now mono.Time) {
+	switch term := other.termAt(now); {
+	case term > p.termAt(now):
+		*p = other
+	case term == p.term:
+		p.until = max(p.until, other.until)
+	}
 }
 
 // interval is the time between two heartbeats.
@@ -46,7 +57,9 @@ func (t *Table) intervalAfter(brisk bool) time.Duration {
 }
 
 // shortestTerm ends when the next heartbeat is three intervals late.
-func (t *Table) shortestTerm(b Beat) time.Duration { return t.intervalAfter(b.Brisk) + 3*t.interval() }
+func (t *Table) shortestTerm(brisk bool) time.Duration {
+	return t.intervalAfter(brisk) + 3*t.interval()
+}
 
 // SetBusy says whether the node is at work. If so it sends heartbeats twice as often, which costs
 // little beside its other messages, and lets terms be shorter for the same tolerance of hiccups.
@@ -63,24 +76,34 @@ func (t *Table) noteLateness(l *link, b Beat, now mono.Time) time.Duration {
 		gap = max(gap, now.Sub(l.heardAt))
 	}
 	late := gap - t.intervalAfter(l.last.Brisk)
-	h := hiccup{from: l.id, term: min(hiccupMargin*late, t.period), forgetAt: now.Add(hiccupPeriods * t.period)}
+	term := min(hiccupMargin*late, t.period)
 	// No term would have sat out a gap of a whole period. That was an outage, and says nothing of the next.
-	if h.term <= t.shortestTerm(b) || gap >= t.period {
+	if term <= t.shortestTerm(b.Brisk) || gap >= t.period {
 		return late
 	}
-	if h.term >= l.hiccup.termAt(now) {
-		l.hiccup = h
+	memory := hiccupPeriods * t.period
+	if gap >= t.shortestTerm(l.last.Brisk) {
+		memory = falseAlarmPeriods * t.period
 	}
-	// One neighbour's hiccups are its own affair. When two have had them, anybody may be next.
-	if t.lastHiccup.from != l.id {
-		shared := min(h.term, t.lastHiccup.termAt(now))
-		if shared >= t.sharedHiccup.termAt(now) {
-			t.sharedHiccup = hiccup{term: shared, forgetAt: h.forgetAt}
-			t.prolong(now, shared, mono.Never)
+	t.growPatient(l, patience{term, now.Add(memory)}, now)
+	return late
+}
+
+// growPatient follows a hiccup on a link. One neighbour's hiccups are its own affair, but when two
+// have had them, anybody may be next.
+func (t *Table) growPatient(l *link, p patience, now mono.Time) {
+	l.patience.raise(p, now)
+	for _, other := range t.links {
+		if other != l {
+			t.patience.raise(patience{min(p.term, other.patience.term), min(p.until, other.patience.until)}, now)
 		}
 	}
-	t.lastHiccup = l.hiccup
-	return late
+	t.prolong(now, t.patience.termAt(now), mono.Never)
+}
+
+// UsualTerm returns the term of a near neighbour that has had no hiccups of its own.
+func (t *Table) UsualTerm(now mono.Time) time.Duration {
+	return max(t.shortestTerm(t.brisk), t.patience.termAt(now))
 }
 
 // termFor chooses the term that a heartbeat wins.
@@ -89,10 +112,10 @@ func (t *Table) termFor(l *link, b Beat, now mono.Time) time.Duration {
 		return t.period
 	}
 	// The sender will rely on this node's echo when that is about as old as its own echo is now, and
-	// for an interval more. One further interval is slack. This is what lengthens terms on a long link.
+	// until the next arrives. One further interval is slack. This is what lengthens terms on a long link.
 	echoAge := min(now.Sub(b.Echo.Sent), t.period)
-	forDistance := (echoAge + 2*t.interval()) * driftDivisor / (driftDivisor - 1)
-	term := max(t.shortestTerm(b), forDistance, l.hiccup.termAt(now), t.sharedHiccup.termAt(now))
+	forDistance := (echoAge + t.intervalAfter(t.brisk) + t.interval()) * driftDivisor / (driftDivisor - 1)
+	term := max(t.shortestTerm(b.Brisk), forDistance, l.patience.termAt(now), t.patience.termAt(now))
 	return min(term, t.period)
 }
 
@@ -102,7 +125,7 @@ func (t *Table) termFor(l *link, b Beat, now mono.Time) time.Duration {
 func (t *Table) Advance(now mono.Time) {
 	before := t.now
 	t.now = now
-	if now.Sub(t.heardAt) < 2*t.interval() {
+	if now.Sub(t.heardAt) < t.interval()*5/4 {
 		return
 	}
 	t.deafAt = now

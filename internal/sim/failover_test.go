@@ -38,7 +38,7 @@ func TestHiccupsMakeNodesPatientForAWhile(t *testing.T) {
 		}
 		cast[0].pause(280 * ms)
 		s.never(2, "a third hiccup is taken for a death", anyServes(cast[1:]))
-		s.pass(s.leases(70))
+		s.pass(s.leases(1030))
 		cast[0].crash()
 		s.require(s.within(s.lease/2+5*ms, anyServes(cast[1:])), "the hiccups are never forgotten")
 	})
@@ -129,5 +129,21 @@ func TestAHandoverGoesOnWhenAPromiserExits(t *testing.T) {
 		s.prefer(cast[1])
 		s.await("a promiser exits", func() bool { return first != nil })
 		s.require(s.within(30*ms, anyServes(cast[1:2])), "the heir still waits for %v", first)
+	})
+}
+
+// The first round of confirming began before the late promise arrived, so it cannot count that one (F1).
+func TestALatePromiseNeedsARoundOfItsOwn(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		heir, steady, exiting, late := cast[1], cast[2], cast[3], cast[4]
+		s.drop(all(kind(ensemble.Promise), from(cast[0])))
+		s.drop(all(kind(ensemble.Confirmed), from(exiting)))
+		slow := s.hold(all(kind(ensemble.Promise), from(late)))
+		confirmed := s.tap(all(kind(ensemble.Confirmed), from(steady)))
+		s.prefer(heir)
+		s.await("the first round has an answer", func() bool { return len(*confirmed) > 0 })
+		s.drop(all(kind(ensemble.Confirm), to(steady)))
+		s.mend(slow)
+		s.never(0.2, "a confirmation that is older than a promise helps to count it", anyServes(cast[1:2]))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // A term is how long one heartbeat wins support for. A dead leader is replaced when its last term

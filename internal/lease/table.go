@@ -56,8 +56,8 @@ type link struct {
 	last    Beat
 	heardAt mono.Time
 
-	// patience lengthens its terms.
-	patience patience
+	// patience lengthens its terms for its hiccups, and distance for its round trips.
+	patience, distance patience
 
 	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
 	askedAt      mono.Time

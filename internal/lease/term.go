@@ -20,8 +20,8 @@ const (
 	falseAlarmPeriods = 1024
 )
 
-// patience is the longer term that is given for a while after a hiccup: a heartbeat that came
-// late, from a node that turned out to be alive.
+// patience is a longer term that is given for a while. Its usual cause is a hiccup: a heartbeat that
+// came late, from a node that turned out to be alive.
 type patience struct {
 	term  time.Duration
 	until mono.Time
@@ -114,6 +114,11 @@ func (t *Table) termFor(l *link, b Beat, now mono.Time) time.Duration {
 	// until the next arrives. One further interval is slack. This is what lengthens terms on a long link.
 	echoAge := min(now.Sub(b.Echo.Sent), t.period)
 	forDistance := (echoAge + t.intervalAfter(t.brisk) + t.interval()) * driftDivisor / (driftDivisor - 1)
+	// Delays vary, so the worst of the last few counts; but not those that were this node's own doing.
+	if now.Sub(t.deafAt) > t.interval() {
+		l.distance.raise(patience{forDistance, now.Add(2 * t.period)}, now)
+	}
+	forDistance = max(forDistance, l.distance.termAt(now))
 	term := max(t.shortestTerm(b.Brisk), forDistance, l.patience.termAt(now), t.patience.termAt(now))
 	return min(term, t.period)
 }

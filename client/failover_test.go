@@ -90,7 +90,8 @@ func TestUnknownIsFinal(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
 				inCluster(t, func(t *testing.T, f *fakeCluster) {
 					f.nodes[0].rate = 0.901
-					c := f.dial(Options{})
+					// With a shorter window, the old reading below would keep the write from being sent at all.
+					c := f.dial(Options{StartWithin: 250 * ms})
 					expect(t, hold(t.Context(), c, "warm"))
 					f.with(func() { f.nodes[0].startBy = 0 })
 					time.Sleep(min(limit, 2*time.Second)) // the reading of the clock grows old
@@ -172,7 +173,8 @@ func TestNewCallsDoNotWaitForTheBacklogOfAnOutage(t *testing.T) {
 
 func TestCancelIsNotFinal(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
-		c := f.dial(Options{})
+		// The first write must still be able to start when the node wakes.
+		c := f.dial(Options{StartWithin: 250 * ms})
 		expect(t, hold(t.Context(), c, "warm"))
 		f.nodes[0].freeze()
 		for _, key := range []string{"sent", "held back"} {

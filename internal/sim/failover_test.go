@@ -147,3 +147,16 @@ func TestALatePromiseNeedsARoundOfItsOwn(t *testing.T) {
 		s.never(0.2, "a confirmation that is older than a promise helps to count it", anyServes(cast[1:2]))
 	})
 }
+
+// The old leader hears nothing but heartbeats, so only the generations keep its lease from coming back (F5).
+func TestAPauseDoesNotReviveSupportThatHasEnded(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(messages, between(cast[0], cast...)))
+		cast[0].pause(270 * ms)
+		s.await("there is a new leader", anyServes(cast[1:]))
+		for _, n := range cast[1:] {
+			n.pause(70 * ms)
+		}
+		s.pass(s.lease)
+	})
+}

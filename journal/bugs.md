@@ -71,6 +71,6 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A leader whose large packets were lost stayed for over 2 s** (simulator, seed 15714 at dbe9838 and 389706 at dd0b53c; traced by an independent review). Followers ignored probes while their repairs got on. The challenger took that wait for slow disks, and waited twice as long again. Later commits had only changed the first seed's draws. A follower now declines a probe, and the time until it accepts is not counted. `sim.TestARepairThatStopsHalfwayDoesNotPutOffTheObjection`.
 - **A candidate that was set aside kept the others from standing for two more leases** (an independent review; seed 396834 at dd0b53c). It went on asking for promises, and each request held the others back for a lease. It now gives up. `sim.TestACandidateThatIsSetAsideStopsCampaigning`.
 - **Sweeps used the room that is kept for elections** (an independent review, by reading and then a script). When no node had room even for a client's delete, leaders went on deleting ended holds. Sweeps now wait; holds still end. `sim.TestSweepsWaitWhileThereIsNoRoomEvenForDeletes`.
-- **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now refuses writes during a stall. `sim.TestALonePeerPilesNoWritesUpBehindAStalledDisk`.
+- **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now takes 32 MiB during a stall, and refuses the rest. Our first fix refused every write at once, and 6 seeds of 80,000 failed (506679 at a243896 is one), because their last writes no longer sat out the end of a stall. `sim.TestALonePeerBoundsWhatPilesUpBehindAStalledDisk`.
 - **Four other seeds that failed at dbe9838 were traced by that review,** by applying single later changes to that commit. Seeds 107990 and 112261 are the two nodes that sent clients to each other, and 139698 is the leader that refused growth; 87d4402 mends all three. In 112465 the check counted the first leader as a change.
 - **Open: a handover to a node whose disk has just become slow can stop the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision.

@@ -56,6 +56,9 @@ func (c *Core) checkHealth() bool {
 	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
 	health.Fit = health.Fit && !health.Aside
+	if !health.Stalled {
+		env.StalledBytes = 0
+	}
 	if health.Stalled && !env.Health.Stalled {
 		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(c.cutAt))
 	}

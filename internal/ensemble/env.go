@@ -83,6 +83,8 @@ type Env struct {
 
 	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
 	Waiting, WaitingBytes int
+	// StalledBytes is what requests have written since the disk stalled, and zero while it works.
+	StalledBytes int
 	// Repairs paces the bytes that peers pull, and Handovers the leaderships given away.
 	Repairs, Handovers Throttle
 	// Probes paces the bytes of probes.

@@ -139,6 +139,9 @@ func (p *Peer) start(w waiter) bool {
 		p.write(changes, w.deadline(), w.Sender)
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
+		if env.Health.Stalled {
+			env.StalledBytes += w.wrote
+		}
 		p.payDebt()
 	}
 	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
@@ -168,8 +171,8 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.TooLarge
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
 		return kv.Overloaded
-	case env.Health.Stalled && len(p.members) == 1:
-		// Any other leader loses its lease to a stall. This one would fill its memory with timed-out writes.
+	case env.StalledBytes >= maxWaitingBytes:
+		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
 	case !p.hasRoomFor(changes):
 		return kv.Full

@@ -87,16 +87,18 @@ func TestSweepsWaitWhileThereIsNoRoomEvenForDeletes(t *testing.T) {
 }
 
 // A peer that is a quorum by itself needs nobody's support, so a stalled disk does not end its lease.
-func TestALonePeerPilesNoWritesUpBehindAStalledDisk(t *testing.T) {
+func TestALonePeerBoundsWhatPilesUpBehindAStalledDisk(t *testing.T) {
 	onStage(t, 1, 1, func(s *story, cast []*node) {
 		lone, outcomes := cast[0], map[kv.Outcome]int{}
 		lone.stalledUntil = s.now + s.leases(60)
+		megabyte := bulk{count: 1, value: make([]byte, kv.MaxValueBytes)}
 		for range 50 {
-			submit(lone, bulk{count: 1}, outcomes)
+			submit(lone, megabyte, outcomes)
 			s.pass(s.lease)
 		}
 		waiting := lone.peer(0).Mark.Seq - lone.peer(0).Committed().Seq
-		s.require(waiting <= 4, "%d writes wait in memory for the disk, after outcomes %v", waiting, outcomes)
-		s.pass(s.leases(10))
+		s.require(waiting <= 36, "%d MiB wait in memory for the disk, after outcomes %v", waiting, outcomes)
+		s.pass(s.leases(11))
+		s.write(lone, 0)
 	})
 }

@@ -232,7 +232,7 @@ var catalog = []mutant{
 	{"sweep-without-room", "sweeps use up the room that is kept for elections",
 		[]edit{{"ensemble", "env.AnyFull && !p.quorumBelow(room.None)", "env.AnyFull && !p.quorumBelow(room.None+1)"}}},
 	{"lone-peer-piles-up", "a lone peer takes writes for as long as its disk is stalled",
-		[]edit{{"ensemble", "env.Health.Stalled && len(p.members) == 1", "false"}}},
+		[]edit{{"ensemble", "env.StalledBytes += w.wrote", "_ = w.wrote"}}},
 	{"small-probes", "a probe is smaller than the write that is stuck",
 		[]edit{{"ensemble", "bytes = max(bytes, MinProbeBytes)", "bytes = 1"}}},
 	{"full-quorum-kept", "a leader that hears too few peers with room leads on, refusing growth",

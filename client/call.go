@@ -133,7 +133,8 @@ func (c *Call) Do(args ...string) {
 	// A command that is not listed is taken for a write, which is never unsafe.
 	write, key := true, 1
 	switch name := strings.ToUpper(args[0]); name {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "STRLEN", "TYPE", "CAS.GET":
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "STRLEN", "TYPE", "CAS.GET",
+		"TOUCH", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TUTTI.STAMP":
 		write = false
 	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG", "CLUSTER", "SCAN", "DBSIZE",
 		"TUTTI.CLOCK", "TUTTI.MAP", "TUTTI.PEERS":
@@ -142,7 +143,7 @@ func (c *Call) Do(args ...string) {
 		key = 3
 	case "EVAL_RO", "EVALSHA_RO":
 		write, key = false, 3
-	case "MSETEX":
+	case "MSETEX", "BITOP":
 		key = 2
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
 		"TUTTI.BY", "TUTTI.RELAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":

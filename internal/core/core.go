@@ -181,6 +181,9 @@ func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
 	c.end()
 }
 
+// LastWork returns the bytes of values that the last transaction to run has set, copied or searched.
+func (c *Core) LastWork() int { return c.env.LastWork() }
+
 // Tick does whatever is due.
 func (c *Core) Tick() {
 	c.begin()

@@ -139,3 +139,6 @@ func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
 	}
 	return e.Leases.Neighbour(id)
 }
+
+// LastWork returns the bytes of values that the last transaction to run has set, copied or searched.
+func (e *Env) LastWork() int { return e.txn.Work() }

@@ -14,6 +14,8 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxWriteBytes bounds the keys and values of one atomic write.
 	MaxWriteBytes = 8 << 20
+	// MaxWorkBytes bounds the bytes of values that one transaction copies or searches.
+	MaxWorkBytes = 16 << 20
 )
 
 // Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.

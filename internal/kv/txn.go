@@ -68,6 +68,7 @@ type Txn struct {
 	needsClock bool
 	advances   bool
 	bytesSet   int
+	work       int
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 }
@@ -202,6 +203,19 @@ func (tx *Txn) Delete(key []byte) bool {
 	}
 	return ok
 }
+
+// Spend counts bytes that are about to be copied or searched, and reports whether the transaction is
+// still within MaxWorkBytes.
+func (tx *Txn) Spend(bytes int) bool {
+	tx.work += bytes
+	return !tx.Overspent()
+}
+
+// Work returns the bytes of values that have been set, or paid for with Spend.
+func (tx *Txn) Work() int { return tx.work + tx.bytesSet }
+
+// Overspent reports whether Spend has refused.
+func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes }
 
 // Discard drops the transaction's write. Its result must then show nothing that it read.
 func (tx *Txn) Discard() {

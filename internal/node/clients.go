@@ -18,23 +18,38 @@ func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 func (n *Node) Prefetch(hints []kv.Hint) { n.core.Prefetch(hints) }
 
 // Submit starts requests, in order. Any later Read or Submit of their keys takes effect after them.
+// It takes the lock even if there are none, which sends what an earlier call has held back.
 func (n *Node) Submit(requests []*kv.Request) {
+	for {
+		requests = n.submitSome(requests)
+		if len(requests) == 0 {
+			return
+		}
+	}
+}
+
+// submitSome starts requests under one hold of the lock, and returns those that are left. A batch of
+// short requests can be much work, since SETBIT or PEXPIRE writes the whole of a long value again.
+func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
+	const workPerHold = 1 << 20
 	// A request may be reused as soon as it has finished.
 	more := len(requests) > 0 && requests[len(requests)-1].More
 	n.mu.Lock()
-	for _, req := range requests {
-		if n.restoring() {
+	for work := 0; len(requests) > 0 && work < workPerHold; requests = requests[1:] {
+		if req := requests[0]; n.restoring() {
 			req.Finish(kv.Restoring, 0)
 		} else {
 			n.core.Submit(n.owner(req.Slot), req)
+			work += n.core.LastWork()
 		}
 	}
-	if more {
+	if more && len(requests) == 0 {
 		n.armTimer()
 		n.mu.Unlock()
-		return
+	} else {
+		n.unlock()
 	}
-	n.unlock()
+	return requests
 }
 
 // Now reads the clock that kv.Request.StartBy is measured on.

@@ -32,8 +32,11 @@ func (n *timedNode) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 }
 
 func (n *timedNode) Submit(requests []*kv.Request) {
-	defer n.note(time.Now())
-	n.Node.Submit(requests)
+	for len(requests) > 0 {
+		began := time.Now()
+		requests = n.submitSome(requests)
+		n.note(began)
+	}
 }
 
 func encodeRequest(args ...string) []byte {
@@ -94,6 +97,10 @@ func BenchmarkLockHold(b *testing.B) {
 		trial{"EXEC_of_4096_INCRs", nil, transaction(bytes.Repeat(encodeRequest("INCR", "n"), 4096))},
 		trial{"EXEC_of_60000_keys", nil, transaction(manyKeys("MSET", 16_000, 16, "v"), manyKeys("DEL", 30_000, 16), manyKeys("MGET", 14_000, 16))},
 		trial{"pipeline_of_64_MSET_150", nil, bytes.Repeat(manyKeys("MSET", 150, 16, "v"), 64)},
+		trial{"pipeline_of_30_SETRANGE_1_MiB", nil, bytes.Repeat(encodeRequest("SETRANGE", "big", "1000000", "x"), 30)},
+		trial{"EXEC_of_4096_SETRANGE_1_MiB", nil, transaction(bytes.Repeat(encodeRequest("SETRANGE", "big", "1000000", "x"), 4096))},
+		trial{"BITOP_of_16_MiB", encodeRequest("SET", "big", megabyte), encodeRequest(append([]string{"BITOP", "AND"}, slices.Repeat([]string{"big"}, 17)...)...)},
+		trial{"EXEC_of_4096_INCRBYFLOATs", nil, transaction(bytes.Repeat(encodeRequest("INCRBYFLOAT", "f", "1e4000"), 4096))},
 		trial{"SCAN", nil, encodeRequest("SCAN", "0", "COUNT", "1000000000")},
 		trial{"SCAN_worst_pattern", manyKeys("MSET", 4096, 1024, "v"), encodeRequest("SCAN", "0", "COUNT", "1000000", "MATCH", "*"+strings.Repeat("0", 512)+"x")},
 		trial{"DBSIZE", nil, encodeRequest("DBSIZE")})

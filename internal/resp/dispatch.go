@@ -155,7 +155,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case h == nil:
 		// A web page can make a browser send HTTP here, with commands in the body.
 		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
-		return 0, wire.Errorf(wire.Err, "unknown command '%.64s': Tutti does not support it; COMMAND LIST shows what it does", args[0])
+		return 0, command.ErrUnknown(args)
 	case !h.Accepts(len(args)):
 		return 0, command.ErrArity(h.Name)
 	case c.role == auth.None && h.flags&public == 0:

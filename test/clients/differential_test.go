@@ -96,15 +96,19 @@ func compare(t *testing.T, tutti, redis rawConn, pipeline [][]string) (int, stri
 	return -1, ""
 }
 
-// sameElement lets two remaining lifetimes differ by the few seconds that a test may stall.
-// No other integer in the test comes near their range.
+// sameElement lets two lifetimes, or the times when they end, differ by the few seconds that a test
+// may stall. Other integers in the test seldom come near their ranges.
 func sameElement(a, b string) bool {
 	x, _ := strconv.ParseInt(strings.TrimPrefix(a, ":"), 10, 64)
 	y, _ := strconv.ParseInt(strings.TrimPrefix(b, ":"), 10, 64)
 	gap := max(x-y, y-x)
 	for _, second := range []int64{1, 1000} {
-		if shortestLife/2*second < min(x, y) && max(x, y) < 2*longestLife*second {
-			return gap <= 5*second
+		for _, start := range []int64{0, time.Now().Unix()} {
+			usual := (start+shortestLife/2)*second < min(x, y) && max(x, y) < (start+2*longestLife)*second
+			endless := max(x, y)/second/longestLife == (start+endlessLife)/longestLife
+			if usual || endless {
+				return gap <= 5*second
+			}
 		}
 	}
 	return a == b
@@ -129,14 +133,24 @@ func contents(t *testing.T, c rawConn) []string {
 // Lifetimes, in seconds, are far longer than the test, so the two clocks cannot matter.
 const shortestLife, longestLife = 100_000, 1_000_000
 
+// endlessLife is JavaScript's largest safe integer of milliseconds, which some libraries use for "for ever".
+const endlessLife = (1<<53 - 1) / 1000
+
 // forms lists what Tutti and Redis 7 both have. K is a key, V a value, N a number, S and M a
 // lifetime in seconds and milliseconds, SA and MA the same as a time of day; O is any option of
-// SET and E any of EXPIRE.
+// SET and E any of EXPIRE. F is a fraction, J a small number, I an index from either end, P a position and B a bit; U is
+// the unit of a range, L an operator of BITOP, D a step of BITFIELD and T the type of a field.
 var forms = strings.Split(`GET K,MGET K K K,EXISTS K K,STRLEN K,TYPE K,TTL K,PTTL K,
 SET K V,SET K V O,SET K V O O,SET K V O O O,SETNX K V,SETEX K S V,PSETEX K M V,GETSET K V,
 MSET K V K V,MSETNX K V K V,DEL K K,UNLINK K,GETDEL K,PERSIST K,
 EXPIRE K S,EXPIRE K S E,PEXPIRE K M E,PEXPIRE K M E E,EXPIREAT K SA E,PEXPIREAT K MA,
-INCR K,DECR K,INCRBY K N,DECRBY K N,PING,ECHO V,
+INCR K,DECR K,INCRBY K N,DECRBY K N,INCRBYFLOAT K F,INCRBYFLOAT K F,SET K F,PING,ECHO V,NOSUCH K V,
+EXPIRETIME K,PEXPIRETIME K,TOUCH K K,GETEX K,GETEX K O,GETEX K O O,GETEX K PERSIST,SET K V PX 9007199254740991,
+RENAME K K,RENAMENX K K,COPY K K,COPY K K REPLACE,COPY K K DB 0 REPLACE,
+APPEND K V,GETRANGE K I I,SUBSTR K I I,SETRANGE K P V,
+GETBIT K P,SETBIT K P B,SETBIT K P B,BITCOUNT K,BITCOUNT K I I,BITCOUNT K I I U,
+BITPOS K B,BITPOS K B I,BITPOS K B I I,BITPOS K B I I U,BITOP L K K,BITOP L K K K K,
+BITFIELD K D,BITFIELD K D D D D,BITFIELD K D D D D,BITFIELD_RO K GET T P,BITFIELD_RO K D,
 WATCH K,WATCH K K,UNWATCH,MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD`, ",")
 
 type generator struct {
@@ -203,7 +217,29 @@ func (g *generator) expand(form string) (words []string) {
 		case "K":
 			word = g.pick(g.keys...)
 		case "V":
-			word = g.pick("", "ann", "a\r\nb", strings.Repeat("long", 100), g.number())
+			word = g.pick("", "ann", "a\r\nb", strings.Repeat("long", 100), "\xff\xff\xff\xff\xff\xff\xff\xff\xff", g.number())
+		case "F":
+			word = g.pick("0.1", "0.2", "-0.3", "1e3", "5.0e-18", "-1e-30", "1e25", "1e4932", "1e5000", "1e-4940", ".5", "2.", "0x1.8p1", "1_0",
+				"inf", "nan", "", strconv.FormatFloat(g.NormFloat64(), 'f', g.IntN(25), 64), g.number())
+		case "I":
+			word = g.pick(strconv.Itoa(g.IntN(12)-6), strconv.Itoa(g.IntN(12)-6), strconv.Itoa(g.IntN(1000)-500), g.number())
+		case "J":
+			word = strconv.Itoa(g.IntN(600) - 300)
+		case "P":
+			word = g.pick(strconv.Itoa(g.IntN(20)), strconv.Itoa(g.IntN(20)), strconv.Itoa(g.IntN(900)), g.pick("-1", "x", "#0", "#1", "#7"))
+		case "B":
+			word = g.pick("0", "1", "0", "1", g.number())
+		case "U":
+			word = g.pick("BIT", "bit", "BYTE", "WORD")
+		case "L":
+			word = g.pick("AND", "or", "XOR", "NOT", "NOR")
+		case "T":
+			word = g.pick("i", "u") + g.pick("1", "4", "8", "63", "64", strconv.Itoa(g.IntN(66)))
+		case "D":
+			overflow := "OVERFLOW " + g.pick("WRAP", "SAT", "sat", "FAIL", "FAIL", "SPILL")
+			// Redis saturates a SET of the lowest int64 at the wrong end, so that is left out.
+			words = append(words, g.expand(g.pick("GET T P", "SET T P 9223372036854775807", "SET T P -4000000000", "SET T P J", "INCRBY T P N", "INCRBY T P I", overflow, overflow))...)
+			continue
 		case "N":
 			word = g.number()
 		case "S", "M", "SA", "MA":

@@ -158,7 +158,10 @@ func (c call) admit(request *command.Call) *wire.Error {
 	spec, session := request.Spec, c.session
 	switch {
 	case spec == nil:
-		return wire.Errorf(wire.Err, "Unknown Redis command called from script: Tutti does not support '%.64s' there", request.Args[0])
+		if reason, ok := command.WhyUnknown(request.Args[0]); ok {
+			return wire.Errorf(wire.Err, "Unknown Redis command called from script: '%s': %s", request.Args[0], reason)
+		}
+		return wire.Errorf(wire.Err, "Unknown Redis command called from script")
 	case !spec.Accepts(len(request.Args)):
 		return errArity
 	case spec.Writes && !session.MayWrite:

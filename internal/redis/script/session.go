@@ -82,6 +82,9 @@ func (s *Session) CheckWrite() *wire.Error {
 	if s.Draft == nil {
 		return nil
 	}
+	if s.Draft.Overspent() {
+		return command.ErrWork
+	}
 	changes, bytes := s.Draft.Changes(), 0
 	for _, change := range changes {
 		bytes += len(change.Key) + len(change.Value)

@@ -44,6 +44,7 @@ type Keys struct {
 
 var (
 	oneKey  = Keys{First: 1, Last: 1, Step: 1}
+	twoKeys = Keys{First: 1, Last: 2, Step: 1}
 	allKeys = Keys{First: 1, Last: -1, Step: 1}
 	pairs   = Keys{First: 1, Last: -1, Step: 2}
 )
@@ -59,6 +60,9 @@ var All = []*Spec{
 	{"type", 2, reads, oneKey, typeOf},
 	{"ttl", 2, reads, oneKey, ttl(second)},
 	{"pttl", 2, reads, oneKey, ttl(millisecond)},
+	{"expiretime", 2, reads, oneKey, expiretime(second)},
+	{"pexpiretime", 2, reads, oneKey, expiretime(millisecond)},
+	{"touch", -2, reads, allKeys, exists},
 
 	{"set", -3, writes, oneKey, set},
 	{"setnx", 3, writes, oneKey, msetnx},
@@ -80,11 +84,30 @@ var All = []*Spec{
 	{"expireat", -3, writes, oneKey, expire(atSecond)},
 	{"pexpireat", -3, writes, oneKey, expire(atMillisecond)},
 	{"persist", 2, writes, oneKey, persist},
+	{"getex", -2, writes, oneKey, getex},
+
+	{"rename", 3, writes, twoKeys, rename},
+	{"renamenx", 3, writes, twoKeys, renamenx},
+	{"copy", -3, writes, twoKeys, copyKey},
+
+	{"getrange", 4, reads, oneKey, getrange},
+	{"substr", 4, reads, oneKey, getrange},
+	{"setrange", 4, writes, oneKey, setrange},
+	{"append", 3, writes, oneKey, appendTo},
+
+	{"getbit", 3, reads, oneKey, getbit},
+	{"bitcount", -2, reads, oneKey, bitcount},
+	{"bitpos", -3, reads, oneKey, bitpos},
+	{"bitfield_ro", -2, reads, oneKey, bitfield(reads)},
+	{"setbit", 4, writes, oneKey, setbit},
+	{"bitfield", -2, writes, oneKey, bitfield(writes)},
+	{"bitop", -4, writes, Keys{First: 2, Last: -1, Step: 1}, bitop},
 
 	{"incr", 2, writes, oneKey, count(+1)},
 	{"decr", 2, writes, oneKey, count(-1)},
 	{"incrby", 3, writes, oneKey, count(+1)},
 	{"decrby", 3, writes, oneKey, count(-1)},
+	{"incrbyfloat", 3, writes, oneKey, incrbyfloat},
 
 	{"cas.get", -2, reads, allKeys, casGet},
 	// Stopping three from the end finds the same keys with and without "PX ms".

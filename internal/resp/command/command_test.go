@@ -120,6 +120,12 @@ var scripts = map[string]string{
 		TTL a => :-1
 		SET a 2 EX 9223372036854775 => ERR invalid expire time in 'set' command
 		EXPIRE a -9223372036854775807 => ERR invalid expire time in 'expire' command
+		SET far 1 PX 9007199254740991 => +OK
+		PTTL far => :9007199254740991
+		PEXPIREAT far 9223372036854775807 => :1
+		PEXPIRETIME far => :9200000000000000
+		PEXPIRE far -9223372036854775808 => :1
+		EXISTS far => :0
 		EXPIRE a 10 GT => :0
 		EXPIRE a 10 LT => :1
 		PERSIST a => :1
@@ -190,6 +196,47 @@ var scripts = map[string]string{
 		failover
 		wait -500ms
 		GET {r}b => _`,
+	"a timer that is moved or kept stays with its group": `
+		MSETEX 7 {r}a 1 {r}b 1 {r}c 1 {r}d 1 {r}e 1 {r}f 1 {r}g 1 PX 100 => :1
+		failover
+		RENAME {r}a {r}moved => +OK
+		COPY {r}moved {r}copied => :1
+		RENAMENX {r}b {r}b2 => :1
+		APPEND {r}c 2 => :2
+		SETRANGE {r}d 0 3 => :1
+		SETBIT {r}e 6 1 => :0
+		BITFIELD {r}f INCRBY u8 0 1 => :50
+		INCRBYFLOAT {r}g 0.5 => 1.5
+		SET own 1 PX 200 => +OK
+		RENAME own {own}2 => +OK
+		wait 200ms
+		GET {own}2 => _
+		wait 399ms
+		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g => 1 1 1 12 3 3 2 1.5
+		PEXPIRETIME {r}copied => :1000100
+		wait 1ms
+		RENAME {r}moved {r}a => ERR no such key
+		failover
+		wait -500ms
+		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g => _ _ _ _ _ _ _ _`,
+	"values stay within their limit": `
+		SETRANGE {r}a 1048575 x => :1048576
+		APPEND {r}a y => ERR string exceeds maximum allowed size (a value may hold at most 1048576 bytes)
+		SETRANGE {r}b 9223372036854775807 y => ERR string exceeds maximum allowed size (a value may hold at most 1048576 bytes)
+		SETBIT {r}b 8388608 0 => ERR string exceeds maximum allowed size (a value may hold at most 1048576 bytes)
+		BITFIELD {r}b SET u8 8388601 0 => ERR string exceeds maximum allowed size (a value may hold at most 1048576 bytes)
+		GETBIT {r}a 4294967295 => :0
+		BITPOS {r}a 1 => :8388601
+		BITOP NOT {r}b {r}a => :1048576
+		BITCOUNT {r}b => :8388604
+		BITOP OR {r}c ` + strings.Repeat("{r}a ", 17) + `=> ` + ErrWork.String(),
+	"fractions": `
+		INCRBYFLOAT a 0.1 => 0.1
+		INCRBYFLOAT a 0.2 => 0.3
+		INCRBYFLOAT a -1e1 => -9.7
+		INCRBYFLOAT b -1e-4900 => 0
+		INCRBYFLOAT b 1e999999999 => ERR value is not a valid float
+		INCRBYFLOAT b inf => ERR increment would produce NaN or Infinity`,
 	"no timer is born ended": `
 		SET a 1 PX 1 => +OK
 		wait 1s
@@ -210,6 +257,21 @@ var scripts = map[string]string{
 func TestScripts(t *testing.T) {
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) { newLeader(t).play(script) })
+	}
+}
+
+func TestTransactionThatWorksTooMuchFailsWhole(t *testing.T) {
+	var transaction Transaction
+	spec := All[slices.IndexFunc(All, func(s *Spec) bool { return s.Name == "setrange" })]
+	for range MaxKeys {
+		transaction.Calls = append(transaction.Calls, Call{spec, bytes.Fields([]byte("SETRANGE a 1000000 x"))})
+	}
+	var tx kv.Txn
+	var out wire.Output
+	tx.Begin(newLeader(t).Basis)
+	err := transaction.Exec(&tx, &out)
+	if err != ErrWork || out.Len() > 0 || len(tx.Changes()) > 0 {
+		t.Errorf("got error %v, %d bytes of reply and %d changes", err, out.Len(), len(tx.Changes()))
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 const (
 	millisecond kv.Wall = 1000
 	second              = 1000 * millisecond
-	// maxAmount is about 73,000 years. It leaves room to add the time of day, and the skew allowance.
-	maxAmount kv.Wall = math.MaxInt64 / 4
+	// latestEnd is in the year 293,000 or so, and stands for any later time that Redis accepts. It leaves
+	// room to add the skew allowance.
+	latestEnd kv.Wall = 9_200_000_000_000_000_000
 )
 
 // lifetime is one of the ways to say when a key ends.
@@ -45,14 +46,23 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Wall, 
 	if l == inSeconds || l == atSecond {
 		unit = second
 	}
-	if limit := int64(maxAmount / unit); n > limit || n < -limit || positive && n <= 0 {
-		return 0, wire.Errorf(wire.Err, "invalid expire time in '%s' command", bytes.ToLower(name))
-	}
-	end := kv.Wall(n) * unit
+	var start kv.Wall
 	if l == inSeconds || l == inMilliseconds {
-		end += tx.Now()
+		start = tx.Now()
 	}
-	return max(end, 1), nil
+	// Redis refuses only a time that overflows its count of milliseconds.
+	scale := int64(unit / millisecond)
+	overflows := n > (math.MaxInt64-int64(start/millisecond))/scale || n < math.MinInt64/scale
+	tooSoon := positive && n <= 0
+	switch {
+	case overflows || tooSoon:
+		return 0, wire.Errorf(wire.Err, "invalid expire time in '%s' command", bytes.ToLower(name))
+	case n > int64((latestEnd-start)/unit):
+		return latestEnd, nil
+	case n <= -int64(start/unit)-1:
+		return 1, nil
+	}
+	return max(start+kv.Wall(n)*unit, 1), nil
 }
 
 // put sets a key, or deletes it if its time has already come. Stored, it could come back to
@@ -75,6 +85,20 @@ func ttl(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 		default:
 			// A key in its skew allowance has no time left, but is still there.
 			out.Int(int64((max(e.ExpiresAt()-tx.Now(), 0) + unit/2) / unit))
+		}
+		return nil
+	}
+}
+
+func expiretime(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
+	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+		switch e, ok := tx.Get(args[1]); {
+		case !ok:
+			out.Int(-2)
+		case e.Expiry == 0:
+			out.Int(-1)
+		default:
+			out.Int(int64((e.ExpiresAt() + unit/2) / unit))
 		}
 		return nil
 	}

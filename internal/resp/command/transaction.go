@@ -102,9 +102,17 @@ func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 		out.NullArray()
 		return nil
 	}
+	start := out.Mark()
 	out.Array(len(t.Calls))
 	for i := range t.Calls {
-		if err := t.Calls[i].Exec(tx, out); err != nil {
+		err := t.Calls[i].Exec(tx, out)
+		if err == ErrWork {
+			// Redis has no such limit, so no client expects this to stop only some of its commands.
+			tx.Discard()
+			out.Rewind(start)
+			return err
+		}
+		if err != nil {
 			out.Error(err)
 		}
 	}

@@ -145,6 +145,10 @@ func (c *Call) Do(args ...string) {
 		write, key = false, 3
 	case "MSETEX", "BITOP":
 		key = 2
+	case "CAS.WAIT", "SUBSCRIBE", "UNSUBSCRIBE", "TUTTI.STREAM":
+		c.describe(kindOther, false, name)
+		c.invalid = fmt.Errorf("%s would hold up a shared connection: use Client.Wait or Client.Watch", name)
+		return
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
 		"TUTTI.BY", "TUTTI.RELAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)

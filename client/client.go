@@ -88,6 +88,8 @@ type Client struct {
 	// nodeCount is len(known), for those who hold a conn's lock.
 	nodeCount atomic.Int32
 
+	waitingRooms waitingRooms
+
 	mu    sync.Mutex
 	nodes map[string]*node
 	known []*node // never changed in place, like conns, so a copy of the slice is a snapshot

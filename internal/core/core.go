@@ -3,7 +3,7 @@
 // in; bytes for the disk and the network come out. Package node drives it with real ones,
 // and package sim with simulated ones.
 //
-// Calls must not overlap, except Prefetch and those in read.go, which any goroutine may make at any time.
+// Calls must not overlap, except Prefetch, Leased and those in read.go, which any goroutine may make at any time.
 package core
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -56,6 +57,8 @@ type Config struct {
 	GossipMode func() gossip.Mode
 	// DiskLags is ensemble.Env.DiskLags.
 	DiskLags func() bool
+	// Hub is ensemble.Env.Hub. It may be nil if Watch is never called.
+	Hub *watch.Hub
 	// RepairLimits is zero, for the defaults, except where a test wants many steps from few keys.
 	RepairLimits repair.Limits
 }
@@ -145,6 +148,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
+		Hub:          cfg.Hub,
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)

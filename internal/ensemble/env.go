@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -94,6 +95,9 @@ type Env struct {
 	RepairedBytes uint64
 	// DiskLags, unless it is nil, reports whether the store is taking in more than it can keep up.
 	DiskLags func() bool
+
+	// Hub takes the news of ensembles that are watched.
+	Hub *watch.Hub
 
 	// sweptWork is how much the peers have swept in the round of ticks that began at sweptAt.
 	sweptAt   mono.Time

@@ -49,7 +49,9 @@ type expiring struct {
 	sparedSome bool
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
-	debt        int
+	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
+	passingAdvanceAt mono.Time
+	debt             int
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
 	lastSweeps [sweepsInFlight]kv.Seq
 }
@@ -84,7 +86,7 @@ func (x *expiring) noteCommit(committed kv.Seq) {
 // sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
 // rush of holds they would all sweep in the same moment, again and again.
 func (p *Peer) sweepDelay() kv.Wall {
-	if p.env.Now < p.lead.promptUntil {
+	if p.env.Now < p.lead.promptUntil || p.lead.feed.Wanted() {
 		return 0
 	}
 	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
@@ -159,7 +161,9 @@ func (p *Peer) sweep(allowed int) (work int) {
 	}
 	if len(ending)+len(ended) > 0 {
 		// Deleting some of a hold's keys must end the rest of them too.
-		ending = append(ending, basis.Advance())
+		if len(ending) > 0 || p.advancesInPassing() {
+			ending = append(ending, basis.Advance())
+		}
 		l.undo.record(&p.Keys, basis.Next, ending, mono.Never, nil)
 		p.replicate(append(ended, ending...))
 		copy(l.lastSweeps[:], l.lastSweeps[1:])
@@ -169,7 +173,7 @@ func (p *Peer) sweep(allowed int) (work int) {
 		l.nextExpiry = p.Keys.NextExpiry()
 		if l.sparedSome {
 			// The next pass looks at all of those again, so it must not come at the next tick.
-			l.nextExpiry = max(l.nextExpiry, env.Wall) + kv.Wall(env.retry().Microseconds())
+			l.nextExpiry = max(l.nextExpiry, env.Wall) + kv.Wall(p.sparedFor().Microseconds())
 		}
 		l.sparedSome = false
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -46,6 +47,8 @@ type leadership struct {
 	undo     undo
 	erasures *kv.Erasures
 	expiring
+	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
+	feed *watch.Feed
 }
 
 // follower is what the leader knows of one member.
@@ -185,6 +188,10 @@ func (p *Peer) replicate(changes []kv.Entry) {
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
 	p.largestWrite = max(p.largestWrite, sizeOf(changes))
+	watched, horizonBefore := l.feed.Wanted(), l.horizon
+	if watched {
+		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
+	}
 	for _, change := range changes {
 		p.change(change)
 		if change.Deletes() {
@@ -192,6 +199,9 @@ func (p *Peer) replicate(changes []kv.Entry) {
 		} else {
 			l.noteChange(change)
 		}
+	}
+	if watched {
+		l.feed.Applied(&p.Keys, horizonBefore, l.horizon)
 	}
 	for i := range l.followers {
 		f := &l.followers[i]
@@ -313,6 +323,7 @@ func (p *Peer) advance() {
 	p.timeFollowers()
 	l.undo.forget(l.committed)
 	l.noteCommit(l.committed)
+	l.publish()
 	p.finishCommitted()
 	p.finishHandover()
 	p.unpark()

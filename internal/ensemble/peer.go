@@ -141,7 +141,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	case steady && m.Kind == Write && p.Draft == nil:
 		return mono.Never
 	case steady && p.lead != nil && p.lead.calm() && !p.backlogged:
-		return p.env.Now.Add(p.env.retry())
+		return min(p.env.Now.Add(p.env.retry()), p.nextWatchedSweep())
 	}
 	p.reroute()
 	return p.env.Now
@@ -220,6 +220,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 	if l == nil {
 		return
 	}
+	l.closeFeed()
 	for _, f := range l.followers {
 		if f.id != p.env.Self {
 			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir})

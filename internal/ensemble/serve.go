@@ -88,7 +88,7 @@ func (p *Peer) Submit(req *kv.Request) mono.Time {
 		}
 		return env.Now
 	}
-	return env.Now.Add(env.retry())
+	return min(env.Now.Add(env.retry()), p.nextWatchedSweep())
 }
 
 // serving reports whether this peer may answer clients. Only the root works under its

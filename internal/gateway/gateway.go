@@ -58,6 +58,7 @@ type Gateway struct {
 	http      *http.Server
 	accounts  *accounts
 	pauses    *pauseWatch
+	mirrors   mirrors
 	// surveys has a token for each SCAN and DBSIZE that is under way.
 	surveys chan struct{}
 

@@ -2,7 +2,8 @@
 //
 // There is no event loop to hand work to. Whichever goroutine has an event, a connection's
 // reader or a client's, takes the node's lock, steps the core, and starts what came out on its
-// way. Two goroutines belong to the node itself: one syncs batches, and one ticks.
+// way. Three goroutines belong to the node itself: one syncs batches, one ticks, and one passes
+// committed writes to subscribers.
 package node
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/store"
 	"github.com/brightgate/tutti/internal/transport"
@@ -83,6 +85,10 @@ type Node struct {
 	// holdUntil is a mono.Time before which flush leaves its work to the end of the sync.
 	holdUntil atomic.Int64
 
+	hub *watch.Hub
+	// news has a token when the hub has work.
+	news chan struct{}
+
 	sync    chan struct{}
 	failed  chan error
 	closing context.Context
@@ -102,6 +108,8 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, clock: newClock(), batch: cfg.Store.NewBatch(), timer: time.NewTimer(0),
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
 	n.incarnation = quorum.Boot(rand.Uint64() | 1)
+	n.news = make(chan struct{}, 1)
+	n.hub = watch.NewHub(n.announce)
 	receive := n.receive
 	var gossipMode func() gossip.Mode
 	if cfg.Faults != nil {
@@ -110,7 +118,7 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Disk: (*output)(n), Net: (*output)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
-		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token,
+		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Hub: n.hub,
 	}, image)
 	if err != nil {
 		return nil, err
@@ -125,6 +133,7 @@ func Start(cfg Config) (*Node, error) {
 	n.running.Go(n.syncBatches)
 	n.running.Go(n.tick)
 	n.running.Go(n.watch)
+	n.running.Go(n.deliverNews)
 	return n, nil
 }
 

@@ -69,6 +69,10 @@ type conn struct {
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
+	// stream is nil until TUTTI.STREAM. channels has a function that ends each subscription.
+	stream   *stream
+	channels map[string]func()
+
 	// The batch in hand.
 	out      *wire.Output
 	arrived  time.Time
@@ -122,6 +126,7 @@ func (c *conn) outstandingNear(slot int) *atomic.Int32 {
 }
 
 func (c *conn) resetSession() {
+	c.endSubscriptions()
 	c.endTransaction()
 	if c.upstream != nil {
 		c.settle()
@@ -156,6 +161,8 @@ func (c *conn) serve() {
 			runtime.Gosched()
 		}
 	}
+	c.closeStream()
+	c.endSubscriptions()
 	if fatal != nil {
 		c.counters.dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)

@@ -30,6 +30,8 @@ const (
 	nodesOnly
 	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
 	relayable
+	// streamsOnly commands follow TUTTI.STREAM, and no others may.
+	streamsOnly
 	// lua commands run a script.
 	lua
 )
@@ -79,6 +81,17 @@ func init() {
 	add("watch", -2, (*conn).watch, immediate)
 	handlers["watch"].Keys = command.Keys{First: 1, Last: -1, Step: 1}
 	handlers["unwatch"].run = (*conn).unwatch
+
+	add("cas.wait", -4, (*conn).casWait, 0)
+	handlers["cas.wait"].Keys = command.Keys{First: 2, Last: -2, Step: 2}
+	add("subscribe", -2, (*conn).subscribe, 0)
+	add("unsubscribe", -1, (*conn).unsubscribe, 0)
+	add("tutti.stream", 2, (*conn).openStream, nodesOnly)
+	add("tutti.watch", -2, (*conn).watchEnsembles, nodesOnly|streamsOnly)
+	add("tutti.await", -4, (*conn).await, nodesOnly|streamsOnly)
+	handlers["tutti.await"].Keys = handlers["cas.wait"].Keys
+	add("tutti.cancel", 2, (*conn).cancelWait, nodesOnly|streamsOnly)
+	add("tutti.token", 2, (*conn).setToken, nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, (*conn).clock, nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
@@ -143,6 +156,8 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
+	case len(c.channels) > 0 && !c.resp3:
+		return c.pingSubscribed(args) // No other such command passes the check.
 	case h.flags&lua != 0:
 		return c.eval(slot)
 	}
@@ -166,6 +181,9 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
+	}
+	if err := c.checkMode(h); err != nil {
+		return 0, err
 	}
 	c.call = command.Call{Spec: h.Spec, Args: args}
 	if h.flags&lua != 0 {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -43,6 +45,10 @@ type Upstream interface {
 	Login(arrived time.Time, user, password string) *wire.Error
 	// Logout gives up the credentials, if any. It is also called when the connection ends.
 	Logout()
+	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
+	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
+	// Subscribe starts a watch. What waits for the caller is borrowed by setting the size of one loan.
+	Subscribe(prefix string, borrow func(bytes int) bool) (Subscription, *wire.Error)
 	// Count returns the number of keys in the cluster.
 	Count(arrived time.Time) (int, *wire.Error)
 	// Scan continues a SCAN of the cluster, and tries to find count keys. Options are SCAN's own.

@@ -181,7 +181,7 @@ func (r *replies) send() {
 		if r.backlog -= cost; r.backlog <= allowance {
 			r.conn.server.budget.cover(&r.loan, 0)
 		}
-		r.drained.Signal()
+		r.drained.Broadcast()
 	}
 	r.sending = false
 	r.offerTurn()

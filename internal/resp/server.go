@@ -82,6 +82,8 @@ type Server struct {
 	closing    atomic.Bool
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
+	// startingWatches is held by the one stream that is starting watches.
+	startingWatches sync.Mutex
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc

@@ -128,6 +128,15 @@ func (o *Output) NullArray() { o.null('*') }
 // Array starts an array of n replies.
 func (o *Output) Array(n int) { o.number('*', int64(n)) }
 
+// Push starts n elements that no request asked for.
+func (o *Output) Push(n int) {
+	if o.RESP3 {
+		o.number('>', int64(n))
+	} else {
+		o.Array(n)
+	}
+}
+
 // Map starts n pairs of replies.
 func (o *Output) Map(n int) {
 	if o.RESP3 {

@@ -1,0 +1,430 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+const (
+	// Snapshot has all the watched keys of one ensemble. It replaces whatever was known of that
+	// ensemble: a key that it leaves out is absent.
+	Snapshot EventKind = iota + 1
+	// Changes is all that one write did to the watched keys, or one expiry.
+	Changes
+	// Progress says how fresh the events so far are. It comes about 20 times a second.
+	Progress
+)
+
+// Event is one step of a watch. Its slices are the receiver's to keep.
+type Event struct {
+	Kind EventKind
+	// Ensembles is how many ensembles the watch covers, and so how many first snapshots there are.
+	Ensembles int
+
+	// After a Snapshot or Changes, the watched keys of Ensemble are as they were just after its write
+	// Version. An ensemble's Version never falls.
+	Ensemble int
+	Version  Version
+	Items    []Change
+	// Gap is set on each of an ensemble's snapshots but the first. Changes may have been missed.
+	Gap bool
+
+	// AsOf is for Progress. The events so far reflect every write that was acknowledged before it, to
+	// any client. It is on this machine's clock, stands still while any of the ensembles cannot be
+	// heard from, and is zero until all have been.
+	AsOf    time.Time
+	watcher *watcher
+}
+
+// Change is a key as a write left it.
+type Change struct {
+	Key   string
+	Value []byte
+	// Version is that of the write, even if it deleted the key.
+	Version Version
+	// Deleted is set if the key was deleted, or has expired.
+	Deleted bool
+	// Expires is when the key's timer ends, or zero if it has none.
+	Expires time.Time
+}
+
+// EnsembleAsOf is AsOf for one of the watched ensembles. It may be called on a Progress event, until
+// the next event is asked for.
+func (e Event) EnsembleAsOf(ensemble int) time.Time {
+	return e.watcher.timeOf(e.watcher.ensemble(uint64(ensemble)).asOf())
+}
+
+// Watch follows all the keys that start with a prefix. It yields a Snapshot of each ensemble that can
+// hold such keys, and after it that ensemble's Changes, as they are committed. A prefix with a whole
+// {hash tag} is in one ensemble, and any other in all.
+//
+//	seats := map[int]map[string]string{} // by ensemble
+//	for event, err := range c.Watch(ctx, "seat:") {
+//		if err != nil {
+//			return err
+//		}
+//		if event.Kind == client.Snapshot {
+//			seats[event.Ensemble] = map[string]string{}
+//		}
+//		for _, item := range event.Items {
+//			if item.Deleted {
+//				delete(seats[event.Ensemble], item.Key)
+//			} else {
+//				seats[event.Ensemble][item.Key] = string(item.Value)
+//			}
+//		}
+//	}
+//
+// The watch follows leaders as they change, and takes a new snapshot whenever it may have missed
+// something. That includes when the loop's body is so slow that a node cuts it off: no write ever
+// waits for a watch. It ends only with the loop, or with an error: that of ctx, ErrClosed, or a
+// refusal that will last, such as NOPERM. Each watch has its own connection to each leader.
+func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		if len(prefix) > kv.MaxKeyBytes {
+			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", kv.MaxKeyBytes)))
+			return
+		}
+		life, cancel := context.WithCancel(ctx)
+		defer cancel()
+		w := newWatcher(life, c, prefix)
+		w.yield = func(e Event) bool {
+			e.Ensembles = len(w.ensembles)
+			return yield(e, nil)
+		}
+		if err := w.run(); err != nil {
+			yield(Event{}, err)
+		}
+	}
+}
+
+// watcher is one watch. It belongs to the goroutine that ranges over it.
+type watcher struct {
+	client *Client
+	life   context.Context
+	prefix string
+	yield  func(Event) bool
+	// ensembles has consecutive ids.
+	ensembles []watched
+	sources   map[*node]*source
+	arrivals  chan arrival
+	// unsettled is set if some ensemble may not be live.
+	unsettled bool
+}
+
+// watched is a watch's progress in one ensemble.
+type watched struct {
+	id    int
+	state watchState
+	// source is where it was last asked for. Frames from any other are ignored.
+	source *source
+	route  route
+	// version is that of its last event, once it has had one.
+	version  Version
+	hasBegun bool
+	// marksBefore is how many marks its source had sent before its snapshot. Those do not cover it.
+	marksBefore int
+	// earlierAsOf is the last mark that covered it before that snapshot, or zero.
+	earlierAsOf instant
+	// troubleSince is when it was last lost, or zero while it is live.
+	troubleSince, retryAt instant
+}
+
+type watchState uint8
+
+const (
+	unasked watchState = iota
+	asked
+	live
+)
+
+// source is a watcher's stream from one node.
+type source struct {
+	*stream
+	marks    int
+	lastMark instant
+	late     time.Duration // as of the last review
+	// parts is the snapshot that is arriving. It belongs to the stream's goroutine.
+	parts []Change
+}
+
+// arrival is some frames from a source, or else the reason why there will be no more.
+type arrival struct {
+	source *source
+	frames []frame
+	err    error
+}
+
+// frame is a watch.Frame whose entries have been copied out.
+type frame struct {
+	watch.Frame
+	items []Change
+}
+
+func newWatcher(life context.Context, c *Client, prefix string) *watcher {
+	w := &watcher{client: c, life: life, prefix: prefix, sources: map[*node]*source{}, arrivals: make(chan arrival, 16), unsettled: true}
+	table := c.routes.Load()
+	if at, tagged := slot.OfTagged(prefix); tagged != "" {
+		w.ensembles = []watched{{id: table.ensemble(at)}}
+		return w
+	}
+	w.ensembles = make([]watched, len(*table))
+	for id := range w.ensembles {
+		w.ensembles[id].id = id
+	}
+	return w
+}
+
+// ensemble returns nil for one that is not watched.
+func (w *watcher) ensemble(id uint64) *watched {
+	index := id - uint64(w.ensembles[0].id)
+	if index >= uint64(len(w.ensembles)) {
+		return nil
+	}
+	return &w.ensembles[index]
+}
+
+// run returns nil if the loop over the events has been left.
+func (w *watcher) run() error {
+	c := w.client
+	review := time.NewTimer(0)
+	defer review.Stop()
+	progress := time.NewTicker(watch.MarkEvery)
+	defer progress.Stop()
+	for {
+		select {
+		case a := <-w.arrivals:
+			if incurable(a.err) {
+				return failure(ErrNotApplied, a.err)
+			}
+			wasUnsettled := w.unsettled
+			if !w.take(a) {
+				return nil
+			}
+			if w.unsettled && !wasUnsettled {
+				review.Reset(0)
+			}
+		case <-review.C:
+			review.Reset(w.review(c.now()))
+		case <-progress.C:
+			if !w.yield(Event{Kind: Progress, AsOf: w.timeOf(w.asOf()), watcher: w}) {
+				return nil
+			}
+		case <-w.life.Done():
+			return failure(ErrCancelled, w.life.Err())
+		case <-c.life.Done():
+			return errClosed
+		}
+	}
+}
+
+// take reports whether more events are wanted.
+func (w *watcher) take(a arrival) bool {
+	s, now := a.source, w.client.now()
+	if a.err != nil {
+		delete(w.sources, s.node)
+		for i := range w.ensembles {
+			if e := &w.ensembles[i]; e.source == s {
+				w.lose(e, now)
+			}
+		}
+	}
+	for _, f := range a.frames {
+		if f.Kind == watch.Mark {
+			s.marks++
+			s.lastMark = instant(f.ID) + f.SinceToken()
+			continue
+		}
+		e := w.ensemble(f.ID)
+		if e == nil || e.source != s {
+			continue
+		}
+		if f.Kind == watch.Lost {
+			w.lose(e, now)
+			continue
+		}
+		event, ok := e.accept(f)
+		if ok && !w.yield(event) {
+			return false
+		}
+	}
+	return true
+}
+
+// accept returns the event for a frame from the ensemble's source, unless it must be ignored.
+func (e *watched) accept(f frame) (Event, bool) {
+	event := Event{Ensemble: e.id, Version: Version(f.Number), Items: f.items}
+	switch {
+	case event.Version < e.version:
+		// It answers an earlier request on this stream, since when another node has been heard.
+		return Event{}, false
+	case f.Kind == watch.SnapshotEnd:
+		event.Kind = Snapshot
+		event.Gap = e.hasBegun
+		e.earlierAsOf = e.asOf()
+		e.marksBefore = e.source.marks
+		e.state = live
+		e.hasBegun = true
+		e.troubleSince = 0
+	case f.Kind == watch.Changes && e.state == live:
+		event.Kind = Changes
+	default:
+		return Event{}, false
+	}
+	e.version = event.Version
+	return event, true
+}
+
+// lose has an ensemble asked for again: at once if it gets a new route, and otherwise after a pause
+// that grows with the trouble.
+func (w *watcher) lose(e *watched, now instant) {
+	const longestRetry = 500 * time.Millisecond
+	e.earlierAsOf = e.asOf()
+	e.state = unasked
+	if e.troubleSince == 0 {
+		e.troubleSince = now
+	}
+	e.retryAt = now + min(2*tick+(now-e.troubleSince)/4, longestRetry)
+	w.unsettled = true
+}
+
+func (e *watched) asOf() instant {
+	if e.state == live && e.source.marks > e.marksBefore {
+		return max(e.earlierAsOf, e.source.lastMark)
+	}
+	return e.earlierAsOf
+}
+
+func (w *watcher) asOf() instant {
+	oldest := never
+	for i := range w.ensembles {
+		oldest = min(oldest, w.ensembles[i].asOf())
+	}
+	return oldest
+}
+
+func (w *watcher) timeOf(at instant) time.Time {
+	if at == 0 {
+		return time.Time{}
+	}
+	return w.client.born.Add(at)
+}
+
+// review asks for the ensembles that have no source, and looks for the leaders of those whose source
+// is silent. It returns how soon it should be called again.
+func (w *watcher) review(now instant) time.Duration {
+	for _, s := range w.sources {
+		s.late = s.overdue(now)
+		w.unsettled = w.unsettled || s.late > 0
+	}
+	if !w.unsettled {
+		return watch.MarkEvery
+	}
+	w.unsettled = false
+	table := *w.client.routes.Load()
+	requests := map[*source][]string{}
+	var troubled []*watched
+	for i := range w.ensembles {
+		e := &w.ensembles[i]
+		silent := e.state != unasked && e.source.late > 0
+		if e.state != unasked && !silent {
+			continue
+		}
+		w.unsettled = true
+		moved := table[e.id].node != e.route.node
+		mayRetry := e.state == unasked && (now >= e.retryAt || table[e.id] != e.route)
+		if moved || mayRetry {
+			w.assign(e, table[e.id])
+			requests[e.source] = append(requests[e.source], strconv.Itoa(e.id))
+		} else {
+			troubled = append(troubled, e)
+		}
+	}
+	for s, ids := range requests {
+		s.send(append([]string{"TUTTI.WATCH"}, ids...)...)
+	}
+	for range min(len(troubled), fanOut) {
+		e := troubled[rand.IntN(len(troubled))]
+		since := e.source.late
+		if e.troubleSince != 0 {
+			since = max(since, now-e.troubleSince)
+		}
+		first, _ := slot.Range(e.id, len(table))
+		w.client.seekLeader(first, e.route.node, since)
+	}
+	return tick
+}
+
+func (w *watcher) assign(e *watched, to route) {
+	e.earlierAsOf = e.asOf()
+	e.state = asked
+	e.route = to
+	e.source = w.sources[to.node]
+	if e.source == nil {
+		e.source = w.open(to.node)
+		w.sources[to.node] = e.source
+	}
+}
+
+func (w *watcher) open(n *node) *source {
+	s := &source{stream: w.client.newStream(n)}
+	deliver := func(a arrival) {
+		select {
+		case w.arrivals <- a:
+		case <-w.life.Done():
+		}
+	}
+	receive := func(chunk []byte) error {
+		frames, err := s.decode(chunk)
+		if err == nil {
+			deliver(arrival{source: s, frames: frames})
+		}
+		return err
+	}
+	s.start(w.life, w.prefix, true, receive, func(err error) { deliver(arrival{source: s, err: err}) })
+	return s
+}
+
+// decode copies a chunk's frames. It keeps the parts of a snapshot until it has them all.
+func (s *source) decode(chunk []byte) ([]frame, error) {
+	var frames []frame
+	for r := codec.NewReader(chunk); r.More(); {
+		f := watch.ReadFrame(&r)
+		if r.Err() != nil {
+			return nil, errMalformed
+		}
+		for e := range f.All() {
+			s.parts = append(s.parts, changeOf(e, Version(f.Number)))
+		}
+		if f.Kind != watch.SnapshotPart {
+			f.Entries = nil
+			frames = append(frames, frame{f, s.parts})
+			s.parts = nil
+		}
+	}
+	return frames, nil
+}
+
+func changeOf(e kv.Entry, write Version) Change {
+	if e.Deletes() {
+		return Change{Key: string(e.Key), Version: write, Deleted: true}
+	}
+	change := Change{Key: string(e.Key), Value: bytes.Clone(e.Value), Version: Version(e.Version)}
+	if e.Expiry != 0 {
+		change.Expires = time.UnixMicro(int64(e.ExpiresAt()))
+	}
+	return change
+}

@@ -1,0 +1,24 @@
+package core
+
+import "github.com/brightgate/tutti/internal/protocol/watch"
+
+// Watch starts a subscriber's query, or refuses it if this node does not serve its ensemble.
+func (c *Core) Watch(q *watch.Query) {
+	c.begin()
+	if h := c.peer(q.Ensemble); h != nil {
+		h.mu.Lock()
+		c.release(h, h.Watch(q))
+	} else {
+		q.Refuse()
+	}
+	c.end()
+}
+
+// Leased reports whether the leader that made a feed still has it, and has a lease. Like Read, it
+// may be called on any goroutine, at any time.
+func (c *Core) Leased(feed *watch.Feed) bool {
+	h := c.peer(feed.Ensemble)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.Leased(c.cfg.Clock.Now(), feed)
+}

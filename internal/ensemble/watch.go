@@ -1,0 +1,77 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
+
+// watchedLateness is how long a watched ensemble may put off looking for keys whose time is up.
+const watchedLateness = 25 * time.Millisecond
+
+// Watch starts a query or refuses it, and returns by when Tick must be called. It takes a lease, so
+// that the state at which a query starts is no older than any that its client has seen.
+func (p *Peer) Watch(q *watch.Query) mono.Time {
+	if !p.serving(p.env.Clock()) {
+		q.Refuse()
+		return mono.Never
+	}
+	l := p.lead
+	if !l.feed.Wanted() {
+		l.feed = p.env.Hub.NewFeed(p.id)
+	}
+	l.feed.Admit(q, &p.Keys, l.horizon, p.Mark.Seq)
+	l.publish()
+	return p.nextWatchedSweep()
+}
+
+// Leased reports whether feed is that of a leader with a lease. The same rule for times holds as for Read.
+func (p *Peer) Leased(now mono.Time, feed *watch.Feed) bool {
+	return p.serving(now) && p.lead.feed == feed
+}
+
+// publish follows every commit.
+func (l *leadership) publish() {
+	if l.feed != nil && !l.feed.Commit(l.committed) {
+		l.closeFeed()
+	}
+}
+
+func (l *leadership) closeFeed() {
+	if l.feed != nil {
+		l.feed.Close()
+		l.feed = nil
+	}
+}
+
+// nextWatchedSweep is nextSweep if somebody is waiting to hear of expiries.
+func (p *Peer) nextWatchedSweep() mono.Time {
+	if p.lead == nil || !p.lead.feed.Wanted() {
+		return mono.Never
+	}
+	return p.nextSweep()
+}
+
+// sparedFor is the pause after a pass that met keys which only the skew allowance keeps alive.
+func (p *Peer) sparedFor() time.Duration {
+	if p.lead.feed.Wanted() {
+		return min(p.env.retry(), watchedLateness)
+	}
+	return p.env.retry()
+}
+
+// advancesInPassing reports whether a sweep that has found only keys that ended earlier should advance
+// the horizon all the same. That ends keys which the pass has yet to reach. But each advance of a
+// watched ensemble has the hub search all that is not swept yet, so there it is done sparingly.
+func (p *Peer) advancesInPassing() bool {
+	l := p.lead
+	if !l.feed.Wanted() {
+		return true
+	}
+	if p.env.Now < l.passingAdvanceAt.Add(2*watchedLateness) {
+		return false
+	}
+	l.passingAdvanceAt = p.env.Now
+	return true
+}

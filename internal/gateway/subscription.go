@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+const (
+	// maxBehind is how many bytes of changes a subscriber may have waiting, if it can borrow them.
+	maxBehind = 32 << 20
+	// messageOverhead is what a message's place in a queue takes.
+	messageOverhead = 64
+	// snapshotBatch is about how many bytes of snapshots are made at a time.
+	snapshotBatch = 64 << 10
+	// sendGap is the least time between two packets of changes to one subscriber.
+	sendGap = 5 * time.Millisecond
+)
+
+// subscription is one caller's place in a mirror. It is under the mirror's lock.
+type subscription struct {
+	mirror *mirror
+	// began is when the caller subscribed. Libraries reconnect and subscribe again without a word, perhaps
+	// at another gateway, so the caller may have seen any write from before then. It is therefore given
+	// no snapshot that might be older.
+	began  time.Time
+	borrow func(bytes int) bool
+	work   chan struct{}
+
+	// stages has every ensemble whose copy has been found fresh enough.
+	stages map[int]stage
+	// due lists those that are owed a snapshot. It is made only when the caller is ready for it.
+	due []int
+
+	queue       [][]byte
+	queuedBytes int // including what is being sent
+	greeted     bool
+	asOf        time.Time // in the last progress message
+	progressAt  time.Time
+	// over is set when nothing more will be queued, and behind if that is the caller's fault.
+	over, behind bool
+}
+
+type stage uint8
+
+const (
+	// tooOld means that the mirror's copy is missing, or not known to be as new as the subscription.
+	tooOld stage = iota
+	owedSnapshot
+	following
+)
+
+func newSubscription(m *mirror, began time.Time, borrow func(int) bool) *subscription {
+	return &subscription{mirror: m, began: began, borrow: borrow, work: make(chan struct{}, 1), stages: make(map[int]stage)}
+}
+
+func (s *subscription) wake() {
+	select {
+	case s.work <- struct{}{}:
+	default:
+	}
+}
+
+func (s *subscription) enqueue(message []byte) {
+	if s.over {
+		return
+	}
+	// No message counts for more than half, or a large snapshot could never be sent.
+	s.queuedBytes += min(len(message), maxBehind/2) + messageOverhead
+	if s.queuedBytes > maxBehind || !s.borrow(s.queuedBytes) {
+		s.over = true
+		s.behind = true
+		s.queue = nil
+	} else {
+		s.queue = append(s.queue, message)
+	}
+	if len(s.queue) <= 1 {
+		s.wake()
+	}
+}
+
+func (s *subscription) greet() {
+	if !s.greeted {
+		s.greeted = true
+		s.enqueue(startMessage(s.mirror.total))
+	}
+}
+
+func (s *subscription) owe(ensemble int) {
+	s.greet()
+	s.stages[ensemble] = owedSnapshot
+	s.due = append(s.due, ensemble)
+	s.wake()
+}
+
+// noteSnapshot follows a new snapshot from the cluster.
+func (s *subscription) noteSnapshot(ensemble int) {
+	cameFirst := !s.began.After(s.mirror.started)
+	switch s.stages[ensemble] {
+	case following:
+		s.owe(ensemble)
+	case tooOld:
+		if cameFirst {
+			s.owe(ensemble)
+		}
+	}
+}
+
+func (s *subscription) noteChanges(ensemble int, message []byte) {
+	if s.stages[ensemble] == following {
+		s.enqueue(message)
+	}
+}
+
+func (s *subscription) noteProgress(event client.Event) {
+	s.greet()
+	if len(s.stages) < event.Ensembles {
+		for ensemble := range s.mirror.ensembles {
+			if s.stages[ensemble] == tooOld && event.EnsembleAsOf(ensemble).After(s.began) {
+				s.owe(ensemble)
+			}
+		}
+	}
+	hasAll := len(s.stages) == event.Ensembles && len(s.due) == 0
+	firstComplete := hasAll && s.asOf.IsZero() && !event.AsOf.IsZero()
+	if !firstComplete && time.Since(s.progressAt) < progressEvery {
+		return
+	}
+	if hasAll {
+		s.asOf = event.AsOf
+	}
+	s.progressAt = time.Now()
+	s.enqueue(progressMessage(s.asOf))
+}
+
+func (s *subscription) fail(err error) {
+	s.due = nil
+	s.enqueue(errorMessage(err))
+	s.over = true
+	s.wake()
+}
+
+// Run implements resp.Subscription.
+func (s *subscription) Run(ctx context.Context, send func(messages [][]byte) bool) bool {
+	defer s.leave()
+	for {
+		select {
+		case <-s.work:
+		case <-ctx.Done():
+			return true
+		}
+		m := s.mirror
+		m.mu.Lock()
+		s.makeSnapshots()
+		messages, taken := s.queue, s.queuedBytes
+		over, behind, moreSnapshots := s.over, s.behind, len(s.due) > 0
+		s.queue = nil
+		m.mu.Unlock()
+		if behind {
+			return false
+		}
+		if !send(messages) || over {
+			return true
+		}
+		m.mu.Lock()
+		s.queuedBytes -= taken
+		s.borrow(s.queuedBytes)
+		m.mu.Unlock()
+		if moreSnapshots {
+			s.wake()
+		} else {
+			wait.For(ctx, sendGap)
+		}
+	}
+}
+
+func (s *subscription) makeSnapshots() {
+	for made := 0; made < snapshotBatch && len(s.due) > 0 && !s.over; {
+		ensemble := s.due[0]
+		s.due = s.due[1:]
+		message := s.mirror.snapshotMessage(ensemble)
+		s.enqueue(message)
+		s.stages[ensemble] = following
+		made += len(message)
+	}
+}
+
+func (s *subscription) leave() {
+	s.mirror.mu.Lock()
+	defer s.mirror.mu.Unlock()
+	delete(s.mirror.subscribers, s)
+	s.borrow(0)
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+// deliveryGap is the least time between two deliveries, so that a busy node's commits seldom have to
+// wake anything.
+const deliveryGap = 2 * time.Millisecond
+
+// Hub returns where subscribers come from.
+func (n *Node) Hub() *watch.Hub { return n.hub }
+
+// Watch starts or refuses a query.
+func (n *Node) Watch(q *watch.Query) {
+	if n.restoring() {
+		q.Refuse()
+		return
+	}
+	n.mu.Lock()
+	n.core.Watch(q)
+	n.unlock()
+}
+
+func (n *Node) announce() {
+	select {
+	case n.news <- struct{}{}:
+	default:
+	}
+}
+
+// deliverNews drives the hub. It sleeps for good while there are no subscribers.
+func (n *Node) deliverNews() {
+	var markDue <-chan time.Time
+	for {
+		select {
+		case <-n.news:
+			n.hub.Deliver()
+		case <-markDue:
+			markDue = nil
+			n.hub.Mark(n.clock.Now(), n.core.Leased)
+		case <-n.closing.Done():
+			return
+		}
+		if markDue == nil && n.hub.Active() {
+			markDue = time.After(watch.MarkEvery)
+		}
+		wait.For(n.closing, deliveryGap)
+	}
+}

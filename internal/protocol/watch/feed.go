@@ -1,0 +1,144 @@
+// Package watch tells subscribers what an ensemble's leader has committed. It decides what is sent
+// to whom, and does no I/O: a node drives it with goroutines and sockets, the simulator with events.
+//
+// News passes through three stages, so that a write never waits for a subscriber:
+//
+//   - A Feed belongs to one leadership of one ensemble, and exists only while somebody listens. Under
+//     the leader's locks it copies each write, and posts the copy once the write is committed.
+//   - The node's Hub takes what was posted, outside those locks. It works out which keys have expired,
+//     encodes each write once for each prefix that it touches, and queues it for the subscribers.
+//   - A Subscriber's queue is drained by its connection. If the queue outgrows its limit, the
+//     subscriber is cut off, and starts again from snapshots.
+//
+// Nothing is kept once it has been sent, so there is no log to resume from.
+package watch
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Feed is the writes of one leadership, from when the first subscriber came. The leader calls its
+// methods with the ensemble's lock held.
+type Feed struct {
+	Ensemble quorum.EnsembleID
+	hub      *Hub
+	// queries counts those that Admit has taken and the hub has not dropped. Only Admit raises it.
+	queries atomic.Int32
+	// uncommitted is in the order of seqs.
+	uncommitted []record
+
+	audience // belongs to the hub
+}
+
+// record is one piece of news for the hub: a write, a query that starts or ends, or the end of a feed.
+type record struct {
+	kind recordKind
+	feed *Feed
+	// seq must be committed before the record is posted.
+	seq kv.Seq
+
+	// changes holds a write's entries, encoded, and ending the keys that it made expire.
+	changes []byte
+	ending  *kv.Ending
+
+	query    *Query
+	snapshot *kv.Snapshot // for a watch that starts
+	differs  bool         // for a wait that starts: it is over already
+}
+
+type recordKind uint8
+
+const (
+	written recordKind = iota
+	queryStarts
+	queryEnds
+	feedEnds
+)
+
+// size is about how much memory the record keeps alive.
+func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() }
+
+// NewFeed returns a feed that nobody wants yet.
+func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, hub: h} }
+
+// Wanted reports whether anybody listens. If not, the leader may forget the feed.
+func (f *Feed) Wanted() bool { return f != nil && f.queries.Load() > 0 }
+
+// Admit starts a query at the leader's present state, which is that after write seq. The state may
+// not be committed yet, so the query waits in line with the writes.
+func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq) {
+	f.queries.Add(1)
+	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
+	if q.isWait() {
+		r.differs = q.differs(keys, horizon)
+	} else {
+		snapshot := keys.Snapshot()
+		r.snapshot = &snapshot
+	}
+	f.uncommitted = append(f.uncommitted, r)
+}
+
+// Write notes a write that is about to be applied to keys, whose horizon is given.
+func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv.Horizon) {
+	const perEntry = 24
+	size := 0
+	for _, change := range changes {
+		size += len(change.Key) + len(change.Value) + perEntry
+	}
+	encoded := make([]byte, 0, size)
+	for _, change := range changes {
+		if isVisible(change, keys, horizon) {
+			encoded = change.Append(encoded)
+		}
+	}
+	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, changes: encoded})
+}
+
+// isVisible reports whether clients could tell that a change was made. They cannot see the horizon,
+// nor a sweep of a key that has ended already.
+func isVisible(change kv.Entry, keys *kv.Table, horizon *kv.Horizon) bool {
+	if !change.Deletes() {
+		return !kv.IsHorizon(change.Key)
+	}
+	old, stored := keys.Get(change.Key)
+	return stored && !horizon.Ends(old)
+}
+
+// Applied follows Write, once keys has the write. The horizons are those before and after it.
+func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon) {
+	if before != after {
+		f.uncommitted[len(f.uncommitted)-1].ending = keys.Ending(before, after)
+	}
+}
+
+// Commit posts all that is committed. It reports false if the hub is too far behind to take it.
+// The leader must then Close the feed.
+func (f *Feed) Commit(committed kv.Seq) bool {
+	ready := 0
+	for ready < len(f.uncommitted) && f.uncommitted[ready].seq <= committed {
+		ready++
+	}
+	if ready == 0 {
+		return true
+	}
+	if !f.hub.offer(f.uncommitted[:ready]) {
+		return false
+	}
+	f.uncommitted = slices.Delete(f.uncommitted, 0, ready)
+	return true
+}
+
+// Close ends the feed, and has every query told. What is uncommitted is never sent.
+func (f *Feed) Close() {
+	for _, r := range f.uncommitted {
+		if r.kind == queryStarts {
+			r.query.Refuse()
+		}
+	}
+	f.uncommitted = nil
+	f.hub.post(record{kind: feedEnds, feed: f})
+}

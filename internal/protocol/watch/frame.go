@@ -1,0 +1,68 @@
+package watch
+
+import (
+	"iter"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+// Kind says what a Frame means.
+type Kind uint8
+
+const (
+	// SnapshotPart and SnapshotEnd together hold the keys of ensemble ID as they were after write
+	// Number. No other frame comes between them.
+	SnapshotPart Kind = iota + 1
+	SnapshotEnd
+	// Changes is all that write Number did to the watched keys of ensemble ID. An entry without a
+	// version is a key that was deleted or has expired.
+	Changes
+	// Lost means that nothing more will be sent about ensemble ID, until it is asked for again.
+	Lost
+	// Woken means that the keys of wait ID may have changed.
+	Woken
+	// Mark covers every ensemble that has had a snapshot and not been lost since. It follows all their
+	// writes that had been acknowledged Number nanoseconds after token ID arrived.
+	Mark
+)
+
+// Frame is one message from a node to a subscriber.
+type Frame struct {
+	Kind       Kind
+	ID, Number uint64
+	// Entries is a series of encoded kv.Entry.
+	Entries []byte
+}
+
+// frameOverhead is the most that a frame takes beyond its entries.
+const frameOverhead = 32
+
+// Append encodes f.
+func (f Frame) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(f.Kind))
+	b = codec.AppendUint(codec.AppendUint(b, f.ID), f.Number)
+	return codec.AppendBytes(b, f.Entries)
+}
+
+// ReadFrame decodes what Append wrote. The result aliases the input.
+func ReadFrame(r *codec.Reader) Frame {
+	return Frame{Kind: Kind(r.Uint()), ID: r.Uint(), Number: r.Uint(), Entries: r.Bytes()}
+}
+
+// All yields the frame's entries, up to any that is malformed.
+func (f Frame) All() iter.Seq[kv.Entry] {
+	return func(yield func(kv.Entry) bool) {
+		for r := codec.NewReader(f.Entries); r.More(); {
+			e := kv.ReadEntry(&r)
+			if r.Err() != nil || !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// SinceToken returns how long after its token a Mark was made, at the least. As for leases, the
+// node's clock may run up to a tenth faster than the subscriber's.
+func (f Frame) SinceToken() time.Duration { return time.Duration(f.Number) / 10 * 9 }

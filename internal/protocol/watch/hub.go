@@ -1,0 +1,308 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+)
+
+// MarkEvery is how often a node should call Hub.Mark while the hub is Active.
+const MarkEvery = 50 * time.Millisecond
+
+// maxInboxBytes bounds what may wait for the hub. Beyond it, feeds are closed.
+const maxInboxBytes = 64 << 20
+
+// Hub passes the news of one node's feeds to its subscribers. Deliver, Mark and Active must not
+// overlap, and are called without any lock of the node's.
+type Hub struct {
+	// wake is told when the inbox ceases to be empty. It must not block.
+	wake func()
+
+	mu         sync.Mutex
+	inbox      []record
+	inboxBytes int
+	streams    map[*Subscriber]struct{} // the subscribers that get marks
+
+	spare []record
+	// watched is the feeds that have a topic.
+	watched map[*Feed]struct{}
+	// touched is the topics that the write in hand has changed.
+	touched []*topic
+}
+
+// audience is who listens to a feed.
+type audience struct {
+	topics map[string]*topic
+	// lengths lists the length of each topic's prefix, once, so that a key is matched by a few lookups.
+	lengths []int
+	waits   map[string]map[*Query]struct{} // by key
+	// vouchedAt is when the feed's leader was last seen to have its lease.
+	vouchedAt mono.Time
+}
+
+// topic is the watches of one prefix in one feed.
+type topic struct {
+	watches []*Query
+	// entries collects the topic's part of the write in hand.
+	entries []byte
+}
+
+// NewHub returns a hub that calls wake whenever Deliver has new work.
+func NewHub(wake func()) *Hub {
+	return &Hub{wake: wake, streams: make(map[*Subscriber]struct{}), watched: make(map[*Feed]struct{})}
+}
+
+// offer posts records, unless too much is waiting.
+func (h *Hub) offer(records []record) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.inboxBytes > maxInboxBytes {
+		return false
+	}
+	for i := range records {
+		h.add(&records[i])
+	}
+	return true
+}
+
+// post is for the ends of queries and feeds, which are never refused.
+func (h *Hub) post(r record) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.add(&r)
+}
+
+func (h *Hub) add(r *record) {
+	if len(h.inbox) == 0 {
+		h.wake()
+	}
+	h.inbox = append(h.inbox, *r)
+	h.inboxBytes += r.size()
+}
+
+// Active reports whether any subscriber is owed marks.
+func (h *Hub) Active() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.streams) > 0
+}
+
+// Deliver queues for the subscribers all that has been posted.
+func (h *Hub) Deliver() {
+	h.mu.Lock()
+	records := h.inbox
+	h.inbox = h.spare
+	h.inboxBytes = 0
+	h.mu.Unlock()
+
+	for i := range records {
+		switch r := &records[i]; r.kind {
+		case written:
+			h.deliverWrite(r)
+		case queryStarts:
+			h.start(r)
+		case queryEnds:
+			h.cancel(r.query)
+		case feedEnds:
+			h.endFeed(r.feed)
+		}
+	}
+	const keptRecords = 4096
+	h.spare = nil
+	if cap(records) <= keptRecords {
+		clear(records)
+		h.spare = records[:0]
+	}
+}
+
+// Mark tells subscribers that they have been sent every write that was acknowledged before now.
+// That is so if each of their feeds still had its lease at some later instant, as leased reports,
+// and if all that was posted by that instant goes first.
+func (h *Hub) Mark(now mono.Time, leased func(*Feed) bool) {
+	h.Deliver()
+	for f := range h.watched {
+		if leased(f) {
+			f.vouchedAt = now
+		}
+	}
+	h.Deliver()
+
+	doubtful := make(map[*Subscriber]bool)
+	for f := range h.watched {
+		if f.vouchedAt == now {
+			continue
+		}
+		for _, t := range f.topics {
+			for _, q := range t.watches {
+				doubtful[q.subscriber] = true
+			}
+		}
+	}
+	h.mu.Lock()
+	streams := slices.Collect(maps.Keys(h.streams))
+	h.mu.Unlock()
+	for _, s := range streams {
+		if !doubtful[s] {
+			s.mark(now)
+		}
+	}
+}
+
+func (h *Hub) deliverWrite(r *record) {
+	for changes := codec.NewReader(r.changes); changes.More(); {
+		h.sort(r.feed, kv.ReadEntry(&changes))
+	}
+	for key := range r.ending.Keys() {
+		h.sort(r.feed, kv.Entry{Key: key})
+	}
+	for _, t := range h.touched {
+		frame := Frame{Kind: Changes, ID: uint64(r.feed.Ensemble), Number: uint64(r.seq), Entries: t.entries}
+		encoded := frame.Append(make([]byte, 0, len(t.entries)+frameOverhead))
+		for _, q := range t.watches {
+			q.subscriber.push(item{frame: encoded})
+		}
+		const keptBytes = 512
+		t.entries = t.entries[:0]
+		if cap(t.entries) > keptBytes {
+			t.entries = nil
+		}
+	}
+	clear(h.touched)
+	h.touched = h.touched[:0]
+}
+
+// sort adds one change to the topics that it belongs to, and ends the waits for its key.
+func (h *Hub) sort(f *Feed, change kv.Entry) {
+	for _, length := range f.lengths {
+		if length > len(change.Key) {
+			continue
+		}
+		t := f.topics[string(change.Key[:length])]
+		if t == nil {
+			continue
+		}
+		if len(t.entries) == 0 {
+			h.touched = append(h.touched, t)
+		}
+		t.entries = change.Append(t.entries)
+	}
+	for q := range f.waits[string(change.Key)] {
+		h.drop(q)
+		q.end()
+	}
+}
+
+func (h *Hub) start(r *record) {
+	q, f := r.query, r.feed
+	if r.differs || !q.current() {
+		f.queries.Add(-1)
+		q.Refuse()
+		return
+	}
+	q.feed = f
+	if q.isWait() {
+		f.addWait(q)
+		return
+	}
+	f.addWatch(q)
+	h.watched[f] = struct{}{}
+	q.subscriber.push(item{answers: true, snapshot: &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot}})
+}
+
+// cancel ends a query that its subscriber has given up or replaced.
+func (h *Hub) cancel(q *Query) {
+	if q.feed != nil {
+		h.drop(q)
+		q.end()
+	}
+}
+
+// drop takes a query out of its feed.
+func (h *Hub) drop(q *Query) {
+	f := q.feed
+	q.feed = nil
+	if q.isWait() {
+		f.removeWait(q)
+	} else {
+		f.removeWatch(q)
+	}
+	if len(f.topics) == 0 {
+		delete(h.watched, f)
+	}
+	f.queries.Add(-1)
+}
+
+func (h *Hub) endFeed(f *Feed) {
+	var queries []*Query
+	for _, t := range f.topics {
+		queries = append(queries, t.watches...)
+	}
+	for _, waits := range f.waits {
+		queries = slices.AppendSeq(queries, maps.Keys(waits))
+	}
+	for _, q := range queries {
+		q.feed = nil
+		q.end()
+	}
+	f.audience = audience{}
+	delete(h.watched, f)
+}
+
+func (a *audience) addWatch(q *Query) {
+	if a.topics == nil {
+		a.topics = make(map[string]*topic)
+	}
+	t := a.topics[q.prefix]
+	if t == nil {
+		t = new(topic)
+		a.topics[q.prefix] = t
+	}
+	t.watches = append(t.watches, q)
+	if !slices.Contains(a.lengths, len(q.prefix)) {
+		a.lengths = append(a.lengths, len(q.prefix))
+	}
+}
+
+func (a *audience) removeWatch(q *Query) {
+	t := a.topics[q.prefix]
+	t.watches = slices.DeleteFunc(t.watches, func(other *Query) bool { return other == q })
+	if len(t.watches) > 0 {
+		return
+	}
+	delete(a.topics, q.prefix)
+	for prefix := range a.topics {
+		if len(prefix) == len(q.prefix) {
+			return
+		}
+	}
+	a.lengths = slices.DeleteFunc(a.lengths, func(length int) bool { return length == len(q.prefix) })
+}
+
+func (a *audience) addWait(q *Query) {
+	if a.waits == nil {
+		a.waits = make(map[string]map[*Query]struct{})
+	}
+	for _, seen := range q.seen {
+		if a.waits[seen.Key] == nil {
+			a.waits[seen.Key] = make(map[*Query]struct{})
+		}
+		a.waits[seen.Key][q] = struct{}{}
+	}
+}
+
+func (a *audience) removeWait(q *Query) {
+	for _, seen := range q.seen {
+		delete(a.waits[seen.Key], q)
+		if len(a.waits[seen.Key]) == 0 {
+			delete(a.waits, seen.Key)
+		}
+	}
+	if len(a.waits) == 0 {
+		a.waits = nil // A map never shrinks.
+	}
+}

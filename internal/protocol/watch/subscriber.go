@@ -1,0 +1,330 @@
+package watch
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// MaxQueueBytes is how far a subscriber may fall behind. It is room for two of the largest writes.
+	MaxQueueBytes = 2*kv.MaxWriteBytes + 1<<20
+	// chunkBytes is how much Drain collects before it writes.
+	chunkBytes = 32 << 10
+
+	// These are about what a query, each key of a wait, and a place in the queue take in memory.
+	queryBytes, keyBytes, itemBytes = 192, 256, 48
+)
+
+// ErrCutOff means that a subscriber has missed something, and gets nothing more.
+var ErrCutOff = errors.New("the subscriber fell too far behind")
+
+// Subscriber is one connection's queries, and what waits to be sent to it. Any goroutine may call
+// its methods, but only one at a time may Drain.
+type Subscriber struct {
+	hub *Hub
+	// wake is told when Drain has new work. borrow is asked to make the subscriber's loan of memory
+	// so many bytes, and may refuse only to raise it. Neither may block.
+	wake   func()
+	borrow func(bytes int) bool
+
+	mu      sync.Mutex
+	queries map[queryID]*Query
+	queue   []item
+	// queuedBytes includes what is being sent.
+	queuedBytes, queriesBytes int
+	// over is set once it is closed or cut off.
+	over bool
+	// token is the last that the client sent, and tokenAt a time by which it had arrived.
+	token   uint64
+	tokenAt mono.Time
+}
+
+// item is a frame, which subscribers share, or else a snapshot that is still to be encoded.
+type item struct {
+	frame    []byte
+	snapshot *snapshot
+	// answers is set for the first thing that is sent about a watch.
+	answers bool
+}
+
+type snapshot struct {
+	ensemble quorum.EnsembleID
+	seq      kv.Seq
+	prefix   string
+	keys     *kv.Snapshot
+}
+
+// Query is a watch of a prefix in one ensemble, or a wait for some keys to change.
+type Query struct {
+	Ensemble   quorum.EnsembleID
+	subscriber *Subscriber
+	id         queryID
+	prefix     string
+	seen       []Seen
+
+	feed *Feed // belongs to the hub; nil unless the query is in its audience
+}
+
+// queryID is the client's number for a wait, or the ensemble of a watch.
+type queryID struct {
+	wait   bool
+	number uint64
+}
+
+// Seen is a key, and the version that a client believes it to have.
+type Seen struct {
+	Key     string
+	Version kv.Seq
+}
+
+// NewSubscriber returns a subscriber without queries. It must be closed.
+func (h *Hub) NewSubscriber(wake func(), borrow func(bytes int) bool) *Subscriber {
+	return &Subscriber{hub: h, wake: wake, borrow: borrow, queries: make(map[queryID]*Query)}
+}
+
+// Watch returns a query to be given to the ensemble's leader, or refused. It takes the place of any
+// earlier watch of that ensemble.
+func (s *Subscriber) Watch(id quorum.EnsembleID, prefix string) *Query {
+	return s.add(&Query{Ensemble: id, subscriber: s, id: queryID{number: uint64(id)}, prefix: prefix})
+}
+
+// Wait is like Watch. Its only result is a Woken frame, which means that the keys should be read again.
+func (s *Subscriber) Wait(id quorum.EnsembleID, number uint64, seen []Seen) *Query {
+	return s.add(&Query{Ensemble: id, subscriber: s, id: queryID{wait: true, number: number}, seen: seen})
+}
+
+// add leaves out a query for which there is no memory. The hub refuses such a query when it starts.
+func (s *Subscriber) add(q *Query) *Query {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cancel(q.id)
+	if !s.over && s.borrow(s.queuedBytes+s.queriesBytes+q.size()) {
+		s.queries[q.id] = q
+		s.queriesBytes += q.size()
+	}
+	return q
+}
+
+// CancelWait forgets a wait, if it is not over.
+func (s *Subscriber) CancelWait(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cancel(queryID{wait: true, number: number})
+}
+
+func (s *Subscriber) cancel(id queryID) {
+	if q := s.queries[id]; q != nil {
+		s.forget(q)
+		s.hub.post(record{kind: queryEnds, query: q})
+	}
+}
+
+// forget reports whether q was one of the subscriber's queries.
+func (s *Subscriber) forget(q *Query) bool {
+	if s.queries[q.id] != q {
+		return false
+	}
+	delete(s.queries, q.id)
+	s.queriesBytes -= q.size()
+	s.borrow(s.queuedBytes + s.queriesBytes)
+	return true
+}
+
+// SetToken asks for marks. Each will repeat the token, and say how long after now it was made.
+// So a client that uses its own clock's reading for a token needs no other clock to date a mark.
+func (s *Subscriber) SetToken(token uint64, now mono.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tokenAt == 0 && !s.over {
+		s.hub.mu.Lock()
+		s.hub.streams[s] = struct{}{}
+		s.hub.mu.Unlock()
+		s.hub.wake()
+	}
+	s.token, s.tokenAt = token, now
+}
+
+// Close ends all queries, and gives back all memory.
+func (s *Subscriber) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.close()
+}
+
+func (s *Subscriber) close() {
+	s.over = true
+	for id := range s.queries {
+		s.cancel(id)
+	}
+	s.queue = nil
+	s.queuedBytes = 0
+	s.borrow(0)
+	s.hub.mu.Lock()
+	delete(s.hub.streams, s)
+	s.hub.mu.Unlock()
+	s.wake()
+}
+
+func (s *Subscriber) mark(now mono.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now >= s.tokenAt {
+		s.enqueue(item{frame: Frame{Kind: Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(nil)})
+	}
+}
+
+func (s *Subscriber) push(it item) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.enqueue(it)
+}
+
+func (s *Subscriber) enqueue(it item) {
+	if s.over {
+		return
+	}
+	s.queuedBytes += it.size()
+	if s.queuedBytes > MaxQueueBytes || !s.borrow(s.queuedBytes+s.queriesBytes) {
+		s.close()
+		return
+	}
+	s.queue = append(s.queue, it)
+	if len(s.queue) == 1 {
+		s.wake()
+	}
+}
+
+func (it *item) size() int { return itemBytes + len(it.frame) }
+
+// Drain writes all that is queued, as chunks of whole frames, and returns how many watches that
+// answered for the first time. The chunks are built in buffer. It holds no lock while it encodes or writes.
+func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answered int, err error) {
+	s.mu.Lock()
+	items, over := s.queue, s.over
+	s.queue = make([]item, 0, min(len(items), 256))
+	s.mu.Unlock()
+	if over {
+		return 0, ErrCutOff
+	}
+	out := chunker{chunk: (*buffer)[:0], write: write}
+	sent := 0
+	for i := 0; i < len(items) && out.err == nil; i++ {
+		it := items[i]
+		items[i] = item{}
+		sent += it.size()
+		if it.answers {
+			answered++
+		}
+		if it.snapshot != nil {
+			out.addSnapshot(it.snapshot)
+		} else {
+			out.chunk = append(out.chunk, it.frame...)
+			out.flushFrom(chunkBytes)
+		}
+	}
+	out.flushFrom(1)
+	if cap(out.chunk) <= 2*chunkBytes {
+		*buffer = out.chunk
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.over {
+		s.queuedBytes -= sent
+		s.borrow(s.queuedBytes + s.queriesBytes)
+	}
+	return answered, out.err
+}
+
+type chunker struct {
+	chunk, entries []byte
+	write          func([]byte) error
+	err            error
+}
+
+func (c *chunker) flushFrom(size int) {
+	if len(c.chunk) >= size && c.err == nil {
+		c.err = c.write(c.chunk)
+		c.chunk = c.chunk[:0]
+	}
+}
+
+func (c *chunker) addSnapshot(s *snapshot) {
+	emit := func(kind Kind) {
+		c.chunk = Frame{Kind: kind, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}.Append(c.chunk)
+		c.entries = c.entries[:0]
+		c.flushFrom(chunkBytes)
+	}
+	for e := range s.keys.WithPrefix(s.prefix) {
+		c.entries = e.Append(c.entries)
+		if len(c.entries) >= chunkBytes {
+			emit(SnapshotPart)
+		}
+		if c.err != nil {
+			return
+		}
+	}
+	emit(SnapshotEnd)
+}
+
+func (q *Query) isWait() bool { return q.id.wait }
+
+func (q *Query) size() int {
+	size := queryBytes + len(q.prefix)
+	for _, seen := range q.seen {
+		size += keyBytes + len(seen.Key)
+	}
+	return size
+}
+
+// current reports whether the subscriber still wants q.
+func (q *Query) current() bool {
+	s := q.subscriber
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queries[q.id] == q
+}
+
+func (q *Query) differs(keys *kv.Table, horizon *kv.Horizon) bool {
+	for _, seen := range q.seen {
+		e, _ := keys.Get([]byte(seen.Key))
+		if horizon.Ends(e) {
+			e = kv.Entry{}
+		}
+		if e.Version != seen.Version {
+			return true
+		}
+	}
+	return false
+}
+
+// Refuse answers a query that will not start.
+func (q *Query) Refuse() {
+	s := q.subscriber
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forget(q)
+	s.enqueue(item{frame: q.lastFrame(), answers: !q.isWait()})
+}
+
+// end tells the subscriber that a query which had started is over.
+func (q *Query) end() {
+	s := q.subscriber
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A watch that has just been cancelled is told too. Its client must not take marks to cover it.
+	if s.forget(q) || !q.isWait() {
+		s.enqueue(item{frame: q.lastFrame()})
+	}
+}
+
+func (q *Query) lastFrame() []byte {
+	if q.isWait() {
+		return Frame{Kind: Woken, ID: q.id.number}.Append(nil)
+	}
+	return Frame{Kind: Lost, ID: q.id.number}.Append(nil)
+}

@@ -1,0 +1,228 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+// This file is a node's end of the Go client's watches and waits. TUTTI.STREAM turns a connection
+// into a stream. From then on the node sends bulk strings of frames (watch.Frame) whenever it has
+// news, and takes only the commands below, which have no replies.
+
+// Watchable is a Backend that can tell of changes.
+type Watchable interface {
+	Hub() *watch.Hub
+	// Watch starts or refuses a query.
+	Watch(q *watch.Query)
+}
+
+const (
+	// snapshotWindow is how many snapshots a stream may have taken and not sent. Each keeps an old
+	// state of its ensemble in memory.
+	snapshotWindow = 64
+	// pushGap is the least time between two packets of changes. It lets a busy stream's writes share them.
+	pushGap = 10 * time.Millisecond
+)
+
+var (
+	errNoWatches = wire.Errorf(wire.Err, "this server cannot watch keys")
+	errNoStream  = wire.Errorf(wire.Err, "send TUTTI.STREAM first")
+	errStreaming = wire.Errorf(wire.Err, "after TUTTI.STREAM, a connection takes only TUTTI.WATCH, TUTTI.AWAIT, TUTTI.CANCEL and TUTTI.TOKEN")
+	errPrefix    = wire.Errorf(wire.Err, "a prefix may hold at most %d bytes", kv.MaxKeyBytes)
+	errGone      = errors.New("the client has gone")
+)
+
+// stream is the state of a connection after TUTTI.STREAM.
+type stream struct {
+	backend    Watchable
+	subscriber *watch.Subscriber
+	prefix     string
+	ensembles  int
+	work       signal
+	stop       context.CancelFunc
+	pushing    sync.WaitGroup
+
+	mu sync.Mutex
+	// wanted is the ensembles whose watches have been asked for, and have not been started.
+	wanted []quorum.EnsembleID
+}
+
+// signal wakes one goroutine.
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// borrower returns a function that keeps one loan at the size that it is given.
+func (s *Server) borrower() func(bytes int) bool {
+	// Rounding up spares the shared budget most calls.
+	const step = 4 << 10
+	borrowed := new(loan)
+	return func(bytes int) bool { return s.budget.cover(borrowed, (bytes+step-1)/step*step) }
+}
+
+// openStream serves TUTTI.STREAM prefix.
+func (c *conn) openStream(args command.Args) *wire.Error {
+	backend, ok := c.server.Backend.(Watchable)
+	if !ok {
+		return errNoWatches
+	}
+	if len(args[1]) > kv.MaxKeyBytes {
+		return errPrefix
+	}
+	_, ensembles, err := c.namedEnsemble(0)
+	if err != nil {
+		return err
+	}
+	c.out.OK()
+	c.settle()
+	s := &stream{backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1)}
+	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.server.borrower())
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stop = cancel
+	s.pushing.Go(func() { c.push(ctx, s) })
+	c.stream = s
+	return nil
+}
+
+func (c *conn) closeStream() {
+	if s := c.stream; s != nil {
+		s.stop()
+		s.subscriber.Close()
+		s.pushing.Wait()
+	}
+}
+
+// push starts the stream's watches and sends its frames, until ctx ends or the client is cut off.
+func (c *conn) push(ctx context.Context, s *stream) {
+	var buffer []byte
+	write := func(chunk []byte) error {
+		out := newOutput()
+		out.Bulk(chunk)
+		if !c.replies.publish(out) {
+			return errGone
+		}
+		return nil
+	}
+	for unanswered := 0; ; {
+		select {
+		case <-s.work:
+		case <-ctx.Done():
+			return
+		}
+		answered, err := s.subscriber.Drain(&buffer, write)
+		if err != nil {
+			if ctx.Err() == nil {
+				c.cutOff()
+			}
+			return
+		}
+		unanswered -= answered
+		unanswered += c.startWatches(s, snapshotWindow-unanswered)
+		if unanswered == 0 {
+			wait.For(ctx, pushGap)
+		}
+	}
+}
+
+// startWatches starts up to so many of the wanted watches, and returns how many.
+func (c *conn) startWatches(s *stream, most int) int {
+	s.mu.Lock()
+	ensembles := slices.Clone(s.wanted[:min(most, len(s.wanted))])
+	s.wanted = s.wanted[len(ensembles):]
+	s.mu.Unlock()
+	if len(ensembles) == 0 {
+		return 0
+	}
+	// When all subscribers come at once, a write has only one of them ahead of it at the node's lock.
+	c.server.startingWatches.Lock()
+	for _, id := range ensembles {
+		s.backend.Watch(s.subscriber.Watch(id, s.prefix))
+	}
+	c.server.startingWatches.Unlock()
+	runtime.Gosched()
+	return len(ensembles)
+}
+
+// watchEnsembles serves TUTTI.WATCH ensemble [ensemble ...].
+func (c *conn) watchEnsembles(args command.Args) *wire.Error {
+	s := c.stream
+	defer s.work.send()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, arg := range args[1:] {
+		id, ok := wire.ParseInt(arg)
+		if !ok || id < 0 || id >= int64(s.ensembles) {
+			return wire.Errorf(wire.Err, "there is no such ensemble")
+		}
+		if len(s.wanted) >= 2*s.ensembles {
+			return wire.Errorf(wire.TryAgain, "too many watches are waiting to start")
+		}
+		s.wanted = append(s.wanted, quorum.EnsembleID(id))
+	}
+	return nil
+}
+
+// await serves TUTTI.AWAIT number key version [key version ...].
+func (c *conn) await(args command.Args) *wire.Error {
+	number, ok := wire.ParseInt(args[1])
+	if !ok {
+		return command.ErrInteger
+	}
+	seen, err := parseSeen(args)
+	if err != nil {
+		return err
+	}
+	s := c.stream
+	id := quorum.EnsembleID(slot.Ensemble(slot.Of(args[2]), s.ensembles))
+	s.backend.Watch(s.subscriber.Wait(id, uint64(number), seen))
+	return nil
+}
+
+// cancelWait serves TUTTI.CANCEL number.
+func (c *conn) cancelWait(args command.Args) *wire.Error {
+	number, ok := wire.ParseInt(args[1])
+	if !ok {
+		return command.ErrInteger
+	}
+	c.stream.subscriber.CancelWait(uint64(number))
+	return nil
+}
+
+// setToken serves TUTTI.TOKEN number.
+func (c *conn) setToken(args command.Args) *wire.Error {
+	token, ok := wire.ParseInt(args[1])
+	if !ok {
+		return command.ErrInteger
+	}
+	c.stream.subscriber.SetToken(uint64(token), c.server.Backend.Now())
+	return nil
+}
+
+// checkMode returns why a stream, a subscribed connection or an ordinary one may not run a command.
+func (c *conn) checkMode(h *handler) *wire.Error {
+	forStreams := h.flags&streamsOnly != 0
+	switch {
+	case c.stream == nil && forStreams:
+		return errNoStream
+	case c.stream != nil && !forStreams:
+		return errStreaming
+	}
+	return c.checkSubscribed(h)
+}

@@ -1,0 +1,199 @@
+package resp
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// CAS.WAIT is a loop: read the keys, and if they are as the client saw them, sleep until they may
+// have changed. Its reply always comes from an ordinary read, which is what makes it linearizable.
+// Like Redis's blocking commands, it holds up the later commands of its own connection.
+
+const (
+	// longestWait keeps times from overflowing. A longer wait is refused.
+	longestWait = 365 * 24 * time.Hour
+	// hangUpEvery is how often a waiting connection is asked whether its client has gone.
+	hangUpEvery = 5 * time.Second
+	// rereadAfter paces a wait that keeps being woken for nothing.
+	rereadAfter = 5 * time.Millisecond
+)
+
+var (
+	errWaitTime    = wire.Errorf(wire.Err, "the time to wait must be from 0 to %d milliseconds", longestWait.Milliseconds())
+	errSeenVersion = wire.Errorf(wire.Err, "a version is a positive integer, or 0 for an absent key")
+	errWaitEnded   = wire.Errorf(wire.TryAgain, "the wait was ended, because the connection is closing")
+)
+
+// parseSeen reads the keys and versions that follow a command's first argument.
+func parseSeen(args command.Args) ([]watch.Seen, *wire.Error) {
+	if len(args)%2 != 0 {
+		return nil, command.ErrArity(args[0])
+	}
+	seen := make([]watch.Seen, 0, len(args)/2-1)
+	for i := 2; i < len(args); i += 2 {
+		version, ok := wire.ParseInt(args[i+1])
+		if !ok || version < 0 {
+			return nil, errSeenVersion
+		}
+		seen = append(seen, watch.Seen{Key: string(args[i]), Version: kv.Seq(version)})
+	}
+	return seen, nil
+}
+
+// casWait serves CAS.WAIT ms key version [key version ...].
+func (c *conn) casWait(args command.Args) *wire.Error {
+	ms, ok := wire.ParseInt(args[1])
+	if !ok || ms < 0 || ms > longestWait.Milliseconds() {
+		return errWaitTime
+	}
+	seen, err := parseSeen(args)
+	if err != nil {
+		return err
+	}
+	c.settle()
+	end := time.Now().Add(time.Duration(ms) * time.Millisecond)
+	ctx, stop := c.whileConnected()
+	defer stop()
+
+	var entries []kv.Entry
+	if c.upstream != nil {
+		entries, err = c.upstream.Wait(ctx, end, seen)
+	} else {
+		entries, err = c.waitHere(ctx, end, seen)
+	}
+	// The time of later commands starts now, and the wait is not counted as latency.
+	c.breakBatch()
+	if ctx.Err() != nil {
+		return errWaitEnded
+	}
+	if err != nil {
+		return err
+	}
+	return c.writeEntries(entries)
+}
+
+// whileConnected returns a context that ends when the server shuts down, and soon after the client hangs up.
+func (c *conn) whileConnected() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(c.server.life)
+	// The timer is armed only once the variable that it uses is set.
+	var timer *time.Timer
+	timer = time.AfterFunc(longestWait, func() {
+		if c.sender.HungUp() {
+			cancel()
+		} else if ctx.Err() == nil {
+			timer.Reset(hangUpEvery)
+		}
+	})
+	timer.Reset(hangUpEvery)
+	return ctx, func() {
+		cancel()
+		timer.Stop()
+	}
+}
+
+// writeEntries writes what CAS.GET would, or a null if there are no entries.
+func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
+	if entries == nil {
+		c.out.NullArray()
+		return nil
+	}
+	start := c.out.Mark()
+	c.out.Array(len(entries))
+	for _, e := range entries {
+		c.out.Array(2)
+		if e.Version == 0 {
+			c.out.Null()
+		} else {
+			c.out.Value(e.Value)
+		}
+		c.out.Int(int64(e.Version))
+	}
+	copied, shared := c.out.Since(start)
+	var err *wire.Error
+	if copied+shared > maxReply {
+		err = errLongReply
+	} else if !c.server.budget.cover(&c.replyLoan, copied+max(shared-kv.MaxValueBytes, 0)) {
+		err = errNoBuffer
+	}
+	if err != nil {
+		c.out.Rewind(start)
+	}
+	return err
+}
+
+// waitHere returns the keys' entries once one of them differs, or nil if none does at the end.
+func (c *conn) waitHere(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	backend, ok := c.server.Backend.(Watchable)
+	if !ok {
+		return nil, errNoWatches
+	}
+	_, ensembles, err := c.namedEnsemble(0)
+	if err != nil {
+		return nil, err
+	}
+	at := slot.Of(seen[0].Key)
+	for round := 0; ctx.Err() == nil; round++ {
+		last := !time.Now().Before(end)
+		entries, err := c.readIfChanged(at, seen)
+		if entries != nil || err != nil || last {
+			return entries, err
+		}
+		if round > 1 {
+			time.Sleep(rereadAfter)
+		}
+		woken := make(signal, 1)
+		subscriber := backend.Hub().NewSubscriber(woken.send, c.server.borrower())
+		backend.Watch(subscriber.Wait(quorum.EnsembleID(slot.Ensemble(at, ensembles)), 0, seen))
+		select {
+		case <-woken:
+		case <-time.After(time.Until(end)):
+		case <-ctx.Done():
+		}
+		subscriber.Close()
+	}
+	return nil, errWaitEnded
+}
+
+// readIfChanged reads the keys as a request like any other, and returns nil if all are as they were seen.
+func (c *conn) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	entries := make([]kv.Entry, len(seen))
+	op := &survey{read: func(tx *kv.Txn) {
+		for i := range seen {
+			entries[i], _ = tx.Get([]byte(seen[i].Key))
+		}
+	}}
+	backend := c.server.Backend
+	c.tx.MayPass = false
+	if !backend.Read(at, &c.tx, op) {
+		finished := make(signal, 1)
+		backend.Submit([]*kv.Request{{Op: op, Slot: at, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+			op.outcome = outcome
+			op.leader = leader
+			finished.send()
+		}}})
+		<-finished
+	}
+	switch op.outcome {
+	case kv.Done:
+	case kv.Moved:
+		return nil, c.server.redirect(backend.Meta(), at, op.leader)
+	case kv.Unknown:
+		// All that the read can have written is an advance of the horizon, so it may be repeated.
+		return nil, failures[kv.Electing]
+	default:
+		return nil, failures[op.outcome]
+	}
+	for i := range seen {
+		if entries[i].Version != seen[i].Version {
+			return entries, nil
+		}
+	}
+	return nil, nil
+}

@@ -103,7 +103,7 @@ func (w *world) endure() {
 		})
 	}
 	w.spoilClientLinks()
-	var watches []*watch
+	var watches []*lookout
 	for _, l := range w.ledgers {
 		// A root that has nothing to decide must notice its faults too.
 		if l.id != quorum.Root || w.chance(0.5) {
@@ -118,11 +118,11 @@ func (w *world) endure() {
 		if w.chance(0.3) {
 			w.shop()
 		}
-		for _, watch := range watches {
-			w.require(w.now-watch.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
-				victims, watch.id, float64(w.now-watch.servedAt)/float64(w.lease))
-			w.require(watch.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
-				victims, watch.id, watch.changes)
+		for _, lookout := range watches {
+			w.require(w.now-lookout.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
+				victims, lookout.id, float64(w.now-lookout.servedAt)/float64(w.lease))
+			w.require(lookout.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
+				victims, lookout.id, lookout.changes)
 		}
 	}
 	w.checkRootKeepsUp(victims)
@@ -179,9 +179,9 @@ func (w *world) checkRootKeepsUp(victims []*node) {
 	}
 }
 
-// watch is a client with sound links that keeps writing to one ensemble. It knows only what a
+// lookout is a client with sound links that keeps writing to one ensemble. It knows only what a
 // real client would: it goes where it is redirected, and tries the next peer when that fails.
-type watch struct {
+type lookout struct {
 	w  *world
 	id quorum.EnsembleID
 	at *node
@@ -196,8 +196,8 @@ type watch struct {
 	changes int
 }
 
-func (w *world) startWatch(id quorum.EnsembleID) *watch {
-	c := &watch{w: w, id: id, at: w.leader(id), servedAt: w.now, largeOdds: pick(w.rand, 0, 0.05, 0.3)}
+func (w *world) startWatch(id quorum.EnsembleID) *lookout {
+	c := &lookout{w: w, id: id, at: w.leader(id), servedAt: w.now, largeOdds: pick(w.rand, 0, 0.05, 0.3)}
 	if c.at != nil {
 		c.epoch = c.at.peer(id).Committed().Epoch
 	}
@@ -205,7 +205,7 @@ func (w *world) startWatch(id quorum.EnsembleID) *watch {
 	return c
 }
 
-func (c *watch) write() {
+func (c *lookout) write() {
 	w := c.w
 	if w.now >= w.enduredAt {
 		return
@@ -241,7 +241,7 @@ func (c *watch) write() {
 }
 
 // decide is the root's write: an operator's command that changes nothing.
-func (c *watch) decide() {
+func (c *lookout) decide() {
 	w := c.w
 	w.after(w.lease, c.write)
 	if n := w.leader(quorum.Root); n != nil {
@@ -257,7 +257,7 @@ func (c *watch) decide() {
 	}
 }
 
-func (c *watch) served(by *node) {
+func (c *lookout) served(by *node) {
 	c.servedAt = c.w.now
 	if epoch := by.peer(c.id).Committed().Epoch; c.epoch.Less(epoch) {
 		c.epoch = epoch

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -49,6 +50,7 @@ type node struct {
 // process is what a crash ends.
 type process struct {
 	core   *core.Core
+	hub    *watch.Hub
 	bootID quorum.Boot
 	timer  timer
 	open   batch
@@ -142,6 +144,7 @@ func (n *node) boot() {
 	n.clock.bootedAt = n.clock.read()
 	n.process = process{bootID: quorum.Boot(w.rand.Uint64() | 1), meta: new(meta.State), reached: make([]ensemble.Mark, len(w.ledgers))}
 	n.timer.stop()
+	n.hub = n.newHub()
 	w.say(n, "boots as %x", uint16(n.bootID))
 	log := slog.DiscardHandler
 	if w.trace != nil {
@@ -149,7 +152,7 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode,
-		Token: n.findToken(), RepairLimits: w.repairLimits, DiskLags: func() bool { return n.diskLags }}, image)
+		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)

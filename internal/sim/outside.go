@@ -72,6 +72,7 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 		}
 	}
 	a.replay()
+	a.checkStreams(l.id)
 	var fitted []*request
 	for _, r := range l.requests {
 		if _, applied := a.place[r]; r.version > firstSeq && (applied || r.outcome == kv.Done) {

@@ -72,6 +72,7 @@ type world struct {
 	decisions
 	network
 	clients
+	subscribers []*subscriber
 	// stormy is set while faults are being made.
 	stormy bool
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go

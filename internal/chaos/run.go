@@ -25,6 +25,7 @@ import (
 	"github.com/brightgate/tutti/internal/gossip"
 	"github.com/brightgate/tutti/internal/history"
 	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/subscribers"
 	"github.com/brightgate/tutti/internal/workload"
 )
 
@@ -63,9 +64,10 @@ const (
 type node = devcluster.Node
 
 type run struct {
-	cfg     Config
-	cluster *devcluster.Cluster
-	load    *workload.Load
+	cfg         Config
+	cluster     *devcluster.Cluster
+	load        *workload.Load
+	subscribers *subscribers.Load
 	// relay is between the nodes and the load's remote clients.
 	relay fault.Relay
 	// snapshots has old copies of each node's disk, the oldest first.
@@ -120,6 +122,12 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	}
 	defer r.load.Close()
 	defer r.load.Stop()
+	clients := []client.Options{{Addrs: r.addrs()}, {Addrs: r.addrs(), Dial: r.relay.Dial}}
+	r.subscribers, err = subscribers.Start(starting, subscribers.Config{Clients: clients, Gateways: gateways})
+	if err != nil {
+		return nil, err
+	}
+	defer r.subscribers.Close()
 	if result = r.perform(ctx); !result.Passed() && ctx.Err() == nil {
 		err = saveHistory(filepath.Join(cfg.Dir, "history.jsonl"), r.load.Ops())
 	}
@@ -147,6 +155,9 @@ func (r *run) perform(ctx context.Context) *Result {
 	auditing, cancel := context.WithTimeout(ctx, r.cfg.Patience/2)
 	defer cancel()
 	result.Verdicts = r.load.Audit(auditing)
+	catchingUp, cancelCatchingUp := context.WithTimeout(ctx, r.cfg.Patience/2)
+	defer cancelCatchingUp()
+	result.Verdicts = append(result.Verdicts, r.subscribers.Audit(catchingUp)...)
 	ops := r.load.Ops()
 	crashes := history.Verdict{Promise: NoCrash, Checked: len(r.cluster.Nodes())}
 	if err := r.cluster.Crashes(); err != nil {

@@ -61,10 +61,20 @@ type Change struct {
 	Expires time.Time
 }
 
-// EnsembleAsOf is AsOf for one of the watched ensembles. It may be called on a Progress event, until
-// the next event is asked for.
-func (e Event) EnsembleAsOf(ensemble int) time.Time {
-	return e.watcher.timeOf(e.watcher.ensemble(uint64(ensemble)).asOf())
+// Position is for a proxy that serves snapshots from its own copy, as `tutti gateway` does. It returns a
+// version up to which the events so far are complete for an ensemble, and which is no lower than any
+// that another watch had before the given time. If it cannot say yet, it reports false, and asks the
+// leader. It may be called on a Progress event, until the next event is asked for.
+func (e Event) Position(ensemble int, since time.Time) (Version, bool) {
+	watched := e.watcher.ensemble(uint64(ensemble))
+	if e.watcher.timeOf(watched.positionAsOf).After(since) {
+		return watched.version, true
+	}
+	if s := watched.source; watched.state == live && !s.positionsAsked {
+		s.positionsAsked = true
+		s.send("TUTTI.POSITIONS")
+	}
+	return 0, false
 }
 
 // Watch follows all the keys that start with a prefix. It yields a Snapshot of each ensemble that can
@@ -132,13 +142,15 @@ type watched struct {
 	// source is where it was last asked for. Frames from any other are ignored.
 	source *source
 	route  route
-	// version is that of its last event, once it has had one.
+	// version is that of its last event or position, once it has had one.
 	version  Version
 	hasBegun bool
 	// marksBefore is how many marks its source had sent before its snapshot. Those do not cover it.
 	marksBefore int
 	// earlierAsOf is the last mark that covered it before that snapshot, or zero.
 	earlierAsOf instant
+	// positionAsOf is the last mark that came with its position.
+	positionAsOf instant
 	// troubleSince is when it was last lost, or zero while it is live.
 	troubleSince, retryAt instant
 }
@@ -157,6 +169,9 @@ type source struct {
 	marks    int
 	lastMark instant
 	late     time.Duration // as of the last review
+	// positioned is the ensembles whose positions have come since the last mark.
+	positioned     []*watched
+	positionsAsked bool // since the last mark
 	// parts is the snapshot that is arriving. It belongs to the stream's goroutine.
 	parts []Change
 }
@@ -244,8 +259,7 @@ func (w *watcher) take(a arrival) bool {
 	}
 	for _, f := range a.frames {
 		if f.Kind == watch.Mark {
-			s.marks++
-			s.lastMark = instant(f.ID) + f.SinceToken()
+			s.noteMark(instant(f.ID) + f.SinceToken())
 			continue
 		}
 		e := w.ensemble(f.ID)
@@ -264,7 +278,17 @@ func (w *watcher) take(a arrival) bool {
 	return true
 }
 
-// accept returns the event for a frame from the ensemble's source, unless it must be ignored.
+func (s *source) noteMark(at instant) {
+	s.marks++
+	s.lastMark = at
+	for _, e := range s.positioned {
+		e.positionAsOf = at
+	}
+	s.positioned = nil
+	s.positionsAsked = false
+}
+
+// accept returns the event for a frame from the ensemble's source, if there is one.
 func (e *watched) accept(f frame) (Event, bool) {
 	event := Event{Ensemble: e.id, Version: Version(f.Number), Items: f.items}
 	switch {
@@ -281,6 +305,10 @@ func (e *watched) accept(f frame) (Event, bool) {
 		e.troubleSince = 0
 	case f.Kind == watch.Changes && e.state == live:
 		event.Kind = Changes
+	case f.Kind == watch.Position && e.state == live:
+		e.version = event.Version
+		e.source.positioned = append(e.source.positioned, e)
+		return Event{}, false
 	default:
 		return Event{}, false
 	}

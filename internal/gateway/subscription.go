@@ -117,8 +117,14 @@ func (s *subscription) noteChanges(ensemble int, message []byte) {
 func (s *subscription) noteProgress(event client.Event) {
 	s.greet()
 	if len(s.stages) < event.Ensembles {
-		for ensemble := range s.mirror.ensembles {
-			if s.stages[ensemble] == tooOld && event.EnsembleAsOf(ensemble).After(s.began) {
+		for ensemble, mirrored := range s.mirror.ensembles {
+			if s.stages[ensemble] != tooOld {
+				continue
+			}
+			// Even a copy with the right keys needs this. Writes of other keys have raised the version
+			// that another gateway's snapshot may have had.
+			if version, fresh := event.Position(ensemble, s.began); fresh {
+				mirrored.version = version
 				s.owe(ensemble)
 			}
 		}

@@ -91,6 +91,7 @@ func init() {
 	add("tutti.await", -4, (*conn).await, nodesOnly|streamsOnly)
 	handlers["tutti.await"].Keys = handlers["cas.wait"].Keys
 	add("tutti.cancel", 2, (*conn).cancelWait, nodesOnly|streamsOnly)
+	add("tutti.positions", 1, (*conn).askPositions, nodesOnly|streamsOnly)
 	add("tutti.token", 2, (*conn).setToken, nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, (*conn).clock, nodesOnly)

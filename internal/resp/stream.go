@@ -39,7 +39,7 @@ const (
 var (
 	errNoWatches = wire.Errorf(wire.Err, "this server cannot watch keys")
 	errNoStream  = wire.Errorf(wire.Err, "send TUTTI.STREAM first")
-	errStreaming = wire.Errorf(wire.Err, "after TUTTI.STREAM, a connection takes only TUTTI.WATCH, TUTTI.AWAIT, TUTTI.CANCEL and TUTTI.TOKEN")
+	errStreaming = wire.Errorf(wire.Err, "after TUTTI.STREAM, a connection takes only the commands of streams")
 	errPrefix    = wire.Errorf(wire.Err, "a prefix may hold at most %d bytes", kv.MaxKeyBytes)
 	errGone      = errors.New("the client has gone")
 )
@@ -212,6 +212,12 @@ func (c *conn) setToken(args command.Args) *wire.Error {
 		return command.ErrInteger
 	}
 	c.stream.subscriber.SetToken(uint64(token), c.server.Backend.Now())
+	return nil
+}
+
+// askPositions serves TUTTI.POSITIONS.
+func (c *conn) askPositions(command.Args) *wire.Error {
+	c.stream.subscriber.AskPositions()
 	return nil
 }
 

@@ -108,6 +108,9 @@ func (s *subscriber) carryOn() {
 			s.awaited = s.keys[string(keyName(0))].Version
 			n.core.Watch(end.Wait(s.ensemble, 1, []watch.Seen{{Key: string(keyName(0)), Version: s.awaited}}))
 		}
+		if w.chance(0.3) {
+			end.AskPositions()
+		}
 		n.hub.Mark(n.clock.Now(), n.core.Leased)
 		n.drainSubscribers()
 	})
@@ -166,6 +169,9 @@ func (s *subscriber) receive(f watch.Frame) {
 		s.live = false
 	case watch.Mark:
 		s.checkMark()
+	case watch.Position:
+		w.require(s.live, "%v gets a position without a snapshot", s)
+		s.checkPosition(kv.Seq(f.Number))
 	case watch.SnapshotPart, watch.SnapshotEnd:
 		for e := range f.All() {
 			s.parts[string(e.Key)] = e
@@ -229,6 +235,16 @@ func (s *subscriber) arriveAt(seq kv.Seq) {
 
 func (s *subscriber) covers(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(s.prefix)) && !kv.IsHorizon(key)
+}
+
+// checkPosition checks that no subscriber of the ensemble has been shown a later write.
+func (s *subscriber) checkPosition(seq kv.Seq) {
+	for _, other := range s.w.subscribers {
+		s.w.require(other.ensemble != s.ensemble || other.seq <= seq, "stream goes backwards: %v is put at write %d, and %v has seen %d", s, seq, other, other.seq)
+	}
+	if seq != s.seq {
+		s.arriveAt(seq)
+	}
 }
 
 // checkMark checks that the subscriber has every write that has been acknowledged, by any leader.

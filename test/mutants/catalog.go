@@ -53,6 +53,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.lead.promptUntil || p.lead.feed.Wanted()", "p.lead.promptUntil"}}},
 	{"watched-short-hold-waits", "a watched hold is not looked at before the leader's next ordinary tick",
 		[]edit{{"ensemble", "func (p *Peer) nextWatchedSweep() mono.Time { if p.lead == nil ||", "func (p *Peer) nextWatchedSweep() mono.Time { if true ||"}}},
+	{"watch-position-stands-still", "a position leaves out the writes of keys that are not watched",
+		[]edit{{"protocol/watch", "r.feed.delivered = r.seq for changes", "for changes"}}},
 	{"wait-misses-earlier-change", "a wait sleeps although its key changed before it arrived",
 		[]edit{{"protocol/watch", "if r.differs || !q.current() {", "if !q.current() {"}}},
 

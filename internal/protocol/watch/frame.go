@@ -26,6 +26,9 @@ const (
 	// Mark covers every ensemble that has had a snapshot and not been lost since. It follows all their
 	// writes that had been acknowledged Number nanoseconds after token ID arrived.
 	Mark
+	// Position says that nothing watched has changed in ensemble ID up to write Number, which is as late
+	// as any that was committed by the time of the next Mark. It is sent only on request.
+	Position
 )
 
 // Frame is one message from a node to a subscriber.

@@ -41,6 +41,8 @@ type audience struct {
 	// lengths lists the length of each topic's prefix, once, so that a key is matched by a few lookups.
 	lengths []int
 	waits   map[string]map[*Query]struct{} // by key
+	// delivered is the last write that the hub has seen.
+	delivered kv.Seq
 	// vouchedAt is when the feed's leader was last seen to have its lease.
 	vouchedAt mono.Time
 }
@@ -154,6 +156,7 @@ func (h *Hub) Mark(now mono.Time, leased func(*Feed) bool) {
 }
 
 func (h *Hub) deliverWrite(r *record) {
+	r.feed.delivered = r.seq
 	for changes := codec.NewReader(r.changes); changes.More(); {
 		h.sort(r.feed, kv.ReadEntry(&changes))
 	}
@@ -199,6 +202,7 @@ func (h *Hub) sort(f *Feed, change kv.Entry) {
 
 func (h *Hub) start(r *record) {
 	q, f := r.query, r.feed
+	f.delivered = r.seq
 	if r.differs || !q.current() {
 		f.queries.Add(-1)
 		q.Refuse()

@@ -41,9 +41,11 @@ type Subscriber struct {
 	// token is the last that the client sent, and tokenAt a time by which it had arrived.
 	token   uint64
 	tokenAt mono.Time
+	// wantsPositions is set until the next mark.
+	wantsPositions bool
 }
 
-// item is a frame, which subscribers share, or else a snapshot that is still to be encoded.
+// item is frames, which subscribers may share, or else a snapshot that is still to be encoded.
 type item struct {
 	frame    []byte
 	snapshot *snapshot
@@ -148,6 +150,13 @@ func (s *Subscriber) SetToken(token uint64, now mono.Time) {
 	s.token, s.tokenAt = token, now
 }
 
+// AskPositions has the next mark preceded by a Position for each watch.
+func (s *Subscriber) AskPositions() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wantsPositions = true
+}
+
 // Close ends all queries, and gives back all memory.
 func (s *Subscriber) Close() {
 	s.mu.Lock()
@@ -172,9 +181,19 @@ func (s *Subscriber) close() {
 func (s *Subscriber) mark(now mono.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now >= s.tokenAt {
-		s.enqueue(item{frame: Frame{Kind: Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(nil)})
+	if now < s.tokenAt {
+		return
 	}
+	var frames []byte
+	if s.wantsPositions {
+		s.wantsPositions = false
+		for id, q := range s.queries {
+			if !id.wait && q.feed != nil {
+				frames = Frame{Kind: Position, ID: id.number, Number: uint64(q.feed.delivered)}.Append(frames)
+			}
+		}
+	}
+	s.enqueue(item{frame: Frame{Kind: Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(frames)})
 }
 
 func (s *Subscriber) push(it item) {

@@ -67,7 +67,7 @@ func TestAWatchedHoldEndsPromptly(t *testing.T) {
 			s.pass(s.leases(3))
 			s.holdPair(cast[0], ttl)
 			held := s.now
-			s.pass(ttl + 60*time.Millisecond)
+			s.pass(ttl + s.leases(0.12))
 			last := watcher.instants[len(watcher.instants)-1]
 			s.require(len(watcher.keys) == 0 && last.endedAt > held, "a hold of %v has not been seen to end", ttl)
 		}
@@ -92,5 +92,19 @@ func TestAWatchedLeaderIsDeposedInItsSleep(t *testing.T) {
 		late.drain()
 		s.require(!late.live, "a leader without a lease sends a snapshot")
 		old.wake()
+	})
+}
+
+// A read ends a whole hold, and leaves its keys stored until the next sweep.
+func TestAWatchedSnapshotLeavesOutWhatHasEnded(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.holdPair(cast[0], time.Second)
+		s.pass(time.Second)
+		s.require(!s.sees(cast[0], byName, 0), "the hold outlives its time")
+		_, stored := cast[0].peer(0).Keys.Get(keyName(1))
+		s.require(stored, "the hold was swept too soon for this script")
+		watcher := s.subscribe(0, "k")
+		s.await("the subscriber has a snapshot", func() bool { return watcher.live })
+		s.require(len(watcher.keys) == 0, "a snapshot shows a hold that has ended")
 	})
 }

@@ -37,6 +37,10 @@ func main() {
 		etcdmain.Main(args)
 	case len(args) == 3 && args[0] == floorRole:
 		err = serveFloor(args[1], args[2])
+	case len(args) == 3 && args[0] == audienceRole:
+		err = serveAudience(args[1], args[2])
+	case len(args) == 4 && args[0] == waitersRole:
+		err = serveWaiters(args[1], args[2], args[3])
 	default:
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		err = compare(ctx, parseFlags(), flag.Args())

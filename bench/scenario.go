@@ -42,6 +42,9 @@ var scenarios = []scenario{
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},
 	{"expiry", "latency while 900,000 held seats expire within 10 s", tuttiAlone, expiry},
 	{"large", "memory, latency and a restart with 10M keys of 100 bytes", tuttiAlone, large},
+	{"watch", "100 subscribers to a tenth of the hall each, under 60,000 writes a second", tuttiAlone, watchHall},
+	{"polling", "the CPU for the 1.5M reads a second that watches replace", tuttiAlone, polling},
+	{"waits", "100,000 sleeping CAS.WAITs, through ten gateways", tuttiAlone, waits},
 	{"churn", "30 minutes at half of Brightgate's peak", tuttiAlone,
 		single(func(t *trial) onsale.Config { return t.open(780_000, 30*time.Minute) })},
 }

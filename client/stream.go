@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 // tokenEvery is how often a watch tells a node the time on its own clock, by which marks are dated.
 const tokenEvery = 250 * time.Millisecond
 
-// stream is a connection on which a node sends frames as it has news (watch.Frame). It is never
+// stream is a connection on which a node sends frames as it has news (frame.Frame). It is never
 // opened again: whoever used it asks afresh on another.
 type stream struct {
 	client *Client
@@ -125,7 +125,7 @@ func (s *stream) overdue(now instant) time.Duration {
 		s.end()
 	}
 	since := instant(s.listening.Load())
-	late := now - since - 2*watch.MarkEvery - s.client.options.Quiet
+	late := now - since - 2*frame.MarkEvery - s.client.options.Quiet
 	if since == 0 || late <= 0 {
 		return 0
 	}

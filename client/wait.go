@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/slot"
 	"github.com/brightgate/tutti/internal/wait"
 )
@@ -124,7 +124,7 @@ func (w *waitingRooms) open(c *Client, n *node) *waitingRoom {
 		defer w.mu.Unlock()
 		r := codec.NewReader(chunk)
 		for r.More() && r.Err() == nil {
-			if f := watch.ReadFrame(&r); f.Kind == watch.Woken {
+			if f := frame.Read(&r); f.Kind == frame.Woken {
 				room.wake(f.ID)
 			}
 		}
@@ -140,7 +140,7 @@ func (w *waitingRooms) open(c *Client, n *node) *waitingRoom {
 		}
 	})
 	go func() {
-		for pause := watch.MarkEvery; wait.For(life, pause); {
+		for pause := frame.MarkEvery; wait.For(life, pause); {
 			w.mu.Lock()
 			pause = room.review(c.now())
 			w.mu.Unlock()
@@ -160,7 +160,7 @@ func (r *waitingRoom) review(now instant) time.Duration {
 	late := r.overdue(now)
 	if late == 0 {
 		// A node that is heard wakes its own sleepers when it stops leading.
-		return watch.MarkEvery
+		return frame.MarkEvery
 	}
 	if table := r.client.routes.Load(); table != r.reviewed {
 		r.reviewed = table

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/slot"
 )
+
+// maxPrefixBytes is the length of the longest key.
+const maxPrefixBytes = 1 << 10
 
 // EventKind says what an Event reports.
 type EventKind uint8
@@ -104,8 +106,8 @@ func (e Event) Position(ensemble int, since time.Time) (Version, bool) {
 // refusal that will last, such as NOPERM. Each watch has its own connection to each leader.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		if len(prefix) > kv.MaxKeyBytes {
-			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", kv.MaxKeyBytes)))
+		if len(prefix) > maxPrefixBytes {
+			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", maxPrefixBytes)))
 			return
 		}
 		life, cancel := context.WithCancel(ctx)
@@ -179,13 +181,13 @@ type source struct {
 // arrival is some frames from a source, or else the reason why there will be no more.
 type arrival struct {
 	source *source
-	frames []frame
+	frames []decoded
 	err    error
 }
 
-// frame is a watch.Frame whose entries have been copied out.
-type frame struct {
-	watch.Frame
+// decoded is a frame.Frame whose entries have been copied out.
+type decoded struct {
+	frame.Frame
 	items []Change
 }
 
@@ -217,7 +219,7 @@ func (w *watcher) run() error {
 	c := w.client
 	review := time.NewTimer(0)
 	defer review.Stop()
-	progress := time.NewTicker(watch.MarkEvery)
+	progress := time.NewTicker(frame.MarkEvery)
 	defer progress.Stop()
 	for {
 		select {
@@ -258,7 +260,7 @@ func (w *watcher) take(a arrival) bool {
 		}
 	}
 	for _, f := range a.frames {
-		if f.Kind == watch.Mark {
+		if f.Kind == frame.Mark {
 			s.noteMark(instant(f.ID) + f.SinceToken())
 			continue
 		}
@@ -266,7 +268,7 @@ func (w *watcher) take(a arrival) bool {
 		if e == nil || e.source != s {
 			continue
 		}
-		if f.Kind == watch.Lost {
+		if f.Kind == frame.Lost {
 			w.lose(e, now)
 			continue
 		}
@@ -289,13 +291,13 @@ func (s *source) noteMark(at instant) {
 }
 
 // accept returns the event for a frame from the ensemble's source, if there is one.
-func (e *watched) accept(f frame) (Event, bool) {
+func (e *watched) accept(f decoded) (Event, bool) {
 	event := Event{Ensemble: e.id, Version: Version(f.Number), Items: f.items}
 	switch {
 	case event.Version < e.version:
 		// It answers an earlier request on this stream, since when another node has been heard.
 		return Event{}, false
-	case f.Kind == watch.SnapshotEnd:
+	case f.Kind == frame.SnapshotEnd:
 		event.Kind = Snapshot
 		event.Gap = e.hasBegun
 		e.earlierAsOf = e.asOf()
@@ -303,9 +305,9 @@ func (e *watched) accept(f frame) (Event, bool) {
 		e.state = live
 		e.hasBegun = true
 		e.troubleSince = 0
-	case f.Kind == watch.Changes && e.state == live:
+	case f.Kind == frame.Changes && e.state == live:
 		event.Kind = Changes
-	case f.Kind == watch.Position && e.state == live:
+	case f.Kind == frame.Position && e.state == live:
 		e.version = event.Version
 		e.source.positioned = append(e.source.positioned, e)
 		return Event{}, false
@@ -359,7 +361,7 @@ func (w *watcher) review(now instant) time.Duration {
 		w.unsettled = w.unsettled || s.late > 0
 	}
 	if !w.unsettled {
-		return watch.MarkEvery
+		return frame.MarkEvery
 	}
 	w.unsettled = false
 	table := *w.client.routes.Load()
@@ -427,32 +429,32 @@ func (w *watcher) open(n *node) *source {
 }
 
 // decode copies a chunk's frames. It keeps the parts of a snapshot until it has them all.
-func (s *source) decode(chunk []byte) ([]frame, error) {
-	var frames []frame
+func (s *source) decode(chunk []byte) ([]decoded, error) {
+	var frames []decoded
 	for r := codec.NewReader(chunk); r.More(); {
-		f := watch.ReadFrame(&r)
+		f := frame.Read(&r)
 		if r.Err() != nil {
 			return nil, errMalformed
 		}
 		for e := range f.All() {
 			s.parts = append(s.parts, changeOf(e, Version(f.Number)))
 		}
-		if f.Kind != watch.SnapshotPart {
+		if f.Kind != frame.SnapshotPart {
 			f.Entries = nil
-			frames = append(frames, frame{f, s.parts})
+			frames = append(frames, decoded{f, s.parts})
 			s.parts = nil
 		}
 	}
 	return frames, nil
 }
 
-func changeOf(e kv.Entry, write Version) Change {
-	if e.Deletes() {
+func changeOf(e frame.Entry, write Version) Change {
+	if e.Version == 0 {
 		return Change{Key: string(e.Key), Version: write, Deleted: true}
 	}
 	change := Change{Key: string(e.Key), Value: bytes.Clone(e.Value), Version: Version(e.Version)}
 	if e.Expiry != 0 {
-		change.Expires = time.UnixMicro(int64(e.ExpiresAt()))
+		change.Expires = time.UnixMicro(e.Expiry)
 	}
 	return change
 }

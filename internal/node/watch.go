@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -46,7 +47,7 @@ func (n *Node) deliverNews() {
 			return
 		}
 		if markDue == nil && n.hub.Active() {
-			markDue = time.After(watch.MarkEvery)
+			markDue = time.After(frame.MarkEvery)
 		}
 		wait.For(n.closing, deliveryGap)
 	}

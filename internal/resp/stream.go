@@ -18,7 +18,7 @@ import (
 )
 
 // This file is a node's end of the Go client's watches and waits. TUTTI.STREAM turns a connection
-// into a stream. From then on the node sends bulk strings of frames (watch.Frame) whenever it has
+// into a stream. From then on the node sends bulk strings of frames (frame.Frame) whenever it has
 // news, and takes only the commands below, which have no replies.
 
 // Watchable is a Backend that can tell of changes.

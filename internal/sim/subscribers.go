@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -142,7 +143,7 @@ func (s *subscriber) connect() {
 func (s *subscriber) drain() {
 	_, err := s.end.Drain(new([]byte), func(chunk []byte) error {
 		for r := codec.NewReader(bytes.Clone(chunk)); r.More(); {
-			s.receive(watch.ReadFrame(&r))
+			s.receive(frame.Read(&r))
 		}
 		return nil
 	})
@@ -158,39 +159,43 @@ func (s *subscriber) drain() {
 	}
 }
 
-func (s *subscriber) receive(f watch.Frame) {
+func (s *subscriber) receive(f frame.Frame) {
 	w := s.w
 	switch f.Kind {
-	case watch.Woken:
+	case frame.Woken:
 		w.reach("wait woken")
 		s.waiting = false
-	case watch.Lost:
+	case frame.Lost:
 		w.reach("watch lost")
 		s.live = false
-	case watch.Mark:
+	case frame.Mark:
 		s.checkMark()
-	case watch.Position:
+	case frame.Position:
 		w.require(s.live, "%v gets a position without a snapshot", s)
 		s.checkPosition(kv.Seq(f.Number))
-	case watch.SnapshotPart, watch.SnapshotEnd:
+	case frame.SnapshotPart, frame.SnapshotEnd:
 		for e := range f.All() {
-			s.parts[string(e.Key)] = e
+			s.parts[string(e.Key)] = entryOf(e)
 		}
-		if f.Kind == watch.SnapshotEnd {
+		if f.Kind == frame.SnapshotEnd {
 			w.reach("snapshot sent")
 			s.keys = s.parts
 			s.parts = map[string]kv.Entry{}
 			s.live = true
 			s.arriveAt(kv.Seq(f.Number))
 		}
-	case watch.Changes:
+	case frame.Changes:
 		w.require(s.live, "%v gets changes without a snapshot", s)
 		w.require(kv.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
 		for e := range f.All() {
-			s.apply(e)
+			s.apply(entryOf(e))
 		}
 		s.arriveAt(kv.Seq(f.Number))
 	}
+}
+
+func entryOf(e frame.Entry) kv.Entry {
+	return kv.Entry{Key: e.Key, Value: e.Value, Version: kv.Seq(e.Version), Expiry: kv.Wall(e.Expiry)}
 }
 
 func (s *subscriber) apply(e kv.Entry) {

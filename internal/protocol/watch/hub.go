@@ -4,15 +4,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
-
-// MarkEvery is how often a node should call Hub.Mark while the hub is Active.
-const MarkEvery = 50 * time.Millisecond
 
 // maxInboxBytes bounds what may wait for the hub. Beyond it, feeds are closed.
 const maxInboxBytes = 64 << 20
@@ -164,8 +161,8 @@ func (h *Hub) deliverWrite(r *record) {
 		h.sort(r.feed, kv.Entry{Key: key})
 	}
 	for _, t := range h.touched {
-		frame := Frame{Kind: Changes, ID: uint64(r.feed.Ensemble), Number: uint64(r.seq), Entries: t.entries}
-		encoded := frame.Append(make([]byte, 0, len(t.entries)+frameOverhead))
+		changes := frame.Frame{Kind: frame.Changes, ID: uint64(r.feed.Ensemble), Number: uint64(r.seq), Entries: t.entries}
+		encoded := changes.Append(make([]byte, 0, len(t.entries)+frame.Overhead))
 		for _, q := range t.watches {
 			q.subscriber.push(item{frame: encoded})
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -189,11 +190,11 @@ func (s *Subscriber) mark(now mono.Time) {
 		s.wantsPositions = false
 		for id, q := range s.queries {
 			if !id.wait && q.feed != nil {
-				frames = Frame{Kind: Position, ID: id.number, Number: uint64(q.feed.delivered)}.Append(frames)
+				frames = frame.Frame{Kind: frame.Position, ID: id.number, Number: uint64(q.feed.delivered)}.Append(frames)
 			}
 		}
 	}
-	s.enqueue(item{frame: Frame{Kind: Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(frames)})
+	s.enqueue(item{frame: frame.Frame{Kind: frame.Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(frames)})
 }
 
 func (s *Subscriber) push(it item) {
@@ -273,21 +274,21 @@ func (c *chunker) flushFrom(size int) {
 }
 
 func (c *chunker) addSnapshot(s *snapshot) {
-	emit := func(kind Kind) {
-		c.chunk = Frame{Kind: kind, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}.Append(c.chunk)
+	emit := func(kind frame.Kind) {
+		c.chunk = frame.Frame{Kind: kind, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}.Append(c.chunk)
 		c.entries = c.entries[:0]
 		c.flushFrom(chunkBytes)
 	}
 	for e := range s.keys.WithPrefix(s.prefix) {
 		c.entries = e.Append(c.entries)
 		if len(c.entries) >= chunkBytes {
-			emit(SnapshotPart)
+			emit(frame.SnapshotPart)
 		}
 		if c.err != nil {
 			return
 		}
 	}
-	emit(SnapshotEnd)
+	emit(frame.SnapshotEnd)
 }
 
 func (q *Query) isWait() bool { return q.id.wait }
@@ -343,7 +344,7 @@ func (q *Query) end() {
 
 func (q *Query) lastFrame() []byte {
 	if q.isWait() {
-		return Frame{Kind: Woken, ID: q.id.number}.Append(nil)
+		return frame.Frame{Kind: frame.Woken, ID: q.id.number}.Append(nil)
 	}
-	return Frame{Kind: Lost, ID: q.id.number}.Append(nil)
+	return frame.Frame{Kind: frame.Lost, ID: q.id.number}.Append(nil)
 }

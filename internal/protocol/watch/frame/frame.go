@@ -1,12 +1,16 @@
-package watch
+// Package frame is what a node sends on a subscriber's stream. It stands apart from package watch so
+// that the Go client needs none of a node's dependencies.
+package frame
 
 import (
 	"iter"
 	"time"
 
 	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
 )
+
+// MarkEvery is how often a node sends a Mark, while it has its leases.
+const MarkEvery = 50 * time.Millisecond
 
 // Kind says what a Frame means.
 type Kind uint8
@@ -35,12 +39,20 @@ const (
 type Frame struct {
 	Kind       Kind
 	ID, Number uint64
-	// Entries is a series of encoded kv.Entry.
+	// Entries is a series of encoded kv.Entry, which All decodes.
 	Entries []byte
 }
 
-// frameOverhead is the most that a frame takes beyond its entries.
-const frameOverhead = 32
+// Entry is one key. Its version is zero if it is gone.
+type Entry struct {
+	Key, Value []byte
+	Version    uint64
+	// Expiry is in microseconds since 1970, or zero if the key has no timer.
+	Expiry int64
+}
+
+// Overhead is the most that a frame takes beyond its entries.
+const Overhead = 32
 
 // Append encodes f.
 func (f Frame) Append(b []byte) []byte {
@@ -49,16 +61,16 @@ func (f Frame) Append(b []byte) []byte {
 	return codec.AppendBytes(b, f.Entries)
 }
 
-// ReadFrame decodes what Append wrote. The result aliases the input.
-func ReadFrame(r *codec.Reader) Frame {
+// Read decodes what Append wrote. The result aliases the input.
+func Read(r *codec.Reader) Frame {
 	return Frame{Kind: Kind(r.Uint()), ID: r.Uint(), Number: r.Uint(), Entries: r.Bytes()}
 }
 
 // All yields the frame's entries, up to any that is malformed.
-func (f Frame) All() iter.Seq[kv.Entry] {
-	return func(yield func(kv.Entry) bool) {
+func (f Frame) All() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
 		for r := codec.NewReader(f.Entries); r.More(); {
-			e := kv.ReadEntry(&r)
+			e := Entry{Key: r.Bytes(), Value: r.Bytes(), Version: r.Uint(), Expiry: r.Int()}
 			if r.Err() != nil || !yield(e) {
 				return
 			}

@@ -11,9 +11,10 @@ import (
 
 func certsCommand() *cobra.Command {
 	var (
-		dir   string
-		hosts []string
-		days  uint16
+		dir        string
+		hosts      []string
+		days       uint16
+		forGateway bool
 	)
 	cmd := &cobra.Command{
 		Use:   "certs",
@@ -25,7 +26,15 @@ this again renews the nodes' certificate, or makes one for other hosts.`,
 		Example: "  tutti certs --dir credentials --hosts '*.tutti.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := auth.Generate(dir, hosts, time.Duration(days)*24*time.Hour); err != nil {
+			life := time.Duration(days) * 24 * time.Hour
+			if forGateway {
+				err := auth.GenerateGateway(dir, hosts, life)
+				if err == nil {
+					fmt.Fprintf(cmd.OutOrStdout(), "tutti gateway --ca %[1]s/ca.crt --cert %[1]s/gateway.crt --key %[1]s/gateway.key\n", dir)
+				}
+				return err
+			}
+			if err := auth.Generate(dir, hosts, life); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), `%[1]s now holds the cluster's credentials.
@@ -40,5 +49,6 @@ this again renews the nodes' certificate, or makes one for other hosts.`,
 	cmd.Flags().StringVar(&dir, "dir", "credentials", "`directory` to write to")
 	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "names, wildcards and IP addresses that the nodes advertise")
 	cmd.Flags().Uint16Var(&days, "days", 730, "how long the nodes' certificate lasts")
+	cmd.Flags().BoolVar(&forGateway, "for-gateway", false, "make only a certificate for gateways, which are reached at --hosts")
 	return cmd
 }

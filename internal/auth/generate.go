@@ -46,14 +46,37 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
+	addHosts(node, hosts)
+	return issue(node, life, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
+}
+
+// GenerateGateway adds a gateway's certificate to a directory that Generate has filled. Unlike a
+// node's, it opens no peer port, so it may be kept on an application's machine.
+func GenerateGateway(dir string, hosts []string, life time.Duration) error {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return fmt.Errorf("%w; run this where the cluster's %s is kept", err, authorityKeyFile)
+	}
+	if err := hideFromGit(dir); err != nil {
+		return fmt.Errorf("keeping the credentials out of Git: %w", err)
+	}
+	gateway := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Tutti gateway"},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	addHosts(gateway, hosts)
+	return issue(gateway, life, &authority, filepath.Join(dir, gatewayFile), filepath.Join(dir, gatewayKeyFile))
+}
+
+func addHosts(certificate *x509.Certificate, hosts []string) {
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
-			node.IPAddresses = append(node.IPAddresses, ip)
+			certificate.IPAddresses = append(certificate.IPAddresses, ip)
 		} else {
-			node.DNSNames = append(node.DNSNames, host)
+			certificate.DNSNames = append(certificate.DNSNames, host)
 		}
 	}
-	return issue(node, life, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
 }
 
 // hideFromGit lists the credentials in dir's own .gitignore, which works in whatever repository
@@ -68,7 +91,7 @@ func hideFromGit(dir string) error {
 		text = append(text, '\n')
 	}
 	listed := strings.Split(string(text), "\n")
-	for _, file := range []string{authorityFile, authorityKeyFile, nodeFile, nodeKeyFile, "*.password"} {
+	for _, file := range []string{authorityFile, authorityKeyFile, nodeFile, nodeKeyFile, gatewayFile, gatewayKeyFile, "*.password"} {
 		if !slices.Contains(listed, "/"+file) {
 			text = fmt.Appendf(text, "/%s\n", file)
 		}

@@ -20,6 +20,8 @@ const (
 	authorityKeyFile = "ca.key"
 	nodeFile         = "node.crt"
 	nodeKeyFile      = "node.key"
+	gatewayFile      = "gateway.crt"
+	gatewayKeyFile   = "gateway.key"
 )
 
 // nodeUnit is the organisational unit that makes a certificate a node's. The authority may

@@ -205,7 +205,11 @@ func TestACallerHasJustItsOwnRights(t *testing.T) {
 		}
 		return map[string]auth.Role{"r": auth.Read, "w": auth.Write}[password]
 	})
-	g := startGateway(t, Config{Addrs: []string{n.addr}, ClusterTLS: trust, TLS: credentials.PublicTLS(), HTTP: "127.0.0.1:0"})
+	must(t, auth.GenerateGateway(dir, []string{"127.0.0.1", "localhost"}, time.Hour))
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(dir, "gateway.crt"), filepath.Join(dir, "gateway.key"))
+	must(t, err)
+	own := &tls.Config{Certificates: []tls.Certificate{certificate}}
+	g := startGateway(t, Config{Addrs: []string{n.addr}, ClusterTLS: trust, TLS: own, HTTP: "127.0.0.1:0"})
 	_, port, _ := net.SplitHostPort(g.Addrs()[0])
 	addr := "localhost:" + port
 

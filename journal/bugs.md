@@ -74,3 +74,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now takes 32 MiB during a stall, and refuses the rest. Our first fix refused every write at once, and 6 seeds of 80,000 failed (506679 at a243896 is one), because their last writes no longer sat out the end of a stall. `sim.TestALonePeerBoundsWhatPilesUpBehindAStalledDisk`.
 - **Four other seeds that failed at dbe9838 were traced by that review,** by applying single later changes to that commit. Seeds 107990 and 112261 are the two nodes that sent clients to each other, and 139698 is the leader that refused growth; 87d4402 mends all three. In 112465 the check counted the first leader as a change.
 - **Open: a handover to a node whose disk has just become slow can stop the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision.
+- **Undecided: the checker ran out of time on the first histories through gateways** (`tutti chaos --gateways 2 --duration 90s`, seeds 1 and 2 at c247b08). No wrong answer was found, and the workload was too dense to check. See [gateway.md](gateway.md#chaos).

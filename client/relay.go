@@ -16,7 +16,7 @@ type Relay struct {
 	// It is not copied, and must stay unchanged until the call is done.
 	Encoded []byte
 	Args    int
-	// Commands is how many there are. The first Writes of them may write. Any other that would is turned down.
+	// Commands is how many there are. The first Writes of them may write, and the others only read.
 	Commands, Writes int
 	// RESP3 selects the protocol of the replies.
 	RESP3 bool
@@ -54,7 +54,6 @@ func (c *Call) Relay(r Relay) {
 	}
 	addArg(c, protocol)
 	c.addNumber(int64(r.ReplyLimit))
-	c.addNumber(int64(r.Writes))
 	c.argc += r.Args
 	c.slot = r.Slot
 	c.relay = r

@@ -30,7 +30,7 @@ applies a moment later. A proxy that now sends the first again leaves `k` at 1.
 With the node's check removed, two of the gateway's tests fail at once. Three details took thought.
 
 - **A read may not go ahead of a write in one run.** If the leader freezes, the write is unknown, and a second try at the read might see it.
-  The read could only be failed. So a run is writes and then reads, and later writes go only [on trial](gateway-speed.md#a-busy-slot).
+  The read could only be failed. So a run is writes and then reads.
 - **A refusal can come late.** A write that loses may wait for the commit of what it lost to, and be given up after a later write has started.
   It cannot be sent again then. It gets `TIMEOUT`, which is true and final.
 - **When does the 1.5 s start?** If always on arrival, a long pipeline on one slot fails on a healthy cluster. If always on its turn, a

@@ -17,8 +17,6 @@ const (
 	// maxRun and maxRunBytes bound a run.
 	maxRun      = 256
 	maxRunBytes = 32 << 10
-	// maxTrials bounds the writes on trial in a run. All that follows one which would apply is sent in vain.
-	maxTrials = 4
 	// bulkyBytes is the largest request or reply that travels with everybody else's.
 	bulkyBytes = 64 << 10
 	// keptBytes and keptCommands bound the buffers of a line that is reused.
@@ -37,9 +35,6 @@ const (
 //
 // A read is never sent ahead of a write in one run. If the leader failed, the write's outcome would
 // be unknown, and the read could not be sent again without the risk of seeing that later write.
-// But most writes on a busy slot lose, and change nothing. So writes may follow the reads on trial:
-// the node answers them if they lose, and turns down the first that would apply, which then starts
-// the next run. Writes on trial count as reads in all else.
 //
 // One goroutine at a time drives a line: the one that opened it, and then each that learns how a
 // run ended. All but arrivals belongs to that one.
@@ -190,23 +185,20 @@ func (l *line) prepare(now time.Time) bool {
 	return true
 }
 
-// runAtHead returns how many of the commands can travel as one run, and how many of those may write.
+// runAtHead returns how many of the commands can travel as one run, and how many of those write.
 func runAtHead(commands []*resp.Forwarded) (length, writes int) {
-	first, size, trials := commands[0], 0, 0
+	first, size := commands[0], 0
 	for _, f := range commands[:min(len(commands), maxRun)] {
 		size += len(f.Encoded)
-		onTrial := f.Writes && writes < length
-		if onTrial {
-			trials++
-		}
+		writeAfterRead := f.Writes && writes < length
 		// A run has one limit for its replies, the first command's, so all must have about that much room.
 		alike := f.RESP3 == first.RESP3 && 2*f.ReplyLimit >= first.ReplyLimit
-		joins := trials <= maxTrials && alike && size <= maxRunBytes
+		joins := !writeAfterRead && alike && size <= maxRunBytes
 		if length > 0 && !joins {
 			break
 		}
 		length++
-		if f.Writes && !onTrial {
+		if f.Writes {
 			writes++
 		}
 	}

@@ -58,10 +58,10 @@ func TestAWriteThatMayHaveAppliedIsNeverSentAgain(t *testing.T) {
 	c.expect("1", "TIMEOUT...", "3", "3")
 }
 
-func TestAReadNeverSeesALaterWriteWhoseOutcomeWasUnknown(t *testing.T) {
+func TestAReadThatIsSentAgainSeesNoLaterWrite(t *testing.T) {
 	n, _, c := setUp(t)
 	c.script("SET k 0 => OK")
-	// The read is turned down after the commands behind it have had their turn.
+	// This failure of the read would not stop commands that had been sent along with it.
 	n.inTurn(kv.Unknown, kv.Done, kv.Done, kv.Done)
 	c.send("GET k", "SETNX k 5", "INCR k", "GET k")
 	c.expect("0", "0", "1", "1")

@@ -75,11 +75,9 @@ func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
 	if h != nil && h.Name == "tutti.by" && len(args) > 3 {
 		args, h = args[3:], lookup(args[3])
 	}
-	if h != nil && h.Name == "tutti.relay" && len(args) > 5 {
-		n, _ := wire.ParseInt(args[4])
-		args = args[5:]
-		h = lookup(args[0])
-		args = args[:min(max(n, 0), int64(len(args)))]
+	if h != nil && h.Name == "tutti.relay" && len(args) > 4 {
+		n, _ := wire.ParseInt(args[3])
+		args, h = args[4:4+min(max(n, 0), int64(len(args)-4))], lookup(args[4])
 	}
 	if h == nil || !h.Accepts(len(args)) {
 		return

@@ -24,9 +24,6 @@ type terms struct {
 	// run. A refusal comes before the next one's turn, unless the command had run and changed nothing.
 	firstRefused *atomic.Int32
 	position     int32
-	// onTrial is set for a command that must change nothing, so that it is as safe to send again as a
-	// read. A write is then answered only if its condition does not hold.
-	onTrial bool
 	// briefOnly is set on a connection that many callers' scripts share. One that would keep them waiting
 	// gets ErrNotBrief.
 	briefOnly bool
@@ -37,7 +34,6 @@ var ErrNotBrief = wire.Errorf(wire.TooBig, "slow")
 
 var (
 	errRelayed      = wire.Errorf(wire.Err, "a gateway's command is malformed, or holds one that cannot be relayed")
-	errWouldWrite   = wire.Errorf(wire.TryAgain, "the command would write, and was sent as one that does not")
 	errEarlierFirst = wire.Errorf(wire.TryAgain, "an earlier command was not applied, and this one must follow it")
 )
 
@@ -69,15 +65,14 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 	return commands, true
 }
 
-// relay serves TUTTI.RELAY protocol limit writes n argument... [n argument...]. It runs commands one
-// after another, each as a step of its own. Only so many at the start may write. Several commands get
-// an array of replies. The protocol is 2 or 3, followed by b if only brief scripts may run.
+// relay serves TUTTI.RELAY protocol limit n argument... [n argument...]. It runs commands one
+// after another, each as a step of its own. Several commands get an array of replies. The protocol is
+// 2 or 3, followed by b if only brief scripts may run.
 func (c *conn) relay(args command.Args) *wire.Error {
 	var one [1]command.Args
-	commands, wellFormed := splitCommands(args[4:], one[:0])
-	limit, hasLimit := wire.ParseInt(args[2])
-	writes, hasWrites := wire.ParseInt(args[3])
-	if !wellFormed || !hasLimit || !hasWrites || limit < 1 || c.multi != nil {
+	commands, wellFormed := splitCommands(args[3:], one[:0])
+	limit, isNumber := wire.ParseInt(args[2])
+	if !wellFormed || !isNumber || limit < 1 || c.multi != nil {
 		return errRelayed
 	}
 	protocol, briefOnly := bytes.CutSuffix(args[1], []byte("b"))
@@ -90,7 +85,6 @@ func (c *conn) relay(args command.Args) *wire.Error {
 	ownProtocol := c.resp3
 	c.setProtocol(string(protocol) == "3")
 	for _, relayed := range commands {
-		c.terms.onTrial = int64(c.terms.position) >= writes
 		c.answer(relayed)
 		c.afterReply()
 		c.terms.position++

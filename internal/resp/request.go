@@ -59,9 +59,6 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	switch {
 	case copied+shared > maxReply:
 		o.err = errLongReply
-	case o.terms.onTrial && o.writes && len(tx.Changes()) > 0:
-		o.err = errWouldWrite
-		o.terms.refuse()
 	case o.terms.replyLimit > 0 && copied+shared > o.terms.replyLimit:
 		o.err = wire.Errorf(wire.TooBig, "%d", copied+shared)
 		o.terms.refuse()

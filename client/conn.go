@@ -312,6 +312,7 @@ func (cn *conn) receive(from *replyReader) error {
 			return errMalformed
 		}
 		for i, call := range calls {
+			prefetchSender(calls, i)
 			if call != nil && call != clockProbe {
 				b.answer(call, cn.node, replies[i])
 			}
@@ -421,11 +422,7 @@ func prefetchCalls(calls []*Call) {
 		prefetch.Value(call)
 	}
 	for _, call := range calls {
-		switch {
-		case call == nil || call == clockProbe:
-		case call.relay.Sender != nil:
-			call.relay.Sender.Prefetch()
-		default:
+		if call != nil && call != clockProbe && call.kind != kindRelay {
 			prefetch.Slice(call.Items)
 			prefetch.Next(call.values[:0], 256)
 		}

@@ -37,8 +37,7 @@ type Sender interface {
 	// They get their deadline from now, which was read before the question, so no pause after
 	// the answer can make them late. Waiting runs under a lock, and must not block.
 	Waiting(now time.Time) bool
-	// Prefetch is told that the call is about to be done, so that it can have memory loaded. It too
-	// runs under a lock.
+	// Prefetch is told that the call is about to be done, so that it can have memory loaded.
 	Prefetch()
 }
 
@@ -62,6 +61,18 @@ func (c *Call) Relay(r Relay) {
 // withdrawn reports whether the call has writes that its sender no longer waits for.
 func (c *Call) withdrawn(now instant, client *Client) bool {
 	return c.write && c.relay.Sender != nil && !c.relay.Sender.Waiting(client.born.Add(now))
+}
+
+// prefetchSender tells the sender of a call shortly after calls[i] that its turn is coming. Telling
+// all at once would load more than the processor's caches hold.
+func prefetchSender(calls []*Call, i int) {
+	const ahead = 3
+	if i+ahead >= len(calls) {
+		return
+	}
+	if call := calls[i+ahead]; call != nil && call.relay.Sender != nil {
+		call.relay.Sender.Prefetch()
+	}
 }
 
 // splitReplies fills Replies. It returns an error that stands for the whole call if the node refused

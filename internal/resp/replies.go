@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -168,6 +169,9 @@ func (r *replies) send() {
 		for finished != nil {
 			s := finished
 			finished, cost = s.next, cost+s.cost
+			if finished != nil && finished.forwarded != nil {
+				prefetch.Value(finished.forwarded)
+			}
 			borrowed += s.replyLoan
 			s.deliver(out, now)
 		}

@@ -29,8 +29,9 @@ type pace struct {
 	slowUntil mono.Time
 }
 
-// heirRecord remembers an heir that was named and did not become the leader. Every peer keeps
-// one, since any of them may lead next, and would otherwise hand over to that heir again at once.
+// heirRecord remembers an heir that was named and did not become the leader, or any member that
+// was elected and could not seal a quorum. Every peer keeps one, since any of them may lead next,
+// and would otherwise hand over to that heir again at once.
 type heirRecord struct {
 	// named is the heir of the handover under way, or zero.
 	named    quorum.NodeID
@@ -52,15 +53,23 @@ func (p *Peer) noteSuccessor(leader quorum.NodeID) {
 	r := &p.heirs
 	switch {
 	case leader == r.failed:
-		*r = heirRecord{}
+		// It has yet to seal a quorum, so its failures are not forgotten.
+		r.retryAt = min(r.retryAt, p.env.Now)
 	case r.named != 0 && r.named != leader:
-		if r.failed != r.named {
-			*r = heirRecord{failed: r.named}
-		}
-		r.failures = min(r.failures+1, maxBackoff)
-		r.retryAt = p.env.Now.Add(p.env.settling() << r.failures)
+		p.doubtHeir(r.named)
 	}
 	r.named = 0
+}
+
+// doubtHeir passes over a member that has failed to take the lead, for longer each time.
+func (p *Peer) doubtHeir(id quorum.NodeID) {
+	r, env := &p.heirs, p.env
+	longAgo := env.Now >= r.retryAt.Add(env.settling()<<r.failures)
+	if r.failed != id || longAgo {
+		*r = heirRecord{failed: id}
+	}
+	r.failures = min(r.failures+1, maxBackoff)
+	r.retryAt = env.Now.Add(env.settling() << r.failures)
 }
 
 // timeFollowers notes who trails the commit by more than a handover would wait.

@@ -18,8 +18,10 @@ type leadership struct {
 	tookOver Mark
 	// established is set once a quorum is sealed. Nothing is committed before.
 	established bool
-	committed   kv.Seq
-	installed   bool
+	// failed is set just before it stops for want of that.
+	failed    bool
+	committed kv.Seq
+	installed bool
 
 	// round rises whenever the leader needs acknowledgements of something sent from now on.
 	// Those of rounds before viewRound were sent under another view, and never count (F3).
@@ -375,6 +377,7 @@ func (p *Peer) tickLead() mono.Time {
 			due = l.worriedAt.Add(env.stall())
 		}
 		if env.Now >= due {
+			l.failed = !l.established
 			p.stop(0)
 			return env.Now
 		}

@@ -108,6 +108,8 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
+	// Failed is set in a Release if the leader gave up waiting for a quorum to be sealed.
+	Failed bool
 
 	Mark Mark
 	// Summary describes the sender's keys.
@@ -133,6 +135,7 @@ const (
 	fSummary
 	fRequest
 	fReply // Reply, Urgent
+	fFailed
 )
 
 var fieldsOf = [kinds]fields{
@@ -152,7 +155,7 @@ var fieldsOf = [kinds]fields{
 	Gap:       fRound,
 	Refuse:    fPromised,
 	Query:     fPromised,
-	Release:   fReleased,
+	Release:   fReleased | fFailed,
 	TookOver:  fMark,
 }
 
@@ -186,6 +189,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fPromised != 0 {
 		b = m.Leader.Append(m.Promised.Append(b))
+	}
+	if f&fFailed != 0 {
+		b = codec.AppendBool(b, m.Failed)
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
@@ -234,6 +240,9 @@ func (m *Message) Read(r *codec.Reader) {
 	}
 	if f&fPromised != 0 {
 		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)
+	}
+	if f&fFailed != 0 {
+		m.Failed = r.Bool()
 	}
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())

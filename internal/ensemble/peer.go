@@ -129,6 +129,9 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	case Query:
 		p.onQuery(from, m)
 	case Release:
+		if m.Failed && m.Released == p.leader {
+			p.doubtHeir(from)
+		}
 		p.onRelease(m.Released, m.Heir)
 	case Stand:
 		p.onStand()
@@ -223,7 +226,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 	l.closeFeed()
 	for _, f := range l.followers {
 		if f.id != p.env.Self {
-			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir})
+			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir, Failed: l.failed})
 		}
 	}
 	p.onRelease(l.epoch, heir)

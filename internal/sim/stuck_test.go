@@ -370,3 +370,23 @@ func TestACandidateThatIsSetAsideStopsCampaigning(t *testing.T) {
 		s.require(s.now-asideAt < s.leases(1.5), "the next leader came %v later", s.now-asideAt)
 	})
 }
+
+// It is elected, but hears no acknowledgement, and stops just before a follower would object.
+func TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce(t *testing.T) {
+	p := calm(4, 1)
+	p.latency = p.lease / 12
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		sick := cast[1]
+		s.drop(all(kind(ensemble.Ack, ensemble.Willing), to(sick)))
+		s.prefer(sick)
+		const samples = 400
+		served := 0
+		for range samples {
+			s.pass(s.lease / 4)
+			if s.leader(0) != nil {
+				served++
+			}
+		}
+		s.require(served > samples*4/5, "there was a leader at only %d of %d moments", served, samples)
+	})
+}

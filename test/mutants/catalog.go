@@ -259,6 +259,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "env.AnyFull && !p.quorumBelow(room.None)", "env.AnyFull && !p.quorumBelow(room.None+1)"}}},
 	{"lone-peer-piles-up", "a lone peer takes writes for as long as its disk is stalled",
 		[]edit{{"ensemble", "env.StalledBytes += w.wrote", "_ = w.wrote"}}},
+	{"failed-heir-forgiven", "an heir that is elected and never seals a quorum is handed the lead again at once",
+		[]edit{{"ensemble", "l.failed = !l.established", ""}}},
 	{"small-probes", "a probe is smaller than the write that is stuck",
 		[]edit{{"ensemble", "bytes = max(bytes, MinProbeBytes)", "bytes = 1"}}},
 	{"full-quorum-kept", "a leader that hears too few peers with room leads on, refusing growth",

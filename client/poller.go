@@ -18,9 +18,11 @@ const (
 	patience = 2 * time.Second
 	slowPoll = 50 * time.Millisecond
 	// One new leader usually means many, each known at first only to its own peers. So for eagerFor
-	// after a map has brought news, a round asks about fanOut ensembles instead of one.
-	fanOut   = 4
-	eagerFor = 100 * time.Millisecond
+	// after a map has brought news, a round asks about fanOut ensembles instead of one. News that
+	// goes on for longer than mostEager comes from a busy cluster, which must not be hurried.
+	fanOut    = 4
+	eagerFor  = 100 * time.Millisecond
+	mostEager = 200 * time.Millisecond
 	// A connection that has been stalled for less than briefStall is most likely just busy.
 	briefStall = 50 * time.Millisecond
 )
@@ -39,11 +41,13 @@ type poller struct {
 	wanted     []lead
 	leads      int          // offered since the last round; wanted is a fair pick of them
 	eagerUntil atomic.Int64 // an instant
-	doubted    map[int]bool // ensembles whose route is known to be wrong, whatever its epoch
-	guide      *node        // tells who an ensemble's peers are
-	began      instant      // the present run of searches
-	last       instant
-	err        error
+	// firstNews and lastNews are the ends of the latest run of maps that changed the routes.
+	firstNews, lastNews instant
+	doubted             map[int]bool // ensembles whose route is known to be wrong, whatever its epoch
+	guide               *node        // tells who an ensemble's peers are
+	began               instant      // the present run of searches
+	last                instant
+	err                 error
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -120,7 +124,7 @@ func (p *poller) round(b *batch) (dialling bool) {
 	p.mu.Lock()
 	var questions []*Call
 	for n := range p.named {
-		if n.poll.asked == 0 && len(questions) < fanOut {
+		if n.poll.asked == 0 && len(questions) < p.breadth(b.now) {
 			questions = append(questions, p.askMap(n, true))
 			delete(p.named, n)
 		}
@@ -149,7 +153,7 @@ func (p *poller) round(b *batch) (dialling bool) {
 }
 
 func (p *poller) searchDue(now instant) bool {
-	if now-p.last > 2*longestPause || p.breadth(now) > 1 {
+	if now-p.last > 2*longestPause || now-p.lastNews < eagerFor {
 		p.began = now
 	}
 	if now-p.began > patience && now-p.last < slowPoll {
@@ -288,11 +292,22 @@ func (p *poller) merge(from *node, offered routes) {
 		if slices.Equal(*known, offered) {
 			return
 		}
-		p.eagerUntil.Store(int64(p.client.now() + eagerFor))
+		defer p.noteNews(p.client.now())
 	}
 	p.client.routes.Store(&offered)
-	p.client.sweeper.hurry()
 	p.settleDial(nil)
+}
+
+// noteNews hastens both the calls that have a new leader and the search for the rest.
+func (p *poller) noteNews(now instant) {
+	if now-p.lastNews >= eagerFor {
+		p.firstNews = now
+	}
+	p.lastNews = now
+	if now-p.firstNews < mostEager {
+		p.eagerUntil.Store(int64(now + eagerFor))
+		p.client.sweeper.hurry()
+	}
 }
 
 func (p *poller) parseMap(reply any) (etag string, table routes, err error) {

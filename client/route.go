@@ -168,7 +168,7 @@ func (b *batch) dispatch(call *Call) {
 }
 
 func (b *batch) send(call *Call, to *node) {
-	call.began = cmp.Or(call.began, b.now)
+	call.began = cmp.Or(call.began, b.now, 1) // zero means that it is new
 	call.overdue = call.joinsBacklog(b.now)
 	cn := b.client.conn(to, call.lane())
 	wake, err := cn.enqueue(call, b.now)

@@ -31,6 +31,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [hang-ups](hang-ups.md), [client-limits](client-limits.md) | writes whose senders have gone, and whose clock a deadline is on; what one client can take |
 | [gateway](gateway.md), [gateway-speed](gateway-speed.md) | order, watches and large replies through a proxy; what it costs, and packets that grow with the load |
 | [client-paths](client-paths.md) | tunnels round a cut; finding new leaders; the backlog of an outage |
+| [scripts](scripts.md) | Lua outside the locks; a sandbox round an interpreter that has no limits |
 | [tls](tls.md), [backup](backup.md), [console](console.md) | security; versions across a restore; what operators see |
 | [peer-and-http-ports](peer-and-http-ports.md) | floods of connections; descriptors; why passwords need TLS |
 

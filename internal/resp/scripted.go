@@ -124,7 +124,7 @@ func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
 	}
 	keys, bytes := a.draft.Size()
 	a.cost = bytes + keys*keyCost + min(a.reply.Len(), allowance) // A longer reply has a loan of its own.
-	if keys > briefKeys || bytes > briefBytes || session.Allocated() > freeAllocation {
+	if keys > briefKeys || bytes > briefBytes {
 		if err := c.turn.pause(); err != nil {
 			return nil, err
 		}

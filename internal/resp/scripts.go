@@ -174,13 +174,12 @@ func (c *conn) flushScripts(options command.Args) *wire.Error {
 	return nil
 }
 
-// Up to these amounts of garbage and of new values, a script leaves no more than other requests would in its time.
-const freeAllocation, freeBytes = 1 << 20, 64 << 10
-
 // restFor returns how long a permit rests after a run, for the work that the run leaves to others:
 // collecting its garbage, checking its keys under the node's lock, and copying its write to five disks.
 func restFor(allocated, keys, bytes int) time.Duration {
-	const perAllocated, perKey, perByte = 4 * time.Nanosecond, 500 * time.Nanosecond, 200 * time.Nanosecond
+	const perAllocated, perKey, perByte = 8 * time.Nanosecond, 500 * time.Nanosecond, 200 * time.Nanosecond
+	// Up to these amounts, a script leaves no more than other requests would in its time.
+	const freeAllocation, freeBytes = 1 << 20, 64 << 10
 	rest := perKey * time.Duration(keys)
 	rest += perAllocated * time.Duration(max(allocated-freeAllocation, 0))
 	rest += perByte * time.Duration(max(bytes-freeBytes, 0))

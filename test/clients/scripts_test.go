@@ -18,8 +18,13 @@ import (
 
 // TestScriptsReplyAsInRedis runs scripts on Tutti and on Redis, in both protocols.
 func TestScriptsReplyAsInRedis(t *testing.T) {
-	tuttiAddr := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0]
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second})
 	redisAddr := startRedis(t)
+	t.Run("node", func(t *testing.T) { compareScripts(t, cluster.Addrs()[0], redisAddr) })
+	t.Run("gateway", func(t *testing.T) { compareScripts(t, startGateway(t, cluster), redisAddr) })
+}
+
+func compareScripts(t *testing.T, tuttiAddr, redisAddr string) {
 	for _, protocol := range []string{"2", "3"} {
 		tutti, redis := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
 		tutti.do(t, "HELLO", protocol)

@@ -32,6 +32,9 @@ const (
 	longestSlice = 2 * time.Millisecond
 	briefSteps   = 2000
 
+	// briefMemory is what may be allocated before the first pause, in which many scripts may be kept waiting.
+	briefMemory = 256 << 10
+
 	// The clock is read every usualStride steps, but more often once there is a long string, which
 	// can make any instruction slow.
 	usualStride, shortStride = 64, 4
@@ -92,12 +95,18 @@ func (m *machine) checkLimits() {
 	if s.time > MaxTime {
 		m.stop(errTime)
 	}
-	if !excused {
-		if err := s.Pause(); err != nil {
-			m.stop(err)
-		}
+	if excused {
+		s.sliceBegan = time.Since(epoch)
+	} else {
+		m.pause()
 	}
-	s.sliceBegan = time.Since(epoch)
+}
+
+func (m *machine) pause() {
+	if err := m.session.Pause(); err != nil {
+		m.stop(err)
+	}
+	m.session.sliceBegan = time.Since(epoch)
 }
 
 // scan pays for looking at bytes.
@@ -105,9 +114,14 @@ func (m *machine) scan(bytes int) { m.spend(1 + bytes/bytesPerStep) }
 
 // allocate pays for memory.
 func (m *machine) allocate(bytes int) {
-	m.session.memory += bytes
-	if m.session.memory > MaxMemory {
+	s := m.session
+	wasBrief := s.memory <= briefMemory
+	s.memory += bytes
+	if s.memory > MaxMemory {
 		m.stop(errMemory)
+	}
+	if wasBrief && s.memory > briefMemory {
+		m.pause()
 	}
 	m.scan(bytes)
 }

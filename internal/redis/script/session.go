@@ -18,7 +18,7 @@ type Session struct {
 	Slot  int
 	// MayWrite is false for a client whose credentials are read-only.
 	MayWrite bool
-	// Pause is called after each Slice, and may block. If it returns an error, the script fails with it.
+	// Pause is called after each Slice and before much memory is taken, and may block. If it returns an error, the script fails with it.
 	Pause func() *wire.Error
 
 	usage

@@ -38,8 +38,8 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} sends heartbeats, but its writes do not get through."
-          action: Other nodes lead in its place. Check its network, and first its MTU. It returns by itself.
+          summary: "{{ $labels.instance }} is set aside: it is slow, or its writes do not get through."
+          action: Other nodes lead in its place. `tutti status` says why. It returns by itself.
 
       - alert: TuttiSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(tutti_command_duration_seconds_bucket{kind="write"}[1m]))) > 0.05

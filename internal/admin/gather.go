@@ -37,9 +37,10 @@ type report struct {
 	Confirmed, Leaving, DiskStalled, Full bool
 	Clock                                 wallclock.Status
 	// Aside says why the node is set aside, if it is.
-	Aside string
-	// AsideNeighbours speaks for nodes whose own reports are too large to get through.
-	AsideNeighbours quorum.List `json:",omitzero"`
+	Aside     string
+	Probation bool `json:",omitzero"`
+	// AsideNeighbours and SlowNeighbours speak for nodes whose own reports are too large to get through.
+	AsideNeighbours, SlowNeighbours quorum.List `json:",omitzero"`
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
@@ -84,7 +85,8 @@ func (s *Server) report() *report {
 		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0,
-		Aside:     status.Aside, AsideNeighbours: status.AsideNeighbours,
+		Aside:     status.Aside, Probation: status.Probation,
+		AsideNeighbours: status.AsideNeighbours, SlowNeighbours: status.SlowNeighbours,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}

@@ -89,7 +89,8 @@ func (m sink) peers(n *node.Node) {
 	m.gauge("clock_uncertainty_seconds", "How far that time may be from the truth. At 0.25 it is given up.", s.Clock.Uncertainty.Seconds())
 	m.gauge("system_clock_error_seconds", "How far the system clock is ahead of that time; zero unless it is certainly wrong.", s.Clock.SystemError.Seconds())
 	m.gauge("full", "Whether growth is refused, for want of memory or of disk space.", truth(s.Full))
-	m.gauge("set_aside", "Whether the node is kept from leading because it could not commit where a neighbour could.", truth(s.Aside != ""))
+	m.gauge("set_aside", "Whether the node is kept from leading because it is stuck or slow, or lately was.", truth(s.Aside != ""))
+	m.gauge("neighbours_slow", "Neighbours that this node and most other witnesses find slow.", float64(len(s.SlowNeighbours)))
 	m.gauge("disk_stalled", "Whether a sync is overdue.", truth(s.DiskStalled))
 }
 

@@ -27,7 +27,7 @@ type Status struct {
 	HealAfter   string        `json:"heal_after"`
 	ResumeAfter string        `json:"resume_after"`
 	// Available means that every ensemble is serving, the root included. Healthy means,
-	// besides, that every peer is caught up, no node is set aside and no view is pending.
+	// besides, that every peer is caught up, no node is stuck or slow and no view is pending.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
 	// RootLeader is empty while the root is not serving.
@@ -106,7 +106,7 @@ type assessment struct {
 
 	nodes     map[quorum.NodeID]*NodeStatus
 	lost      map[quorum.NodeID]bool
-	aside     map[quorum.NodeID]bool // by a neighbour's word
+	aside     map[quorum.NodeID]string // why, by a neighbour's word
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
@@ -131,7 +131,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 			Confirmed:   true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
-		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
+		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]string{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
 	}
 	for _, r := range reports {
@@ -184,8 +184,11 @@ func (a *assessment) index(r *report) {
 	for _, id := range r.Lost {
 		a.lost[id] = true
 	}
+	for _, id := range r.SlowNeighbours {
+		a.aside[id] = cmp.Or(a.aside[id], "most of its neighbours find it slow; check its network, CPU, memory and disk")
+	}
 	for _, id := range r.AsideNeighbours {
-		a.aside[id] = true
+		a.aside[id] = "its heartbeats arrive, but it could not commit; check its network and MTU"
 	}
 	// Nodes answer at different moments, so two may have led the same ensemble.
 	for _, l := range r.Leads {
@@ -213,8 +216,8 @@ func (a *assessment) addNode(n *meta.Node) {
 		status.State = meta.Lost.String()
 	}
 	r := a.reports[n.ID]
-	if r == nil && a.aside[n.ID] {
-		status.Warnings = []string{"SET ASIDE: its heartbeats arrive, but it could not commit; check its network and MTU"}
+	if r == nil && a.aside[n.ID] != "" {
+		status.Warnings = []string{"SET ASIDE: " + a.aside[n.ID]}
 	}
 	if r == nil {
 		return
@@ -233,7 +236,8 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
-	a.Healthy = a.Healthy && r.Aside == ""
+	seemsWell := r.Aside == "" || r.Probation
+	a.Healthy = a.Healthy && seemsWell
 	warn(!r.Clock.Known, "does not know the time: too few nodes answer, or their clocks disagree")
 	a.Healthy = a.Healthy && r.Clock.Known
 	warn(r.Clock.SystemError != 0, fmt.Sprintf("system clock is off by %v; using the fleet's time", r.Clock.SystemError.Round(time.Millisecond)))

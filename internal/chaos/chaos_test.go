@@ -28,6 +28,7 @@ var slice = map[string][]string{
 		"rebalance slow-gossip kill", "bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
 		"wrong-time",
 	},
+	"lags":    {"late-sends starved", "slightly-late thrashing", "lost-packets short-pauses", "thin-link slow-syncs"},
 	"lasting": {"data-cut client-reset client-delay", "small-mtu client-one-way", "kind-loss client-cut"},
 }
 
@@ -44,7 +45,7 @@ func TestSlice(t *testing.T) {
 				kinds, err := KindsNamed(strings.Fields(names)...)
 				devtest.Must(t, err)
 				e := Episode{Hold: 1300 * time.Millisecond}
-				if name == "lasting" {
+				if name == "lasting" || name == "lags" {
 					e.Hold = longHold
 				}
 				for j, k := range kinds {
@@ -61,6 +62,9 @@ func TestSlice(t *testing.T) {
 				spared := []string{history.TimeoutsFinal, MinorityCarried, CutOffServed}
 				if name == "lasting" {
 					spared = []string{history.TimeoutsFinal, history.RefusesWithoutMajority}
+				}
+				if name == "lags" {
+					spared = []string{history.TimeoutsFinal, history.RefusesWithoutMajority, CutOffServed}
 				}
 				if v.Checked == 0 && !slices.Contains(spared, v.Promise) {
 					t.Errorf("nothing tested that %s", v.Promise)

@@ -37,7 +37,7 @@ const (
 )
 
 // Kinds lists every fault.
-var Kinds = []*Kind{
+var Kinds = append([]*Kind{
 	{Name: "kill", family: "process", About: "SIGKILL, then a restart with the same disk",
 		strike: kill},
 	{Name: "restart", family: "process", About: "SIGTERM, then a restart",
@@ -122,7 +122,7 @@ var Kinds = []*Kind{
 	{Name: "overload", family: "pressure", About: "clients send more writes than the cluster can take",
 		reach: nobody, strike: overload},
 	rebalance,
-}
+}, lagKinds()...)
 
 var rebalance = &Kind{Name: "rebalance", family: "pressure", About: "a node is added or removed, and peers move", reach: nobody, strike: resize}
 

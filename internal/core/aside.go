@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/lag"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -18,7 +19,8 @@ import (
 // has passed several tests in a row. The whole node goes because its ensembles share their
 // connections: the idle ones would only fail at their next write.
 //
-// All that is said about this travels with the heartbeats, since nothing else may get through.
+// A node that is merely slow is set aside more gently (slow.go). All that is said about either
+// travels with the heartbeats, since nothing else may get through.
 
 const (
 	// stallsPerBeat keeps a heartbeat small, however many leaders are stuck.
@@ -44,10 +46,16 @@ type aside struct {
 	returnedAt mono.Time
 	// askedRootAt is when the root's leader was last asked to check its links.
 	askedRootAt mono.Time
+
+	judge          *lag.Judge
+	slowNeighbours quorum.List
+	// dataSentBefore is Stats.DataSentBytes as the judge's round began.
+	dataSentBefore uint64
 }
 
 type asideCause struct {
-	since    mono.Time
+	since mono.Time
+	// objector would have done better in the ensemble. It is zero if this node is only slow.
 	objector quorum.NodeID
 	ensemble quorum.EnsembleID
 	// bytes is the size of write that the tests must get through.
@@ -55,6 +63,9 @@ type asideCause struct {
 	passes int
 	testAt mono.Time
 }
+
+// stuck reports whether there is a cause, and it is that the node could not commit.
+func (a *asideCause) stuck() bool { return a != nil && a.objector != 0 }
 
 func (c *Core) noteStuck(h *hosted) {
 	if !h.listedStuck {
@@ -81,9 +92,8 @@ func (c *Core) tickAside() {
 	bytes := min(max(c.largestStuckWrite(), c.env.WaitingBytes), kv.MaxWriteBytes)
 	if c.cause != nil {
 		c.testForReturn()
-		return
 	}
-	if len(c.stuck) == 0 {
+	if len(c.stuck) == 0 || c.cause.stuck() {
 		return
 	}
 	count := min(len(c.stuck), stallsPerBeat)
@@ -126,7 +136,7 @@ func (c *Core) onStalls(from quorum.NodeID, r *codec.Reader) {
 // onObjection sets this node aside, if it is still in the stall that a neighbour objects to.
 func (c *Core) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	h, now := c.peer(objected.Ensemble), c.env.Now
-	if h == nil || c.cause != nil {
+	if h == nil || c.cause.stuck() {
 		return
 	}
 	if stall, _, stuck := h.Stuck(); !stuck || stall != objected {
@@ -137,7 +147,11 @@ func (c *Core) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	} else {
 		c.relapses = 0
 	}
-	c.cause = &asideCause{since: now, objector: from, ensemble: h.id, bytes: c.largestStuckWrite()}
+	c.setAside(&asideCause{since: now, objector: from, ensemble: h.id, bytes: c.largestStuckWrite()})
+}
+
+func (c *Core) setAside(cause *asideCause) {
+	c.cause = cause
 	c.peersDue = 0
 	c.stats.SetAside++
 	c.cfg.Log.Warn("this node is set aside, and will not lead until it is well", "why", c.asideReason())
@@ -148,10 +162,10 @@ func (c *Core) asideReason() string {
 	if c.cause == nil {
 		return ""
 	}
-	objector := c.cause.objector.String()
-	if n := c.Meta().Node(c.cause.objector); n != nil {
-		objector = n.Name
+	if !c.cause.stuck() {
+		return c.slowReason()
 	}
+	objector := c.nameOf(c.cause.objector)
 	return fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector)
 }
 
@@ -160,8 +174,12 @@ func (c *Core) testForReturn() {
 	if now < cause.testAt {
 		return
 	}
+	if !cause.stuck() && now < c.judge.Standing().ProbationEnds {
+		cause.passes = 0
+		return
+	}
 	h := c.peer(cause.ensemble)
-	if h.Members() == nil {
+	if h == nil || h.Members() == nil {
 		other := slices.IndexFunc(c.hosted, func(h *hosted) bool { return h.Members() != nil })
 		if other < 0 {
 			c.endAside("it is in no ensemble")
@@ -180,22 +198,32 @@ func (c *Core) testForReturn() {
 	if !passed {
 		cause.passes = 0
 	}
-	if cause.passes >= testsToReturn<<c.relapses {
+	switch {
+	case cause.stuck() && cause.passes >= testsToReturn<<c.relapses:
 		c.endAside("its writes get through again")
+	case !cause.stuck() && cause.passes >= testsToReturn:
+		c.endAside("it has kept up with its neighbours for long enough")
+	case !cause.stuck() && !passed:
+		c.judge.ProlongProbation(now)
 	}
 }
 
 // onElected takes a node back if it has been elected although it stands last by far: a poor
 // leader is better than none. An election that was under way when it was set aside shows nothing.
 func (c *Core) onElected() {
-	if c.cause != nil && c.env.Now >= c.cause.since.Add(c.env.LastResort()) {
+	if c.cause.stuck() && c.env.Now >= c.cause.since.Add(c.env.LastResort()) {
 		c.endAside("no other peer could be elected")
 	}
 }
 
 func (c *Core) endAside(why string) {
+	if c.cause.stuck() {
+		c.returnedAt = c.env.Now
+	}
+	if c.judge.Standing().Aside {
+		c.judge.Return(c.env.Now)
+	}
 	c.cause = nil
-	c.returnedAt = c.env.Now
 	c.peersDue = 0
 	c.cfg.Log.Info("this node may lead again", "why", why)
 }

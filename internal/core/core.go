@@ -22,6 +22,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/lag"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -152,6 +153,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
+	c.judge = lag.New(cfg.Self, state.Cluster.Lease, (*fleet)(c))
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
@@ -196,6 +198,7 @@ func (c *Core) Tick() {
 		c.regroup = false
 		env.Leases.Want(env.Now, c.neighbours())
 	}
+	c.tickJudge()
 	c.tickAside()
 	changed := c.checkHealth()
 	env.Leases.SetBusy(env.Now < c.syncedAt.Add(busyFor))

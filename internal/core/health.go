@@ -51,11 +51,11 @@ func (c *Core) checkHealth() bool {
 		Stalled: c.cutAt != 0 && env.Now >= max(c.cutAt.Add(2*period), env.WokeUntil),
 		Room:    max(c.diskRoom, c.memoryRoom()),
 	}
-	health.Aside = c.cause != nil
+	health.Aside = c.cause.stuck()
 	self := c.Meta().Node(c.cfg.Self)
 	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
-	health.Fit = health.Fit && !health.Aside
+	health.Fit = health.Fit && c.cause == nil
 	if !health.Stalled {
 		env.StalledBytes = 0
 	}

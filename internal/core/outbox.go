@@ -114,6 +114,7 @@ func (c *Core) Cut() {
 // Synced says that the batch last cut is on disk.
 func (c *Core) Synced() {
 	c.begin()
+	c.judge.Synced(c.env.Now.Sub(c.cutAt))
 	b := &c.syncing
 	then := b.then
 	b.saved, b.then, c.cutAt = 0, nil, 0

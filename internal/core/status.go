@@ -19,8 +19,11 @@ type Status struct {
 	Clock                      wallclock.Status
 	// Aside says why the node is set aside, and is empty if it is not.
 	Aside string
-	// AsideNeighbours lists the neighbours that say that they are set aside.
-	AsideNeighbours quorum.List
+	// Probation is set if it seems well again, and only has to stay so.
+	Probation bool
+	// AsideNeighbours lists the neighbours that say that they could not commit, and SlowNeighbours
+	// those that are set aside for being slow.
+	AsideNeighbours, SlowNeighbours quorum.List
 	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
 	Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
@@ -67,6 +70,8 @@ func (c *Core) Status() Status {
 	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Room > room.Plenty,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
 	s.Aside = c.asideReason()
+	s.Probation = c.onProbation()
+	s.SlowNeighbours = c.slowNeighbours
 	up, silent := env.Leases.Neighbours(env.Now)
 	s.Silent = silent
 	s.AsideNeighbours = slices.DeleteFunc(up, func(id quorum.NodeID) bool { return !env.Leases.Neighbour(id).Aside })

@@ -47,6 +47,10 @@ type Link struct {
 	Loss float64
 	// Frames arrive after Delay and up to Jitter more, in order.
 	Delay, Jitter time.Duration
+	// Resent is the share of frames that TCP has to send again, which holds up those behind them.
+	Resent float64
+	// BytesPerSecond limits each connection, unless it is zero. So heartbeats pass data, as in a fair queue.
+	BytesPerSecond int
 	// Held frames wait in the socket until the link heals, as TCP makes them in a short cut.
 	Held bool
 }

@@ -30,6 +30,7 @@ type frame struct {
 // Arriving delivers a frame now, later or never. Links fail where frames arrive, so each
 // direction of each pair of nodes has its own faults. The payload is not kept after the call.
 func (h *Hooks) Arriving(ctx context.Context, sender string, payload []byte, deliver func([]byte)) {
+	throttle(ctx, len(payload), func() Link { return h.now().From[sender] })
 	if s, ok := h.await(ctx, func(s State) bool { return !s.From[sender].Held }); ok {
 		h.network.pass(sender, s.From[sender], payload, deliver)
 	}
@@ -44,7 +45,7 @@ func (n *network) pass(sender string, link Link, payload []byte, deliver func([]
 	if rand.Float64() < link.Loss {
 		return
 	}
-	delay := link.Delay + rand.N(link.Jitter+1)
+	delay := link.delay()
 	n.mu.Lock()
 	queue, draining := n.delayed[sender]
 	if delay == 0 && !draining {

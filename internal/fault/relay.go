@@ -115,7 +115,7 @@ func (r *Relay) pump(addr string, from, to *net.TCPConn, direction func(ClientLi
 		for buf := make([]byte, chunkBytes); ; {
 			n, err := from.Read(buf)
 			link := direction(r.link(addr))
-			chunks <- frame{due: time.Now().Add(link.Delay + rand.N(link.Jitter+1)), payload: append([]byte(nil), buf[:n]...)}
+			chunks <- frame{due: time.Now().Add(link.delay()), payload: append([]byte(nil), buf[:n]...)}
 			if err != nil {
 				return
 			}
@@ -123,6 +123,7 @@ func (r *Relay) pump(addr string, from, to *net.TCPConn, direction func(ClientLi
 	}()
 	for chunk := range chunks {
 		time.Sleep(time.Until(chunk.due))
+		throttle(context.Background(), len(chunk.payload), func() Link { return direction(r.link(addr)) })
 		for direction(r.link(addr)).Held {
 			time.Sleep(heldPoll)
 		}

@@ -65,6 +65,9 @@ type link struct {
 	echo         Echo
 	grants       grants
 
+	// slow and unsupported are as in Distrust.
+	slow, unsupported bool
+
 	belief   Neighbour
 	fitSince mono.Time
 }
@@ -115,6 +118,14 @@ func (t *Table) Want(now mono.Time, ids []quorum.NodeID) {
 	}
 }
 
+// Distrust names the neighbours that are not fit whatever they say, and those whose heartbeats win no support.
+func (t *Table) Distrust(slow, unsupported quorum.List) {
+	for _, l := range t.links {
+		l.slow = slow.Has(l.id)
+		l.unsupported = unsupported.Has(l.id)
+	}
+}
+
 // Receive handles a heartbeat.
 func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	l := t.link(now, from)
@@ -155,7 +166,7 @@ func (l *link) deservesSupport(b Beat, now mono.Time) bool {
 	asks := b.Hears && !b.Health.Stalled && !b.Health.Aside
 	// A generation is for one boot. Otherwise a restarted node would keep its old followers bound.
 	otherBootHasIt := b.Boot != l.echo.Boot && now < l.supportUntil
-	return asks && !otherBootHasIt
+	return asks && !otherBootHasIt && !l.unsupported
 }
 
 // Tick sends the heartbeats that are due, and notices silences.
@@ -283,6 +294,7 @@ func (t *Table) observe(l *link, now mono.Time) {
 	if up {
 		belief.Room = l.last.Health.Room
 	}
+	belief.Fit = belief.Fit && !l.slow
 	if belief == l.belief {
 		return
 	}

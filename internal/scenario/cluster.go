@@ -25,7 +25,9 @@ type cluster struct {
 	nodes    *devcluster.Cluster
 	operator *admin.Client
 	switches sync.Map // of *fault.Switch, by node
-	views    history.ViewLog
+	// relay, if there is one, carries the connections of all clients.
+	relay *fault.Relay
+	views history.ViewLog
 	// ready is how long it took from nothing until every ensemble was serving.
 	ready time.Duration
 	// observe is the onsale.Config.Observe of its sales.

@@ -22,7 +22,11 @@ const (
 
 func (c *cluster) clientOptions() client.Options {
 	// Long enough to sit out a failover.
-	return client.Options{Addrs: c.nodes.Addrs(), Timeout: max(5*time.Second, 3*c.Lease)}
+	options := client.Options{Addrs: c.nodes.Addrs(), Timeout: max(5*time.Second, 3*c.Lease)}
+	if c.relay != nil {
+		options.Dial = c.relay.Dial
+	}
+	return options
 }
 
 func (c *cluster) saleConfig() onsale.Config {

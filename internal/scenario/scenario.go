@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -62,6 +63,8 @@ var All = []Scenario{
 		Config{Nodes: 200, Writes: 500, Pause: 20 * time.Second, Trials: 20}, spreadNews},
 	{"freeze", "Freeze a node, the root's leader or a zone at peak, wake it, and watch",
 		Config{Nodes: 40, Pause: 8 * time.Second, Watch: time.Minute, Trials: 20, Victim: "node"}, freeze},
+	{"lag", "Make a node or a zone lag at peak, in each of eight ways, and watch its leaderships leave",
+		Config{Nodes: 40, Pause: 12 * time.Second, Trials: len(fault.Lags), Victim: "node"}, lagMachines},
 	{"lease", "Count false elections under noise, for several lengths of lease",
 		Config{Nodes: 40, Leases: comparedLeases}, compareLeases},
 	{"rebalance", "Add nodes at peak and move ensembles onto them",

@@ -20,6 +20,7 @@ func TestSmallScenariosGiveNoWrongAnswer(t *testing.T) {
 			"gossip":    func(c *Config) { c.Trials = 2 },
 			"freeze":    func(c *Config) { c.Victim, c.Trials = "root", 2 },
 			"cutoff":    func(c *Config) { c.Trials, c.Pause = 1, 500*time.Millisecond },
+			"lag":       func(c *Config) { c.Victim, c.Trials = "node", 1 },
 			"blackout":  func(c *Config) { c.Trials = 1 },
 			"rebalance": func(c *Config) { c.Add, c.Faults = 2, true },
 		}[s.Name]

@@ -159,6 +159,9 @@ func (w *world) healLastingFault(n *node) {
 	if status.Aside != "" {
 		w.reach("set aside")
 	}
+	if len(status.SlowNeighbours) > 0 {
+		w.reach("found slow")
+	}
 	if status.Leaving {
 		n.crash()
 	}

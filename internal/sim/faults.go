@@ -26,6 +26,7 @@ var faults = map[string]func(*node){
 	"partition":         func(n *node) { n.cutOff(true, true) },
 	"one-way cut":       func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
 	"partial cut":       (*node).cutSomeLinks,
+	"lag":               (*node).lagAWhile,
 	"data lane cut":     (*node).cutData,
 }
 

@@ -66,6 +66,10 @@ func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 }
 
 func (w *world) post(from, to *node, class core.Traffic, payload []byte) {
+	late, queued := from.holdUp(class, len(payload))
+	if !queued {
+		return
+	}
 	if len(w.spare) == 0 {
 		w.spare = append(w.spare, new(packet))
 	}
@@ -73,7 +77,7 @@ func (w *world) post(from, to *node, class core.Traffic, payload []byte) {
 	w.spare = w.spare[:len(w.spare)-1]
 	*p = packet{from, to, class, append(p.payload[:0], payload...)}
 
-	at := w.now + w.latency/4 + w.upTo(w.latency*3/4)
+	at := w.now + late + w.latency/4 + w.upTo(w.latency*3/4)
 	if w.stormy && w.chance(w.straggling) {
 		at += w.upTo(w.leases(pick(w.rand, 0.5, 2, 8)))
 	} else if w.inOrder || !w.stormy {

@@ -36,6 +36,7 @@ type node struct {
 	diskLags bool
 	// syncLag is added to every sync.
 	syncLag    time.Duration
+	limp       limp
 	clientLink clientLink
 	// lost is set once an operator has given the node up, and gone once it can never run again.
 	lost, gone bool
@@ -269,7 +270,7 @@ func (n *node) sync() {
 		b.peers, b.reached = append(b.peers, standingOf(n.peer(l.id))), append(b.reached, n.reached[l.id+1])
 	}
 	n.open, n.syncing = batch{}, &b
-	n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+w.upTo(w.syncTime), func() {
+	n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+n.limp.sync+w.upTo(w.syncTime), func() {
 		w.say(n, "synced")
 		n.commit()
 		n.answeredFrom = len(n.disk.synced)

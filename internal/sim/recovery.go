@@ -21,6 +21,7 @@ func (w *world) recoverAndAudit() {
 		w.mend(w.cuts[0])
 	}
 	for _, n := range w.nodes {
+		n.limp = limp{}
 		n.boot()
 		n.wake()
 		n.step(func() { n.core.SetDiskRoom(room.Plenty) })

@@ -37,7 +37,7 @@ var rare = []string{
 	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "command acknowledged", "accept loss", "refound root",
 	"wrong clocks cut off together", "wrong clock restarts", "clocks creep",
 	"read on the fast path", "hold expired", "hold seen ended under two leaders", "timed-out write took effect", "timed-out write never took effect",
-	"set aside", string(requestsLost), string(repliesLost), string(slowLink), string(resetLink),
+	"set aside", "found slow", string(requestsLost), string(repliesLost), string(slowLink), string(resetLink),
 	"done", "moved", "electing", "late", "no quorum", "full", "unknown",
 }
 

@@ -215,15 +215,41 @@ func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
 
 func TestASlowPreferredNodeHoldsNoWriteBack(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
-		cast[1].syncLag = 200 * time.Millisecond
-		s.writeSteadily(time.Second, notYet)
-		s.prefer(cast[1])
-		for _, took := range s.writeSteadily(time.Minute, notYet) {
-			s.require(took < 20*time.Millisecond, "a write took %v", took)
-		}
-		cast[1].syncLag = 0
+		lateAcks := s.delay(all(kind(ensemble.Ack), from(cast[1])), 200*time.Millisecond)
+		s.requireNoWriteWaitsFor(cast[1])
+		s.mend(lateAcks)
 		s.writeSteadily(3*time.Second, notYet)
 		s.require(cast[1].serves(0), "the preferred node is well, and does not lead")
+	})
+	// A slow disk shows in heartbeats too. So this node is set aside, and must stay well for a while.
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cast[1].syncLag = 200 * time.Millisecond
+		s.requireNoWriteWaitsFor(cast[1])
+		cast[1].syncLag = 0
+		s.writeSteadily(25*time.Second, notYet)
+		s.require(cast[1].serves(0), "the preferred node is well, and does not lead")
+	})
+}
+
+func (s *story) requireNoWriteWaitsFor(preferred *node) {
+	s.writeSteadily(time.Second, notYet)
+	s.prefer(preferred)
+	for _, took := range s.writeSteadily(time.Minute, notYet) {
+		s.require(took < 20*time.Millisecond, "a write took %v", took)
+	}
+}
+
+// delay makes the packets that match arrive later, until it is mended.
+func (s *story) delay(matches filter, by time.Duration) *cut {
+	delayed := map[*packet]bool{}
+	return s.drop(func(p *packet, m *ensemble.Message) bool {
+		if delayed[p] || !matches(p, m) {
+			delete(delayed, p)
+			return false
+		}
+		delayed[p] = true
+		s.agenda.add(event{at: s.now + by, packet: p})
+		return true
 	})
 }
 

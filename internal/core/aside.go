@@ -219,6 +219,7 @@ func (c *Core) onElected() {
 func (c *Core) endAside(why string) {
 	if c.cause.stuck() {
 		c.returnedAt = c.env.Now
+		c.judge.Acquit()
 	}
 	if c.judge.Standing().Aside {
 		c.judge.Return(c.env.Now)

@@ -43,6 +43,15 @@ func (f *fleet) Witnesses(id quorum.NodeID) (witnesses quorum.List) {
 	return witnesses
 }
 
+func (f *fleet) Requests() (total uint64) {
+	for _, h := range f.hosted {
+		h.mu.Lock()
+		total += h.Requests()
+		h.mu.Unlock()
+	}
+	return total
+}
+
 // tickJudge acts on the judge's verdicts, on the neighbours and on this node.
 func (c *Core) tickJudge() {
 	now := c.env.Now

@@ -18,7 +18,7 @@ const normTimes = 3
 // margins are absolute, because a wait that no client would notice is not worth an election, whatever the lease.
 var margins = measures{
 	Late:      5 * time.Millisecond,
-	Stalling:  25 * time.Millisecond,
+	Stalling:  14 * time.Millisecond,
 	SlowDisk:  25 * time.Millisecond,
 	Congested: 50 * time.Millisecond,
 }
@@ -76,7 +76,7 @@ func (j *Judge) weighRound(now mono.Time) {
 		return
 	}
 	norm := j.steady(nthLeast(values, half))
-	strain := strainOf(norm)
+	strain, usualLoad := strainOf(norm), medianLoad(heard)
 	// Where round trips vary widely, the shortest of four is a matter of luck.
 	norm[Late] = max(norm[Late], norm[Stalling]/normTimes)
 	// A disk that has nothing to do is no yardstick, so this node's own must be quick too.
@@ -89,7 +89,7 @@ func (j *Judge) weighRound(now mono.Time) {
 		distance := j.distanceTo(n, values[i][Late])
 		values[i][Late] -= distance
 		values[i][Stalling] -= distance
-		if symptom, bad := values[i].exceed(norm, strain); bad {
+		if symptom, bad := values[i].exceed(norm, max(strain, overwork(n, usualLoad))); bad {
 			n.noteBadRound(now, symptom)
 		} else {
 			n.noteGoodRound()
@@ -102,6 +102,26 @@ func (j *Judge) weighRound(now mono.Time) {
 func strainOf(norm measures) float64 {
 	const calmSpread = 4 * time.Millisecond
 	return max(1, float64(norm[Stalling]-norm[Late])/float64(calmSpread))
+}
+
+// overwork returns how many times as wide the margins must be for a node that serves far more than
+// the others. If that makes it slow, it would do the same to whoever took its leaderships over.
+func overwork(n *neighbour, usualLoad uint64) float64 {
+	const (
+		// lightLoad is what any machine can serve without effort.
+		lightLoad = 20_000
+		mostTimes = 16
+	)
+	return min(float64(n.last.Load)/float64(max(usualLoad, lightLoad)), mostTimes)
+}
+
+func medianLoad(neighbours []*neighbour) uint64 {
+	loads := make([]uint64, len(neighbours))
+	for i, n := range neighbours {
+		loads[i] = n.last.Load
+	}
+	slices.Sort(loads)
+	return loads[(len(loads)-1)/2]
 }
 
 // steady keeps one lucky round in a slow fleet from lowering the norm.

@@ -22,6 +22,8 @@ type Fleet interface {
 	Zone(quorum.NodeID) string
 	// Witnesses returns the other members of this node's ensembles that the given node is in too.
 	Witnesses(quorum.NodeID) quorum.List
+	// Requests returns how many requests this node has served since it started.
+	Requests() uint64
 }
 
 // Judge is one node's opinion of its neighbours, and of itself.
@@ -35,10 +37,13 @@ type Judge struct {
 	// distances has the shortest round trip ever seen to each zone. That much is geography, not lag.
 	distances map[string]time.Duration
 
-	roundEnds mono.Time
+	roundBegan mono.Time
 	// syncs has this node's own syncs in the current round, and syncTime is their mean in the last.
 	syncs    samples
 	syncTime time.Duration
+
+	// requests is what Fleet.Requests was as the round began, and load its growth a second in the last.
+	requests, load uint64
 
 	// marker is the one sent in this round, or zero.
 	marker mono.Time
@@ -72,7 +77,7 @@ func New(self quorum.NodeID, period time.Duration, fleet Fleet) *Judge {
 
 // Note returns what goes with a heartbeat that is about to be sent.
 func (j *Judge) Note(now mono.Time, to quorum.NodeID, state State) Note {
-	note := Note{Sent: now, SyncTime: j.syncTime, Marker: j.marker, State: state, Accusations: j.accusations}
+	note := Note{Sent: now, SyncTime: j.syncTime, Load: j.load, Marker: j.marker, State: state, Accusations: j.accusations}
 	n := j.byID[to]
 	if n == nil {
 		return note
@@ -112,10 +117,14 @@ func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
 // Tick ends the round if it is over, and reports whether it was. Only then do verdicts change.
 // syncing is how long the sync that is under way has taken so far, or zero.
 func (j *Judge) Tick(now mono.Time, syncing time.Duration) bool {
-	if now < j.roundEnds {
+	took := now.Sub(j.roundBegan)
+	if took < j.round() {
 		return false
 	}
-	j.roundEnds = now.Add(j.round())
+	j.roundBegan = now
+	requests := j.fleet.Requests()
+	j.load = (requests - j.requests) * 1000 / uint64(took/time.Millisecond)
+	j.requests = requests
 	if j.syncs.count == 0 {
 		j.syncs.add(syncing)
 	}

@@ -21,6 +21,8 @@ type Note struct {
 	// it has lately waited for the receiver's.
 	Marker  mono.Time
 	Backlog time.Duration
+	// Load is how many requests a second the sender has lately served.
+	Load uint64
 	// SyncTime is how long the sender's syncs have lately taken.
 	SyncTime    time.Duration
 	State       State
@@ -75,7 +77,7 @@ func (n Note) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Sent), n.Echo), n.Held)
 	b = codec.AppendInt(codec.AppendInt(b, n.Marker), n.Backlog)
 	b = codec.AppendUint(codec.AppendInt(b, n.SyncTime), n.State)
-	b = codec.AppendUint(b, len(n.Accusations))
+	b = codec.AppendUint(codec.AppendUint(b, n.Load), len(n.Accusations))
 	for _, a := range n.Accusations {
 		b = codec.AppendUint(codec.AppendUint(b, a.Node), a.Symptom)
 	}
@@ -85,7 +87,8 @@ func (n Note) Append(b []byte) []byte {
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note {
 	n := Note{Sent: mono.Time(r.Int()), Echo: mono.Time(r.Int()), Held: time.Duration(r.Int()),
-		Marker: mono.Time(r.Int()), Backlog: time.Duration(r.Int()), SyncTime: time.Duration(r.Int()), State: State(r.UintUpTo(int(Stuck)))}
+		Marker: mono.Time(r.Int()), Backlog: time.Duration(r.Int()), SyncTime: time.Duration(r.Int()), State: State(r.UintUpTo(int(Stuck))),
+		Load: r.Uint()}
 	for range r.UintUpTo(maxAccusations) {
 		n.Accusations = append(n.Accusations, Accusation{quorum.NodeID(r.Uint()), Symptom(r.UintUpTo(int(symptoms - 1)))})
 	}

@@ -35,7 +35,7 @@ func (v Verdict) Slow() bool { return 2*v.Accusers > v.Witnesses }
 
 // Standing is whether this node should keep from leading.
 type Standing struct {
-	// Aside is set from when the node is found slow until Return.
+	// Aside is set from when the node is found slow until Return or Acquit.
 	Aside bool
 	// Verdict is the last that found it slow, and StillSlow is set if that is the latest.
 	Verdict   Verdict
@@ -55,7 +55,10 @@ func (j *Judge) ProlongProbation(now mono.Time) {
 	j.standing.ProbationEnds = now.Add(firstProbation << j.standing.relapses)
 }
 
-// Return notes that this node leads again.
+// Acquit lets this node lead again before its probation is over, so its next trouble is no relapse.
+func (j *Judge) Acquit() { j.standing = Standing{} }
+
+// Return notes that this node leads again, after its probation.
 func (j *Judge) Return(now mono.Time) {
 	j.standing = Standing{relapses: j.standing.relapses, returnedAt: now}
 }
@@ -93,7 +96,7 @@ func (j *Judge) judgeSelf(now mono.Time, present []*neighbour) {
 	// Several nodes may step aside at once, and be too many. Those with the lowest ids then stay.
 	comesFirst := func(n *neighbour) bool { return n.last.State != Well && n.id < j.self }
 	if s.Aside && len(present) > 1 && !hasRoomAside(present, comesFirst) {
-		j.Return(now)
+		j.Acquit()
 	}
 	verdict := tally(j.self, notesOf(present))
 	if !s.Aside && verdict.Slow() && hasRoomAside(present, func(n *neighbour) bool { return n.last.State != Well }) {

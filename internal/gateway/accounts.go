@@ -160,7 +160,9 @@ func (a *accounts) login(deadline time.Time, user, password string) (*account, *
 		if lasting := lastingError(err); lasting != nil {
 			return nil, lasting
 		}
-		return nil, notApplied(err)
+		// The reason names nodes, and the caller is still a stranger.
+		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
+		return nil, errNoReply
 	}
 	created := &account{callers: 1, checked: time.Now()}
 	created.client.Store(cluster)

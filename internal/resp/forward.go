@@ -275,6 +275,8 @@ func (c *conn) arrival() time.Time {
 func (c *conn) loginUpstream(user, password string) (auth.Role, *wire.Error) {
 	err := c.upstream.Login(c.arrival(), user, password)
 	if err != nil {
+		// This counts as a wrong guess even if the cluster could not be asked. Known passwords are
+		// accepted meanwhile, so others could otherwise be tried at full speed.
 		c.overdue.Store(true)
 		return auth.None, err
 	}

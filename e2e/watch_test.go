@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -187,4 +190,66 @@ func TestWaitBehindAGatewayOutlivesAFrozenLeader(t *testing.T) {
 		return err
 	}))
 	caller.expect("*1|*2|$3|ann|:%d|", seat.Version)
+}
+
+// connectedClients returns how many connections a node or a gateway has.
+func connectedClients(t *testing.T, c caller) (n int) {
+	c.send("INFO clients")
+	for in := bufio.NewScanner(c); in.Scan(); {
+		if _, err := fmt.Sscanf(in.Text(), "connected_clients:%d", &n); err == nil {
+			return n
+		}
+	}
+	t.Fatal("INFO does not count the clients")
+	return 0
+}
+
+func TestAGatewaysSubscribersShareOneWatch(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(devtest.Context(t))
+	defer cancel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4})
+	gateway := addGateway(t, c)
+	const crowd = 50
+	snapshots := make(chan bool, 4*crowd)
+	for range crowd {
+		go subscribers.Subscribe(ctx, gateway.Addr, "{row}", func(event client.Event) {
+			if event.Kind == client.Snapshot {
+				snapshots <- true
+			}
+		})
+	}
+	for range crowd {
+		select {
+		case <-snapshots:
+		case <-ctx.Done():
+			t.Fatal("some subscribers got no snapshot")
+		}
+	}
+	if n := connectedClients(t, dialCaller(t, c.Addrs()[0])); n > crowd/5 {
+		t.Errorf("the node has %d connections", n)
+	}
+
+	// One that stops reading is cut off, and holds up neither writes nor the others.
+	cancel()
+	slow := dialCaller(t, gateway.Addr)
+	slow.send("SUBSCRIBE watch:{row}")
+	slow.expect("*3|$9|subscribe|$11|watch:{row}|:1|")
+	slow.send("GET {row}a")
+	in := bufio.NewScanner(slow)
+	for refused, begun := false, false; !refused || !begun; {
+		if !in.Scan() {
+			t.Fatalf("refused=%t begun=%t: %v", refused, begun, in.Err())
+		}
+		refused = refused || strings.HasPrefix(in.Text(), "-ERR Can't execute 'get'")
+		begun = begun || strings.Contains(in.Text(), `"snapshot"`)
+	}
+	tutti := dialCluster(t, c)
+	for range 100 {
+		_, err := tutti.Do(devtest.Context(t), "SET", "{row}a", strings.Repeat("x", 1<<20))
+		devtest.Must(t, err)
+	}
+	if _, err := io.Copy(io.Discard, slow); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the gateway did not cut the subscriber off")
+	}
 }

@@ -301,6 +301,8 @@ func (a *audit) checkStreams(id quorum.EnsembleID) {
 func (w *world) checkSubscribersArrive() {
 	const promptly = 100 * time.Millisecond
 	w.pass(w.leases(8) + maxLateness + promptly)
+	// A move or a handover that the root had put off may have begun meanwhile.
+	w.settle()
 	for _, s := range w.subscribers {
 		stored := w.leader(s.ensemble).peer(s.ensemble).Keys.Snapshot()
 		want := map[string]kv.Entry{}

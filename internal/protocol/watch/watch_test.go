@@ -1,0 +1,101 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+// leader stands in for one, and commits each write at once.
+type leader struct {
+	hub  *Hub
+	feed *Feed
+	keys kv.Table
+	seq  kv.Seq
+}
+
+func newLeader() *leader {
+	hub := NewHub(func() {})
+	return &leader{hub: hub, feed: hub.NewFeed(0)}
+}
+
+func (l *leader) admit(q *Query) {
+	l.feed.Admit(q, &l.keys, nil, l.seq)
+	l.feed.Commit(l.seq)
+}
+
+func (l *leader) write(key string, size int) (taken bool) {
+	l.seq++
+	change := kv.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
+	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil)
+	l.keys.Apply(change)
+	return l.feed.Commit(l.seq)
+}
+
+func (l *leader) subscriber(loan *int) *Subscriber {
+	return l.hub.NewSubscriber(func() {}, func(bytes int) bool {
+		*loan = bytes
+		return true
+	})
+}
+
+func drain(s *Subscriber) error {
+	_, err := s.Drain(new([]byte), func([]byte) error { return nil })
+	return err
+}
+
+// However queries end, writes must become free again and nothing may stay borrowed.
+func TestNothingIsLeftBehind(t *testing.T) {
+	l, loan := newLeader(), 0
+	s := l.subscriber(&loan)
+	s.SetToken(1, 1)
+	for i := range 4 {
+		l.admit(s.Wait(0, uint64(i), []Seen{{Key: fmt.Sprint(i)}, {Key: "shared"}}))
+	}
+	s.CancelWait(0) // before it starts
+	l.admit(s.Watch(0, "a"))
+	l.hub.Deliver()
+	s.CancelWait(1)
+	l.write("2", 1)
+	l.admit(s.Watch(0, "bb"))
+	l.hub.Deliver()
+	if got := l.feed.queries.Load(); got != 2 {
+		t.Errorf("%d queries are left, and not one wait and one watch", got)
+	}
+	s.Close()
+	l.hub.Deliver()
+	f := l.feed
+	if f.Wanted() || l.hub.Active() || loan != 0 || len(f.waits)+len(f.topics)+len(f.lengths)+len(l.hub.watched) > 0 {
+		t.Errorf("wanted=%t active=%t loan=%d audience=%+v", f.Wanted(), l.hub.Active(), loan, f.audience)
+	}
+}
+
+func TestOnlyTheSlowSubscriberIsCutOff(t *testing.T) {
+	l, slowLoan, quickLoan := newLeader(), 0, 0
+	slow, quick := l.subscriber(&slowLoan), l.subscriber(&quickLoan)
+	l.admit(slow.Watch(0, ""))
+	l.admit(quick.Watch(0, ""))
+	for range 2 * MaxQueueBytes / kv.MaxValueBytes {
+		l.write("key", kv.MaxValueBytes)
+		l.hub.Deliver()
+		if err := drain(quick); err != nil || slowLoan > MaxQueueBytes+queryBytes {
+			t.Fatalf("the quick subscriber has error %v, and the slow one %d bytes", err, slowLoan)
+		}
+	}
+	if err := drain(slow); !errors.Is(err, ErrCutOff) || slowLoan != 0 {
+		t.Errorf("the slow subscriber has error %v and %d bytes", err, slowLoan)
+	}
+}
+
+func TestAHubThatFallsBehindTakesNoMore(t *testing.T) {
+	l := newLeader()
+	l.admit(l.subscriber(new(int)).Watch(0, ""))
+	for range maxInboxBytes/kv.MaxValueBytes + 1 {
+		if !l.write("key", kv.MaxValueBytes) {
+			return
+		}
+	}
+	t.Error("the inbox has no bound")
+}

@@ -171,3 +171,13 @@ func TestTheRootIsNotRefoundedUntilEverySurvivorKnowsWhoIsLost(t *testing.T) {
 		t.Errorf("once all have been told: %v, %v", members, err)
 	}
 }
+
+func TestANodeOnProbationIsNamedButHealthy(t *testing.T) {
+	s := assessAfter(func(s scene) {
+		s.reports[5].Aside = "it seems well again"
+		s.reports[5].Probation = true
+	})
+	if !s.Healthy || len(s.Nodes[4].Warnings) != 1 {
+		t.Errorf("healthy %v, warnings %q", s.Healthy, s.Nodes[4].Warnings)
+	}
+}

@@ -75,7 +75,9 @@ type NodeStatus struct {
 	Bytes int `json:"bytes"`
 	// Revision is how far gossip has brought its metadata. It is left out until that is confirmed.
 	Revision meta.Revision `json:"revision,omitzero"`
-	Warnings []string      `json:"warnings,omitempty"`
+	// SetAside means that it is kept from leading. One of the warnings says why.
+	SetAside bool     `json:"set_aside,omitzero"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // EnsembleStatus is an ensemble's record, with the leader and epoch that are serving now.
@@ -217,6 +219,7 @@ func (a *assessment) addNode(n *meta.Node) {
 	}
 	r := a.reports[n.ID]
 	if r == nil && a.aside[n.ID] != "" {
+		status.SetAside = true
 		status.Warnings = []string{"SET ASIDE: " + a.aside[n.ID]}
 	}
 	if r == nil {
@@ -236,6 +239,7 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
+	status.SetAside = r.Aside != ""
 	seemsWell := r.Aside == "" || r.Probation
 	a.Healthy = a.Healthy && seemsWell
 	warn(!r.Clock.Known, "does not know the time: too few nodes answer, or their clocks disagree")

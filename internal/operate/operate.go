@@ -22,6 +22,8 @@ const (
 	foundingTimeout = 2 * time.Minute
 	// recoveryTimeout is how long recover waits to be able to report that it helped.
 	recoveryTimeout = 10 * time.Second
+	// probationTimeout is long enough for a node that was set aside once, and is well again, to return.
+	probationTimeout = 30 * time.Second
 )
 
 // Operator runs commands against one cluster.
@@ -124,11 +126,30 @@ func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
 
 // followHandovers gives up when they stop, since a preferred leader may be down.
 func (o Operator) followHandovers(ctx context.Context, plan *admin.Plan) (*admin.Plan, error) {
-	plan, err := o.follow(ctx, plan, "handovers", 10*time.Second, func(p *admin.Plan) (int, error) { return p.Handovers, nil })
+	left := func(p *admin.Plan) (int, error) { return p.Handovers, nil }
+	plan, err := o.follow(ctx, plan, "handovers", 10*time.Second, left)
+	if err == nil && plan.Handovers > 0 && o.mentionNodesSetAside(ctx) {
+		plan, err = o.follow(ctx, plan, "handovers", probationTimeout, left)
+	}
 	if err == nil && plan.Handovers > 0 {
 		o.say("%s will follow when the new leaders are up and caught up.", count(plan.Handovers, "handover"))
 	}
 	return plan, err
+}
+
+// mentionNodesSetAside names them, and reports whether there are any.
+func (o Operator) mentionNodesSetAside(ctx context.Context) (found bool) {
+	status, err := o.Client.Status(ctx, false)
+	if err != nil {
+		return false
+	}
+	for _, n := range status.Nodes {
+		if n.SetAside {
+			o.say("%s is set aside, and leads nothing until it has been well for a while; tutti status says why.", n.Name)
+			found = true
+		}
+	}
+	return found
 }
 
 // Drain returns when a node holds nothing.

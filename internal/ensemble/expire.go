@@ -36,6 +36,8 @@ const (
 type expiring struct {
 	// stamped is the last seq whose timer another clock may have stamped.
 	stamped kv.Seq
+	// steadySince is when this leadership began, or was last without the time of day.
+	steadySince mono.Time
 	// horizon is the one in the peer's keys, and committedHorizon the last that is committed.
 	// uncommittedHorizons lists all that come after the latter, oldest first.
 	horizon, committedHorizon *kv.Horizon
@@ -60,7 +62,8 @@ type expiring struct {
 // served before a quorum holds them.
 func newExpiring(p *Peer) expiring {
 	horizon := p.Keys.Horizon()
-	return expiring{stamped: p.Mark.Seq, horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
+	return expiring{stamped: p.Mark.Seq, steadySince: p.env.Now,
+		horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
 }
 
 // noteChange follows every change that the leader makes, other than a delete.

@@ -362,6 +362,7 @@ func (p *Peer) tickLead() mono.Time {
 	}
 	if env.Wall == 0 {
 		l.stamped = p.Mark.Seq
+		l.steadySince = env.Now
 	}
 	if p.leased(env.Now) {
 		l.worriedAt = 0

@@ -99,7 +99,7 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (p *Peer) basis(wall kv.Wall) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: p.lead.erasures, Settled: p.lead.committed == p.Mark.Seq,
-		Next: p.Mark.Seq + 1, Now: wall, Inherited: p.lead.stamped,
+		Next: p.Mark.Seq + 1, Now: wall, SteadySince: p.lead.steadySince, Inherited: p.lead.stamped,
 		Horizon: p.lead.horizon, CommittedHorizon: p.lead.committedHorizon}
 }
 

@@ -32,7 +32,7 @@ func (d *Draft) Start(peek func(Op)) bool {
 type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {
-	d.basis = Basis{Next: tx.basis.Next, Now: tx.basis.Now, Inherited: tx.basis.Inherited}
+	d.basis = Basis{Next: tx.basis.Next, Now: tx.basis.Now, SteadySince: tx.basis.SteadySince, Inherited: tx.basis.Inherited}
 	d.led = true
 }
 
@@ -92,6 +92,10 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 		return false
 	}
 	if d.showedVersion && d.basis.Next != tx.basis.Next {
+		return false
+	}
+	// A timer from before a correction would pass for one of the present clock's, and could end early.
+	if d.needsClock && d.basis.SteadySince != tx.basis.SteadySince {
 		return false
 	}
 	// While the clock is not trusted, asking for it makes tx wait, as any transaction does.

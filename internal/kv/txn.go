@@ -23,6 +23,8 @@ type Basis struct {
 	Next Seq
 	// Now is the time of day, or zero if this node's clock cannot be trusted.
 	Now Wall
+	// SteadySince is when this leader's time of day last began or was corrected.
+	SteadySince mono.Time
 	// Inherited is the last seq whose timer another clock may have stamped.
 	Inherited Seq
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.

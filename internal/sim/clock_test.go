@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -280,4 +281,32 @@ func TestACorrectionOfMostClocksIsFollowed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// opFunc makes a kv.Op of a function.
+type opFunc func(*kv.Txn)
+
+func (f opFunc) Run(tx *kv.Txn) { f(tx) }
+
+// A script reads the time long before its write starts. If the time has been put forward in between,
+// its timer would pass for one of the present clock's, and end early by that much.
+func TestADraftDoesNotOutliveACorrectionOfTheTime(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		leader := cast[0]
+		peek := func(op kv.Op) { leader.core.Read(0, new(kv.Txn), op) }
+		ahead := func() kv.Wall { return leader.core.TimeOfDay() - kv.Wall(leader.clock.Now()/1000) }
+		leader.clock.setDrift(-maxDrift)
+		// The first correction may also move Inherited. The second, with no write between, does not.
+		for range 2 {
+			var draft kv.Draft
+			s.require(draft.Start(peek), "%v does not lead", leader)
+			draft.Set([]byte("seat"), nil, draft.Now()+60_000_000)
+			before := ahead()
+			s.await("the time is put forward", func() bool { return leader.serves(0) && ahead() > before+1000 })
+			peek(opFunc(func(tx *kv.Txn) {
+				s.require(!draft.ApplyTo(tx), "a timer from before the correction is accepted")
+			}))
+		}
+		leader.clock.setDrift(0)
+	})
 }

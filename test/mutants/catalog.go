@@ -339,6 +339,8 @@ var catalog = []mutant{
 		[]edit{{"kv", "!own.covers(older) && !all.covers(older)", "false"}}},
 	{"one-cutoff-for-all", "the end of a new leader's own short timer ends inherited holds too",
 		[]edit{{"kv", "h.cutoffs { if c.ends(e) {", "h.cutoffs { if c.ownOnly = false; c.ends(e) {"}}},
+	{"draft-outlives-correction", "a script's timer is accepted although the time was corrected after it was read",
+		[]edit{{"kv", "d.needsClock && d.basis.SteadySince != tx.basis.SteadySince", "false"}}},
 	{"rewrite-adopts-timer", "a key that is rewritten with its timer loses the skew allowance that the rest of its hold keeps",
 		[]edit{{"kv", "old.Expiry |= foreignClockBit", ""}}},
 	{"double-skew-allowance", "an inherited hold lasts more than a second too long",

@@ -41,6 +41,7 @@ is 1 if any answer was wrong or the audit was incomplete.`,
 		Example: `  tutti bench                                                 # a light sale, 10 s
   tutti bench --reads 1500000 --writes 60000 --duration 60s   # Brightgate's peak
   tutti bench --concurrency 4096                              # as fast as it will go
+  tutti bench rush                                            # 10,000 fans want the best of 1,000 seats
 
   # one sale from two machines, checked across both
   tutti bench --sale gig --copies 2 --copy 0 --record 0.rec
@@ -53,7 +54,7 @@ is 1 if any answer was wrong or the audit was incomplete.`,
 	b.addSaleFlags(cmd.Flags())
 	b.reportFlags.addFlags(cmd.Flags())
 	cmd.Flags().SortFlags = false
-	cmd.AddCommand(benchMergeCommand())
+	cmd.AddCommand(benchMergeCommand(), benchRushCommand())
 	return cmd
 }
 

@@ -1,23 +1,39 @@
-// A box office on ioredis, through a gateway: hold a group of seats, then confirm or release it.
+// A box office on ioredis, through a gateway: hold a group of seats, or the best that are left, then confirm or release it.
 //
 //   npm install && node box-office.js 127.0.0.1:6379
 
 import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { Redis } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
+const script = (name) => readFileSync(new URL(`../../client/seating/${name}.lua`, import.meta.url), "utf8");
 
-/** Sells seats. The seats of one hold must share a {hash tag}. After an error, repeat the step. */
+/** Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step. */
 export class BoxOffice {
-  constructor(address) {
-    this.tutti = new Redis(address);
+  constructor(address, block, rows, rowSeats) {
+    Object.assign(this, { block, rows, rowSeats });
+    this.tutti = new Redis(address, { scripts: { holdBest: { lua: script("best") }, release: { lua: script("release") } } });
+  }
+
+  seat(row, number) {
+    return `${this.block}:${row}:${number}`;
   }
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
     const version = await this.#swap(seats, 0, `hold:${order}`, "PX", HOLD_MS);
     return version && { order, seats, version };
+  }
+
+  /** Takes the best adjacent seats that are free, or returns null. */
+  async holdBest(order, count) {
+    const { block, rows, rowSeats } = this;
+    const best = await this.tutti.holdBest(2, block, `${block}:order:${order}`, rows, rowSeats, count, `hold:${order}`, HOLD_MS);
+    if (!best) return null;
+    const [row, first, version] = best;
+    return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };
   }
 
   /** Makes a hold permanent, or returns false if it has ended. */
@@ -27,7 +43,7 @@ export class BoxOffice {
 
   /** Frees the seats, unless the hold has ended. */
   async release({ seats, version }) {
-    await this.tutti.call("CAS.DEL", ...seats.flatMap((seat) => [seat, version]));
+    await this.tutti.release(1 + seats.length, this.block, ...seats, version);
   }
 
   async #swap(seats, version, value, ...expiry) {
@@ -40,9 +56,8 @@ export class BoxOffice {
 }
 
 if (process.argv[1] === fileURLToPath(import.meta.url)) {
-  const office = new BoxOffice(process.argv[2]);
-  const show = randomUUID();
-  const [one, two, three] = [1, 2, 3].map((seat) => `{${show}:row7}:${seat}`);
+  const office = new BoxOffice(process.argv[2], `{${randomUUID()}:stalls}`, 2, 4);
+  const [one, two, three] = [1, 2, 3].map((number) => office.seat(1, number));
   const say = (what, result) => {
     console.log(`${what}: ${result ? "yes" : "no"}`);
     return result;
@@ -54,5 +69,8 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
   const bob = say("Ann lets go, and Bob tries again", await office.hold("bob-2", [two, three]));
   say("Bob buys", await office.confirm(bob));
   say("Ann buys after all", await office.confirm(ann));
+  const cy = say("Cy holds the best two that are left", await office.holdBest("cy-1", 2));
+  say("Cy buys", await office.confirm(cy));
+  say("Di finds two together as well", await office.holdBest("di-1", 2));
   office.tutti.disconnect();
 }

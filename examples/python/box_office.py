@@ -1,4 +1,4 @@
-"""A box office on redis-py, through a gateway: hold a group of seats, then confirm or release it.
+"""A box office on redis-py, through a gateway: hold a group of seats, or the best that are left, then confirm or release it.
 
     python3 examples/python/box_office.py 127.0.0.1:6379
 """
@@ -6,24 +6,40 @@
 import sys
 import uuid
 from collections import namedtuple
+from pathlib import Path
 
 import redis
 
 HOLD_MS = 10 * 60 * 1000
+SCRIPTS = Path(__file__).resolve().parents[2] / "client" / "seating"
 
 Hold = namedtuple("Hold", "order seats version")
 
 
 class BoxOffice:
-    """Sells seats. The seats of one hold must share a {hash tag}. After an error, repeat the step."""
+    """Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step."""
 
-    def __init__(self, address):
+    def __init__(self, address, block, rows, row_seats):
         self.tutti = redis.from_url(f"redis://{address}", decode_responses=True)
+        self.block, self.rows, self.row_seats = block, rows, row_seats
+        self._best = self.tutti.register_script((SCRIPTS / "best.lua").read_text())
+        self._release = self.tutti.register_script((SCRIPTS / "release.lua").read_text())
+
+    def seat(self, row, number):
+        return f"{self.block}:{row}:{number}"
 
     def hold(self, order, seats):
         """Takes all the seats for an order, whose id must be unique, or returns None."""
         version = self._swap(seats, 0, f"hold:{order}", "PX", HOLD_MS)
         return Hold(order, seats, version) if version else None
+
+    def hold_best(self, order, count):
+        """Takes the best adjacent seats that are free, or returns None."""
+        best = self._best([self.block, f"{self.block}:order:{order}"], [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS])
+        if not best:
+            return None
+        row, first, version = best
+        return Hold(order, [self.seat(row, first + i) for i in range(count)], version)
 
     def confirm(self, hold):
         """Makes a hold permanent, or returns False if it has ended."""
@@ -31,7 +47,7 @@ class BoxOffice:
 
     def release(self, hold):
         """Frees the seats, unless the hold has ended."""
-        self.tutti.execute_command("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, hold.version)))
+        self._release([self.block, *hold.seats], [hold.version])
 
     def _swap(self, seats, version, value, *expiry):
         written = self.tutti.execute_command("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *expiry)
@@ -43,9 +59,8 @@ class BoxOffice:
 
 
 if __name__ == "__main__":
-    office = BoxOffice(sys.argv[1])
-    show = uuid.uuid4()
-    one, two, three = (f"{{{show}:row7}}:{seat}" for seat in (1, 2, 3))
+    office = BoxOffice(sys.argv[1], f"{{{uuid.uuid4()}:stalls}}", rows=2, row_seats=4)
+    one, two, three = (office.seat(1, number) for number in (1, 2, 3))
 
     def say(what, result):
         print(f"{what}: {'yes' if result else 'no'}")
@@ -57,3 +72,6 @@ if __name__ == "__main__":
     bob = say("Ann lets go, and Bob tries again", office.hold("bob-2", [two, three]))
     say("Bob buys", office.confirm(bob))
     say("Ann buys after all", office.confirm(ann))
+    cy = say("Cy holds the best two that are left", office.hold_best("cy-1", 2))
+    say("Cy buys", office.confirm(cy))
+    say("Di finds two together as well", office.hold_best("di-1", 2))

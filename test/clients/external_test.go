@@ -151,6 +151,9 @@ Bob holds seats 2 and 3: no
 Ann lets go, and Bob tries again: yes
 Bob buys: yes
 Ann buys after all: no
+Cy holds the best two that are left: yes
+Cy buys: yes
+Di finds two together as well: no
 `
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
 	gateway := startGateway(t, cluster)

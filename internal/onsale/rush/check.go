@@ -1,0 +1,63 @@
+package rush
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+)
+
+// mayHold reports whether a fan's seats can have been taken at some time between from and to.
+func (v *visit) mayHold(from, to time.Duration) bool {
+	return v.arrived <= to && (v.released == 0 || v.released >= from)
+}
+
+// leftBefore reports whether v can have released its seats before next took them.
+func (v *visit) leftBefore(next *visit) bool {
+	return v.released != 0 && v.releasing <= next.answered && v.hold.Version < next.hold.Version
+}
+
+// check returns the answers that no order of events can excuse. Final is the block after the rush.
+func (c Config) check(visits []visit, final []client.Item) (wrong []string) {
+	fail := func(format string, args ...any) { wrong = append(wrong, fmt.Sprintf(format, args...)) }
+	holders := make([][]*visit, len(final))
+	for i := range visits {
+		v := &visits[i]
+		if v.hold.Count == 0 {
+			continue
+		}
+		if h := v.hold; min(h.Row, h.First) < 1 || h.Row > c.Rows || h.First+h.Count-1 > c.RowSeats {
+			fail("fan %s was given %+v, which is outside the block", v.order, h)
+			continue
+		}
+		for at := c.indexOf(v.hold); at < c.indexOf(v.hold)+v.party; at++ {
+			for _, other := range holders[at] {
+				if !v.leftBefore(other) && !other.leftBefore(v) {
+					fail("fans %s and %s both held seat %d", v.order, other.order, at)
+				}
+			}
+			holders[at] = append(holders[at], v)
+		}
+	}
+	for at, seat := range final {
+		var want client.Item
+		if i := slices.IndexFunc(holders[at], func(v *visit) bool { return v.released == 0 }); i >= 0 {
+			want = client.Item{Value: []byte("hold:" + holders[at][i].order), Version: holders[at][i].hold.Version}
+		}
+		if string(seat.Value) != string(want.Value) || seat.Version != want.Version {
+			fail("seat %d ends as %q at version %d, not %q at %d", at, seat.Value, seat.Version, want.Value, want.Version)
+		}
+	}
+	for _, v := range visits {
+		if v.hold.Count > 0 {
+			continue
+		}
+		mayHold := func(holder *visit) bool { return holder.mayHold(v.lastAsked, v.answered) }
+		wasFree := func(at int) bool { return !slices.ContainsFunc(holders[at], mayHold) }
+		if places := c.places(v.party, wasFree); len(places) > 0 {
+			fail("fan %s was told \"sold out\" while %d seats from seat %d were free", v.order, v.party, places[0])
+		}
+	}
+	return wrong
+}

@@ -188,7 +188,7 @@ func (r rules) run(s state, op *Op) bool {
 		}
 		if op.Outcome == Refused {
 			canFail = canFail || c.canFail(a)
-		} else if !c.satisfy(a) || !r.change(c, a, op, *s.stampedFrom()) {
+		} else if !c.satisfy(a) || !r.change(s, c, a, op) {
 			return false
 		}
 	}
@@ -237,10 +237,31 @@ func (c cell) canFail(a *Access) bool {
 	return a.If == VersionIs && c.present && !c.exact || !c.satisfy(a)
 }
 
-func (r rules) change(c *cell, a *Access, op *Op, stampedFrom time.Duration) bool {
+func (r rules) change(s state, c *cell, a *Access, op *Op) bool {
+	stampedFrom := *s.stampedFrom()
+	var edited string
+	if a.Edit != nil {
+		var reply int64
+		edited, reply = a.Edit.apply(c.value)
+		if op.Outcome == Done && reply != a.Edit.Reply {
+			return false
+		}
+	}
 	switch a.Then {
 	case Nothing:
 		return true
+	case Rewrite:
+		if edited == c.value && a.Edit.Kind == SetBit {
+			return true // It writes nothing.
+		}
+		c.value = edited
+	case Take:
+		source := s[r.index[a.From]]
+		c.value = source.value
+		c.timer = source.timer
+		if c.timer.key != "" {
+			c.timer.key = a.Key
+		}
 	case Delete:
 		*c = cell{version: c.version}
 		return true

@@ -74,6 +74,11 @@ type Access struct {
 	// EndsAt is set as well if the request named a time of day. It is on the history's clock.
 	EndsAt time.Duration `json:"endsAt,omitempty"`
 
+	// From is the key whose value and timer Take takes. It must come later in the Op.
+	From string `json:"from,omitempty"`
+	// Edit works on part of the value. It is the change if Then is Rewrite, and otherwise only reads.
+	Edit *Edit `json:"edit,omitempty"`
+
 	// Saw is what the answer showed of the key as it was before the change.
 	Saw Sight `json:"saw,omitzero"`
 }
@@ -94,7 +99,8 @@ const (
 // Change is what happens to one key.
 type Change uint8
 
-// Replace is Set with KEEPTTL, and Add is INCRBY. Expire leaves an absent key alone.
+// Replace is Set with KEEPTTL, and Add is INCRBY. Expire leaves an absent key alone. Take is what
+// RENAME and COPY do to their destination. Rewrite keeps the timer, as Replace does.
 const (
 	Nothing Change = iota
 	Set
@@ -102,6 +108,8 @@ const (
 	Add
 	Delete
 	Expire
+	Take
+	Rewrite
 )
 
 // Sight is an observation of one key. Any but the zero Sight tells whether it was Present.
@@ -162,6 +170,9 @@ func (a *Access) timer(op *Op) (soonest, latest time.Duration) {
 
 func (a *Access) sets() bool { return a.Then == Set || a.Then == Replace }
 
+// computes reports whether the access writes a value that the request does not spell out.
+func (a *Access) computes() bool { return a.Then == Add || a.Then == Take || a.Then == Rewrite }
+
 // claims reports whether the access takes the key only if it is free.
 func (a *Access) claims() bool {
 	return a.sets() && (a.If == Absent || a.If == VersionIs && a.IfVersion == 0)
@@ -190,7 +201,11 @@ func (a Access) String() string {
 	}[a.If] + [...]string{
 		Nothing: "", Set: " := " + a.Value, Replace: " := " + a.Value + " keeping its timer",
 		Add: fmt.Sprint(" += ", a.Delta, " giving ", a.Value), Delete: " delete", Expire: " reset timer",
+		Take: " := the value and timer of " + a.From, Rewrite: "",
 	}[a.Then]
+	if a.Edit != nil {
+		s += fmt.Sprintf(" %+v", *a.Edit)
+	}
 	if a.EndsAt != 0 {
 		s += " until " + a.EndsAt.String()
 	} else if a.TTL != 0 {

@@ -70,16 +70,16 @@ func timelines(ops []*Op, early time.Duration) (all []*timeline) {
 
 func (t *timeline) add(u use, early time.Duration) {
 	t.uses = append(t.uses, u)
-	t.counter = t.counter || u.Then == Add
+	t.counter = t.counter || u.computes()
 	if u.sets() {
 		t.writers[u.Value] = append(t.writers[u.Value], u)
 	}
-	if u.Outcome == Done && (u.sets() || u.Then == Add) {
+	if u.Outcome == Done && (u.sets() || u.computes()) {
 		t.acknowledged = append(t.acknowledged, mark{u.End, u.Start, u})
 	}
 	switch {
 	case !u.mayApply():
-	case u.Then == Delete, u.Then == Replace, u.Then == Add: // the last two may inherit a timer
+	case u.Then == Delete, u.Then == Replace, u.computes(): // the last two may inherit a timer
 		t.removals = append(t.removals, mark{u.Start, u.latest(), u})
 	case u.TTL != 0:
 		soonest, _ := u.timer(u.Op)

@@ -14,7 +14,12 @@ type Command struct {
 	keys []history.Access
 	// read fills in op from a reply that is not an error, and reports whether it had the right shape.
 	read func(op *history.Op, reply any) bool
+	// expected gives the meaning of errors that start with its keys, for a command that invites them.
+	expected map[string]history.Outcome
 }
+
+// Args returns the words of the request.
+func (c Command) Args() []string { return c.args }
 
 // Seat is a key with the version that it must have.
 type Seat struct {

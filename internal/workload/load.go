@@ -53,14 +53,20 @@ const (
 //   - tinkerers, who send every other command to a few keys;
 //   - stock clients, who do both over plain connections, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
+//   - scripters, who do as fans and tinkerers do, but from Lua;
+//   - editors, who change parts of values, and rename and copy keys;
 //   - remote clients of those three kinds, if asked for, whose links can be made to fail;
 //   - callers of gateways, if asked for, who do as stock clients do and also send pipelines;
+//   - lockers, with gateways only, who take, extend and release locks as the usual libraries do;
 //   - a reader on every node, whether it leads or not and whether it answers or not;
 //   - a probe on every ensemble, up to 64, which writes steadily and so finds outages.
 type Load struct {
 	*Recorder
 	cfg           Config
 	seats, others rows
+	// edited rows are apart from the others, since a value that is computed cannot be traced to its writer.
+	edited rows
+	locks  Locks
 	// probes has a hash tag for each probed ensemble.
 	probes []string
 	// remoteProbes is the same for the probes that write through the remote Go client.
@@ -100,8 +106,10 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	}
 	l.probes = l.startProbes("probe"+run, maxProbes, l.client, 0)
 	l.startReaders()
+	l.startScriptersAndEditors(run)
 	if len(cfg.Gateways) > 0 {
 		l.startGatewayCallers()
+		l.startLockers(run)
 	}
 	if cfg.DialRemote == nil {
 		return l, nil
@@ -156,7 +164,11 @@ func (l *Load) Audit(ctx context.Context) history.Verdicts {
 	inParallel(l.probes, func(tag string) {
 		_, _ = l.Insist(ctx, func() Command { return Put(tag+"last", l.Unique("p")) })
 	})
-	return l.audit(ctx, since)
+	verdicts := l.audit(ctx, since)
+	if len(l.cfg.Gateways) > 0 {
+		verdicts = append(verdicts, l.locks.Verdict())
+	}
+	return verdicts
 }
 
 func (l *Load) repeat(pause func() time.Duration, step func()) {

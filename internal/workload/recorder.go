@@ -88,7 +88,7 @@ func (r *Recorder) finish(op *history.Op, c Command, reply any, err error) *hist
 	op.End = r.Now()
 	wellFormed := true
 	if err != nil {
-		op.Outcome, wellFormed = outcomeOf(err)
+		op.Outcome, wellFormed = c.outcomeOf(err)
 		op.Error = err.Error()
 	} else if wellFormed = c.read(op, reply); !wellFormed {
 		op.Outcome, op.Error = history.Abandoned, fmt.Sprintf("%#v", reply)
@@ -103,6 +103,16 @@ func (r *Recorder) finish(op *history.Op, c Command, reply any, err error) *hist
 	r.mu.Unlock()
 	r.log.Add(op)
 	return op
+}
+
+func (c Command) outcomeOf(err error) (o history.Outcome, expected bool) {
+	reply, _ := errors.AsType[client.ServerError](err)
+	for start, outcome := range c.expected {
+		if strings.HasPrefix(string(reply), start) {
+			return outcome, true
+		}
+	}
+	return outcomeOf(err)
 }
 
 // outcomeOf holds an error to exactly what the client or the interface says that it means.

@@ -11,7 +11,7 @@
 --
 -- Only the seats' keys say whether they are free. The block's key holds a map of those that are known to
 -- be taken, which spares each latecomer from reading them all. The map ends before any hold on it does.
--- Whoever frees a seat sooner than that must delete the map in the same write, as release.lua does.
+-- Whoever frees a seat sooner than that must correct or delete the map in the same write, as release.lua does.
 -- Otherwise the seat may be overlooked until the map ends, which it does after a second at the most.
 
 local block, order = KEYS[1], KEYS[2]

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
@@ -57,6 +58,8 @@ type Report struct {
 	P50     float64 `json:"p50_ms"`
 	P99     float64 `json:"p99_ms"`
 	Max     float64 `json:"max_ms"`
+	// Failures counts the fans by the last failure, other than a lost race, that made them try again.
+	Failures map[string]int `json:"failures,omitempty"`
 	// Wrong describes each wrong answer.
 	Wrong []string `json:"wrong"`
 
@@ -70,6 +73,7 @@ type visit struct {
 	// lastAsked is when the request was sent that got the answer.
 	arrived, lastAsked, answered time.Duration
 	tries                        int
+	lastFailure                  error
 	// hold is zero if the fan was told "sold out", or gave up with err.
 	hold seating.Hold
 	err  error
@@ -166,6 +170,9 @@ func (r *rush) visit(ctx context.Context, v *visit) {
 		v.lastAsked = r.now()
 		v.tries++
 		v.hold, err = try(ctx, v)
+		if err != nil && !errors.Is(err, client.ErrRefused) {
+			v.lastFailure = err
+		}
 		return err
 	})
 	v.answered = r.now()
@@ -249,11 +256,14 @@ func (c Config) places(party int, isFree func(index int) bool) (firsts []int) {
 }
 
 func (c Config) report(visits []visit, final []client.Item) *Report {
-	r := &Report{Config: c}
+	r := &Report{Config: c, Failures: make(map[string]int)}
 	var waits []time.Duration
 	for _, v := range visits {
 		waits = append(waits, v.answered-v.arrived)
 		r.Tries += v.tries
+		if v.lastFailure != nil {
+			r.Failures[v.lastFailure.Error()]++
+		}
 		switch {
 		case v.err != nil:
 			r.GaveUp++
@@ -292,6 +302,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "%d fans for %d seats, buying by %s: %d got seats and %d were told \"sold out\", in %d tries\n",
 		c.Fans, c.Rows*c.RowSeats, c.Buy, r.Held, r.SoldOut, r.Tries)
 	fmt.Fprintf(w, "from first request to answer: p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", r.P50, r.P99, r.Max)
+	for _, reason := range slices.Sorted(maps.Keys(r.Failures)) {
+		fmt.Fprintf(w, "  %d fans tried again after: %s\n", r.Failures[reason], reason)
+	}
 	if r.Err() == nil {
 		fmt.Fprintln(w, "every answer checked: no seat held twice, no hold lost, nobody told \"sold out\" while seats were free")
 	}

@@ -117,6 +117,8 @@ func TestNeighboursNeedNoHelpFromTheSlowNodeOrTheRoot(t *testing.T) {
 		s.drop(func(_ *packet, m *ensemble.Message) bool { return isOf(m, quorum.Root) })
 		s.drop(all(messages, from(sick)))
 		s.drop(all(data, to(sick)))
+		// Nor does it hear objections, which are shorter than any heartbeat, and so stop asking for support.
+		s.drop(all(heartbeats, to(sick), func(p *packet, _ *ensemble.Message) bool { return len(p.payload) < 20 }))
 		lags["slightly late"](sick)
 		s.require(s.within(3*time.Second, func() bool { return s.leader(0) != nil && s.leader(0) != sick }), "the slow node still leads")
 	})

@@ -17,8 +17,8 @@ const normTimes = 3
 
 // margins are absolute, because a wait that no client would notice is not worth an election, whatever the lease.
 var margins = measures{
-	Late:      5 * time.Millisecond,
-	Stalling:  14 * time.Millisecond,
+	Late:      3 * time.Millisecond,
+	Stalling:  12 * time.Millisecond,
 	SlowDisk:  25 * time.Millisecond,
 	Congested: 50 * time.Millisecond,
 }
@@ -30,7 +30,7 @@ const (
 	accusingScore = 2.25
 	highestScore  = 3
 	// shortestSpell is how far apart the first and the last bad round must be. One hiccup, however bad, is over by then.
-	shortestSpell = 900 * time.Millisecond
+	shortestSpell = 800 * time.Millisecond
 )
 
 // measures has one value for each Symptom: the shortest round trip, the longest, the time of a
@@ -79,6 +79,8 @@ func (j *Judge) weighRound(now mono.Time) {
 	strain, usualLoad := strainOf(norm), medianLoad(heard)
 	// Where round trips vary widely, the shortest of four is a matter of luck.
 	norm[Late] = max(norm[Late], norm[Stalling]/normTimes)
+	// A lost heartbeat is sent again with the next, so its stall is short. The norm, a longest trip already, counts only twice.
+	norm[Stalling] = norm[Stalling] * 2 / normTimes
 	// A disk that has nothing to do is no yardstick, so this node's own must be quick too.
 	norm[SlowDisk] = max(norm[SlowDisk], j.syncTime)
 	for i, n := range heard {

@@ -82,7 +82,7 @@ func (j *Judge) reachVerdicts(now mono.Time) {
 	present := j.present(now)
 	for _, n := range j.neighbours {
 		switch {
-		case !slices.ContainsFunc(j.accusations, accuses(n.id)) || !j.verdictOnNeighbour(n, present).Slow():
+		case !slices.ContainsFunc(j.accusations, accuses(n.id)) || !j.convicts(n, present):
 			n.slowSince = 0
 		case n.slowSince == 0 && hasRoomAside(present, func(o *neighbour) bool { return o != n && o.aside() }):
 			n.slowSince = now
@@ -128,14 +128,19 @@ func hasRoomAside(present []*neighbour, isAside func(*neighbour) bool) bool {
 	return 2*aside < len(present)+1
 }
 
-// verdictOnNeighbour asks this node, and those of its neighbours that it knows to be the other's too.
-func (j *Judge) verdictOnNeighbour(accused *neighbour, present []*neighbour) Verdict {
+// convicts asks this node, and those of its neighbours that it knows to be the other's too. Those are
+// only some of the witnesses, so unless the accused agrees, it takes two thirds of them.
+func (j *Judge) convicts(accused *neighbour, present []*neighbour) bool {
 	witnesses := j.fleet.Witnesses(accused.id)
 	asked := slices.DeleteFunc(slices.Clone(present), func(n *neighbour) bool { return n == accused || !witnesses.Has(n.id) })
 	if len(asked) == 0 {
-		return Verdict{}
+		return false
 	}
-	return tally(accused.id, append(notesOf(asked), Note{Accusations: j.accusations}))
+	v := tally(accused.id, append(notesOf(asked), Note{Accusations: j.accusations}))
+	if accused.last.State == Slow {
+		return v.Slow()
+	}
+	return 3*v.Accusers >= 2*v.Witnesses
 }
 
 func notesOf(neighbours []*neighbour) []Note {

@@ -17,7 +17,7 @@ const (
 
 // joinsBacklog reports whether a call that is not under way has waited long enough to be overdue.
 func (c *Call) joinsBacklog(now instant) bool {
-	hasOwnLane := c.kind == kindPoll || c.relay.Bulky || c.relay.BriefScripts
+	hasOwnLane := c.kind == kindPoll || c.relay.Bulky || c.relay.BriefScripts || c.relay.SlowScripts
 	return now-c.began >= backlogAge && !hasOwnLane
 }
 

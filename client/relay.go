@@ -22,11 +22,13 @@ type Relay struct {
 	RESP3 bool
 	// ReplyLimit bounds each reply. A command that would exceed it changes nothing, and gets TOOBIG.
 	ReplyLimit int
-	// Bulky keeps large or slow commands off the connections that ordinary ones share.
+	// Bulky keeps large commands off the connections that ordinary ones share.
 	Bulky bool
-	// BriefScripts is for commands with scripts, unless they are Bulky. They have connections of their own,
-	// on which a script that would take long, or have to wait, changes nothing and gets "TOOBIG slow".
+	// BriefScripts is for commands with scripts. Unless they are Bulky they have connections of their own.
+	// A script that would take long, or have to wait, changes nothing and gets "TOOBIG slow".
 	BriefScripts bool
+	// SlowScripts is for all other commands with scripts. They hold up only each other.
+	SlowScripts bool
 	// Sender, unless nil, is asked before each attempt to write.
 	Sender Sender
 }

@@ -36,6 +36,7 @@ const (
 	lanePoll
 	laneBulky
 	laneScript
+	laneSlowScript
 	laneBacklog
 	lanes
 )
@@ -43,6 +44,9 @@ const (
 func (c *Call) lane() lane {
 	if c.kind == kindPoll {
 		return lanePoll
+	}
+	if c.relay.SlowScripts {
+		return laneSlowScript
 	}
 	if c.relay.Bulky {
 		return laneBulky

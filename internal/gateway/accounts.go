@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -41,6 +44,9 @@ type account struct {
 	checked, lastUsed time.Time
 	// revoked is set while the cluster's last word on the password is that it is wrong.
 	revoked bool
+	// role is the cluster's last word on what the password allows, or empty.
+	role      string
+	roleAsked time.Time
 }
 
 func (a *account) lastTrouble() error {
@@ -220,6 +226,41 @@ func (a *accounts) recheck(ctx context.Context, known *account, user, password s
 		return nil, errWrongPass
 	}
 	return known, nil
+}
+
+// mayWrite asks some node about an account's role, unless one has been asked lately. If none answers,
+// the last word stands.
+func (a *accounts) mayWrite(known *account) (bool, *wire.Error) {
+	a.mu.Lock()
+	role, due := known.role, time.Since(known.roleAsked) > trustFor
+	a.mu.Unlock()
+	if due || role == "" {
+		role = cmp.Or(askRole(known.client.Load()), role)
+		a.mu.Lock()
+		known.role = role
+		known.roleAsked = time.Now()
+		a.mu.Unlock()
+	}
+	if role == "" {
+		return false, errNoReply
+	}
+	return role == auth.Write.String() || role == auth.Admin.String(), nil
+}
+
+// askRole tries a few nodes, and returns the empty string if none answers.
+func askRole(cluster *client.Client) string {
+	const attempts = 4
+	addrs := cluster.Addrs()
+	first := rand.IntN(len(addrs))
+	for i := range min(attempts, len(addrs)) {
+		ctx, cancel := context.WithTimeout(context.Background(), recheckWithin)
+		reply, _ := cluster.DoAt(ctx, addrs[(first+i)%len(addrs)], "TUTTI.ROLE")
+		cancel()
+		if role, answered := reply.(string); answered {
+			return role
+		}
+	}
+	return ""
 }
 
 // full reports whether there is no room for another account, even without those that nobody uses.

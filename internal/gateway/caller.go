@@ -11,6 +11,9 @@ import (
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
+// maxSlowScripts bounds the slow scripts that one caller has under way.
+const maxSlowScripts = 2
+
 // caller is one connection to the gateway. It implements resp.Upstream.
 type caller struct {
 	gateway *Gateway
@@ -20,6 +23,9 @@ type caller struct {
 	// opened and calls are Forward's, and kept here only to be reused.
 	opened []*line
 	calls  []*client.Call
+
+	// slowPlaces has a token for each slow script that the caller has under way.
+	slowPlaces chan struct{}
 
 	mu sync.Mutex
 	// lines has an entry for each slot in which the caller has a command under way.
@@ -52,7 +58,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// may be answered, but this goroutine is the only one that could change the account.
 	cluster, now := c.account.client.Load(), time.Now()
 	for _, l := range c.opened {
-		if cluster != nil && l.prepare(now) {
+		if cluster != nil && !l.lacksSlowPlace() && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()
@@ -112,6 +118,15 @@ func (c *caller) Login(arrived time.Time, user, password string) *wire.Error {
 	c.Logout()
 	c.account = account
 	return nil
+}
+
+// MayWrite implements resp.Upstream.
+func (c *caller) MayWrite() (bool, *wire.Error) {
+	accounts := c.gateway.accounts
+	if c.account == accounts.anonymous {
+		return true, nil
+	}
+	return accounts.mayWrite(c.account)
 }
 
 // Logout implements resp.Upstream.

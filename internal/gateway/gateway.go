@@ -130,7 +130,7 @@ type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
 func (d door) Open(sender *kv.Sender) resp.Upstream {
-	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous}
+	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, slowPlaces: make(chan struct{}, maxSlowScripts)}
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.

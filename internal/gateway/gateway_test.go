@@ -242,6 +242,16 @@ func TestACallerHasJustItsOwnRights(t *testing.T) {
 		return code == http.StatusOK
 	})
 
+	const returnOneSHA = "930269f31393d0be681588b6ab08dccee7d6bb67"
+	c.script(`
+		AUTH w => OK
+		SCRIPT LOAD return(1) => ` + returnOneSHA + `
+		AUTH r => OK
+		SCRIPT FLUSH => NOPERM...
+		SCRIPT EXISTS ` + returnOneSHA + ` => [1]
+		AUTH w => OK
+		SCRIPT FLUSH => OK`)
+
 	withdrawn.Store(true)
 	await(t, "a withdrawn password opens nothing", func() bool {
 		time.Sleep(trustFor / 4)

@@ -51,8 +51,10 @@ type line struct {
 	answered time.Time
 	// obstacle is why the last run was not applied, or nil.
 	obstacle error
-	// slow is set once a node has said that one of the line's scripts is not brief.
+	// slow is set when a node has said that the first command's script is not brief.
 	slow bool
+	// hasSlowPlace is set while the line has one of the caller's slowPlaces.
+	hasSlowPlace bool
 
 	call    client.Call
 	encoded []byte
@@ -117,11 +119,16 @@ func (l *line) advance() {
 			l.obstacle = account.lastTrouble()
 		}
 		l.failOverdue(now)
+		if cluster == nil || len(l.waiting) == 0 {
+			l.leaveSlowPlace()
+		}
 		switch {
 		case len(l.waiting) == 0:
 			continue
 		case cluster == nil:
 			time.AfterFunc(retryAfter, l.advance)
+		case l.lacksSlowPlace():
+			go l.awaitSlowPlace()
 		default:
 			l.prepare(now)
 			cluster.Start(&l.call)
@@ -129,6 +136,36 @@ func (l *line) advance() {
 		return
 	}
 	l.free()
+}
+
+// startsSlowly reports whether the first command must go where scripts may take their time. All callers
+// share one such connection to a node, which serves it in order. So a command travels there alone, and a
+// caller has only a few under way, or one pipeline could keep everybody else waiting for seconds.
+func (l *line) startsSlowly() bool {
+	first := l.waiting[0]
+	return first.Scripted && (l.slow || isBulky(first))
+}
+
+// isBulky goes by the limit on the reply, which includes the request's own size.
+func isBulky(f *resp.Forwarded) bool { return f.ReplyLimit > bulkyBytes }
+
+func (l *line) lacksSlowPlace() bool { return l.startsSlowly() && !l.hasSlowPlace }
+
+func (l *line) awaitSlowPlace() {
+	select {
+	case l.caller.slowPlaces <- struct{}{}:
+		l.hasSlowPlace = true
+	case <-time.After(time.Until(l.deadline(l.waiting[0]))):
+		l.obstacle = client.ErrBusy
+	}
+	l.advance()
+}
+
+func (l *line) leaveSlowPlace() {
+	if l.hasSlowPlace {
+		l.hasSlowPlace = false
+		<-l.caller.slowPlaces
+	}
 }
 
 // failOverdue ends the commands whose time is up. They are the first, since deadlines rise along a line.
@@ -161,16 +198,18 @@ func (l *line) prepare(now time.Time) bool {
 		return false
 	}
 	relay := client.Relay{Slot: l.slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Bulky = first.ReplyLimit > bulkyBytes // The limit includes the request's own size.
-	l.length, l.writes = runAtHead(l.waiting)
-	scripted := false
+	relay.Bulky = isBulky(first)
+	relay.SlowScripts = l.startsSlowly()
+	candidates := l.waiting
+	if relay.SlowScripts {
+		candidates = candidates[:1]
+	}
+	l.length, l.writes = runAtHead(candidates)
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
-		scripted = scripted || f.Scripted
-	}
-	if scripted {
-		relay.Bulky = relay.Bulky || l.slow
-		relay.BriefScripts = !relay.Bulky
+		if f.Scripted && !relay.SlowScripts {
+			relay.BriefScripts = true
+		}
 	}
 	if l.length > 1 {
 		l.encoded = l.encoded[:0]
@@ -216,6 +255,7 @@ func (l *line) Prefetch() {
 
 // ended acts on the result of a run.
 func (l *line) ended() {
+	l.leaveSlowPlace()
 	switch err := l.call.Err; {
 	case err == nil:
 		l.gotReplies(l.call.Replies)
@@ -325,4 +365,7 @@ func (l *line) notSent(err error) {
 	go l.advance()
 }
 
-func (l *line) dropFirst(n int) { l.waiting = slices.Delete(l.waiting, 0, n) }
+func (l *line) dropFirst(n int) {
+	l.waiting = slices.Delete(l.waiting, 0, n)
+	l.slow = l.slow && n == 0
+}

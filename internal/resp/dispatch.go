@@ -98,6 +98,7 @@ func init() {
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.map", -1, (*conn).routeMap, nodesOnly)
 	add("tutti.peers", 2, (*conn).peers, nodesOnly)
+	add("tutti.role", 1, (*conn).tellRole, nodesOnly)
 	add("tutti.relay", -5, (*conn).relay, nodesOnly)
 	add("tutti.exec", -4, (*conn).execRelayed, nodesOnly|relayable)
 	add("tutti.count", 2, (*conn).countEnsemble, nodesOnly|relayable)

@@ -38,6 +38,8 @@ type Gateway interface {
 type Upstream interface {
 	// Forward starts requests. Those of one slot take effect in order. It keeps no reference to the slice.
 	Forward(requests []*Forwarded)
+	// MayWrite reports whether the cluster lets these credentials write.
+	MayWrite() (bool, *wire.Error)
 
 	// The other methods are called only when every request has finished.
 
@@ -294,6 +296,12 @@ func (c *conn) countUpstream() *wire.Error {
 }
 
 func (c *conn) scanUpstream(cursor uint64, count int, options command.Args) *wire.Error {
+	// The options are passed on as they are. No sensible ones come near these bounds.
+	const mostOptions, longestOption = 64, kv.MaxKeyBytes
+	tooLong := func(option []byte) bool { return len(option) > longestOption }
+	if len(options) > mostOptions || slices.ContainsFunc(options, tooLong) {
+		return errForwardSize
+	}
 	next, keys, err := c.upstream.Scan(c.arrival(), cursor, count, options)
 	if err != nil {
 		c.overdue.Store(true)

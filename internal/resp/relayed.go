@@ -139,6 +139,12 @@ func (c *conn) execRelayed(args command.Args) *wire.Error {
 	return c.exec(nil)
 }
 
+// tellRole serves TUTTI.ROLE, by which a gateway learns who may change its cache of scripts.
+func (c *conn) tellRole(command.Args) *wire.Error {
+	c.out.Text(c.role.String())
+	return nil
+}
+
 // namedEnsemble checks the number of an ensemble, and also returns how many there are.
 func (c *conn) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.Error) {
 	ensembles = len(c.server.Backend.Routes().Leaders)

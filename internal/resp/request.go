@@ -175,11 +175,9 @@ func (c *conn) submitUnsent() {
 		c.releaseHeldBack()
 		return
 	}
-	if scheduler := &c.server.scheduler; scheduler.closedGates.Load() > 0 {
+	if c.server.scheduler.closedGates.Load() > 0 {
 		c.releaseHeldBack()
-		for _, req := range c.unsent {
-			scheduler.awaitGate(c.server.ensembleOf(req.Slot))
-		}
+		c.unsent = slices.DeleteFunc(c.unsent, c.refusedAtGate)
 	}
 	c.heldBack = 0
 	backend := c.server.Backend
@@ -193,6 +191,21 @@ func (c *conn) submitUnsent() {
 		c.sender.Connected(backend.Now())
 	}
 	c.handOver()
+}
+
+// refusedAtGate makes a write wait while a script has closed its ensemble's gate. But a write with a
+// deadline shares its connection with other callers' writes to other ensembles, and its sender knows to
+// try again. So that one is soon refused, and then the result is true.
+func (c *conn) refusedAtGate(req *kv.Request) bool {
+	scheduler, ensemble := &c.server.scheduler, c.server.ensembleOf(req.Slot)
+	if req.Sender != nil {
+		scheduler.awaitGate(ensemble)
+	}
+	if req.StartBy == 0 || scheduler.gateOpensSoon(ensemble) {
+		return false
+	}
+	req.Finish(kv.Overloaded, 0)
+	return true
 }
 
 // releaseHeldBack makes the submission that More has promised.

@@ -41,6 +41,9 @@ func (c *conn) runScripted(request scripted) *wire.Error {
 	if len(c.unsent) > 0 || c.heldBack >= submitBatch {
 		c.submitUnsent()
 	}
+	if c.terms.wouldOvertake() {
+		return errEarlierFirst
+	}
 	ensemble := noEnsemble
 	if request.slot != command.NoSlot {
 		ensemble = c.server.ensembleOf(request.slot)

@@ -102,14 +102,7 @@ func (c *conn) findScript(call *command.Call) (*script.Script, *wire.Error) {
 
 // compile compiles a script and caches it. The connection must have a turn, and be running.
 func (c *conn) compile(source []byte, loaded bool) (*script.Script, *wire.Error) {
-	// briefSource can be compiled in about one slice.
-	const briefSource = 1 << 10
-	if len(source) > briefSource {
-		if err := c.turn.pause(); err != nil {
-			return nil, err
-		}
-	}
-	compiled, err := script.Compile(source)
+	compiled, err := script.Compile(source, c.turn.pause)
 	if err == nil {
 		c.server.scripts.Add(compiled, loaded)
 	}
@@ -140,7 +133,9 @@ func (c *conn) script(args command.Args) *wire.Error {
 	switch sub, rest := string(word.Lower(args[1])), args[2:]; {
 	case sub == "load" && len(rest) == 1:
 		// Read-only credentials must not be able to push out what others have loaded.
-		compiled, err := c.load(rest[0], c.role >= auth.Write)
+		// If the role is not known, the script is cached as if by EVAL.
+		mayWrite, _ := c.mayWrite()
+		compiled, err := c.load(rest[0], mayWrite)
 		if err != nil {
 			return err
 		}
@@ -162,11 +157,24 @@ func (c *conn) script(args command.Args) *wire.Error {
 	return nil
 }
 
+// mayWrite is for what a gateway does by itself, where no node would check the caller's role.
+func (c *conn) mayWrite() (bool, *wire.Error) {
+	if c.upstream == nil {
+		return c.role >= auth.Write, nil
+	}
+	c.submitUnsent()
+	return c.upstream.MayWrite()
+}
+
 func (c *conn) flushScripts(options command.Args) *wire.Error {
 	if len(options) > 0 && !wire.Is(options[0], "sync") && !wire.Is(options[0], "async") {
 		return wire.Errorf(wire.Err, "SCRIPT FLUSH only support SYNC|ASYNC option")
 	}
-	if c.role < auth.Write {
+	mayWrite, err := c.mayWrite()
+	if err != nil {
+		return err
+	}
+	if !mayWrite {
 		return wire.Errorf(wire.NoPerm, "these credentials are read-only, and may not flush scripts")
 	}
 	c.server.scripts.Flush()

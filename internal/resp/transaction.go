@@ -26,7 +26,7 @@ type transaction struct {
 	// guarded is set if it depends on a watch. Then it must never get an error that invites a
 	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
 	guarded bool
-	// unwatched is set if a gateway could not carry out a WATCH. EXEC then replies null.
+	// unwatched is set if there was no room for a WATCH, or a gateway could not carry it out. EXEC then replies null.
 	unwatched bool
 	split     bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes    bool
@@ -99,6 +99,8 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	t := c.multi
 	costBefore, keysBefore := t.cost, t.keys
 	if err := c.makeRoom(); err != nil {
+		// The client may have sent EXEC already, which needs less room.
+		t.unwatched = true
 		return err
 	}
 	w := command.NewWatch(args[1:])

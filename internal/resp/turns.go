@@ -19,7 +19,7 @@ import (
 //   - To go on after its first slice, a script needs one of a few permits. So slow scripts do not hold
 //     up brief ones, and some processors are always left for everything else.
 //   - If plain writes keep changing what a script has read, it closes the ensemble's gate, and they
-//     wait while it runs again.
+//     wait, or are told to try again, while it runs again.
 
 const (
 	// turnPatience is how long a script may wait to run, in all.
@@ -65,8 +65,14 @@ type scheduler struct {
 type scriptQueue struct {
 	// turn holds an element while a script has the turn.
 	turn chan struct{}
-	// gate is nil while it is open. The channel is closed when it opens.
-	gate atomic.Pointer[chan struct{}]
+	// gate is nil while it is open.
+	gate atomic.Pointer[closedGate]
+}
+
+type closedGate struct {
+	since time.Duration
+	// opened is closed when the gate opens.
+	opened chan struct{}
 }
 
 func (s *scheduler) init() {
@@ -91,8 +97,24 @@ func (s *scheduler) queue(ensemble int) *scriptQueue {
 
 // awaitGate waits if an ensemble's gate is closed. A gate is closed only while Lua is running.
 func (s *scheduler) awaitGate(ensemble int) {
-	if opened := s.queue(ensemble).gate.Load(); opened != nil {
-		<-*opened
+	if gate := s.queue(ensemble).gate.Load(); gate != nil {
+		<-gate.opened
+	}
+}
+
+// gateOpensSoon is like awaitGate, but gives up once the gate has been closed for longer than a brief
+// script needs. It reports whether the gate has opened.
+func (s *scheduler) gateOpensSoon(ensemble int) bool {
+	const patience = time.Millisecond
+	gate := s.queue(ensemble).gate.Load()
+	if gate == nil {
+		return true
+	}
+	select {
+	case <-gate.opened:
+		return true
+	case <-time.After(gate.since + patience - s.now()):
+		return false
 	}
 }
 
@@ -253,15 +275,14 @@ func (t *turn) stopRunning() {
 
 func (t *turn) closeGate() {
 	if t.queue.gate.Load() == nil {
-		opened := make(chan struct{})
-		t.queue.gate.Store(&opened)
+		t.queue.gate.Store(&closedGate{since: t.scheduler.now(), opened: make(chan struct{})})
 		t.scheduler.closedGates.Add(1)
 	}
 }
 
 func (t *turn) openGate() {
-	if opened := t.queue.gate.Swap(nil); opened != nil {
+	if gate := t.queue.gate.Swap(nil); gate != nil {
 		t.scheduler.closedGates.Add(-1)
-		close(*opened)
+		close(gate.opened)
 	}
 }

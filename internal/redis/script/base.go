@@ -133,6 +133,7 @@ func setMetatable(c call) int {
 		c.fail("cannot change a protected metatable")
 	}
 	table.Metatable = c.arg(2)
+	c.noteMetatable()
 	return c.results(table)
 }
 

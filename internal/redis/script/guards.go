@@ -10,7 +10,8 @@ import (
 )
 
 // guards are what the rewriter has scripts call. A script that finds them in _G gains nothing.
-var guards = library{concatGuard: concat, assignGuard: assign, builtGuard: built, boundGuard: loopBound}
+var guards = library{concatGuard: concat, assignGuard: assign, builtGuard: built, boundGuard: loopBound,
+	reserveGuard: reserve, keyGuard: constructorKey}
 
 // concat works from the right, as Lua does, and joins each run of strings and numbers at once.
 func concat(c call) int {
@@ -96,12 +97,39 @@ func (c call) store(table *lua.LTable, key, value lua.LValue) {
 	}
 	before := tableBytes(table)
 	c.thread.RawSet(table, key, value)
-	c.allocate(tableBytes(table) - before)
+	if grown := tableBytes(table) - before; grown > 0 {
+		c.noteList(arrayLength(table))
+		c.allocate(grown)
+	}
 }
 
+// reserve pays for the fields of a constructor that is about to run, and returns the amount for built.
+func reserve(c call) int {
+	c.paidElements = 0
+	c.allocate(max(c.integer(1), 0))
+	return 1
+}
+
+// constructorKey pays for the array that an integer key is about to need.
+func constructorKey(c call) int {
+	key := c.arg(1)
+	index, isNumber := key.(lua.LNumber)
+	if isNumber && isArrayIndex(index) && int(index) > c.paidElements {
+		c.allocate(elementBytes * (int(index) - c.paidElements))
+		c.paidElements = int(index)
+		c.noteList(int(index))
+	}
+	return c.results(key)
+}
+
+// built pays for a new table, which is its last argument, less what reserve has taken.
 func built(c call) int {
-	c.allocate(tableBytes(c.table(1)))
-	return c.results(c.arg(1))
+	table, reserved := c.table(c.count()), 0
+	if c.count() > 1 {
+		reserved = c.integer(1)
+	}
+	c.allocate(max(tableBytes(table)-reserved, 0))
+	return c.results(table)
 }
 
 func loopBound(c call) int {

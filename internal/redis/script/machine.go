@@ -63,6 +63,8 @@ type runState struct {
 	resp3 bool
 	// protected is the number of calls of pcall under way.
 	protected int
+	// paidElements is how long an array has been paid for by the constructor that began last.
+	paidElements int
 	// thrownAt is the place in the script of the last error.
 	thrownAt string
 	random   *rand.Rand
@@ -215,6 +217,7 @@ func (m *machine) protect(thread *lua.LState) (thrown lua.LValue) {
 		m.stop(interpreterFailed(failure.Object.String()))
 	}
 	m.spend(throwSteps)
+	m.paidElements = 0
 	if text, isText := failure.Object.(lua.LString); isText {
 		m.allocateString(len(text))
 	}

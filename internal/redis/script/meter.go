@@ -35,10 +35,12 @@ const (
 	// briefMemory is what may be allocated before the first pause, in which many scripts may be kept waiting.
 	briefMemory = 256 << 10
 
-	// The clock is read every usualStride steps, but more often once there is a long string, which
-	// can make any instruction slow.
-	usualStride, shortStride = 64, 4
-	longString               = 16 << 10
+	// The clock is read every usualStride steps, but more often once there is something that can make
+	// instructions slow: a long string or list, a chain of metatables, or whatever made a slice overrun.
+	usualStride, shortStride, shortestStride = 64, 4, 1
+	longString, longList                     = 16 << 10, 1 << 10
+	// hugeString makes a comparison take about as long as a Slice.
+	hugeString = 256 << 10
 
 	// bytesPerStep is how much can be copied or searched in the time of one instruction.
 	bytesPerStep = 64
@@ -67,6 +69,8 @@ type usage struct {
 	sliceUsed time.Duration
 	// At step nextLook, the limits are checked.
 	nextLook, stride int
+	// With both of these, one instruction can hash a long string for each of a hundred tables.
+	hasLongString, hasMetatable bool
 }
 
 var epoch = time.Now()
@@ -92,6 +96,9 @@ func (m *machine) checkLimits() {
 	// One slow slice in which little was done is the fault of a busy machine too.
 	excused := s.time == 0 && s.steps < briefSteps
 	s.time += min(ran, longestSlice)
+	if ran > longestSlice {
+		m.lookEvery(shortStride)
+	}
 	if s.time > MaxTime {
 		m.stop(errTime)
 	}
@@ -138,9 +145,42 @@ func (m *machine) noteString(length int) {
 	if length > maxString {
 		m.stop(errString)
 	}
-	if length > longString {
-		m.session.stride = shortStride
+	if length > hugeString {
+		m.lookEvery(shortestStride)
 	}
+	if length > longString && !m.session.hasLongString {
+		m.session.hasLongString = true
+		m.expectSlowLookups()
+	}
+}
+
+func (m *machine) noteMetatable() {
+	if !m.session.hasMetatable {
+		m.session.hasMetatable = true
+		m.expectSlowLookups()
+	}
+}
+
+func (m *machine) expectSlowLookups() {
+	m.lookEvery(shortStride)
+	if m.session.hasLongString && m.session.hasMetatable {
+		m.lookEvery(shortestStride)
+		m.pause()
+	}
+}
+
+// noteList is told how long a table's array has become. To find a length, gopher-lua may search all of it.
+func (m *machine) noteList(length int) {
+	if length > longList {
+		m.lookEvery(shortStride)
+	}
+}
+
+// lookEvery has the clock read at least that often from now on.
+func (m *machine) lookEvery(steps int) {
+	s := m.session
+	s.stride = min(s.stride, steps)
+	s.nextLook = min(s.nextLook, s.steps+s.stride)
 }
 
 // instructionHook is how the interpreter is metered: it asks its context whether it is done before

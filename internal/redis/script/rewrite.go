@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 )
@@ -14,6 +15,7 @@ import (
 //	a .. b .. c    becomes   concat(a, b, c)
 //	t[k] = v       becomes   assign(t, k, v)
 //	{...}          becomes   built({...})
+//	{[k] = v}      becomes   built(reserve(bytes), {[key(k)] = v})
 //
 // It also steers round the places where gopher-lua differs from Lua 5.1.
 const (
@@ -21,6 +23,9 @@ const (
 	assignGuard = "(assign)"
 	builtGuard  = "(built)"
 	boundGuard  = "(bound)"
+	// These pay for a table while it is being made, since its constructor may never finish.
+	reserveGuard = "(reserve)"
+	keyGuard     = "(key)"
 )
 
 const (
@@ -33,7 +38,25 @@ const (
 	maxTerms = 16 << 10
 )
 
+// Some things take the compiler far longer than their text suggests. They are priced in units of about
+// half a microsecond, as the rewriter meets them.
+const (
+	// briefWork can be done in about one Slice.
+	briefWork, maxWork = 500, 50_000
+	// functionWork stands for the 20 KiB of buffers that each function gets.
+	functionWork = 25
+	// hardNumberWork is the worst that it takes to read a numeral, or to find a remainder.
+	hardNumberWork = 50
+)
+
 type rewriter struct {
+	work           int
+	beforeLongWork func()
+	// operators counts the arithmetic operators directly above the expression in hand. For each, the
+	// compiler tries again to reduce that expression to a constant.
+	operators int
+	variables int
+
 	depth, terms int
 	functions    int
 	mentions     int
@@ -43,9 +66,9 @@ type rewriter struct {
 }
 
 // rewrite returns the statements to compile in place of a script's own. It panics, with the reason,
-// if the script must be refused.
-func rewrite(statements []ast.Stmt) []ast.Stmt {
-	r := rewriter{constants: make(map[string]struct{})}
+// if the script must be refused. It calls beforeLongWork once it finds that the script is not brief.
+func rewrite(statements []ast.Stmt, beforeLongWork func()) []ast.Stmt {
+	r := rewriter{constants: make(map[string]struct{}), beforeLongWork: beforeLongWork}
 	r.block(statements)
 	if r.mentions*(len(r.constants)+r.mostLocals) > maxSearch {
 		panic("the script has too many names and constants; pass data in ARGV")
@@ -65,6 +88,17 @@ func (r *rewriter) enter() {
 }
 
 func (r *rewriter) leave() { r.depth-- }
+
+func (r *rewriter) spend(work int) {
+	wasBrief := r.work <= briefWork
+	r.work += work
+	if r.work > maxWork {
+		panic("the script has too many functions, or too much arithmetic in one expression")
+	}
+	if wasBrief && r.work > briefWork {
+		r.beforeLongWork()
+	}
+}
 
 func (r *rewriter) mention(text string) {
 	r.mentions++
@@ -166,6 +200,7 @@ func (r *rewriter) loopBody(loop ast.Stmt, body []ast.Stmt) []ast.Stmt {
 	r.block(body)
 	start := []ast.Stmt{at(loop, &ast.LocalAssignStmt{Names: []string{spare}, Exprs: []ast.Expr{at(loop, &ast.TrueExpr{})}})}
 	if r.functions > functionsBefore {
+		r.spend(functionWork)
 		use := at(loop, &ast.ReturnStmt{Exprs: []ast.Expr{at(loop, &ast.IdentExpr{Value: spare})}})
 		function := at(loop, &ast.FunctionExpr{ParList: &ast.ParList{}, Stmts: []ast.Stmt{use}})
 		never := []ast.Stmt{at(loop, &ast.ReturnStmt{Exprs: []ast.Expr{function}})}
@@ -193,13 +228,21 @@ func (r *rewriter) list(expressions []ast.Expr) {
 func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 	r.enter()
 	defer r.leave()
+	above := r.operators
+	defer func() { r.operators = above }()
+	r.spend(above)
+	r.operators = 0
 	switch e := expression.(type) {
 	case nil, *ast.NilExpr, *ast.TrueExpr, *ast.FalseExpr, *ast.Comma3Expr:
 	case *ast.IdentExpr:
+		r.variables++
 		r.mention(e.Value)
 	case *ast.StringExpr:
 		r.mention(e.Value)
 	case *ast.NumberExpr:
+		if isHardNumeral(e.Value) {
+			r.spend(hardNumberWork * (2 + above))
+		}
 		// The compiler would read 010 as octal.
 		n, ok := parseNumber(e.Value)
 		if !ok {
@@ -211,11 +254,7 @@ func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 		e.Object = r.expression(e.Object)
 		e.Key = r.expression(e.Key)
 	case *ast.TableExpr:
-		for _, field := range e.Fields {
-			field.Key = r.expression(field.Key)
-			field.Value = r.expression(field.Value)
-		}
-		return guard(e, builtGuard, e)
+		return r.constructor(e)
 	case *ast.FuncCallExpr:
 		r.mention(e.Method)
 		e.Func = r.expression(e.Func)
@@ -232,9 +271,15 @@ func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 		e.Lhs = r.expression(e.Lhs)
 		e.Rhs = r.expression(e.Rhs)
 	case *ast.ArithmeticOpExpr:
+		r.operators = above + 1
+		variablesBefore := r.variables
 		e.Lhs = r.expression(e.Lhs)
 		e.Rhs = r.expression(e.Rhs)
+		if e.Operator == "%" && r.variables == variablesBefore {
+			r.spend(hardNumberWork * r.operators)
+		}
 	case *ast.UnaryMinusOpExpr:
+		r.operators = above + 1
 		e.Expr = r.expression(e.Expr)
 	case *ast.UnaryNotOpExpr:
 		e.Expr = r.expression(e.Expr)
@@ -242,12 +287,43 @@ func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 		e.Expr = r.expression(e.Expr)
 	case *ast.FunctionExpr:
 		r.functions++
+		r.spend(functionWork)
 		r.locals += len(e.ParList.Names)
 		r.block(e.Stmts)
 	default:
 		panic(fmt.Sprintf("line %d: unknown kind of expression", expression.Line()))
 	}
 	return expression
+}
+
+// isHardNumeral reports whether a numeral may be one of those that are slow to read, such as 5e-324.
+func isHardNumeral(numeral string) bool {
+	const mostEasyDigits = 19
+	return len(numeral) > mostEasyDigits || strings.ContainsAny(numeral, "eEpP")
+}
+
+// constructor guards the making of a table.
+func (r *rewriter) constructor(e *ast.TableExpr) ast.Expr {
+	// A list this short takes no more memory than its instructions suggest.
+	const shortList = 4
+	keys := 0
+	for _, field := range e.Fields {
+		field.Key = r.expression(field.Key)
+		field.Value = r.expression(field.Value)
+		if field.Key == nil {
+			continue
+		}
+		keys++
+		if _, isName := field.Key.(*ast.StringExpr); !isName {
+			field.Key = guard(field.Key, keyGuard, field.Key)
+		}
+	}
+	if keys == 0 && len(e.Fields) <= shortList {
+		return guard(e, builtGuard, e)
+	}
+	bytes := strconv.Itoa(fieldBytes*keys + elementBytes*(len(e.Fields)-keys))
+	r.mention(bytes)
+	return guard(e, builtGuard, guard(e, reserveGuard, at(e, &ast.NumberExpr{Value: bytes})), e)
 }
 
 func concatOperands(e *ast.StringConcatOpExpr) []ast.Expr {

@@ -11,6 +11,7 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -36,14 +37,24 @@ type Script struct {
 	code *lua.FunctionProto
 	// assignsGlobals is set if it has a statement that would change a global variable.
 	assignsGlobals bool
+	// longestConstant is the length of the longest string in its text.
+	longestConstant int
 	// size is about how much memory it takes.
 	size int
 }
 
-// Compile checks a script and prepares it to run.
-func Compile(text []byte) (*Script, *wire.Error) {
+// Compile checks a script and prepares it to run. Before work that may take longer than a Slice, it
+// calls pause, which is like Session.Pause.
+func Compile(text []byte, pause func() *wire.Error) (*Script, *wire.Error) {
+	// briefSource can be parsed in about one Slice.
+	const briefSource = 1 << 10
 	if len(text) > MaxSource {
 		return nil, wire.Errorf(wire.Err, "a script may hold at most %d bytes", MaxSource)
+	}
+	if len(text) > briefSource {
+		if err := pause(); err != nil {
+			return nil, err
+		}
 	}
 	source := string(text)
 	s := &Script{Source: []byte(source), SHA: sha1Hex(source), size: 32 * len(source)}
@@ -51,7 +62,15 @@ func Compile(text []byte) (*Script, *wire.Error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	code, err := compile(body)
+	code, err := compile(body, func() {
+		refusal = pause()
+		if refusal != nil {
+			panic(refusal)
+		}
+	})
+	if refusal != nil {
+		return nil, refusal
+	}
 	if err != nil {
 		return nil, errorReply("ERR Error compiling script (new function): " + strings.TrimSpace(err.Error()))
 	}
@@ -65,7 +84,7 @@ func sha1Hex(text string) string {
 	return hex.EncodeToString(digest[:])
 }
 
-func compile(body string) (code *lua.FunctionProto, err error) {
+func compile(body string, beforeLongWork func()) (code *lua.FunctionProto, err error) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			err = fmt.Errorf("%s: %v", chunkName, failure)
@@ -75,7 +94,7 @@ func compile(body string) (code *lua.FunctionProto, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return lua.Compile(rewrite(statements), chunkName)
+	return lua.Compile(rewrite(statements, beforeLongWork), chunkName)
 }
 
 // readShebang takes note of a first line such as "#!lua flags=no-writes", and returns the rest.
@@ -112,9 +131,20 @@ func (s *Script) readShebang(source string) (body string, err *wire.Error) {
 	return source[end:], nil
 }
 
-// inspect goes through a compiled function and those within it.
+// inspect goes through a compiled function and those within it. It also lets go of the compiler's
+// buffers, which take 17 KiB for even an empty function.
 func (s *Script) inspect(function *lua.FunctionProto) {
 	const functionBytes, instructionBytes, opcodeShift = 3 << 10, 32, 26
+	function.Code = slices.Clone(function.Code)
+	function.Constants = slices.Clone(function.Constants)
+	function.FunctionPrototypes = slices.Clone(function.FunctionPrototypes)
+	function.DbgSourcePositions = slices.Clone(function.DbgSourcePositions)
+	function.DbgLocals = slices.Clone(function.DbgLocals)
+	function.DbgCalls = slices.Clone(function.DbgCalls)
+	for _, constant := range function.Constants {
+		text, _ := constant.(lua.LString)
+		s.longestConstant = max(s.longestConstant, len(text))
+	}
 	s.size += functionBytes + instructionBytes*len(function.Code)
 	for _, instruction := range function.Code {
 		if int(instruction>>opcodeShift) == lua.OP_SETGLOBAL {

@@ -66,7 +66,7 @@ func (s *store) run(script *Script, argv ...string) []byte {
 }
 
 func (s *store) eval(source string) []byte {
-	script, err := Compile([]byte(source))
+	script, err := Compile([]byte(source), noPause)
 	if err != nil {
 		return wire.Encode(false, func(out *wire.Output) { out.Error(err) })
 	}
@@ -133,7 +133,7 @@ func TestHostileScriptsAreStoppedAndChangeNothing(t *testing.T) {
 }
 
 func TestSlowInstructionsRunOutOfTime(t *testing.T) {
-	script, _ := Compile([]byte("local a = ('x'):rep(1e6) local b = a .. 'y' while a < b do end"))
+	script, _ := Compile([]byte("local a = ('x'):rep(1e6) local b = a .. 'y' while a < b do end"), noPause)
 	session := Session{Slot: command.NoSlot, Pause: func() *wire.Error { return nil }}
 	if err := session.Run(Invocation{Script: script}, new(wire.Output)); err != errTime {
 		t.Errorf("got %v after %d steps", err, session.steps)
@@ -261,7 +261,7 @@ func TestAThousandSeatsFitTheLimits(t *testing.T) {
 func TestCacheIsBoundedAndKeepsWhatWasLoaded(t *testing.T) {
 	var cache Cache
 	add := func(n int, loaded bool) *Script {
-		script, _ := Compile(fmt.Appendf(nil, "return %d --%s", n, strings.Repeat("x", 16<<10)))
+		script, _ := Compile(fmt.Appendf(nil, "return %d --%s", n, strings.Repeat("x", 16<<10)), noPause)
 		cache.Add(script, loaded)
 		return script
 	}
@@ -337,7 +337,7 @@ func FuzzLibraries(f *testing.F) {
 		return {{pcall(string.find, a, b, n)}, {pcall(string.match, a, b)}, {pcall(string.gsub, a, b, c)}, {pcall(all)},
 			{pcall(string.format, b, a, n, c)}, {pcall(string.rep, c, n)}, {pcall(string.byte, a, n, #b)}, {pcall(tonumber, a, n)},
 			{pcall(function() return cjson.encode(cjson.decode(a)) end)}, {pcall(bit.tohex, a, n)},
-			redis.pcall(c, KEYS[1], a, n), {err = c}, {ok = c}}`))
+			redis.pcall(c, KEYS[1], a, n), {err = c}, {ok = c}}`), noPause)
 	f.Fuzz(func(t *testing.T, a, b, c string, n int) {
 		checkReply(t, bufio.NewReader(bytes.NewReader(new(store).run(script, a, b, c, fmt.Sprint(n)))), 0)
 	})
@@ -349,7 +349,7 @@ func BenchmarkScripts(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var s store
 			s.eval(takeAllButTheLast)
-			script, _ := Compile([]byte(source))
+			script, _ := Compile([]byte(source), noPause)
 			b.ReportAllocs()
 			for b.Loop() {
 				s.run(script, "ann", "4")
@@ -362,7 +362,7 @@ func BenchmarkScripts(b *testing.B) {
 // BenchmarkHostile shows how long each hostile script runs, and the longest that it goes without a pause.
 func BenchmarkHostile(b *testing.B) {
 	for _, c := range readCases(b, "hostile.txt") {
-		script, _ := Compile([]byte(c[0]))
+		script, _ := Compile([]byte(c[0]), noPause)
 		if strings.Contains(c[0], "redis.call") {
 			continue
 		}

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/resp/command"
+)
+
+// The test's node never lets a script read, so each keeps its connection busy for a second.
+func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
+	n, g, c := setUp(t)
+	large := strings.Repeat("x", 2*bulkyBytes)
+	c.script("SET large " + large + " => OK")
+	before := n.seen()
+	call(t, g).send("EVAL_RO return(1) 1 a", "EVAL_RO return(1) 1 b", "EVAL_RO return(1) 1 c")
+	await(t, "a script is running", func() bool { return n.seen() > before })
+	c.script("GET large => " + large)
+}
+
+func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
+	_, _, c := setUp(t)
+	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
+	c.expect("OK", "ERR the transaction is too large", "OK", "QUEUED", "nil", "nil")
+}
+
+// A node would answer this by closing the connection, which carries other callers' large writes.
+func TestAScanTooLargeForANodeIsNotSent(t *testing.T) {
+	const mostArguments = 1 << 15
+	_, _, c := setUp(t)
+	c.send("SCAN 0" + strings.Repeat(" COUNT 1", mostArguments/2-1))
+	c.expect("ERR the request is too large")
+}

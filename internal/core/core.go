@@ -73,6 +73,7 @@ const (
 	busyFor = 20 * time.Millisecond
 
 	repairBytesPerSecond = 96 << 20
+	returnsPerSecond     = 1000
 	handoversPerSecond   = 1500
 )
 
@@ -144,6 +145,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Leases:    lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
+		Returns:   ensemble.Throttle{PerSecond: returnsPerSecond},
 		Probes:    ensemble.Throttle{PerSecond: probeBytesPerSecond},
 
 		ResumeAfter:  state.Cluster.ResumeAfter,

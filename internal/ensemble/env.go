@@ -88,6 +88,8 @@ type Env struct {
 	StalledBytes int
 	// Repairs paces the bytes that peers pull, and Handovers the leaderships given away.
 	Repairs, Handovers Throttle
+	// Returns paces the first seals for followers whose nodes have come back.
+	Returns Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.

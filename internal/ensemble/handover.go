@@ -109,7 +109,7 @@ func (p *Peer) tickHandover() mono.Time {
 	if heir == 0 {
 		return due
 	}
-	if !env.Handovers.take(env.Now, 1) {
+	if !env.Handovers.take(env.Now, p.handoverCost(heir)) {
 		return env.Now
 	}
 	wait := env.retry()
@@ -121,6 +121,19 @@ func (p *Peer) tickHandover() mono.Time {
 	l.until = env.Now.Add(wait)
 	p.finishHandover()
 	return l.until
+}
+
+// leisurelyCost slows the handovers that only even out the leaders. Many nodes make those at once,
+// all to the one that has just returned or joined, and at full speed its clients would queue
+// behind the elections.
+const leisurelyCost = 10
+
+// handoverCost returns what a handover costs the throttle.
+func (p *Peer) handoverCost(heir quorum.NodeID) int {
+	if p.mustLeave() || heir == p.env.Self {
+		return 1
+	}
+	return leisurelyCost
 }
 
 // giveUpOnHeir lets writes go on, and passes the heir over for longer with each attempt.

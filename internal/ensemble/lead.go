@@ -160,13 +160,19 @@ func (p *Peer) startRound() {
 	}
 }
 
+// needsMoreFollowers reports whether the followers that are in step are too few to commit.
+func (p *Peer) needsMoreFollowers() bool {
+	l := p.lead
+	return !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+}
+
 // seal sends a follower a description of the leader's state.
 func (p *Peer) seal(f *follower) { p.sealWith(f, repair.Reply{}) }
 
 // sealWith is seal with the reply to a pull.
 func (p *Peer) sealWith(f *follower, reply repair.Reply) {
 	l := p.lead
-	urgent := !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+	urgent := p.needsMoreFollowers()
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
 	f.sealedUnder = p.env.neighbour(f.id).Grant
 	f.asked++
@@ -410,6 +416,11 @@ func (p *Peer) chase(f *follower) mono.Time {
 	}
 	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
 		return mono.Never
+	}
+	// A node that is back is due a seal in every ensemble. All at once, they would hold up its other work.
+	returned := !f.streaming && !f.pulling && f.askedAt == 0
+	if returned && !p.needsMoreFollowers() && !env.Returns.take(env.Now, 1) {
+		return env.Now
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
 	// Support that has resumed is of no use to the lease until the follower has acknowledged under it.

@@ -1,5 +1,7 @@
 # The length of the lease: 350 ms
 
+The period is still 350 ms, but a silent leader is now usually waited for about half as long: see [failover.md](failover.md).
+
 **Problem.** A frozen leader's seats are unavailable for one lease, and then an election and the client's search. The goal is 500 ms in
 the worst of 20 trials, which the first default, 500 ms, cannot meet. A shorter lease takes more hiccups for deaths.
 

@@ -33,7 +33,8 @@ first such pauses do cause elections. The rest of the design makes those cheap, 
 | Terms of 175 ms; `StartWithin` of 220 ms (about 529a07e) | 20,000 | 260, 258, 279 | 295 |
 | Brisk heartbeats; `StartWithin` of 200 ms (about 31bd554) | 20,000 | 283, 237, 296, 248, 253, 245 | 388 |
 | The same at peak, with seven trials (about 46cf3fc) | about 14,500 | 427, 230, 243, 232, 237, 226 | 463 |
-FINAL
+| As kept, with seven trials | 14,000 | 276, 238, 226 | 418, 255, 241 |
+| The same with `--kill`, and four trials | 14,000 | 250, 190, 192 | 318, 204, 199 |
 
 20,000 writes/s was well above this machine's peak, which we had not checked. A traced build showed where the time goes at peak: the term ends 153 ms after
 the last heartbeat, and then the poll takes about 4 ms, the promises 7, the confirmations 4 and the seal 9. The last of 100 elections ends at 180 to 200 ms.
@@ -64,7 +65,38 @@ So a hiccup that the shortest term would have taken for a death is now remembere
 
 The first few pauses each cost a node its leaderships. Writes that the Go client had sent in the first 50 ms of such a pause are given up as unknown
 when the successor is found, before the old leader wakes to refuse them. That is the price of giving up on a frozen leader in under 250 ms.
-CPUNOISE
+
+**The CPU noise** leaves a backlog, and the longest wait is mostly that. To see which change made it worse, a trial build turned them off, three runs each:
+
+| | Longest hold, ms | Elections |
+|---|---|---|
+| As kept | 1,536, 708, 814 | 138, 0, 0 |
+| `StartWithin` of 250 ms | 1,423, 528, 744 | 32, 0, 0 |
+| No brisk heartbeats | 1,129, 859, 1,021 | 95, 0, 0 |
+| Neither, and every term a whole period, as before | 1,182, 721, 453 | 0, 0, 0 |
+
+The runs differ more than the variants do, so no cause was found. But the new code is probably somewhat worse here, and is not shown to be as good.
+
+**Still missed.** In the first of the last three runs of the freeze, the host took about 90 CPU-seconds from the machine. A healthy node lost 51 leaderships, and later failovers took
+400 ms. So "no election on a healthy fleet" does not hold where a node can stall for 131 ms without warning; there, `--lease 700ms` restores the old tolerance.
+We made no run of 30 minutes. An idle node of 40 takes 0.034 cores (`tutti scenario idle --nodes 40 --lease 350ms`, on a shared machine).
+
+## Rolling restarts and rebalances
+
+Slow handbacks had been reverted because of the weakness described below ([rebalance.md](rebalance.md)), so we tried them again. We also paced the seals that a returning node is
+due in every ensemble, to 1,000 a second from each leader's node, unless a quorum needs it. `tutti scenario restart --quiet 2s --writes 36000`, where the quiet longest wait was 11 to 31 ms:
+
+| | Longest wait, ms | Hold p99.9, ms | All five restarts, s |
+|---|---|---|---|
+| Neither | 121, 120, 122 | 50, 40, 41 | 10 |
+| Handbacks ten times slower | 111, 95, 69 | 55, 40, 27 | 14 |
+| **And paced seals (kept)** | 102, 72, 70 | 40, 28, 26 | 14 |
+| Seals at 400 a second, and a leaving node's handovers three times slower | 69, 89, 99 | 30, 21, 35 | 18 |
+
+No run had an election or a failed request. The goal of 1.5 times the quiet longest is missed, at 4 to 5 times, and slowing things further does not help, so some other cause remains.
+
+We tried nothing new for the rebalance. `tutti scenario rebalance --nodes 100 --add 20 --quiet 4s` gave 5.0, 2.7 and 2.1 times the quiet p99, against a goal of 1.5. It also gave
+9, 0 and 40 elections, and five failed requests in the last run; earlier runs with long terms had one election or none. 120 nodes saturate that machine, and short terms suit that badly.
 
 ## A handover while another member exits
 

@@ -51,6 +51,7 @@ The first three runs looked like a cure, and it was merged. But slow handbacks a
 runs (of four, at 12,000 writes/s, three clusters at once) the logs put the election 456 and 477 ms after that node's exit, and the longest wait was 451 and
 473 ms. The likely reason, from reading the code: once a candidate is confirming it may add no promises, so if a promiser exits
 just then, the ensemble waits a lease and a turn. **It was reverted.** The weakness remains for any election that coincides with an exit.
+(It has since been mended, and slow handbacks are back: [failover.md](failover.md).)
 Not tried: holding handbacks while a member is leaving, which heartbeats cannot yet tell from being unfit; or preparing again at once.
 
 Slower repair (`pullBytes` of 24 KB) did not help either: 50 ms with slow handbacks, against 32 without it. Alone, in one traced run, reads fell 1.1 s behind

@@ -104,3 +104,8 @@ A candidate that had begun to confirm could add no promise (F1), so the exit of 
 new epoch. But F1 asks only that a confirmation be requested after the promises that it counts. So rounds of confirming are numbered, and the first retry,
 after 22 ms, begins a round that covers the promises that came late. Beginning one for each late promise would double the messages of every election (reasoned only).
 In the simulator the heir now serves within 30 ms of the exit (`TestAHandoverGoesOnWhenAPromiserExits`).
+
+## Failures that we have not explained
+
+With these changes, `chaos.TestSlice` failed once in `lasting` and in `lags`: ensembles took no write for 4 to 6 s, though no answer was wrong. Four packages' tests were sharing
+four cores of a busy machine. Run again to look for the cause, both passed, with short terms and with every term a whole period. So the cause is unknown.

@@ -405,6 +405,12 @@ var catalog = []mutant{
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",
 		[]edit{{"core", "c.mustReach != 0 && c.Meta().Revision >= c.mustReach", "true"}}},
 
+	// Commands.
+	{"rename-forgets-whose-timer", "a renamed key's timer passes for one that this leader stamped",
+		[]edit{{"resp/command", "tx.Replace(to, e.Value, e)", "tx.Set(to, e.Value, e.ExpiresAt())"}}},
+	{"copy-forgets-whose-timer", "a copied key's timer passes for one that this leader stamped",
+		[]edit{{"resp/command", "tx.Replace(args[2], e.Value, e)", "tx.Set(args[2], e.Value, e.ExpiresAt())"}}},
+
 	// Scripts.
 	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
 		[]edit{{"resp", "if !a.keyless && !a.draft.ApplyTo(tx) {", "if !a.keyless && !a.draft.ApplyTo(tx) && false {"}}},

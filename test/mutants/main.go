@@ -81,7 +81,7 @@ var (
 )
 
 // unsimulated is the packages whose bugs their own tests must catch.
-var unsimulated = []string{"node", "resp", "store"}
+var unsimulated = []string{"node", "resp", "resp/command", "store"}
 
 // suiteFor returns the arguments of go test for a bug in a package.
 func suiteFor(pkg string) []string {

@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -110,15 +112,15 @@ func (c *cluster) judgeLags(report *onsale.Report, from, to time.Time, trials []
 		holds := report.Between(t.began.Add(lagGrace), t.healed).Holds
 		c.target(t.Name+": hold p99 from 2 s on, times quiet", holds.P99/quiet.P99, 2)
 		c.target(t.Name+": hold p99.9 from 2 s on, times quiet", holds.P999/quiet.P999, 2)
-		var waits []float64
+		waits := map[*devcluster.Node]float64{}
 		for _, e := range c.events(setAsideMessage, t.began, t.healed) {
 			if slices.Contains(t.victims, e.node) {
-				waits = append(waits, ms(e.Time.Sub(t.began)))
+				waits[e.node] = cmp.Or(waits[e.node], ms(e.Time.Sub(t.began)))
 			} else {
 				bystanders++
 			}
 		}
-		c.note(fmt.Sprintf("%s: ms until %d of %d victims were set aside", t.Name, len(waits), len(t.victims)), most(waits))
+		c.note(fmt.Sprintf("%s: ms until %d of %d victims were set aside", t.Name, len(waits), len(t.victims)), most(slices.Collect(maps.Values(waits))))
 	}
 	c.target("other nodes set aside meanwhile", float64(bystanders), 0)
 	c.note("answers checked", answered(report.Summary))

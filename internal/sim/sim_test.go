@@ -92,7 +92,7 @@ func TestSeeds(t *testing.T) {
 
 // These seeds found bugs. They reach them for as long as the world draws its faults as it did.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{182797, 208478, 287763, 473425, 758136, 881714, 903350, 921871} {
+	for _, seed := range []uint64{182797, 208478, 287763, 427990, 473425, 758136, 881714, 903350, 921871} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -67,6 +67,8 @@ type neighbour struct {
 	evidence
 	// slowSince is when this node found that most witnesses accuse it, and zero if they do not.
 	slowSince mono.Time
+	// withholdFrom is when its time for handing over ends.
+	withholdFrom mono.Time
 }
 
 // New returns the judge of a node that has just started. period is the lease's.

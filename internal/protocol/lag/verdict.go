@@ -70,8 +70,7 @@ func (j *Judge) SlowNeighbours(now mono.Time) (slow, unsupported quorum.List) {
 			continue
 		}
 		slow = append(slow, n.id)
-		from := n.slowSince.Add(handoverRounds * j.round())
-		if now >= from && now < from.Add(withholdingPeriods*j.period) {
+		if now >= n.withholdFrom && now < n.withholdFrom.Add(withholdingPeriods*j.period) {
 			unsupported = append(unsupported, n.id)
 		}
 	}
@@ -86,6 +85,11 @@ func (j *Judge) reachVerdicts(now mono.Time) {
 			n.slowSince = 0
 		case n.slowSince == 0 && hasRoomAside(present, func(o *neighbour) bool { return o != n && o.aside() }):
 			n.slowSince = now
+			n.withholdFrom = now
+			// The messages of a handover would wait in the same queue as a congested node's data.
+			if n.symptom != Congested {
+				n.withholdFrom = now.Add(handoverRounds * j.round())
+			}
 		}
 	}
 	j.judgeSelf(now, present)

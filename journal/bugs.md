@@ -74,6 +74,6 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now takes 32 MiB during a stall, and refuses the rest. Our first fix refused every write at once, and 6 seeds of 80,000 failed (506679 at a243896 is one), because their last writes no longer sat out the end of a stall. `sim.TestALonePeerBoundsWhatPilesUpBehindAStalledDisk`.
 - **Four other seeds that failed at dbe9838 were traced by that review,** by applying single later changes to that commit. Seeds 107990 and 112261 are the two nodes that sent clients to each other, and 139698 is the leader that refused growth; 87d4402 mends all three. In 112465 the check counted the first leader as a change.
 - **Open: a handover to a node whose disk has just become slow can stop the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision.
-- **Undecided: the checker ran out of time on the first histories through gateways** (`tutti chaos --gateways 2 --duration 90s`, seeds 1 and 2 at c247b08). No wrong answer was found, and the workload was too dense to check. See [gateway.md](gateway.md#chaos).
+- **Not a bug in the system: the checker ran out of time on the first histories through gateways** (`tutti chaos --gateways 2 --duration 90s`, seeds 1 and 2 at c247b08). A faster search finds both saved histories linearizable. See [gateway.md](gateway.md#chaos).
 - **An heir that won its election but heard no acknowledgement was handed the lead again for ever** (an independent review; seeds 576336 and 559746 at a243896, where the root recorded nothing for 13 s). Its followers took its seal for success, and it stopped just before they would have objected. Its release now says that it failed, and it is tried again after pauses that double. `sim.TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce`.
 - **A script's hold could end early by one correction of the time** (suspected by an independent review, then proved by a script). A script reads the time before its write starts. If the time was put forward in between, and nothing had been written since the last correction, the timer passed for one of the present clock's. The script is now run again. `sim.TestADraftDoesNotOutliveACorrectionOfTheTime`.

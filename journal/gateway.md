@@ -84,6 +84,17 @@ connection ended, so the checker holds the gateway to that promise. We tried two
   left unanswered, and it is caught as "timeouts are final".
 
 **The first two long runs failed, because the checker ran out of time** on 8 and 7 rows. All twelve callers were on the same four rows as everybody else,
-so a failover left up to 17 unknown writes on one row, among dozens of overlapping commands. We went back to the first history with a longer search that
-leaves out some of the unknown writes. It explained all but three of the slow rows; those, and the second history, remain undecided. No row was shown to be wrong.
-Now three callers share the others' rows and the rest have their own, and the same seeds pass.
+so a failover left up to 17 unknown writes on one row, among dozens of overlapping commands. Our first answer was to spread the callers over more rows (e47d871), after which the same
+seeds passed. That changed a failing test's workload and left both histories undecided, so we took it back and made the checker faster instead.
+
+`internal/history/witness.go` guesses an order, and a separate short function verifies it; if it finds none, Porcupine still decides. Each step below was
+tried on the two saved histories, of 2,615 groups, on a heavily shared machine:
+
+| The search | Groups for which it found no order |
+|---|--:|
+| takes a read as soon as it fits, and an unanswered write only when stuck | 25, within 15 s each |
+| and never lets such a read shut out an unanswered write | 6 |
+| and treats an unanswered write whose value was seen as certain | 2 |
+| and tries only the first of equal increments, without rationing them | 0; the slowest took 9.5 s |
+
+So both histories are linearizable. The last group had six timed-out `INCR`s that all applied.

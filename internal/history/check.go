@@ -178,7 +178,7 @@ func search(group []*Op, o Options) porcupine.CheckResult {
 	if result := searchFor(group, o, o.Patience/60); result != porcupine.Unknown {
 		return result
 	}
-	if explainedByFew(group, o, end.Add(-o.Patience/2)) {
+	if findWitness(group, o, end.Add(-o.Patience/2)) {
 		return porcupine.Ok
 	}
 	return searchFor(group, o, max(time.Until(end), time.Millisecond))
@@ -187,33 +187,6 @@ func search(group []*Op, o Options) porcupine.CheckResult {
 func searchFor(group []*Op, o Options, limit time.Duration) porcupine.CheckResult {
 	model, ops := prepare(group, o)
 	return porcupine.CheckOperationsTimeout(model, ops, limit)
-}
-
-// explainedByFew looks for an order in which few of the abandoned writes applied. Each may apply at
-// any time or never, so ten of them swamp a search, although most never reached a node. An order
-// without some of them is an order of the whole group. Finding none proves nothing.
-func explainedByFew(group []*Op, o Options, end time.Time) bool {
-	isAbandoned := func(op *Op) bool { return op.Outcome == Abandoned }
-	abandoned := slices.DeleteFunc(slices.Clone(group), func(op *Op) bool { return !isAbandoned(op) })
-	var try func(chosen, rest []*Op, more int) bool
-	try = func(chosen, rest []*Op, more int) bool {
-		if more == 0 {
-			return searchFor(chosen, o, o.Patience/60) == porcupine.Ok
-		}
-		for i := 0; i+more <= len(rest) && time.Now().Before(end); i++ {
-			if try(append(chosen, rest[i]), rest[i+1:], more-1) {
-				return true
-			}
-		}
-		return false
-	}
-	others := slices.DeleteFunc(slices.Clone(group), isAbandoned)
-	for count := range abandoned {
-		if try(others, abandoned, count) {
-			return true
-		}
-	}
-	return false
 }
 
 func prepare(group []*Op, o Options) (porcupine.Model, []porcupine.Operation) {

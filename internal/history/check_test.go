@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 )
 
 const ms = time.Millisecond
@@ -209,6 +211,14 @@ func TestCheck(t *testing.T) {
 			if !slices.Equal(broken, c.broken) {
 				t.Errorf("broken promises are %q, want %q\n%v", broken, c.broken, verdicts.Err())
 			}
+			// Porcupine settles histories as small as these at once, so Check never has to guess.
+			o := Options{Late: time.Second, UnderWay: 1500 * ms}
+			for _, group := range partition(c.ops) {
+				guessed := findWitness(group, o, time.Now().Add(time.Minute))
+				if sound := searchFor(group, o, time.Minute) == porcupine.Ok; guessed != sound {
+					t.Errorf("guessing finds an order: %t; Porcupine finds one: %t", guessed, sound)
+				}
+			}
 		})
 	}
 }
@@ -231,10 +241,10 @@ func TestManyAbandonedWritesNeitherSwampNorExcuse(t *testing.T) {
 	}
 	ops = append(ops, op(4, 5, Done, saw("a", "first")), op(6, 7, Done, saw("a", "7")), op(8, 9, Done, saw("a", "3")))
 	o := Options{Late: time.Second, Patience: time.Minute}
-	if !explainedByFew(ops, o, time.Now().Add(o.Patience)) {
+	if !findWitness(ops, o, time.Now().Add(o.Patience)) {
 		t.Error("two of the writes explain this history")
 	}
-	if explainedByFew(append(ops, op(10, 11, Done, saw("a", "7"))), o, time.Now().Add(200*ms)) {
+	if findWitness(append(ops, op(10, 11, Done, saw("a", "7"))), o, time.Now().Add(200*ms)) {
 		t.Error("a write was allowed to apply twice")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,26 +18,17 @@ const (
 	gatewaySettles = 1500 * time.Millisecond
 )
 
-// startGatewayCallers adds clients that know only gateways, in teams. The first team contends for the
-// same keys as the other clients. The rest have rows of their own, since the checker's search grows
-// steeply with the commands that overlap on one row.
+// startGatewayCallers adds clients that know only gateways, and contend for the same keys as the others.
 func (l *Load) startGatewayCallers() {
-	const team = 3
-	keys := l
-	piped := &rows{name: l.others.name + "piped"}
 	for i := range gatewayCallers {
-		if i > 0 && i%team == 0 {
-			suffix := "team" + strconv.Itoa(i/team)
-			keys = &Load{Recorder: l.Recorder, cfg: l.cfg, ctx: l.ctx, seats: rows{name: l.seats.name + suffix}, others: rows{name: l.others.name + suffix}}
-		}
 		random := rand.New(rand.NewPCG(l.cfg.Seed, uint64(firstGatewayCaller+i)))
-		// One of each team gives up on a command long before the gateway would.
+		// A third of them give up on a command long before the gateway would.
 		patience := 2 * time.Second
-		if i%team == 0 {
+		if i%3 == 0 {
 			patience = 200 * time.Millisecond
 		}
-		a := &actor{Load: keys, dial: new(net.Dialer).DialContext, random: random}
-		l.clients.Go(func() { a.callGateways(patience, piped) })
+		a := &actor{Load: l, dial: new(net.Dialer).DialContext, random: random}
+		l.clients.Go(func() { a.callGateways(patience) })
 	}
 }
 
@@ -51,7 +41,7 @@ func (r *Recorder) connectGateway(addr string) (*Conn, error) {
 }
 
 // callGateways keeps to one gateway until its connection fails, and then picks another.
-func (a *actor) callGateways(patience time.Duration, piped *rows) {
+func (a *actor) callGateways(patience time.Duration) {
 	for a.sleep(10 * time.Millisecond) {
 		conn, err := a.connectGateway(a.cfg.Gateways[a.random.IntN(len(a.cfg.Gateways))])
 		if err != nil {
@@ -62,7 +52,7 @@ func (a *actor) callGateways(patience time.Duration, piped *rows) {
 			r := a.others.pick(a.random)
 			conn.transact(a.party(r), r.counter)
 		}
-		pipeline := func() { a.pipeline(conn, piped.pick(a.random)) }
+		pipeline := func() { a.pipeline(conn) }
 		steps := []func(){a.shop, a.tinker, transact, pipeline, pipeline}
 		for conn.brokeAt == 0 && a.sleep(2*a.think()) {
 			_ = conn.SetDeadline(time.Now().Add(patience))
@@ -78,11 +68,12 @@ func (a *actor) callGateways(patience time.Duration, piped *rows) {
 
 // pipeline sends several commands on one row without waiting. Their replies show in which order they
 // took effect.
-func (a *actor) pipeline(conn *Conn, r row) {
+func (a *actor) pipeline(conn *Conn) {
+	r := a.others.pick(a.random)
 	key := r.seats[a.random.IntN(len(r.seats))]
 	var sent []Sent
 	for range 2 + a.random.IntN(3) {
-		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key), Read(key), Swap(a.Unique("v"), 0, Seat{Key: key}), add(r.counter, 1)}
+		commands := []Command{Put(key, a.Unique("v")), Put(key, a.Unique("v")), Read(key), Read(key, r.counter), Swap(a.Unique("v"), 0, Seat{Key: key}), add(r.counter, 1)}
 		sent = append(sent, conn.Send(commands[a.random.IntN(len(commands))]))
 	}
 	for _, s := range sent {

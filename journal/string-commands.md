@@ -66,3 +66,7 @@ fewer grants than on Tutti, so we took it to be staying with the old master. It 
 
 `tutti chaos --gateways 2 --seeds 4` made 4,292 grants under its whole mix of faults, and none overlapped. With the check of a script's reads taken out on purpose,
 chaos broke nine promises in 40 s.
+
+**One failure is unexplained.** With the new clients in the workload, `chaos.TestSlice/lags` failed once: under `lost-packets` and `short-pauses` an ensemble took no write for 4.3 s.
+No answer was wrong. Six packages' tests were sharing four cores, and its logs were not kept. It had [failed like that before](failover.md). To see whether the new clients
+are the cause, we ran it four times with them and four times without, side by side. All eight passed, which settles nothing.

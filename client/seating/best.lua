@@ -47,9 +47,9 @@ end
 local function seatKey(row, seat) return block .. ':' .. row .. ':' .. seat end
 
 local function readRow(row)
-  local marks = {}
+  local marks, prefix = {}, seatKey(row, '')
   for seat = 1, width do
-    local ends = redis.call('PEXPIRETIME', seatKey(row, seat)) -- -2 if free, -1 if sold
+    local ends = redis.call('PEXPIRETIME', prefix .. seat) -- -2 if free, -1 if sold
     marks[seat] = ends == -2 and '.' or 'x'
     if ends > 0 then
       mapEnds = math.min(mapEnds, ends - 1)

@@ -25,8 +25,8 @@ var (
 	best, release = newScript(bestSource), newScript(releaseSource)
 )
 
-// MaxSeats bounds a block, since one script may have to read all its seats.
-const MaxSeats = 3000
+// MaxSeats bounds a block, since one script may have to read all its seats, well within its time.
+const MaxSeats = 2000
 
 // ErrSoldOut means that no row of the block had enough adjacent seats free.
 var ErrSoldOut = errors.New("no such seats are free")

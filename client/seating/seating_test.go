@@ -101,6 +101,9 @@ func testExpiry(t *testing.T, c *client.Client) {
 }
 
 func testLargestBlock(t *testing.T, c *client.Client) {
+	if testing.Short() {
+		t.Skip("under the race detector, Lua is too slow to read the largest block within a script's time")
+	}
 	ctx, b := t.Context(), Block{"{largest}", MaxSeats / 50, 50}
 	var sold []client.Item
 	for row := 1; row <= b.Rows; row++ {

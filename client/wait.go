@@ -20,6 +20,11 @@ const keepIdleWaitsFor = 10 * time.Second
 // than its item's. If none has after d, it returns no items and no error. It carries on through changes
 // of leader, and holds up no other call: all of a client's waits share one further connection to each node.
 func (c *Client) Wait(ctx context.Context, d time.Duration, seen ...Item) ([]Item, error) {
+	return c.WaitReading(ctx, d, c.MGet, seen...)
+}
+
+// WaitReading is Wait with another function in place of MGet. Like [Relay], it is for a proxy.
+func (c *Client) WaitReading(ctx context.Context, d time.Duration, read func(context.Context, ...string) ([]Item, error), seen ...Item) ([]Item, error) {
 	end := time.Now().Add(d)
 	keys := make([]string, len(seen))
 	for i, item := range seen {
@@ -29,7 +34,7 @@ func (c *Client) Wait(ctx context.Context, d time.Duration, seen ...Item) ([]Ite
 	for pause := time.Duration(0); ; {
 		began := time.Now()
 		last := !began.Before(end)
-		items, err := c.MGet(ctx, keys...)
+		items, err := read(ctx, keys...)
 		if err == nil && anyDiffers(items, seen) {
 			return items, nil
 		}

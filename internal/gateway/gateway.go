@@ -61,6 +61,8 @@ type Gateway struct {
 	mirrors   mirrors
 	// surveys has a token for each SCAN and DBSIZE that is under way.
 	surveys chan struct{}
+	// largeWaits has a token for each CAS.WAIT that is reading large values.
+	largeWaits chan struct{}
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -77,6 +79,7 @@ func Start(cfg Config) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), surveys: make(chan struct{}, maxSurveys)}
+	g.largeWaits = make(chan struct{}, maxLargeWaits)
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err

@@ -31,3 +31,14 @@ func TestAScanTooLargeForANodeIsNotSent(t *testing.T) {
 	c.send("SCAN 0" + strings.Repeat(" COUNT 1", mostArguments/2-1))
 	c.expect("ERR the request is too large")
 }
+
+func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
+	_, g, c := setUp(t)
+	large := strings.Repeat("x", 2*smallWait)
+	c.script("SET large " + large + " => OK\nSET small x => OK")
+	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
+	for range maxLargeWaits {
+		g.largeWaits <- struct{}{}
+	}
+	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => TRYAGAIN...")
+}

@@ -2,14 +2,98 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
 	"github.com/brightgate/tutti/internal/wait"
 )
+
+const (
+	// smallWait is the longest request or reply of a wait that travels with everybody else's reads.
+	smallWait = 16 << 10
+	// maxLargeWaits bounds the larger reads for waits that are under way at once, and so their memory.
+	maxLargeWaits = 4
+)
+
+var errTooBig = errors.New("the reply is longer than its limit")
+
+// readForWait is the Go client's MGet, except that large values neither hold up other callers' reads
+// nor arrive for many callers at once.
+func (g *Gateway) readForWait(ctx context.Context, cluster *client.Client, keys []string) ([]client.Item, error) {
+	relay := client.Relay{Slot: slot.Of(keys[0]), Args: 2 + len(keys), Commands: 1, ReplyLimit: smallWait}
+	relay.Encoded = wire.AppendBulk(wire.AppendBulkInt(nil, 1+len(keys)), "CAS.GET")
+	for _, key := range keys {
+		relay.Encoded = wire.AppendBulk(relay.Encoded, key)
+	}
+	if len(relay.Encoded) <= smallWait {
+		items, err := readItems(ctx, cluster, relay, keys)
+		if err != errTooBig {
+			return items, err
+		}
+	}
+	select {
+	case g.largeWaits <- struct{}{}:
+		defer func() { <-g.largeWaits }()
+	case <-ctx.Done():
+		return nil, client.ErrBusy
+	}
+	relay.ReplyLimit = math.MaxInt32 // The node has a limit of its own.
+	relay.Bulky = true
+	return readItems(ctx, cluster, relay, keys)
+}
+
+// readItems relays a CAS.GET of the keys.
+func readItems(ctx context.Context, cluster *client.Client, relay client.Relay, keys []string) ([]client.Item, error) {
+	// The call cannot be cancelled, so it is kept short. A wait that has time left reads again.
+	deadline, _ := ctx.Deadline()
+	call := &client.Call{Timeout: max(min(time.Until(deadline), answerWithin), 1)}
+	call.Relay(relay)
+	var reply any
+	done := make(chan struct{})
+	call.Done = func(*client.Call) {
+		if call.Err == nil {
+			reply = client.DecodeReply(call.Replies[0])
+		}
+		close(done)
+	}
+	cluster.Start(call)
+	<-done
+	if call.Err != nil {
+		return nil, call.Err
+	}
+	if refusal, refused := reply.(client.ServerError); refused {
+		if refusal.Code() == wire.TooBig.String() {
+			return nil, errTooBig
+		}
+		return nil, refusal
+	}
+	return decodeItems(reply, keys)
+}
+
+func decodeItems(reply any, keys []string) ([]client.Item, error) {
+	malformed := client.ServerError(errMalformed.String())
+	pairs, _ := reply.([]any)
+	if len(pairs) != len(keys) {
+		return nil, malformed
+	}
+	items := make([]client.Item, len(keys))
+	for i, key := range keys {
+		pair, _ := pairs[i].([]any)
+		if len(pair) != 2 {
+			return nil, malformed
+		}
+		value, _ := pair[0].(string)
+		version, _ := pair[1].(int64)
+		items[i] = client.Item{Key: key, Value: []byte(value), Version: client.Version(version)}
+	}
+	return items, nil
+}
 
 // Wait implements resp.Upstream. Only the last read, which follows the wait, has the usual limit.
 func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
@@ -23,7 +107,10 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 	for i, s := range seen {
 		items[i] = client.Item{Key: s.Key, Version: client.Version(s.Version)}
 	}
-	items, err := cluster.Wait(ctx, time.Until(end), items...)
+	read := func(ctx context.Context, keys ...string) ([]client.Item, error) {
+		return c.gateway.readForWait(ctx, cluster, keys)
+	}
+	items, err := cluster.WaitReading(ctx, time.Until(end), read, items...)
 	if lasting := lastingError(err); lasting != nil {
 		return nil, lasting
 	}

@@ -116,10 +116,14 @@ func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
 		c.out.Int(int64(e.Version))
 	}
 	copied, shared := c.out.Since(start)
+	weight := copied + max(shared-kv.MaxValueBytes, 0)
+	if c.upstream != nil {
+		weight = copied + shared // A gateway stores no keys, so every value is this caller's own copy.
+	}
 	var err *wire.Error
 	if copied+shared > maxReply {
 		err = errLongReply
-	} else if !c.server.budget.cover(&c.replyLoan, copied+max(shared-kv.MaxValueBytes, 0)) {
+	} else if !c.server.budget.cover(&c.replyLoan, weight) {
 		err = errNoBuffer
 	}
 	if err != nil {

@@ -118,10 +118,15 @@ func (s *scheduler) gateOpensSoon(ensemble int) bool {
 	}
 }
 
-// chargeBrief pays for a first slice that began at the given time, and has just ended.
-func (s *scheduler) chargeBrief(began time.Duration) {
+// chargeBrief pays for a first slice that began at the given time, and has just ended. If the script
+// went on to need a permit, a long time is more likely its own fault than the machine's.
+func (s *scheduler) chargeBrief(began time.Duration, wasLong bool) {
+	longest := longestBrief
+	if wasLong {
+		longest = longestUse
+	}
 	now := s.now()
-	price := int64(float64(min(now-began, longestBrief)) / (briefShare * float64(s.processors)))
+	price := int64(float64(min(now-began, longest)) / (briefShare * float64(s.processors)))
 	for {
 		old := s.briefAt.Load()
 		if s.briefAt.CompareAndSwap(old, max(old, int64(now-briefBurst))+price) {
@@ -221,6 +226,7 @@ func (t *turn) start() *wire.Error {
 
 // pause is called before any work that is not brief, and between slices of it.
 func (t *turn) pause() *wire.Error {
+	t.wasLong = true
 	if t.conn.terms.briefOnly {
 		return ErrNotBrief
 	}
@@ -229,7 +235,6 @@ func (t *turn) pause() *wire.Error {
 		t.rest()
 	} else {
 		t.standAside()
-		t.wasLong = true
 		select {
 		case t.owed = <-t.scheduler.permits:
 			t.running = withPermit
@@ -259,7 +264,7 @@ func (t *turn) rest() {
 func (t *turn) stopRunning() {
 	switch t.running {
 	case briefly:
-		t.scheduler.chargeBrief(t.runningSince)
+		t.scheduler.chargeBrief(t.runningSince, t.wasLong)
 	case withPermit:
 		t.noteUse()
 		// It is the next script that waits for any rest, not this one.

@@ -176,6 +176,17 @@ func (m *machine) noteList(length int) {
 	}
 }
 
+// noteCaptures is told how many variables a script's functions capture. For each of those, making a
+// function searches a list of all that are captured already, which recursion can make long.
+func (m *machine) noteCaptures(captures int) {
+	const some, many = 16, 64
+	if captures > many {
+		m.lookEvery(shortestStride)
+	} else if captures > some {
+		m.lookEvery(shortStride)
+	}
+}
+
 // lookEvery has the clock read at least that often from now on.
 func (m *machine) lookEvery(steps int) {
 	s := m.session

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -67,13 +68,18 @@ func TestACompiledScriptTakesNoMoreThanItsSize(t *testing.T) {
 
 // Each of these can make one instruction take far longer than usual, without taking much memory.
 func TestTheClockIsReadOftenWhereInstructionsCanBeSlow(t *testing.T) {
+	names := "a"
+	for range 70 {
+		names += fmt.Sprint(", a", len(names))
+	}
 	for source, want := range map[string]int{
-		"return #'" + strings.Repeat("x", 60_000) + "'":              shortStride,
-		"local t = {} t[3000] = 1":                                   shortStride,
-		"local t = {[3000] = 1}":                                     shortStride,
-		"setmetatable({}, {__index = {}})":                           shortStride,
-		"local s = ('x'):rep(1e6)":                                   shortestStride,
-		"local s = ('x'):rep(2e4) setmetatable({}, {__index = {s}})": shortestStride,
+		"local " + names + " return function() return " + names + " end": shortestStride,
+		"return #'" + strings.Repeat("x", 60_000) + "'":                  shortStride,
+		"local t = {} t[3000] = 1":                                       shortStride,
+		"local t = {[3000] = 1}":                                         shortStride,
+		"setmetatable({}, {__index = {}})":                               shortStride,
+		"local s = ('x'):rep(1e6)":                                       shortestStride,
+		"local s = ('x'):rep(2e4) setmetatable({}, {__index = {s}})":     shortestStride,
 	} {
 		script, _ := Compile([]byte(source), noPause)
 		session := Session{Slot: command.NoSlot, Pause: noPause}

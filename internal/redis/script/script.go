@@ -39,6 +39,8 @@ type Script struct {
 	assignsGlobals bool
 	// longestConstant is the length of the longest string in its text.
 	longestConstant int
+	// captures counts the variables that its functions take from those around them.
+	captures int
 	// size is about how much memory it takes.
 	size int
 }
@@ -145,6 +147,7 @@ func (s *Script) inspect(function *lua.FunctionProto) {
 		text, _ := constant.(lua.LString)
 		s.longestConstant = max(s.longestConstant, len(text))
 	}
+	s.captures += int(function.NumUpvalues)
 	s.size += functionBytes + instructionBytes*len(function.Code)
 	for _, instruction := range function.Code {
 		if int(instruction>>opcodeShift) == lua.OP_SETGLOBAL {

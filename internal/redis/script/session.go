@@ -111,6 +111,7 @@ func (m *machine) run(s *Session, call Invocation, out *wire.Output) (err *wire.
 		m.spend(len(s.Draft.Changes())) // for the savepoint
 	}
 	m.noteString(call.Script.longestConstant)
+	m.noteCaptures(call.Script.captures)
 	m.globals.RawSetString("KEYS", m.stringList(call.Keys))
 	m.globals.RawSetString("ARGV", m.stringList(call.Argv))
 	m.main = lua.LFunction{Proto: call.Script.code, Env: m.globals}

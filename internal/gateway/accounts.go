@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ const (
 	keepUnusedFor = time.Minute
 	// maxAccounts bounds the sets of credentials in use at once, each of which has its own connections.
 	maxAccounts = 256
+	// guesserPatience is short, because other sources may be queued behind a guesser in auth.GuessLimiter.
+	guesserPatience = 100 * time.Millisecond
 )
 
 var (
@@ -63,13 +66,16 @@ type accounts struct {
 	// asking has a token while the cluster is asked about a new password. Nodes slow down an address
 	// from which wrong ones come, so a crowd of guesses would hold up the gateway's own connections.
 	asking chan struct{}
+	// guessing has a token while one of the guessers is asking, or waiting to.
+	guessing chan struct{}
+	guessers guessers
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
 }
 
 func newAccounts(cfg Config) *accounts {
-	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
+	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), guessing: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
 	if cfg.ClusterTLS == nil {
 		a.anonymous = new(account)
 	}
@@ -139,7 +145,7 @@ func (a *accounts) clients() []*client.Client {
 }
 
 // login returns the account for credentials that the cluster accepts. The caller must release it.
-func (a *accounts) login(deadline time.Time, user, password string) (*account, *wire.Error) {
+func (a *accounts) login(deadline time.Time, from netip.Addr, user, password string) (*account, *wire.Error) {
 	if password == "" {
 		return nil, errWrongPass
 	}
@@ -148,6 +154,15 @@ func (a *accounts) login(deadline time.Time, user, password string) (*account, *
 	key := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(user), user, password))
 	if known := a.acquire(key); known != nil {
 		return a.recheck(ctx, known, user, password)
+	}
+	if a.guessers.add(from) {
+		// Only one guesser at a time waits among the others, so a crowd of them keeps nobody out.
+		select {
+		case a.guessing <- struct{}{}:
+			defer func() { <-a.guessing }()
+		case <-time.After(guesserPatience):
+			return nil, errBusy
+		}
 	}
 	select {
 	case a.asking <- struct{}{}:
@@ -170,6 +185,7 @@ func (a *accounts) login(deadline time.Time, user, password string) (*account, *
 		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
 		return nil, errNoReply
 	}
+	a.guessers.remove(from)
 	created := &account{callers: 1, checked: time.Now()}
 	created.client.Store(cluster)
 	a.mu.Lock()
@@ -293,4 +309,30 @@ func (a *accounts) close() {
 	for _, cluster := range a.clients() {
 		cluster.Close()
 	}
+}
+
+// guessers is the sources whose last attempt with a new password has not succeeded.
+type guessers struct {
+	mu      sync.Mutex
+	sources map[netip.Addr]bool
+}
+
+// add notes an attempt, and reports whether its source was a guesser already.
+func (g *guessers) add(from netip.Addr) bool {
+	// A flood from more sources than this is a job for a firewall.
+	const most = 4096
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.sources == nil || len(g.sources) >= most {
+		g.sources = make(map[netip.Addr]bool)
+	}
+	already := g.sources[from]
+	g.sources[from] = true
+	return already
+}
+
+func (g *guessers) remove(from netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.sources, from)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/resp"
@@ -110,8 +111,8 @@ func (c *caller) mayWrite(f *resp.Forwarded, now time.Time) *wire.Error {
 }
 
 // Login implements resp.Upstream.
-func (c *caller) Login(arrived time.Time, user, password string) *wire.Error {
-	account, err := c.gateway.accounts.login(arrived.Add(answerWithin), user, password)
+func (c *caller) Login(arrived time.Time, remoteAddr, user, password string) *wire.Error {
+	account, err := c.gateway.accounts.login(arrived.Add(answerWithin), auth.Source(remoteAddr), user, password)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (g *Gateway) accepts(r *http.Request) bool {
 		return false
 	}
 	role, _ := g.front.Guesses.Attempt(r.Context(), r.RemoteAddr, func() auth.Role {
-		account, err := g.accounts.login(time.Now().Add(answerWithin), user, password)
+		account, err := g.accounts.login(time.Now().Add(answerWithin), auth.Source(r.RemoteAddr), user, password)
 		if err != nil {
 			return auth.None
 		}

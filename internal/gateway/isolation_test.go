@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/resp/command"
 )
@@ -41,4 +43,17 @@ func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
 		g.largeWaits <- struct{}{}
 	}
 	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => TRYAGAIN...")
+}
+
+// New passwords are checked one at a time, so whoever waits for that delays every first login.
+func TestAGuesserDoesNotQueueAheadOfOthers(t *testing.T) {
+	a := newAccounts(Config{})
+	from := netip.MustParseAddr("192.0.2.1")
+	a.asking <- struct{}{}
+	a.guessing <- struct{}{}
+	a.login(time.Now(), from, "", "first guess")
+	deadline := time.Now().Add(testPatience)
+	if _, err := a.login(deadline, from, "", "second guess"); err != errBusy || time.Now().After(deadline) {
+		t.Errorf("a second guess waited among the others, and got %v", err)
+	}
 }

@@ -44,7 +44,7 @@ type Upstream interface {
 	// The other methods are called only when every request has finished.
 
 	// Login has the cluster check credentials, and uses them from then on.
-	Login(arrived time.Time, user, password string) *wire.Error
+	Login(arrived time.Time, remoteAddr, user, password string) *wire.Error
 	// Logout gives up the credentials, if any. It is also called when the connection ends.
 	Logout()
 	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
@@ -275,7 +275,7 @@ func (c *conn) arrival() time.Time {
 // loginUpstream returns the role of a caller who logs in to a gateway. The cluster decides what the
 // caller may do, command by command, so any caller that it accepts passes the checks here.
 func (c *conn) loginUpstream(user, password string) (auth.Role, *wire.Error) {
-	err := c.upstream.Login(c.arrival(), user, password)
+	err := c.upstream.Login(c.arrival(), c.socket.RemoteAddr().String(), user, password)
 	if err != nil {
 		// This counts as a wrong guess even if the cluster could not be asked. Known passwords are
 		// accepted meanwhile, so others could otherwise be tried at full speed.

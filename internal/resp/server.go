@@ -84,6 +84,8 @@ type Server struct {
 	rejections atomic.Int32 // under way
 	// startingWatches is held by the one stream that is starting watches.
 	startingWatches sync.Mutex
+	// snapshotTurns has a token for each stream that is encoding snapshots.
+	snapshotTurns chan struct{}
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc
@@ -115,6 +117,7 @@ func NewServer(c Config) *Server {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	}
 	s.budget.limit = c.BufferBytes
+	s.snapshotTurns = newSnapshotTurns()
 	s.scheduler.init()
 	return s
 }

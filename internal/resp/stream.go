@@ -44,6 +44,9 @@ var (
 	errGone      = errors.New("the client has gone")
 )
 
+// newSnapshotTurns leaves most cores to requests when all subscribers want snapshots at once.
+func newSnapshotTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)) }
+
 // stream is the state of a connection after TUTTI.STREAM.
 type stream struct {
 	backend    Watchable
@@ -112,21 +115,38 @@ func (c *conn) closeStream() {
 // push starts the stream's watches and sends its frames, until ctx ends or the client is cut off.
 func (c *conn) push(ctx context.Context, s *stream) {
 	var buffer []byte
+	// unanswered counts the watches that have been started, and whose snapshots have not been sent.
+	unanswered := 0
+	// A stream takes a turn to encode snapshots, and never keeps it while it waits for its client.
+	takeTurn := func() {
+		if unanswered > 0 {
+			c.server.snapshotTurns <- struct{}{}
+		}
+	}
+	endTurn := func() {
+		if unanswered > 0 {
+			<-c.server.snapshotTurns
+		}
+	}
 	write := func(chunk []byte) error {
 		out := newOutput()
 		out.Bulk(chunk)
+		endTurn()
+		defer takeTurn()
 		if !c.replies.publish(out) {
 			return errGone
 		}
 		return nil
 	}
-	for unanswered := 0; ; {
+	for {
 		select {
 		case <-s.work:
 		case <-ctx.Done():
 			return
 		}
+		takeTurn()
 		answered, err := s.subscriber.Drain(&buffer, write)
+		endTurn()
 		if err != nil {
 			if ctx.Err() == nil {
 				c.cutOff()

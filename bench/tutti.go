@@ -41,8 +41,13 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 	if binary == "" {
 		return errors.New("-baseline must name a binary")
 	}
+	var serveArgs []string
+	if t.scenario == "waits" {
+		serveArgs = []string{"--pprof"} // for the size of the heap
+	}
 	c, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: binary, Dir: t.data, Nodes: 5, Ensembles: 4096, Port: t.ports.First, Credentials: credentials,
+		ServeArgs: serveArgs,
+		Binary:    binary, Dir: t.data, Nodes: 5, Ensembles: 4096, Port: t.ports.First, Credentials: credentials,
 		Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error { return t.serverCPUs.pin(cmd) },
 	})
 	if err != nil {

@@ -40,19 +40,58 @@ func (e *Ending) Size() int {
 	return len(e.doubtful.pages) * int(unsafe.Sizeof(page{}))
 }
 
-// Keys may be called on any goroutine, without a lock.
-func (e *Ending) Keys() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		if e == nil {
-			return
+// Searched is what the search of one Ending leaves for that of the same table's next. When a million
+// keys end at once they stay stored for seconds, and each later advance would read them all again.
+// The zero Searched knows nothing.
+type Searched struct {
+	// soonest is the first timer in each page that had not ended. A page that is shared copies its slots
+	// before it changes, so their address stands for its contents.
+	soonest map[*slot]Wall
+}
+
+// fewPages is how many pages are quicker to search again than to remember.
+const fewPages = 4
+
+// Visit may be called on any goroutine, without a lock. It visits each key once.
+func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
+	if e == nil {
+		return
+	}
+	known := searched.soonest
+	searched.soonest = nil
+	if len(e.doubtful.pages) > fewPages {
+		searched.soonest = make(map[*slot]Wall, len(e.doubtful.pages))
+	}
+	latest := e.doubtful.horizon.latest()
+	for i := range e.doubtful.pages {
+		p := &e.doubtful.pages[i]
+		if len(p.slots) == 0 {
+			continue
 		}
-		for entry := range e.doubtful.All() {
-			endsNow := e.doubtful.horizon.Ends(entry) && !e.before.Ends(entry)
-			if endsNow && !yield(entry.Key) {
-				return
-			}
+		soonest := known[&p.slots[0]]
+		if soonest <= latest {
+			soonest = e.search(p, visit)
+		}
+		if searched.soonest != nil {
+			searched.soonest[&p.slots[0]] = soonest
 		}
 	}
+}
+
+// search returns the first timer in the page that has still not ended.
+func (e *Ending) search(p *page, visit func(key []byte)) Wall {
+	soonest := NoExpiry
+	for _, slot := range p.slots {
+		entry := p.entry(slot)
+		switch {
+		case entry.Expiry == 0:
+		case !e.doubtful.horizon.Ends(entry):
+			soonest = min(soonest, entry.Expiry)
+		case !e.before.Ends(entry):
+			visit(entry.Key)
+		}
+	}
+	return soonest
 }
 
 // WithPrefix yields the keys that were present, and whose names start with prefix.

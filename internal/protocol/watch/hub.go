@@ -36,8 +36,9 @@ type Hub struct {
 type audience struct {
 	topics map[string]*topic
 	// lengths lists the length of each topic's prefix, once, so that a key is matched by a few lookups.
-	lengths []int
-	waits   map[string]map[*Query]struct{} // by key
+	lengths  []int
+	waits    map[string]map[*Query]struct{} // by key
+	searched kv.Searched
 	// delivered is the last write that the hub has seen.
 	delivered kv.Seq
 	// vouchedAt is when the feed's leader was last seen to have its lease.
@@ -157,9 +158,7 @@ func (h *Hub) deliverWrite(r *record) {
 	for changes := codec.NewReader(r.changes); changes.More(); {
 		h.sort(r.feed, kv.ReadEntry(&changes))
 	}
-	for key := range r.ending.Keys() {
-		h.sort(r.feed, kv.Entry{Key: key})
-	}
+	r.ending.Visit(&r.feed.searched, func(key []byte) { h.sort(r.feed, kv.Entry{Key: key}) })
 	for _, t := range h.touched {
 		changes := frame.Frame{Kind: frame.Changes, ID: uint64(r.feed.Ensemble), Number: uint64(r.seq), Entries: t.entries}
 		encoded := changes.Append(make([]byte, 0, len(t.entries)+frame.Overhead))

@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -144,9 +146,10 @@ type watched struct {
 	// source is where it was last asked for. Frames from any other are ignored.
 	source *source
 	route  route
-	// version is that of its last event or position, once it has had one.
-	version  Version
-	hasBegun bool
+	// version is that of its last event or position.
+	version Version
+	// snapshotAt is when its last snapshot came, or zero if none has.
+	snapshotAt instant
 	// marksBefore is how many marks its source had sent before its snapshot. Those do not cover it.
 	marksBefore int
 	// earlierAsOf is the last mark that covered it before that snapshot, or zero.
@@ -272,7 +275,7 @@ func (w *watcher) take(a arrival) bool {
 			w.lose(e, now)
 			continue
 		}
-		event, ok := e.accept(f)
+		event, ok := e.accept(f, now)
 		if ok && !w.yield(event) {
 			return false
 		}
@@ -291,7 +294,7 @@ func (s *source) noteMark(at instant) {
 }
 
 // accept returns the event for a frame from the ensemble's source, if there is one.
-func (e *watched) accept(f decoded) (Event, bool) {
+func (e *watched) accept(f decoded, now instant) (Event, bool) {
 	event := Event{Ensemble: e.id, Version: Version(f.Number), Items: f.items}
 	switch {
 	case event.Version < e.version:
@@ -299,11 +302,11 @@ func (e *watched) accept(f decoded) (Event, bool) {
 		return Event{}, false
 	case f.Kind == frame.SnapshotEnd:
 		event.Kind = Snapshot
-		event.Gap = e.hasBegun
+		event.Gap = e.snapshotAt != 0
 		e.earlierAsOf = e.asOf()
 		e.marksBefore = e.source.marks
 		e.state = live
-		e.hasBegun = true
+		e.snapshotAt = now
 		e.troubleSince = 0
 	case f.Kind == frame.Changes && e.state == live:
 		event.Kind = Changes
@@ -365,7 +368,7 @@ func (w *watcher) review(now instant) time.Duration {
 	}
 	w.unsettled = false
 	table := *w.client.routes.Load()
-	requests := map[*source][]string{}
+	requests := map[*source][]*watched{}
 	var troubled []*watched
 	for i := range w.ensembles {
 		e := &w.ensembles[i]
@@ -378,13 +381,13 @@ func (w *watcher) review(now instant) time.Duration {
 		mayRetry := e.state == unasked && (now >= e.retryAt || table[e.id] != e.route)
 		if moved || mayRetry {
 			w.assign(e, table[e.id])
-			requests[e.source] = append(requests[e.source], strconv.Itoa(e.id))
+			requests[e.source] = append(requests[e.source], e)
 		} else {
 			troubled = append(troubled, e)
 		}
 	}
-	for s, ids := range requests {
-		s.send(append([]string{"TUTTI.WATCH"}, ids...)...)
+	for s, ensembles := range requests {
+		s.ask(ensembles)
 	}
 	for range min(len(troubled), fanOut) {
 		e := troubled[rand.IntN(len(troubled))]
@@ -396,6 +399,17 @@ func (w *watcher) review(now instant) time.Duration {
 		w.client.seekLeader(first, e.route.node, since)
 	}
 	return tick
+}
+
+// ask puts the oldest snapshots first. A subscriber that is cut off again and again would otherwise
+// never get as far as the last ensembles.
+func (s *source) ask(ensembles []*watched) {
+	slices.SortStableFunc(ensembles, func(a, b *watched) int { return cmp.Compare(a.snapshotAt, b.snapshotAt) })
+	args := []string{"TUTTI.WATCH"}
+	for _, e := range ensembles {
+		args = append(args, strconv.Itoa(e.id))
+	}
+	s.send(args...)
 }
 
 func (w *watcher) assign(e *watched, to route) {

@@ -48,6 +48,8 @@ type hall struct {
 
 	mu    sync.Mutex
 	holds onsale.Histogram
+	// failed counts the holds that got an error.
+	failed int
 }
 
 type hallWrite struct {
@@ -103,6 +105,9 @@ func (h *hall) next(now time.Time) *client.Call {
 func (h *hall) answered(w *hallWrite) {
 	now, turn := time.Now(), w.number%hallPairs
 	if w.Err != nil {
+		h.mu.Lock()
+		h.failed++
+		h.mu.Unlock()
 		read := &client.Call{Done: func(read *client.Call) {
 			if read.Err == nil {
 				h.versions[turn].Store(uint64(read.Items[0].Version))
@@ -125,19 +130,21 @@ func (h *hall) answered(w *hallWrite) {
 
 // phase is what the holds and the nodes did over some time.
 type phase struct {
-	holds onsale.Latency
-	cores float64
+	holds  onsale.Latency
+	cores  float64
+	failed int
 }
 
 func (h *hall) during(t *trial, do func()) phase {
 	h.mu.Lock()
 	h.holds = onsale.Histogram{}
+	h.failed = 0
 	h.mu.Unlock()
 	began := time.Now()
 	cores := coresDuring(t.cluster.pids, do)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return phase{h.holds.Latency(time.Since(began)), cores}
+	return phase{h.holds.Latency(time.Since(began)), cores, h.failed}
 }
 
 func (p phase) String() string {
@@ -200,7 +207,7 @@ func watchHall(ctx context.Context, t *trial) error {
 		err = syscall.Kill(frozen, syscall.SIGSTOP)
 		time.Sleep(3 * time.Second)
 	})
-	fmt.Printf("freeze: slowest hold %.0f ms; %s\n", freeze.holds.Max, audience.ask("report"))
+	fmt.Printf("freeze: slowest hold %.0f ms, %d failed; %s\n", freeze.holds.Max, freeze.failed, audience.ask("report"))
 	err = errors.Join(err, syscall.Kill(frozen, syscall.SIGCONT))
 	audience.ask("leave")
 	time.Sleep(4 * time.Second)

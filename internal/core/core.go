@@ -3,7 +3,7 @@
 // in; bytes for the disk and the network come out. Package node drives it with real ones,
 // and package sim with simulated ones.
 //
-// Calls must not overlap, except Prefetch, Leased and those in read.go, which any goroutine may make at any time.
+// Calls must not overlap, except Prefetch, Join, Leased and those in read.go, which any goroutine may make at any time.
 package core
 
 import (

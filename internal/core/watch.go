@@ -14,6 +14,18 @@ func (c *Core) Watch(q *watch.Query) {
 	c.end()
 }
 
+// Join starts a query without the node's lock if its ensemble is watched already, and reports whether
+// it did. Like Read, it may be called on any goroutine, at any time.
+func (c *Core) Join(q *watch.Query) bool {
+	h := c.peer(q.Ensemble)
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.Join(c.cfg.Clock.Now(), q)
+}
+
 // Leased reports whether the leader that made a feed still has it, and has a lease. Like Read, it
 // may be called on any goroutine, at any time.
 func (c *Core) Leased(feed *watch.Feed) bool {

@@ -17,13 +17,27 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 		q.Refuse()
 		return mono.Never
 	}
-	l := p.lead
-	if !l.feed.Wanted() {
-		l.feed = p.env.Hub.NewFeed(p.id)
+	if !p.lead.feed.Wanted() {
+		p.lead.feed = p.env.Hub.NewFeed(p.id)
 	}
+	p.admitQuery(q)
+	return p.nextWatchedSweep()
+}
+
+// Join starts a query if the ensemble is served and watched already, and reports whether it did. That
+// changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
+func (p *Peer) Join(now mono.Time, q *watch.Query) bool {
+	joins := p.serving(now) && p.lead.feed.Wanted()
+	if joins {
+		p.admitQuery(q)
+	}
+	return joins
+}
+
+func (p *Peer) admitQuery(q *watch.Query) {
+	l := p.lead
 	l.feed.Admit(q, &p.Keys, l.horizon, p.Mark.Seq)
 	l.publish()
-	return p.nextWatchedSweep()
 }
 
 // Leased reports whether feed is that of a leader with a lease. The same rule for times holds as for Read.

@@ -86,6 +86,8 @@ type Node struct {
 	holdUntil atomic.Int64
 
 	hub *watch.Hub
+	// opening is held by the one subscriber that is opening a feed.
+	opening sync.Mutex
 	// news has a token when the hub has work.
 	news chan struct{}
 

@@ -21,6 +21,15 @@ func (n *Node) Watch(q *watch.Query) {
 		q.Refuse()
 		return
 	}
+	if n.core.Join(q) {
+		return
+	}
+	// When all subscribers come at once, a write has only one of them ahead of it at the node's lock.
+	n.opening.Lock()
+	defer n.opening.Unlock()
+	if n.core.Join(q) {
+		return
+	}
 	n.mu.Lock()
 	n.core.Watch(q)
 	n.unlock()

@@ -82,9 +82,7 @@ type Server struct {
 	closing    atomic.Bool
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
-	// startingWatches is held by the one stream that is starting watches.
-	startingWatches sync.Mutex
-	// snapshotTurns has a token for each stream that is encoding snapshots.
+	// snapshotTurns has a token for each stream that is taking or encoding snapshots.
 	snapshotTurns chan struct{}
 	// life ends when the shutdown begins.
 	life    context.Context

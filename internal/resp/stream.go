@@ -33,7 +33,7 @@ const (
 	// state of its ensemble in memory.
 	snapshotWindow = 64
 	// pushGap is the least time between two packets of changes. It lets a busy stream's writes share them.
-	pushGap = 10 * time.Millisecond
+	pushGap = 25 * time.Millisecond
 )
 
 var (
@@ -170,13 +170,11 @@ func (c *conn) startWatches(s *stream, most int) int {
 	if len(ensembles) == 0 {
 		return 0
 	}
-	// When all subscribers come at once, a write has only one of them ahead of it at the node's lock.
-	c.server.startingWatches.Lock()
+	c.server.snapshotTurns <- struct{}{}
 	for _, id := range ensembles {
 		s.backend.Watch(s.subscriber.Watch(id, s.prefix))
 	}
-	c.server.startingWatches.Unlock()
-	runtime.Gosched()
+	<-c.server.snapshotTurns
 	return len(ensembles)
 }
 

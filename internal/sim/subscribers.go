@@ -135,7 +135,9 @@ func (s *subscriber) connect() {
 	s.end = end
 	n.later(0, func() {
 		end.SetToken(1, n.clock.Now())
-		n.core.Watch(end.Watch(s.ensemble, s.prefix))
+		if q := end.Watch(s.ensemble, s.prefix); !n.core.Join(q) {
+			n.core.Watch(q)
+		}
 	})
 }
 

@@ -47,6 +47,7 @@ type record struct {
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
+	small    bool         // of that snapshot
 	differs  bool         // for a wait that starts: it is over already
 }
 
@@ -78,6 +79,7 @@ func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq) 
 	} else {
 		snapshot := keys.Snapshot()
 		r.snapshot = &snapshot
+		r.small = keys.Bytes() <= chunkBytes
 	}
 	f.uncommitted = append(f.uncommitted, r)
 }

@@ -28,6 +28,8 @@ type Hub struct {
 	spare []record
 	// watched is the feeds that have a topic.
 	watched map[*Feed]struct{}
+	// withRecent is the topics that keep a snapshot.
+	withRecent []*topic
 	// touched is the topics that the write in hand has changed.
 	touched []*topic
 }
@@ -48,6 +50,8 @@ type audience struct {
 // topic is the watches of one prefix in one feed.
 type topic struct {
 	watches []*Query
+	// recent is its last snapshot, until the next mark. Subscribers tend to come together.
+	recent *snapshot
 	// entries collects the topic's part of the write in hand.
 	entries []byte
 }
@@ -85,11 +89,11 @@ func (h *Hub) add(r *record) {
 	h.inboxBytes += r.size()
 }
 
-// Active reports whether any subscriber is owed marks.
+// Active reports whether Mark has work to do.
 func (h *Hub) Active() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(h.streams) > 0
+	return len(h.streams) > 0 || len(h.withRecent) > 0
 }
 
 // Deliver queues for the subscribers all that has been posted.
@@ -131,6 +135,11 @@ func (h *Hub) Mark(now mono.Time, leased func(*Feed) bool) {
 		}
 	}
 	h.Deliver()
+
+	for _, t := range h.withRecent {
+		t.recent = nil
+	}
+	h.withRecent = nil
 
 	doubtful := make(map[*Subscriber]bool)
 	for f := range h.watched {
@@ -209,9 +218,15 @@ func (h *Hub) start(r *record) {
 		f.addWait(q)
 		return
 	}
-	f.addWatch(q)
+	t := f.addWatch(q)
 	h.watched[f] = struct{}{}
-	q.subscriber.push(item{answers: true, snapshot: &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot}})
+	if t.recent == nil {
+		h.withRecent = append(h.withRecent, t)
+	}
+	if t.recent == nil || t.recent.seq != r.seq {
+		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, small: r.small}
+	}
+	q.subscriber.push(item{answers: true, snapshot: t.recent})
 }
 
 // cancel ends a query that its subscriber has given up or replaced.
@@ -253,7 +268,7 @@ func (h *Hub) endFeed(f *Feed) {
 	delete(h.watched, f)
 }
 
-func (a *audience) addWatch(q *Query) {
+func (a *audience) addWatch(q *Query) *topic {
 	if a.topics == nil {
 		a.topics = make(map[string]*topic)
 	}
@@ -266,6 +281,7 @@ func (a *audience) addWatch(q *Query) {
 	if !slices.Contains(a.lengths, len(q.prefix)) {
 		a.lengths = append(a.lengths, len(q.prefix))
 	}
+	return t
 }
 
 func (a *audience) removeWatch(q *Query) {

@@ -35,6 +35,7 @@ type Subscriber struct {
 	mu      sync.Mutex
 	queries map[queryID]*Query
 	queue   []item
+	spare   []item // belongs to Drain
 	// queuedBytes includes what is being sent.
 	queuedBytes, queriesBytes int
 	// over is set once it is closed or cut off.
@@ -59,6 +60,11 @@ type snapshot struct {
 	seq      kv.Seq
 	prefix   string
 	keys     *kv.Snapshot
+
+	// A small snapshot is encoded whole, once for all the subscribers that start at it.
+	small   bool
+	encode  sync.Once
+	encoded []byte
 }
 
 // Query is a watch of a prefix in one ensemble, or a wait for some keys to change.
@@ -225,7 +231,7 @@ func (it *item) size() int { return itemBytes + len(it.frame) }
 func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answered int, err error) {
 	s.mu.Lock()
 	items, over := s.queue, s.over
-	s.queue = make([]item, 0, min(len(items), 256))
+	s.queue = s.spare
 	s.mu.Unlock()
 	if over {
 		return 0, ErrCutOff
@@ -247,6 +253,11 @@ func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answ
 		}
 	}
 	out.flushFrom(1)
+	const keptItems = 512
+	s.spare = nil
+	if cap(items) <= keptItems {
+		s.spare = items[:0]
+	}
 	if cap(out.chunk) <= 2*chunkBytes {
 		*buffer = out.chunk
 	}
@@ -274,6 +285,19 @@ func (c *chunker) flushFrom(size int) {
 }
 
 func (c *chunker) addSnapshot(s *snapshot) {
+	if s.small {
+		s.encode.Do(func() {
+			for e := range s.keys.WithPrefix(s.prefix) {
+				c.entries = e.Append(c.entries)
+			}
+			whole := frame.Frame{Kind: frame.SnapshotEnd, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}
+			s.encoded = whole.Append(make([]byte, 0, len(c.entries)+frame.Overhead))
+			c.entries = c.entries[:0]
+		})
+		c.chunk = append(c.chunk, s.encoded...)
+		c.flushFrom(chunkBytes)
+		return
+	}
 	emit := func(kind frame.Kind) {
 		c.chunk = frame.Frame{Kind: kind, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}.Append(c.chunk)
 		c.entries = c.entries[:0]

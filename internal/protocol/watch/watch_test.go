@@ -65,7 +65,7 @@ func TestNothingIsLeftBehind(t *testing.T) {
 		t.Errorf("%d queries are left, and not one wait and one watch", got)
 	}
 	s.Close()
-	l.hub.Deliver()
+	l.hub.Mark(2, func(*Feed) bool { return true })
 	f := l.feed
 	if f.Wanted() || l.hub.Active() || loan != 0 || len(f.waits)+len(f.topics)+len(f.lengths)+len(l.hub.watched) > 0 {
 		t.Errorf("wanted=%t active=%t loan=%d audience=%+v", f.Wanted(), l.hub.Active(), loan, f.audience)

@@ -77,3 +77,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: the checker ran out of time on the first histories through gateways** (`tutti chaos --gateways 2 --duration 90s`, seeds 1 and 2 at c247b08). A faster search finds both saved histories linearizable. See [gateway.md](gateway.md#chaos).
 - **An heir that won its election but heard no acknowledgement was handed the lead again for ever** (an independent review; seeds 576336 and 559746 at a243896, where the root recorded nothing for 13 s). Its followers took its seal for success, and it stopped just before they would have objected. Its release now says that it failed, and it is tried again after pauses that double. `sim.TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce`.
 - **A script's hold could end early by one correction of the time** (suspected by an independent review, then proved by a script). A script reads the time before its write starts. If the time was put forward in between, and nothing had been written since the last correction, the timer passed for one of the present clock's. The script is now run again. `sim.TestADraftDoesNotOutliveACorrectionOfTheTime`.
+- **An ensemble's version fell when a subscriber changed gateways** (`chaos.TestThroughGateways`, in its first run with subscribers). A gateway's copy had the version of the last watched change, and another's snapshot a later one. Gateways now ask where each ensemble is. See [watches](watches.md#through-a-gateway).

@@ -109,6 +109,30 @@ func TestUnknownIsFinal(t *testing.T) {
 	}
 }
 
+// At the default window, a write goes out with a reading of the node's clock that is up to 1.8 s old.
+// With an older one it waits for a fresh reading, which a frozen node never gives.
+func TestOutcomesAreFinalAtTheDefaultWindow(t *testing.T) {
+	for age, want := range map[time.Duration]error{1750 * ms: ErrUnknown, 2 * time.Second: ErrNotApplied} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			f.nodes[0].rate = 0.901
+			c := f.dial(Options{})
+			expect(t, hold(t.Context(), c, "warm"))
+			time.Sleep(age)
+			f.nodes[0].freeze()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			expect(t, hold(ctx, c, "a"), want)
+			settled(t, f.nodes[0])
+			f.nodes[0].wake()
+			time.Sleep(time.Second)
+			item, err := c.Get(t.Context(), "a")
+			if err != nil || item.Version != 0 {
+				t.Errorf("with a reading %v old, the write applied after it had ended: %v, %v", age, item, err)
+			}
+		})
+	}
+}
+
 func TestRepliesThatEndAWrite(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})

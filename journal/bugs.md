@@ -21,7 +21,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A root of one peer that grew onto a dead node had no way out** (simulator, 1 seed of 400,000). It cannot abort its own change without that node, which is a limit of the protocol; but the cluster's diagnosis looked only at the old list, so the root could not be refounded either. It now counts as lost, and refounding it loses no keys. `sim.TestRootThatGrowsOntoALostNodeCanBeRefounded` shows the refounding; the diagnosis has no test on real processes.
 - **The Go client stayed with a cut-off leader for as long as the cut lasted** (`tutti chaos --seed 134 --duration 3m`: 5.1 s of `CLUSTERDOWN` on one ensemble, while the new leader answered other connections). A route in doubt gives way to a node's own claim to lead, even an old one, and the maps that knew better had been seen already, so they were not sent again. That cause was inferred from the history, then reproduced. `CLUSTERDOWN` now puts the route in doubt. `client.TestLeavesACutOffNodeThatClaimedToLead`.
 - **ioredis sold a seat twice with `WATCH`** (an independent audit). After a handover it followed `MOVED` with only `MULTI` … `EXEC`. A transaction with a watch is now queued wherever the slot is, and its `EXEC` replies null in place of `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`. A client that changes connection of its own accord still loses the watch. `resp.TestAWatchedTransactionIsNeverInvitedElsewhere`.
-- **Keys chosen to collide stopped a repair for good** (the audit: 70 values of 1 MiB in one bucket exceeded a message). A write that would grow a finest bucket beyond 8 MiB is now refused. That alone is not enough, since keys that share only 12 bits overfill a coarser bucket; the source now makes such a repair start again at a finer depth. `ensemble.TestCollidingKeysNeverOverfillAPart`.
+- **Keys chosen to collide stopped a repair for good** (the audit: 70 values of 1 MiB in one bucket exceeded a message). A write that would grow a finest bucket beyond 8 MiB is now refused. That alone is not enough, since keys that share only 12 bits overfill a coarser bucket; the source now makes such a repair start again at a finer depth. Hashes are now keyed with a secret instead, and a repair splits a large bucket. `repair.TestCollidingKeysNeverOverfillAStep`.
 - **A timer gained 600 ms at each change of leader** (the audit: a key of 20 s lived 38.0 s through 30 changes, with `INCR` after each). A rewrite added the grace to the expiry, and the next leader gave it again. The expiry now stays, and its lowest bit says that another clock stamped it. Through 31 changes the key lived 20.6 s. `command.TestScripts/grace_is_given_once`.
 - **The first join stalled a cluster of one node for 5.4 s** (the longest gap between `SET`s in a loop, 16 ensembles). The decision that admitted the node also began views that needed it, the root's included, so the answer that would start it waited for the join's timeout. Steps now wait until the joiner's record is committed. The gap is 0.44 s; a list of two cannot serve until both run. With two nodes it was 0.01 s before and after. `root.TestAJoinIsAnsweredBeforeAnyViewNeedsTheJoiner`.
 - **The Go client multiplied the load on a cluster with no quorum.** Each call retried every 80 ms on average, however many were waiting. Pauses now grow with that number, while the client keeps looking for a new leader. 2,000 calls refused with `CLUSTERDOWN` for 3 s sent 77,740 requests before and 8,326 after, and both times were done 10 ms after the election (simulated time). `client.TestACrowdBacksOffButFollowsANewLeaderAtOnce`.

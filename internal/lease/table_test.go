@@ -114,8 +114,8 @@ func TestHeartbeatsRenewOneGrant(t *testing.T) {
 			t.Fatal("the grant lapses while heartbeats pass")
 		}
 	}
-	if talk(leader, follower, period/6, false, false); leader.now >= grant.End() {
-		t.Error("the grant does not outlast a hiccup of a sixth of a period")
+	if talk(leader, follower, period/5, false, false); leader.now >= grant.End() {
+		t.Error("the grant does not outlast a hiccup of a fifth of a period")
 	}
 }
 

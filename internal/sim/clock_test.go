@@ -105,6 +105,28 @@ func TestWrongClocksCutOffTogether(t *testing.T) {
 	}
 }
 
+// Two wrong clocks are most of the three nodes that make a quorum. When that was enough, they stamped
+// holds an hour short, and a seat was sold twice.
+func TestTwoWrongClocksCannotOutvoteTheThirdOfAQuorum(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, time.Hour} {
+		tell(t, calm(5, 5), func(s *story) {
+			s.settle()
+			cuts := []*cut{s.drop(apart(s.nodes[3])), s.drop(apart(s.nodes[4]))}
+			s.pass(censusTime)
+			setClocks(by, s.nodes[:2]...)
+			s.pass(2 * censusTime)
+			s.require(s.holdFor(10*time.Minute), "the quorum grants no hold")
+			for _, c := range cuts {
+				s.mend(c)
+			}
+			s.pass(2 * censusTime)
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+			setClocks(0, s.nodes...)
+			s.recoverAndAudit()
+		})
+	}
+}
+
 func TestAWrongClockGoesOnLeading(t *testing.T) {
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()

@@ -290,6 +290,34 @@ func TestLostNodeIsReplacedInAShortList(t *testing.T) {
 	})
 }
 
+// Without the lost member that still runs, the others are no majority of the list.
+func TestALostMemberThatStillRunsHelpsToReplaceItself(t *testing.T) {
+	for _, members := range []int{2, 4} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			tell(t, calm(members, members+1), func(s *story) {
+				s.settle()
+				s.write(s.leader(0), 0)
+				survivor, lost := s.nodes[0], slices.Clone(s.nodes[members/2:])
+				for _, n := range lost[1:] {
+					n.destroy()
+				}
+				for _, n := range lost {
+					n.lost = true
+					survivor.step(func() { survivor.core.MarkLost(n.id, func() {}) })
+				}
+				s.pass(s.lease)
+				for i := range lost {
+					s.join(s.newNode(fmt.Sprint("spare", i)))
+				}
+				s.recoverAndAudit()
+				for _, n := range lost {
+					s.require(s.removed(n), "%v is still a member", n)
+				}
+			})
+		})
+	}
+}
+
 func TestOnlySpareNodeReplacesTheLostNotTheLeaving(t *testing.T) {
 	tell(t, calm(4, 3), func(s *story) {
 		s.settle()

@@ -111,14 +111,15 @@ func (w *world) endure() {
 		}
 	}
 	// An election takes about a dozen messages and syncs in a row, which some worlds make slow.
-	faulty := len(victims) + len(w.nodesWhere(func(n *node) bool { return n.lost && !w.removed(n) }))
-	allowed := time.Duration(max(faulty, 1)) * (w.leases(outageLeases) + 12*(w.latency+w.syncTime))
+	outage := w.leases(outageLeases) + 12*(w.latency+w.syncTime)
 	for w.now < w.enduredAt {
 		w.pass(w.lease / 4)
 		if w.chance(0.3) {
 			w.shop()
 		}
 		for _, lookout := range watches {
+			faulty := len(victims) + lookout.lostMembers
+			allowed := time.Duration(max(faulty, 1)) * outage
 			w.require(w.now-lookout.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
 				victims, lookout.id, float64(w.now-lookout.servedAt)/float64(w.lease))
 			w.require(lookout.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
@@ -190,6 +191,8 @@ type lookout struct {
 	at *node
 	// failures counts the times that it has had to pick a peer.
 	failures int
+	// lostMembers counts the ensemble's own members that were given up before the act, and not replaced.
+	lostMembers int
 	// largeOdds is the chance that a write is larger than any packet.
 	largeOdds float64
 
@@ -201,6 +204,7 @@ type lookout struct {
 
 func (w *world) startWatch(id quorum.EnsembleID) *lookout {
 	c := &lookout{w: w, id: id, at: w.leader(id), servedAt: w.now, largeOdds: pick(w.rand, 0, 0.05, 0.3)}
+	c.lostMembers = w.count(w.latest.Ensemble(id).View.Members(), func(n *node) bool { return n.lost })
 	if c.at != nil {
 		c.epoch = c.at.peer(id).Committed().Epoch
 	}

@@ -44,6 +44,21 @@ func TestHiccupsMakeNodesPatientForAWhile(t *testing.T) {
 	})
 }
 
+// These are too short to have been taken for deaths, so they are not remembered for as long.
+func TestSmallHiccupsAreSoonForgotten(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		for range 4 {
+			for _, n := range cast[3:5] {
+				n.pause(105 * ms)
+				s.pass(s.lease)
+			}
+		}
+		s.pass(s.leases(70))
+		cast[0].crash()
+		s.require(s.within(s.lease/2+5*ms, anyServes(cast[1:])), "the hiccups are not forgotten")
+	})
+}
+
 func TestOneNodesHiccupsDoNotDelayTheFailoverOfAnother(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for range 5 {

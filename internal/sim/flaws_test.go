@@ -321,6 +321,41 @@ func TestLateSealTakesNobodyBack(t *testing.T) {
 	})
 }
 
+// toggle sets a key of its own, or deletes it if it is there.
+type toggle struct{}
+
+func (toggle) Run(tx *kv.Txn) {
+	key := []byte("toggle")
+	_, present := tx.Get(key)
+	if present {
+		tx.Delete(key)
+	} else {
+		tx.Set(key, nil, 0)
+	}
+}
+
+// A seal takes effect only if the peer's keys match its digest. So here they come back to what they were.
+func TestLateSealOfTheSameKeysTakesNobodyBack(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a, c := cast[0], cast[2]
+		seals := s.tap(all(kind(ensemble.Seal), to(c)))
+		missed := s.drop(all(messages, to(c)))
+		s.write(a, 0)
+		s.pass(s.lease / 20)
+		s.mend(missed)
+		s.settle()
+		sealed := c.peer(0).Mark
+		for range 2 {
+			submit(a, toggle{}, map[kv.Outcome]int{})
+			s.pass(s.lease / 20)
+		}
+		acknowledged := c.peer(0).Mark
+		s.require(len(*seals) > 0 && sealed.Less(acknowledged), "the story has no late seal")
+		s.replay(*seals)
+		s.never(1, "C goes back", func() bool { return c.peer(0).Mark.Less(acknowledged) })
+	})
+}
+
 func TestInterruptedRepairLeavesTheOldState(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]

@@ -180,6 +180,30 @@ func TestANodeThatLagsOnlyWhileItLeadsIsTriedEverMoreSeldom(t *testing.T) {
 	})
 }
 
+// A node that is stuck as well as slow returns as soon as its writes get through, without a probation.
+func TestAReturnWithoutProbationMakesNoRelapse(t *testing.T) {
+	onFive(t, func(s *story, cast []*node) {
+		sick := cast[0]
+		asideFor := func(reason string) func() bool {
+			return func() bool { return strings.Contains(sick.core.Status().Aside, reason) }
+		}
+		lags["slightly late"](sick)
+		s.sell(800*time.Millisecond, notYet)
+		stuck := s.drop(all(messages, from(sick)))
+		s.require(s.sell(time.Second, asideFor("neighbours")), "the story needs a node that is found slow")
+		s.require(s.sell(2*time.Second, asideFor("could not commit")), "the story needs it to be stuck as well")
+		sick.limp = limp{}
+		s.sell(8*time.Second, notYet)
+		s.mend(stuck)
+		s.require(s.sell(5*time.Second, func() bool { return !sick.isAside() }), "it does not return when its writes get through")
+
+		lags["slightly late"](sick)
+		s.require(s.sell(5*time.Second, sick.isAside), "it is not set aside again")
+		sick.limp = limp{}
+		s.require(s.sell(20*time.Second, func() bool { return !sick.isAside() }), "its first probation is as long as a second")
+	})
+}
+
 func TestAZoneThatHasAlwaysBeenFarAwayIsNotSlow(t *testing.T) {
 	onFive(t, func(s *story, cast []*node) {
 		far := cast[0]

@@ -122,6 +122,19 @@ func (s *story) holdInSpells(matches filter, spell time.Duration, spells int) {
 }
 
 // The root's leader hears no reports, so it has nothing to write that could get stuck.
+func TestARootLeaderThatReceivesNoDataStillLetsACrashBeRecorded(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		sick := s.leader(quorum.Root)
+		other := s.anyNode(func(n *node) bool { return n != sick && (n.serves(0) || n.serves(1)) })
+		s.drop(all(data, to(sick)))
+		other.crash()
+		s.await("the root records the crash", func() bool { return s.latest.Node(other.id).Down })
+		s.order(root.SetHealAfter(time.Hour))
+		s.recoverAndAudit()
+	})
+}
+
 func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()

@@ -216,6 +216,81 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// A node goes on committing while checkpoints and compactions run. Here the power fails before each
+// of their writes to the disk, and each round has a commit before a later one of them.
+func TestCrashWhileCommitsOverlapCheckpoints(t *testing.T) {
+	type image struct {
+		disk         *vfs.MemFS
+		acknowledged int
+	}
+	// turn is held by whoever is committing, and guards these. s is nil unless commits may overlap.
+	var (
+		turn         sync.Mutex
+		s            *Store
+		acknowledged int
+		images       []image
+		// writesLeft is how many of those writes go by before the next commit.
+		writesLeft int
+	)
+	disk := vfs.NewCrashableMem()
+	linking := &exclusiveLinks{FS: disk}
+	commit := func() {
+		err := put(s, fmt.Sprint(acknowledged), "v")
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		acknowledged++
+	}
+	opened := mustOpen(t, errorfs.Wrap(linking, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// A commit would wait for the lock that is held while the witness or a log is written.
+		ofCommit := strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, witnessName)
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || ofCommit || !turn.TryLock() {
+			return nil
+		}
+		defer turn.Unlock()
+		if s == nil {
+			return nil
+		}
+		if writesLeft == 0 {
+			commit()
+		}
+		writesLeft--
+		linking.mu.Lock()
+		defer linking.mu.Unlock()
+		images = append(images, image{crash(disk, len(images)%3*50, uint64(len(images))), acknowledged})
+		return nil
+	})))
+	const rounds = 20
+	for round := range rounds {
+		turn.Lock()
+		s = opened
+		writesLeft = round
+		commit()
+		turn.Unlock()
+		must(t, checkpointNow(opened))
+		turn.Lock()
+		writesLeft = round
+		turn.Unlock()
+		must(t, compactNow(opened, 100))
+	}
+	turn.Lock()
+	s = nil
+	turn.Unlock()
+	must(t, opened.Close())
+
+	if acknowledged < 2*rounds {
+		t.Fatalf("only %d commits overlapped", acknowledged-rounds)
+	}
+	for _, im := range images {
+		got, err := load(im.disk)
+		must(t, err)
+		if len(got) != im.acknowledged {
+			t.Fatalf("a crash leaves %d of %d commits", len(got), im.acknowledged)
+		}
+	}
+}
+
 func TestAFailedSyncIsFinal(t *testing.T) {
 	for _, file := range []string{".log", tableName, replacementName, "directory"} {
 		t.Run(file, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -90,6 +91,29 @@ func TestAnyTableBecomesAnyOtherInOnePassOfSmallSteps(t *testing.T) {
 			t.Fatalf("one step made %d changes", x.mostChanges)
 		}
 	})
+}
+
+// Somebody who knows the secret can crowd a bucket. Such a bucket once exceeded a message, and
+// stopped the repair for good.
+func TestCollidingKeysNeverOverfillAStep(t *testing.T) {
+	const depth, keys = 16, 70
+	source, value := new(kv.Table), make([]byte, kv.MaxValueBytes)
+	var name []byte
+	for n := int64(0); source.Len() < keys; n++ {
+		name = strconv.AppendInt(name[:0], n, 10)
+		if source.Hasher().Bucket(depth, name) == 0 {
+			source.Apply(kv.Entry{Key: slices.Clone(name), Value: value, Version: 1})
+		}
+	}
+	x := newExchange(source, new(kv.Table), DefaultLimits)
+	for !x.done() {
+		before := x.copiedBytes
+		x.step()
+		copied := x.copiedBytes - before
+		if copied >= 2*kv.MaxValueBytes || x.steps > 10*keys {
+			t.Fatalf("step %d copies %d bytes", x.steps, copied)
+		}
+	}
 }
 
 func TestASmallTableIsRepairedInOneRoundTrip(t *testing.T) {

@@ -57,6 +57,9 @@ func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.
 
 func (p *Peer) tickCampaign() mono.Time {
 	c, env := p.campaign, p.env
+	if c.phase == fetching && env.Now >= c.progressAt.Add(env.Leases.Period()) {
+		p.fetchFailed = true
+	}
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
 		return env.Now

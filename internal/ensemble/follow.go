@@ -31,6 +31,9 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
 	gaveWay bool
+	// fetchFailed is set from when a fetch stalls until this peer's mark next changes. Meanwhile it stands
+	// after all the others, or it would be first again each time that another's leadership came to nothing.
+	fetchFailed bool
 	// poller is the last candidate that was turned down because this peer still had a leader, at
 	// polledAt. It is told as soon as that changes, and need not ask again.
 	poller   quorum.NodeID
@@ -260,6 +263,9 @@ func (p *Peer) tickFollow() mono.Time {
 		p.orphanedAt = env.Now
 	}
 	_, rank := p.succession()
+	if p.fetchFailed {
+		rank += len(p.members)
+	}
 	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
 	if env.Health.Aside {
 		start = start.Add(env.LastResort())

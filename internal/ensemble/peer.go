@@ -240,6 +240,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 
 func (p *Peer) setMark(m Mark) {
 	p.Mark = m
+	p.fetchFailed = false
 	p.env.SaveMark(p.id)
 }
 

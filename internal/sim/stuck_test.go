@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -289,6 +291,27 @@ func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
 		s.prefer(cast[1])
 		s.await("the leader stops", func() bool { return !cast[0].serves(0) })
 		s.require(s.within(s.lease/2, func() bool { return cast[1].serves(0) }), "the heir still waits for %v", first)
+	})
+}
+
+// Two faulty peers once took turns at failing, and the three sound ones never got theirs.
+func TestAPeerThatCannotFetchDoesNotStandFirstAgain(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
+		behind, unlucky := s.node(order[1]), s.node(order[2])
+		s.drop(all(large, to(behind)))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.pass(s.lease / 10)
+		fetches := s.tap(all(kind(ensemble.Fetch), from(behind)))
+		s.drop(all(kind(ensemble.Ack), to(unlucky)))
+		cast[0].pause(time.Hour)
+		s.await("the next peer is elected", func() bool { return unlucky.peer(0).Mark.Epoch.Node == unlucky.id })
+		s.require(len(*fetches) > 0, "the story needs a fetch that fails")
+		s.pass(s.lease / 10)
+		prepares := s.tap(kind(ensemble.Prepare))
+		unlucky.crash()
+		s.await("another peer stands", func() bool { return len(*prepares) > 0 })
+		s.require((*prepares)[0].from != behind, "the sound peers wait for the one that cannot fetch")
 	})
 }
 

@@ -304,6 +304,8 @@ var catalog = []mutant{
 		[]edit{{"core", "if len(report.Leads) > 0 {", "if false {"}}},
 	{"silent-promiser-kept", "a candidate waits for a promiser that does not confirm",
 		[]edit{{"ensemble", "case len(c.silent) > 0:", "case true:"}}},
+	{"failed-fetch-forgotten", "a peer that cannot fetch stands first again after another's leadership comes to nothing",
+		[]edit{{"ensemble", "p.fetchFailed = true", ""}}},
 	{"heir-not-in-poll", "a leader whose releases are lost is elected again instead of its heir",
 		[]edit{{"ensemble", "p.onRelease(m.Released, m.Heir) } switch {", "p.onRelease(m.Released, 0) }; switch {"}}},
 	{"failed-heir-tried-at-once", "an heir that could not take over is named again at once",

@@ -31,7 +31,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system:** `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders` failed once with "could not be claimed: EOF". It killed a node as soon as the claim showed in its file, which is before the node answers, so `init` rightly gave up. Waiting for the save to end still left a gap before the answer. It now waits until the coordinator logs that it has the answer.
 - **A stock client's resend did not settle its hold** (the second independent audit, 12 times of 12). Once reads could pass uncommitted writes, so could a refusal: with a release and a hold both under way, the hold's resend was refused by the old holder's value, and then the first copy committed. A conditional write now passes only if it has a deadline, which a resend never has. `resp.TestWhichRequestsMayPassWritesUnderWay`.
 - **Two nodes handed their leaderships to each other for ever** (simulator, seed 287763). The root's leader counted the dead node that it was watching among those that should vouch for its clock, so leading the root made it unfit, and handing over made it fit again. Only the members of its ensembles count now. `sim.TestWatchingADeadNodeLeavesTheRootsLeaderFit`.
-- **A list of four with two lost members was never repaired, although one of them still answered** (simulator, seeds 182797 and, with a list of two, 473425). The root took both for dead, and so saw no step that could be installed. When there is no other way it now counts on a lost member that is not down. `root.TestALostMemberThatAnswersCanCarryARepair`, `sim.TestSeedsThatOnceFailed`.
+- **A list of four with two lost members was never repaired, although one of them still answered** (simulator, seeds 182797 and, with a list of two, 473425). The root took both for dead, and so saw no step that could be installed. When there is no other way it now counts on a lost member that is not down. `root.TestALostMemberThatAnswersCanCarryARepair`, `sim.TestALostMemberThatStillRunsHelpsToReplaceItself`.
 - **The root could take a decision for committed while a handover was holding it back** (simulator, seed 921871, where a plan then stood still). It went by whether its keys were settled, and a write that has not started leaves them so. It then acknowledged commands early and decided again on the old state, which could have given two views one version; that was never seen. It now waits for the write's outcome. `sim.TestADecisionHeldBackByAHandoverIsNotTakenForCommitted`.
 - **`recover --accept-data-loss` failed with "still has a majority"** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, on two cores). The command reached a refounded root before its first decision, which ran commands before it recorded the lost nodes. It now records them first. `root.TestLossesAreRecordedBeforeCommandsRun`. Our first guess was the fix for seed 182797; that was wrong, but it now counts on a lost member only if the root hears it.
 - **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.

@@ -90,7 +90,8 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// These seeds found bugs. They reach them for as long as the world draws its faults as it did.
+// These seeds found bugs. Almost any change to the system or the world sends a seed another way, and
+// these no longer reach theirs. So a bug that a seed finds needs a script, and a deliberate bug that it catches.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{182797, 208478, 287763, 427990, 473425, 758136, 881714, 903350, 921871} {
 		if err := Run(seed, nil).Err; err != nil {

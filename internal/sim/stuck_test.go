@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,6 +148,9 @@ func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
 		old.step(old.core.Leave)
 		next := s.successor(old)
 		s.await("the root records the new leader", func() bool { return s.latest.Ensemble(0).Leader.Node == next.id })
+		// Its neighbours would find it slow in the end, but that takes longer.
+		reason := sick.core.Status().Aside
+		s.require(strings.Contains(reason, "could not commit"), "it did not find that it was stuck: %q", reason)
 		s.order(root.SetHealAfter(time.Hour))
 		old.crash()
 		s.recoverAndAudit()
@@ -159,6 +163,7 @@ func TestARestartedLeaderBindsNobody(t *testing.T) {
 		s.drop(all(data, touching(cast[0])))
 		cast[0].crash()
 		cast[0].boot()
+		s.require(s.within(s.lease, anyServes(cast[1:])), "its followers stay bound")
 		s.write(s.successor(cast[0]), 0)
 	})
 }
@@ -291,6 +296,24 @@ func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
 		s.prefer(cast[1])
 		s.await("the leader stops", func() bool { return !cast[0].serves(0) })
 		s.require(s.within(s.lease/2, func() bool { return cast[1].serves(0) }), "the heir still waits for %v", first)
+	})
+}
+
+// Another round of confirming cannot help here, since the state was chosen from the promises in hand.
+func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
+		behind := s.node(order[1])
+		s.drop(all(messages, from(cast[0]), to(behind)))
+		s.write(cast[0], 0)
+		var source *node
+		s.drop(all(kind(ensemble.State), func(p *packet, _ *ensemble.Message) bool {
+			source = cmp.Or(source, p.from)
+			return p.from == source
+		}))
+		cast[0].crash()
+		s.await("the candidate fetches", func() bool { return source != nil })
+		s.require(s.within(s.leases(1.5), func() bool { return behind.serves(0) }), "the candidate still waits for %v", source)
 	})
 }
 

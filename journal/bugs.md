@@ -78,3 +78,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **An heir that won its election but heard no acknowledgement was handed the lead again for ever** (an independent review; seeds 576336 and 559746 at a243896, where the root recorded nothing for 13 s). Its followers took its seal for success, and it stopped just before they would have objected. Its release now says that it failed, and it is tried again after pauses that double. `sim.TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce`.
 - **A script's hold could end early by one correction of the time** (suspected by an independent review, then proved by a script). A script reads the time before its write starts. If the time was put forward in between, and nothing had been written since the last correction, the timer passed for one of the present clock's. The script is now run again. `sim.TestADraftDoesNotOutliveACorrectionOfTheTime`.
 - **An ensemble's version fell when a subscriber changed gateways** (`chaos.TestThroughGateways`, in its first run with subscribers). A gateway's copy had the version of the last watched change, and another's snapshot a later one. Gateways now ask where each ensemble is. See [watches](watches.md#through-a-gateway).
+- **Two faulty peers took turns at failing, and the three sound ones never stood** (simulator, seed 5510 at 719ac31: no write for 14.6 leases, and no wrong answer). One lost large messages and so could not fetch; the other had a thin link and could not seal. The first let the others have their turns after each failure, but forgot that as soon as it followed the second. A peer whose fetch has stalled now stands last until it is sealed. `sim.TestAPeerThatCannotFetchDoesNotStandFirstAgain`.

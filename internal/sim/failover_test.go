@@ -114,6 +114,27 @@ func TestAReplacedLeaderLearnsWhatBecameOfItsWrites(t *testing.T) {
 	})
 }
 
+// The second successor took over the first one's state, in which another write has the lost one's seq.
+func TestALaterSuccessorSettlesNothing(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		old := cast[0]
+		unsent := s.drop(all(messages, from(old)))
+		lost := s.start(old, set, 0)
+		s.pass(2 * ms)
+		old.pause(time.Hour)
+		first := s.successor(old)
+		s.write(first, 1)
+		second := s.anyNode(func(n *node) bool { return n != old && n != first && s.view().Has(n.id) })
+		s.handOver(second)
+		s.mend(unsent)
+		answers := s.tap(kind(ensemble.TookOver))
+		old.wake()
+		s.await("the write is answered", func() bool { return lost.ended != 0 })
+		s.require(len(*answers) > 0, "the story needs a successor that answers")
+		s.require(lost.outcome == kv.Unknown, "%v is %s", lost, outcomeNames[lost.outcome])
+	})
+}
+
 // The first successor starts without the write and fails. The second starts with it.
 func TestASuccessorThatIsNotEstablishedSettlesNothing(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {

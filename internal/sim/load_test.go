@@ -69,11 +69,18 @@ func TestSweepGivesInheritedHoldsTheSkewAllowance(t *testing.T) {
 		const ttl, step = 5 * time.Second, 10 * time.Millisecond
 		keys := cast[2].peer(0).Keys.ClientKeys
 		before := keys()
-		submit(cast[0], bulk{count: 10, ttl: ttl}, map[kv.Outcome]int{})
+		submit(cast[0], bulk{first: 1, count: 10, ttl: ttl}, map[kv.Outcome]int{})
 		s.pass(step)
 		cast[0].crash()
 		for waited := step; waited < ttl+time.Duration(kv.SkewAllowance)*time.Microsecond; waited += step {
-			s.require(keys() == before+10, "a hold of %v is swept after %v", ttl, waited)
+			// A read that meets an expired key makes sweeps prompt. Otherwise they would come too late to show anything.
+			switch waited {
+			case ttl - time.Second:
+				submit(s.leader(0), bulk{count: 1, ttl: time.Millisecond}, map[kv.Outcome]int{})
+			case ttl - time.Second + step:
+				submit(s.leader(0), peek{}, map[kv.Outcome]int{})
+			}
+			s.require(keys() >= before+10, "a hold of %v is swept after %v", ttl, waited)
 			s.pass(step)
 		}
 	})

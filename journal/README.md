@@ -9,6 +9,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [leases](leases.md), [lease-length](lease-length.md) | one heartbeat for each pair of nodes; why 350 ms |
 | [failover](failover.md) | support for half a lease while heartbeats are punctual; needless elections; a promiser that exits |
 | [large-repair](large-repair.md) | a repair that ends under load, in small steps; elections beside a peer that is far behind |
+| [slow-nodes](slow-nodes.md) | a machine that limps: who judges it, and why overload is not sickness |
 | [stuck-leader](stuck-leader.md) | a leader that heartbeats but cannot commit; slow heirs; progress under lasting faults |
 | [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
 | [identity](identity.md) | what a node is; `init` and joining |

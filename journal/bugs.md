@@ -79,3 +79,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A script's hold could end early by one correction of the time** (suspected by an independent review, then proved by a script). A script reads the time before its write starts. If the time was put forward in between, and nothing had been written since the last correction, the timer passed for one of the present clock's. The script is now run again. `sim.TestADraftDoesNotOutliveACorrectionOfTheTime`.
 - **An ensemble's version fell when a subscriber changed gateways** (`chaos.TestThroughGateways`, in its first run with subscribers). A gateway's copy had the version of the last watched change, and another's snapshot a later one. Gateways now ask where each ensemble is. See [watches](watches.md#through-a-gateway).
 - **Two faulty peers took turns at failing, and the three sound ones never stood** (simulator, seed 5510 at 719ac31: no write for 14.6 leases, and no wrong answer). One lost large messages and so could not fetch; the other had a thin link and could not seal. The first let the others have their turns after each failure, but forgot that as soon as it followed the second. A peer whose fetch has stalled now stands last until it is sealed. `sim.TestAPeerThatCannotFetchDoesNotStandFirstAgain`.
+- **A node that was well stayed set aside for over 46 s** (simulator, seed 208478, before slow nodes were first committed). It had been let back early because too many were set aside, and its next trouble counted as a relapse. Only a finished probation counts now.
+- **`tutti prefer` returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, at 1be885f). The node had been slow, and was on probation. The command now says so, and waits for it.
+- **A leader with a full link held the root for six leases** (simulator, seed 427990 at abbc060). Its neighbours waited for a handover whose releases were queued behind its data. They now withhold support at once. The fix changes that seed's story, so `sim.TestNobodyWaitsForACongestedNodeToHandOver` guards it.
+- **Unexplained: a cut-off client got no write through for 4.9 s** (`chaos.TestSlice/lasting`, once, with `kind-loss` and `client-cut` on one node, while slow nodes were being built, on a very busy machine). Eight more runs, four of them without that work, passed.

@@ -234,3 +234,17 @@ func TestASlowNodeLeadsIfNobodyElseCan(t *testing.T) {
 		s.require(s.sell(10*time.Second, func() bool { return sick.serves(0) }), "nobody leads")
 	})
 }
+
+// The releases of a handover would wait behind more than a second of data.
+func TestNobodyWaitsForACongestedNodeToHandOver(t *testing.T) {
+	onFive(t, func(s *story, cast []*node) {
+		sick := cast[0]
+		lags["thin link with a fair queue"](sick)
+		sick.limp.perByte *= 3
+		s.require(s.sell(3*time.Second, sick.isAside), "the node is not set aside")
+		began := s.now
+		s.sell(3*time.Second, s.ledByNoneOf(sick))
+		s.require(s.now-began < 800*time.Millisecond, "the last leadership left %v later", s.now-began)
+		t.Logf("the last leadership left %v later: %s", s.now-began, sick.core.Status().Aside)
+	})
+}

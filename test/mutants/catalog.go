@@ -274,6 +274,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/lag", "zone := j.fleet.Zone(n.id)", `zone := ""`}}},
 	{"backlog-unseen", "data that queues behind punctual heartbeats goes unnoticed",
 		[]edit{{"core", "c.sendMarkers() slow,", "slow,"}}},
+	{"congested-node-awaited", "neighbours wait for a handover whose messages are in a long queue",
+		[]edit{{"protocol/lag", "if n.symptom != Congested {", "if true {"}}},
 	{"thin-link-returns", "a slow node is tested with probes that a thin link can carry",
 		[]edit{{"core", "slowTestBytes = 64 << 10", "slowTestBytes = 1"}}},
 	{"return-untested", "a node that is set aside returns although its tests fail",

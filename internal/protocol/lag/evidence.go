@@ -103,7 +103,8 @@ func (j *Judge) weighRound(now mono.Time) {
 // near its limit vary, and then its nodes differ widely although none of them is sick.
 func strainOf(norm measures) float64 {
 	const calmSpread = 4 * time.Millisecond
-	return max(1, float64(norm[Stalling]-norm[Late])/float64(calmSpread))
+	excess := max(0, norm[Stalling]-norm[Late]-calmSpread)
+	return 1 + 2*float64(excess)/float64(calmSpread)
 }
 
 // overwork returns how many times as wide the margins must be for a node that serves far more than

@@ -1,0 +1,239 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/client/seating"
+)
+
+// Office sells seats. It remembers nothing between calls, so any number of processes may serve the
+// same customer at once, and any of them may die or freeze between any two lines.
+type Office struct {
+	store
+	holdTime time.Duration
+}
+
+// Hold takes the wanted seats and adds them to the customer's order, which it opens if need be.
+// If it crashes or fails between the two, the seats' own timer frees them.
+func (o *Office) Hold(ctx context.Context, name string, hold Hold) error {
+	if err := hold.check(); err != nil {
+		return err
+	}
+	customer, err := o.Settle(ctx, name)
+	if err != nil {
+		return err
+	}
+	// This check only spares the seats. The one that counts is part of the update below.
+	if err := customer.mayAdd(hold.Count); err != nil {
+		return err
+	}
+
+	hold.ID = rand.Text()
+	ends := time.Now().Add(o.holdTime)
+	if hold.wantsBest() {
+		err = o.takeBest(ctx, &hold)
+	} else {
+		err = o.take(ctx, hold)
+	}
+	if err != nil {
+		return err
+	}
+
+	err = o.update(ctx, name, func(c *Customer) error {
+		if c.hasHold(hold) {
+			return nil // an earlier attempt applied
+		}
+		if err := c.mayAdd(hold.Count); err != nil {
+			return err
+		}
+		if c.Order == nil {
+			c.Order = &Order{ID: rand.Text(), State: choosing, Ends: ends}
+		}
+		c.Order.Holds = append(c.Order.Holds, hold)
+		return nil
+	})
+	if errors.As(err, new(Refusal)) {
+		_ = o.free(ctx, hold) // if this fails, the timer does it
+	}
+	return err
+}
+
+// Pay buys all the seats of an order, or none. It is safe to repeat.
+func (o *Office) Pay(ctx context.Context, name, orderID string) error {
+	customer, err := o.close(ctx, name, orderID, paying)
+	if err == nil && !customer.hasBought(orderID) {
+		return errEnded
+	}
+	return err
+}
+
+// Cancel frees the seats of an order, unless it is too late. It is safe to repeat.
+func (o *Office) Cancel(ctx context.Context, name, orderID string) error {
+	customer, err := o.close(ctx, name, orderID, cancelled)
+	if err == nil && customer.hasBought(orderID) {
+		return Refusal("That order has been paid for.")
+	}
+	return err
+}
+
+// close ends the choosing of seats, and sees the order through.
+func (o *Office) close(ctx context.Context, name, orderID string, next State) (Customer, error) {
+	err := o.update(ctx, name, func(c *Customer) error {
+		if c.Order != nil && c.Order.ID == orderID && c.Order.State == choosing {
+			c.Order.State = next
+		}
+		return nil
+	})
+	if err != nil {
+		return Customer{}, err
+	}
+	return o.Settle(ctx, name)
+}
+
+// Settle takes a customer's order as far as it can go. Paying and recovering are both this function.
+// Each turn does the work of one state, and then saves the next, provided that nobody else has saved
+// anything meanwhile. So of several processes that race, or wake up late, only one decides.
+func (o *Office) Settle(ctx context.Context, name string) (Customer, error) {
+	for {
+		customer, version, err := o.load(ctx, name)
+		if err != nil || !customer.Order.needsWork() {
+			return customer, err
+		}
+		outbox, err := o.advance(ctx, name, &customer)
+		if err != nil {
+			return customer, err
+		}
+		err = o.save(ctx, name, customer, version, outbox...)
+		if err != nil && !shouldReadAgain(err) {
+			return customer, err
+		}
+	}
+}
+
+// advance does to the seats what the order's state calls for, and gives the order its next state.
+// It returns any keys that must be written together with that.
+func (o *Office) advance(ctx context.Context, name string, c *Customer) ([]client.Item, error) {
+	order := c.Order
+	switch order.State {
+	case choosing: // and out of time
+		order.State = cancelled
+
+	case paying:
+		// Every timer must go before the order is confirmed. Otherwise a long crash just after
+		// that would let some of its seats expire, and be sold to somebody else.
+		for _, hold := range order.Holds {
+			isPinned, err := o.relabel(ctx, hold, held+hold.ID, pinned+hold.ID)
+			if err != nil {
+				return nil, err
+			}
+			if !isPinned {
+				order.State = cancelled
+				return nil, nil
+			}
+		}
+		order.State = confirmed
+		c.Bought = append(c.Bought, *order)
+		return []client.Item{outboxEntry(order.sale(name))}, nil
+
+	case confirmed:
+		for _, hold := range order.Holds {
+			if _, err := o.relabel(ctx, hold, pinned+hold.ID, sold+order.ID); err != nil {
+				return nil, err
+			}
+		}
+		c.Order = nil
+
+	case cancelled:
+		// The order is forgotten only after its seats are free, since nothing else leads to a pinned seat.
+		for _, hold := range order.Holds {
+			if err := o.free(ctx, hold); err != nil {
+				return nil, err
+			}
+		}
+		c.Order = nil
+	}
+	return nil, nil
+}
+
+// take holds the very seats that were asked for.
+func (o *Office) take(ctx context.Context, hold Hold) error {
+	for {
+		seats, err := o.read(ctx, hold.keys()...)
+		if err != nil || string(seats[0].Value) == held+hold.ID {
+			return err
+		}
+		for i := range seats {
+			if seats[i].Version != 0 {
+				return errTaken
+			}
+			seats[i].Value = []byte(held + hold.ID)
+		}
+		err = o.write(ctx, o.holdTime, seats...)
+		if !shouldReadAgain(err) {
+			return err
+		}
+	}
+}
+
+// takeBest has a script on the server choose the seats and hold them, and fills in which they are.
+func (o *Office) takeBest(ctx context.Context, hold *Hold) error {
+	for {
+		err := o.step("hold the best seats", func() error {
+			best, err := hall[hold.Block].HoldBest(ctx, o.tutti, hold.ID, hold.Count, o.holdTime)
+			hold.Row = best.Row
+			hold.First = best.First
+			return err
+		})
+		if errors.Is(err, seating.ErrSoldOut) {
+			return errSoldOut
+		}
+		if !errors.Is(err, client.ErrUnknown) { // asked again, the script gives the same seats
+			return err
+		}
+	}
+}
+
+// relabel changes the value of a hold's seats, and removes their timer. It reports whether they now
+// have the new value. The seats of a hold change and expire together, so the first speaks for all.
+func (o *Office) relabel(ctx context.Context, hold Hold, from, to string) (bool, error) {
+	for {
+		seats, err := o.read(ctx, hold.keys()...)
+		if err != nil {
+			return false, err
+		}
+		if string(seats[0].Value) != from {
+			return string(seats[0].Value) == to, nil
+		}
+		for i := range seats {
+			seats[i].Value = []byte(to)
+		}
+		err = o.write(ctx, 0, seats...)
+		if !shouldReadAgain(err) {
+			return err == nil, err
+		}
+	}
+}
+
+// free puts a hold's seats on sale again, if they are still its own.
+func (o *Office) free(ctx context.Context, hold Hold) error {
+	for {
+		seats, err := o.read(ctx, hold.keys()...)
+		if err != nil {
+			return err
+		}
+		value := string(seats[0].Value)
+		if value != held+hold.ID && value != pinned+hold.ID {
+			return nil
+		}
+		err = o.step("free seats", func() error {
+			return hall[hold.Block].Release(ctx, o.tutti, seats[0].Version, hold.keys()...)
+		})
+		if !shouldReadAgain(err) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/client"
+)
+
+//go:embed page
+var page embed.FS
+
+// frameInterval is how often browsers may get a new picture of the hall.
+const frameInterval = 100 * time.Millisecond
+
+// Web serves the page. However many browsers it has, it costs the cluster one watch of the hall.
+type Web struct {
+	office *Office
+	db     *sql.DB
+
+	frame    atomic.Pointer[string] // the latest Frame, encoded
+	recorded atomic.Int64
+}
+
+// Frame is the whole hall. A browser that is slow, or has reconnected, needs only the latest.
+type Frame struct {
+	Seats    string // a letter for each seat, block by block and row by row: see letter
+	Stale    bool   // some of the seats have not been heard of for a second
+	Recorded int64  // orders in the database
+}
+
+// Request is the body of a POST: a Hold for /hold, and an Order's id for /pay and /cancel.
+type Request struct {
+	Hold  Hold
+	Order string
+}
+
+// Account is the reply to a request that was carried out or refused.
+type Account struct {
+	Customer
+	Refusal Refusal
+	Now     time.Time // so that the page's timer does not depend on the browser's clock
+}
+
+// Serve runs until ctx ends.
+func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
+	files, _ := fs.Sub(page, "page")
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	mux.HandleFunc("GET /frames", w.sendFrames)
+	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, _ *http.Request) {
+		_, _ = out.Write(encode(map[string]any{"Blocks": hall, "Limit": seatLimit, "HoldTime": w.office.holdTime.Milliseconds()}))
+	})
+	mux.Handle("POST /account", w.action(func(context.Context, string, Request) error { return nil }))
+	mux.Handle("POST /hold", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Hold(ctx, name, r.Hold) }))
+	mux.Handle("POST /pay", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Pay(ctx, name, r.Order) }))
+	mux.Handle("POST /cancel", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Cancel(ctx, name, r.Order) }))
+	server := http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: patience}
+
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { server.Close() })
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return w.countOrders(ctx) })
+	group.Go(func() error {
+		seats := Mirror{Prefix: seatPrefix}
+		return seats.Follow(ctx, w.office.tutti, frameInterval, w.draw)
+	})
+	return group.Wait()
+}
+
+func (w *Web) action(act func(ctx context.Context, name string, r Request) error) http.HandlerFunc {
+	return func(out http.ResponseWriter, in *http.Request) {
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(out, in.Body, 1024)).Decode(&request); err != nil {
+			http.Error(out, err.Error(), http.StatusBadRequest)
+			return
+		}
+		ctx, cancel := context.WithTimeout(in.Context(), patience)
+		defer cancel()
+		name := identify(out, in)
+
+		var account Account
+		err := act(ctx, name, request)
+		if err == nil || errors.As(err, &account.Refusal) {
+			account.Customer, err = w.office.Settle(ctx, name)
+		}
+		if err != nil {
+			if in.Context().Err() == nil {
+				log.Printf("%s for %s: %v", in.URL.Path, name, err)
+			}
+			http.Error(out, "The outcome is not known yet. Ask again.", http.StatusServiceUnavailable)
+			return
+		}
+		account.Now = time.Now()
+		_, _ = out.Write(encode(account))
+	}
+}
+
+var validName = regexp.MustCompile(`^[\w-]{1,64}$`)
+
+// identify stands in for logging in: a customer is whoever has the cookie.
+func identify(out http.ResponseWriter, in *http.Request) string {
+	cookie, err := in.Cookie("customer")
+	if err != nil || !validName.MatchString(cookie.Value) {
+		cookie = &http.Cookie{Name: "customer", Value: rand.Text(), HttpOnly: true, SameSite: http.SameSiteLaxMode}
+		http.SetCookie(out, cookie)
+	}
+	return cookie.Value
+}
+
+func (w *Web) draw(seats map[string]client.Change, asOf time.Time) {
+	if asOf.IsZero() {
+		return // until every snapshot has come, sold seats would look free
+	}
+	var letters []byte
+	for _, block := range hall {
+		for row := range block.Rows {
+			for seat := range block.RowSeats {
+				letters = append(letters, letter(string(seats[block.Seat(row+1, seat+1)].Value)))
+			}
+		}
+	}
+	frame := string(encode(Frame{Seats: string(letters), Stale: time.Since(asOf) > time.Second, Recorded: w.recorded.Load()}))
+	w.frame.Store(&frame)
+}
+
+func letter(value string) byte {
+	switch {
+	case value == "":
+		return 'f'
+	case strings.HasPrefix(value, sold):
+		return 's'
+	default:
+		return 'h'
+	}
+}
+
+// sendFrames sends server-sent events: each new frame, and the same one every second as a sign of life.
+func (w *Web) sendFrames(out http.ResponseWriter, in *http.Request) {
+	out.Header().Set("Content-Type", "text/event-stream")
+	control := http.NewResponseController(out)
+	var sent string
+	var sentAt time.Time
+	for sleep(in.Context(), frameInterval) {
+		frame := w.frame.Load()
+		if frame == nil {
+			continue
+		}
+		if *frame == sent && time.Since(sentAt) < time.Second {
+			continue
+		}
+		sent = *frame
+		sentAt = time.Now()
+		_ = control.SetWriteDeadline(sentAt.Add(patience))
+		fmt.Fprintf(out, "retry: 500\ndata: %s\n\n", sent)
+		if control.Flush() != nil {
+			return
+		}
+	}
+}
+
+// countOrders is only for show. Selling goes on while the database is down.
+func (w *Web) countOrders(ctx context.Context) error {
+	for sleep(ctx, 500*time.Millisecond) {
+		var count int64
+		if w.db.QueryRowContext(ctx, `SELECT count(*) FROM orders`).Scan(&count) == nil {
+			w.recorded.Store(count)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+# A box office: orders across ensembles
+
+**The problem.** Tutti's writes are atomic within one slot. A real order has seats in several, counts against its customer's limit, and must reach a database.
+The small examples showed none of that. The question was whether an application can do all three with what the store has, through crashes of any length.
+It can: [docs/orders.md](../docs/orders.md) is the result, and the store did not change.
+
+## Decisions
+
+Options marked *reasoned* were not built.
+
+**An order across slots.**
+
+| Option | Outcome |
+|---|---|
+| One hash tag for the whole hall (*reasoned*) | One write would do, but one ensemble would carry the whole sale, and the customers too. |
+| Confirm the order, then sell each held row | Built as a deliberate bug. After a crash that outlasted the timers, rivals bought seats of confirmed orders. Longer timers only move the problem. |
+| Remove every timer, confirm, then sell | **Chosen.** It is two-phase commit, with the decision in a replicated key, so no coordinator can take the decision down with it. It costs one more write for each hold, and one for the order. |
+
+**Who may recover.** A lease on each order (*reasoned*) would not stop its frozen holder from waking, so every write would need a version check anyway. With those checks the lease adds nothing.
+Paying and recovering are therefore one function, which any process may run at any time. That also let recovery finish a paid order, where the first plan had it release anything unconfirmed.
+
+**One key for a customer, or one for each order.** With a key for each order (*reasoned*), recovery would watch fewer keys. But a key that is deleted goes back to version 0, which a frozen process may still hold,
+and the limit would need a second key. One key that is never deleted avoids both. The price is that recovery is sent every customer when it starts.
+
+**Hold first, or count first.** Reserving against the limit before holding (*reasoned*) needs a further write, and a further state to recover. Holding first leaves only a hold with a timer.
+Its price is that a customer's racing requests can briefly hold more than the limit, though they can never buy it.
+
+**The seat map.** Each browser gets the whole hall, 1,296 letters, up to ten times a second, from one watch for each web server. Sending changes (*reasoned*) would suit a stadium, but needs a queue
+for each browser and a second path for reconnecting.
+
+**The embedded database** is SQLite in pure Go, which takes the same three statements as PostgreSQL. An embedded PostgreSQL would have to download a server.
+
+## What the tests showed
+
+`TestAFaultAtEveryStep` numbers the requests of three journeys: 34 to pay for three holds and deliver the sale, 24 to release them, and 30 to pay too late. With five faults at each, that is 440 orders,
+run once with a short outage and once with a long one. It passed the first time, which proved little, so bugs were put in by hand:
+
+| Deliberate bug | What the tests said |
+|---|---|
+| Confirm without removing the timers | a seat of a confirmed order is sold to a rival |
+| Write the outbox key after the confirm | a sale is missing from the database |
+| Delete the outbox key before the insert | the same |
+| No primary key | an order is in the database twice |
+| Free seats without checking whose they are | a seat is sold twice |
+| Leave pinned seats when cancelling | a seat is stranded |
+| Check the limit only before holding | one customer has 82 seats |
+| Save the order at whatever version it has now | **nothing, at first** |
+
+The last was missed because a process that woke and wrote an old state back only made recovery repeat itself. It does harm only if the customer has done something else meanwhile.
+Now each frozen order's customer comes back and buys again before it wakes, and the bug loses that purchase.
+
+## Wrong guesses
+
+- I thought that cancelling had to free seats that were only held, or a frozen process could pin them after the order was gone. Leaving them broke nothing. Holds are pinned in order,
+  so nobody gets past the one that ran out. They are freed only to be on sale sooner.
+- To kill the consumer between its insert and its delete, the test first locked the table. Nothing checked that the insert then went through, and the lock may well have stopped it while it was being prepared.
+  Now an uncommitted row with the same id holds it up, and the test checks that the sale is in the database and still in the outbox.

@@ -31,12 +31,13 @@ go out again after each election. So a slow node is merely unfit, and its neighb
 - **A thin link looks well when it leads nothing.** In the simulator a node with 1 Mbit/s passed the 16 KiB probes, returned, and was set aside again. Its probes are now 64 KiB.
 - **Three times the norm is not enough in overload.** The rows below are 40 two-core VMs, with 16,384 requests under way from each of four generators.
 
-  | Margins | Half of the requests are writes, for 30 to 40 s | 80% of the requests are for one row, for 40 s |
+  | Margins | Half of the requests are writes, for 30 to 70 s | 80% of the requests are for one row, for 30 to 40 s |
   |---|---|---|
   | fixed | 7 nodes set aside; about 500 elections and 1,600 handovers | not run |
   | widened by the spread of the norm | nothing moved | 2 nodes set aside, as the row moved from one to the next |
   | and by the node's share of the requests | nothing moved | nothing moved |
   | the same, after the margins were narrowed (see below) | 2 nodes set aside | nothing moved |
+  | and widened twice as fast, as now; on other VMs | **1 node set aside** in 70 s, with 102 handovers each way and no election | nothing moved |
 
   In that overload the usual round trip was 17 to 45 ms, and the slowest nodes' 45 to 130 ms. We first meant to excuse a node whose CPU is busy. But the hot row's node used only 0.7 of a
   core, since its network was the limit. So the excuse goes by requests.
@@ -65,6 +66,7 @@ In the first, even slow syncs missed, which harm no commit. So some of that is t
 
 ## What is left
 
+- **In heavy overload a node is still set aside now and then,** against an aim of none. The margins that find a delay of 10 ms in a calm fleet are a little too narrow there.
 - The margins are constants, chosen on one kind of VM. On hosts with noisier neighbours, a machine that stalls for 20 ms three times in a few seconds will be set aside.
 - Near overload, lag of a few tens of milliseconds is not found, and neither is it on a node that serves many times its share.
 - A pause less often than every two seconds is not found. Nor is a fault between a node and its clients alone.

@@ -93,6 +93,16 @@ func TestLeadershipsLeaveSlowNodesAndReturn(t *testing.T) {
 	}
 }
 
+// An idle link is quick however thin it is, so only the size of the node's tests can show the fault.
+func TestANodeWithAThinLinkStaysAside(t *testing.T) {
+	onFive(t, func(s *story, cast []*node) {
+		sick := cast[0]
+		lags["thin link"](sick)
+		s.require(s.sell(4*time.Second, sick.isAside), "it is not set aside")
+		s.require(!s.sell(2*time.Minute, func() bool { return !sick.isAside() }), "it returns while its link is still thin")
+	})
+}
+
 func TestASlowLeaderHandsOverWithoutAnElection(t *testing.T) {
 	onFive(t, func(s *story, cast []*node) {
 		elections := func() (total uint64) {

@@ -357,3 +357,40 @@ At bb6c7fa, **no promise that was checked was broken.** The seventh audit's harn
 A new test opened 599,970 connections, plain and TLS, through 77 graceful stops of one, two or all five nodes. Every error had a documented code, and 32 connections got the new `CLUSTERDOWN`. All 332,767 acknowledged writes were found, and none of 2,553,642 "not applied" or 276,680 unanswered ones; 392 timed out, and all of those had applied.
 The changes since d0400a2 were read, and no bug was found. The ports of e8dea3f loosen no check, and its test fails without the fix. `TestRunningOutOfTimeIsNoPass` is as strict as before, and fails if either the partial or the last search takes running out of time for a pass.
 One test is weak: `resp.TestAClientAcceptedDuringShutdownIsToldSo` rejects the old reply, but passes if the node hangs up without any.
+
+# An independent check of the changed tests
+
+Somebody who wrote none of them read every fault test, checker, workload and deliberate bug that was changed or deleted from af427d5 to 13fb280.
+Reading does not show that a test has stopped reaching its bug. So each old deliberate bug was run against every old script, before and after, and the two lists of
+failing scripts were compared. Each newer bug of the simulated packages was run too, and its first failure read.
+
+| Loosened, or no longer testing anything | Why | What was done |
+|---|---|---|
+| `TestSeedsThatOnceFailed` | The world draws its faults differently. With three of their bugs put back, the first eight seeds all passed; 208478 passed without its fix when it was added. | The seeds stay. The three bugs are in the catalog, and the two that had no script have one. |
+| `TestLateSealTakesNobodyBack` | A replayed seal no longer brings keys, so it passed with `seal-goes-backwards`. | A second script, in which the keys come back to what the seal describes. |
+| `TestSweepGivesInheritedHoldsTheSkewAllowance` | The allowance fell from 600 ms to 500, and its sweep comes at 510. It passed with no allowance at all. | Its sweeps are prompt. |
+| `TestARestartedLeaderBindsNobody` | It had no limit on time, and passed with its bug. | It allows one lease. |
+| `TestARootLeaderThatReceivesNoDataGivesWay` | Without `CheckLinks` the node is now found slow instead. No test caught that bug. | It checks the reason. The script that e3489db replaced is back as well. |
+| `TestACandidateDoesWithoutAPromiserThatGoesSilent` | A second round of confirming now does that job. No test caught `silent-promiser-kept`. | A script in which the source of a fetch goes silent. |
+| `thin-link-returns` | One script caught it by chance, and then none. | `TestANodeWithAThinLinkStaysAside`. |
+| `stranded-write-of-any-epoch` | No script caught it, nor the fixed slice. | `TestALaterSuccessorSettlesNothing`. |
+| The limits in `endure.go` (a79fa16) | Every lost node raised them, for ensembles that it was not in too. | Only an ensemble's own members count. The other three corrections are right. |
+| The store's crash tests | Checkpoints used to run beside the commits, and the tests now wait for them. | `TestCrashWhileCommitsOverlapCheckpoints`, with a deliberate bug. The test of an unsynced manifest got one too. |
+| The gateways' callers (e47d871) | Their pipelines left the contended rows, and lost their reads of two keys, because the checker ran out of time. | 9af39a5 undid that meanwhile, with a faster checker; see below. |
+| `TestUnknownIsFinal` (9da7d56) | It keeps its old window of 250 ms, which is as strict, but left the new default untested. | A test at the default, on both sides of the age at which a write waits for a fresh reading. |
+| `TestHiccupsMakeNodesPatientForAWhile`, from 70 leases to 1,030 | False alarms are remembered for longer, by design. | The 70 leases are back for smaller hiccups, with a deliberate bug. |
+| `TestHeartbeatsRenewOneGrant`, from half a period to a sixth | Terms are shorter, by design. | A fifth, which is what the shortest term allows. |
+| `TestTwoWrongClocksCannotVouchForEachOther` and `TestCollidingKeysNeverOverfillAPart`, deleted | Their mechanisms went, but not their hazards. | Both are rewritten for the new ones. |
+| A slow disk's node leads again after 25 s, not 3; a lone peer holds 36 MiB, not 4 writes | Both follow a documented change of design. The 3 s still hold for late acknowledgements. | Left. |
+| `checkSubscribersArrive` first waits for quiet | A move may be under way. A cluster that is quiet gets no more time. | Left. |
+
+The models of expiry in `history`, `onsale` and the simulator are stricter than before, and so are chaos's verdicts. The new kinds of fault make each old one rarer in the
+fixed slice. The two scripts that step a clock still work: one steps it before the first census, and the other was mended in a14ada5.
+
+**Two tests failed.** Seed 5510, one of 15,000 fresh ones, found a bug in elections that the unchanged checks find too; see [bugs.md](bugs.md). With the fix, seeds 1,501 to 21,500 pass.
+
+This check had put some of the gateways' pipelines back too, and `tutti chaos --gateways 2 --duration 90s` then left one row undecided in each of seeds 1 and 2, with ten timed-out writes at once.
+**The faster search of c717923 is sound,** and finds both rows linearizable in 1 s. In 239,199 random small groups it accepted none of the 108,636 that Porcupine rejects. It missed 260 legal ones, which Porcupine then decides.
+At 43aba76, with the whole workload back, both seeds pass (105 faults, 1,815,670 requests), and so do the simulator's seeds 21,501 to 33,500.
+
+The new tests and the fix to elections were written by this check, and have had none of their own.

@@ -40,6 +40,7 @@ type fakeNode struct {
 	// cut loses all that the client sends to the node directly, and refusing turns its dials away.
 	cut, refusing bool
 	lag           time.Duration // of each reply on the direct path
+	distance      time.Duration // delays each reply on every path
 	tunnels       int           // open through this node
 	sockets       []net.Conn
 	seen          map[string]int // commands, by name
@@ -231,6 +232,7 @@ func (n *fakeNode) serve(raw net.Conn, direct bool) {
 			return
 		}
 		reply := n.handle(args)
+		n.cluster.with(func() { lag += n.distance })
 		time.Sleep(lag)
 		if reply == hangUp {
 			return

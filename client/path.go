@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,17 @@ func (c *Client) suspectPath(n *node, now instant) {
 	if tooSoon || n.race.running.Swap(true) {
 		return
 	}
-	go func() {
-		c.race(n)
+	end := sync.OnceFunc(func() {
 		n.race.ended.Store(int64(c.now()))
 		n.race.running.Store(false)
+	})
+	// A trial takes several round trips, which is a long time for a client that is far away or busy.
+	// So a race that has started all its challengers goes on, but no longer holds up the next.
+	allStarted := time.AfterFunc((maxChallengers+2)*2*c.options.Quiet, end)
+	go func() {
+		c.race(n)
+		allStarted.Stop()
+		end()
 	}()
 }
 
@@ -67,7 +75,7 @@ type trial struct {
 }
 
 func (c *Client) race(n *node) {
-	ctx, cancel := context.WithTimeout(c.life, (maxChallengers+2)*2*c.options.Quiet)
+	ctx, cancel := context.WithTimeout(c.life, max(giveUpAfter, (maxChallengers+2)*2*c.options.Quiet))
 	defer cancel()
 	present := n.path.Load()
 	defence := make(chan trial, 1)
@@ -102,7 +110,8 @@ func (c *Client) race(n *node) {
 				// The node itself may have been down until just now.
 				go func() { defence <- c.try(ctx, n, present.via) }()
 			}
-			if !succeedsWithin(defence, c.options.Quiet) {
+			// The slower the trials, the more they differ by chance.
+			if !succeedsWithin(defence, max(c.options.Quiet, t.took/2)) {
 				c.switchPath(n, present, t)
 			}
 			return

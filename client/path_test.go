@@ -163,3 +163,32 @@ func TestWritesWaitForTheNextLeaderWhenAnOverloadedNodeStalls(t *testing.T) {
 		})
 	}
 }
+
+// Every reply is late, as it is for a client that is far away or short of CPU.
+func TestADistantClientGoesRoundACut(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.distance = 120 * ms
+			}
+		})
+		c := f.dial(Options{StartWithin: time.Second})
+		direct := c.node(f.nodes[0].addr).path.Load()
+		insist(t, c, "warm")
+		time.Sleep(giveUpAfter)
+		if c.node(f.nodes[0].addr).path.Load() != direct {
+			t.Error("the client left a sound path")
+		}
+		f.with(func() { f.nodes[0].cut = true })
+		if took := insist(t, c, "first"); took > 3*time.Second {
+			t.Errorf("served after %v", took)
+		}
+		// The fake nodes must finish their late replies before the test ends.
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.distance = 0
+			}
+		})
+		time.Sleep(time.Second)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
@@ -98,6 +99,8 @@ type Command struct {
 	HealAfter   time.Duration       `json:"heal_after_ns,omitzero"`
 	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
+	// Generation is, for AcceptLoss, the newest that the operator saw among the ensembles.
+	Generation uint32 `json:"generation,omitzero"`
 	// DryRun works out the plan from the answering node's metadata, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
 }
@@ -129,7 +132,7 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", err, root.ErrBusy)
 			}
-			return root.AcceptLoss(c.Ensembles, generation)(s)
+			return root.AcceptLoss(c.notYetRestarted(s), generation)(s)
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
@@ -139,6 +142,15 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.SetHealAfter(c.HealAfter)
 	}
 	return func(*meta.State) ([]meta.Record, error) { return nil, fmt.Errorf("there is no verb %q", c.Verb) }
+}
+
+// notYetRestarted leaves out the ensembles that an earlier copy of an AcceptLoss has restarted. A
+// command is sent again if the root changes its leader, and by then they may be whole and serving.
+func (c Command) notYetRestarted(s *meta.State) []quorum.EnsembleID {
+	return slices.DeleteFunc(slices.Clone(c.Ensembles), func(id quorum.EnsembleID) bool {
+		e := s.Ensemble(id)
+		return e != nil && e.View.Generation > c.Generation && !root.BeyondRepair(s, e)
+	})
 }
 
 // petition is what one node asks of the root's leader: a command, or else a join.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 func TestEveryClusterGetsASecretOfItsOwn(t *testing.T) {
@@ -19,6 +20,18 @@ func TestEveryClusterGetsASecretOfItsOwn(t *testing.T) {
 		seen[cluster.Secret] = true
 		if printed := fmt.Sprint(cluster); !strings.Contains(printed, "(secret)") {
 			t.Errorf("printing the settings shows the secret: %s", printed)
+		}
+	}
+}
+
+func TestAcceptingALossCanBeRepeatedAfterTheEnsembleIsBack(t *testing.T) {
+	const seen = 100
+	command := Command{Verb: AcceptLoss, Ensembles: []quorum.EnsembleID{0}, Generation: seen}
+	for generation, wantRefusal := range map[uint32]bool{seen: true, seen + 1: false} {
+		whole, _ := stage(func(s scene) { s.ensemble.View.Generation = generation })
+		records, err := command.forRoot(func() (uint32, error) { return seen + 2, nil })(whole)
+		if len(records) > 0 || (err != nil) != wantRefusal {
+			t.Errorf("in generation %d: %d records, and the error %v", generation, len(records), err)
 		}
 	}
 }

@@ -33,6 +33,8 @@ type Outage struct {
 	WaitingFor []string `json:"waiting_for"`
 	Why        string   `json:"why"`
 	Remedy     string   `json:"remedy"`
+	// Generation is the newest of their generations.
+	Generation uint32 `json:"generation,omitzero"`
 	// Waited is the longest that any of their running peers has been without a leader.
 	Waited time.Duration `json:"waited_ns"`
 	// ResumesIn is, for Resuming, how long it will be until the last of them stops waiting.
@@ -150,6 +152,9 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 		a.Unavailable = append(a.Unavailable, o)
 	}
 	o.Ensembles = append(o.Ensembles, id)
+	if e := a.state.Ensemble(id); e != nil {
+		o.Generation = max(o.Generation, e.View.Generation)
+	}
 }
 
 func explain(reason Reason, nodes []string) (why, remedy string) {

@@ -37,13 +37,15 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error
 	return struct{}{}, n.MarkLost(ctx, owner.ID)
 }
 
-// awaitLostRecorded returns when the root has recorded every loss that this node knows of.
+// awaitLostRecorded returns when the root has recorded every loss that any node knows of, as those
+// are the losses that the operator was shown.
 func (s *Server) awaitLostRecorded(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	n := s.node.Load()
-	unrecorded := func(id quorum.NodeID) bool { return n.Meta().Node(id) != nil && n.Meta().Node(id).State < meta.Lost }
-	for slices.ContainsFunc(n.Status().Lost, unrecorded) {
+	lost := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes())).lost
+	unrecorded := func(record *meta.Node) bool { return lost[record.ID] && record.State < meta.Lost }
+	for slices.ContainsFunc(n.Meta().Nodes(), unrecorded) {
 		if !wait.For(ctx, 50*time.Millisecond) {
 			return errors.New("the root has not yet recorded every lost node")
 		}

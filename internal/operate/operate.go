@@ -294,9 +294,11 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 		return err
 	}
 	var ids []quorum.EnsembleID
+	var generation uint32
 	for _, outage := range status.Unavailable {
 		if outage.Reason == admin.DataLost {
 			ids = append(ids, outage.Ensembles...)
+			generation = max(generation, outage.Generation)
 		}
 	}
 	if len(ids) == 0 {
@@ -314,7 +316,7 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id quorum.EnsembleID) bool { return id == quorum.Root })
-	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids}); err != nil {
+	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids, Generation: generation}); err != nil {
 		return err
 	}
 	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))

@@ -36,6 +36,8 @@ type campaign struct {
 	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
 	silent     quorum.List
 	progressAt mono.Time
+	// preparedAt is when it first asked for promises.
+	preparedAt mono.Time
 	askAt      mono.Time
 	asked      int // times in this phase
 }
@@ -59,6 +61,9 @@ func (p *Peer) tickCampaign() mono.Time {
 	c, env := p.campaign, p.env
 	if c.phase == fetching && env.Now >= c.progressAt.Add(env.Leases.Period()) {
 		p.fetchFailed = true
+	}
+	if c.phase != polling && env.Now >= c.preparedAt.Add(env.Leases.Period()/2) {
+		p.stoodInVain = true
 	}
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
@@ -135,6 +140,9 @@ func (p *Peer) enter(next phase) {
 
 func (p *Peer) prepare() {
 	c := p.campaign
+	if c.phase == polling {
+		c.preparedAt = p.env.Now
+	}
 	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
 	// Even if its own promise is never given, this boot must not use the number again.
 	p.highest = c.epoch.Number

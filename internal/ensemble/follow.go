@@ -34,6 +34,9 @@ type following struct {
 	// fetchFailed is set from when a fetch stalls until this peer's mark next changes. Meanwhile it stands
 	// after all the others, or it would be first again each time that another's leadership came to nothing.
 	fetchFailed bool
+	// stoodInVain is set if this peer has held the others' promises for long without being elected,
+	// since it last had a leader.
+	stoodInVain bool
 	// poller is the last candidate that was turned down because this peer still had a leader, at
 	// polledAt. It is told as soon as that changes, and need not ask again.
 	poller   quorum.NodeID
@@ -206,6 +209,7 @@ func (p *Peer) follow(e quorum.Epoch) {
 		p.noteSuccessor(e.Node)
 		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
 		p.gaveWay = false
+		p.stoodInVain = false
 	}
 }
 
@@ -263,7 +267,8 @@ func (p *Peer) tickFollow() mono.Time {
 		p.orphanedAt = env.Now
 	}
 	_, rank := p.succession()
-	if p.fetchFailed {
+	if p.fetchFailed || p.stoodInVain {
+		// The turns start again after each candidate. Two that can never win would take them all.
 		rank += len(p.members)
 	}
 	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)

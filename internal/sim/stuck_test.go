@@ -475,3 +475,22 @@ func TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce(t *testing.T) {
 		s.require(served > samples*4/5, "there was a leader at only %d of %d moments", served, samples)
 	})
 }
+
+// Each wins its poll and is given promises, but never hears them.
+func TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn(t *testing.T) {
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		old := s.leader(0)
+		var order []*node
+		for id := range meta.Succession(0, s.latest.Ensemble(0).View.Old, s.latest.Ensemble(0).Preferred) {
+			order = append(order, s.anyNode(func(n *node) bool { return n.id == id }))
+		}
+		s.require(order[0] == old, "the preferred peer does not lead")
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			return (p.to == order[0] || p.to == order[1]) && m != nil && m.Kind == ensemble.Promise
+		})
+		old.crash()
+		old.boot()
+		served := s.within(s.leases(2*outageLeases), func() bool { return s.leader(0) != nil })
+		s.require(served, "the three sound peers elected nobody")
+	})
+}

@@ -40,13 +40,25 @@ type raceState struct {
 	heard   atomic.Int64 // the instant of its latest reply, on any connection
 	ended   atomic.Int64 // the instant at which the last race ended
 	running atomic.Bool
+	// The present path last won a race at wonAt, with a trial that took wonIn.
+	wonAt, wonIn atomic.Int64
+}
+
+// usualTrial returns how long a sound path has lately needed for a trial, or zero. When a machine is
+// short of CPU every node seems silent, and races at full speed would take the little that is left.
+func (r *raceState) usualTrial(now instant) time.Duration {
+	const remembered, longest = 5 * time.Second, 500 * time.Millisecond
+	if now-instant(r.wonAt.Load()) > remembered {
+		return 0
+	}
+	return min(time.Duration(r.wonIn.Load()), longest)
 }
 
 // suspectPath holds a race for a node that has kept a call waiting, unless it is too soon for that.
 func (c *Client) suspectPath(n *node, now instant) {
 	pause := raceEveryIfHeard
 	if now-instant(n.race.heard.Load()) >= c.options.Quiet {
-		pause = raceEvery
+		pause = max(raceEvery, 2*n.race.usualTrial(now))
 	}
 	ended := instant(n.race.ended.Load())
 	tooSoon := ended != 0 && now-ended < pause
@@ -58,11 +70,11 @@ func (c *Client) suspectPath(n *node, now instant) {
 		n.race.running.Store(false)
 	})
 	// A trial takes several round trips, which is a long time for a client that is far away or busy.
-	// So a race that has started all its challengers goes on, but no longer holds up the next.
-	allStarted := time.AfterFunc((maxChallengers+2)*2*c.options.Quiet, end)
+	// So a race that is still undecided goes on, but no longer holds up the next.
+	undecided := time.AfterFunc((maxChallengers+2)*2*c.options.Quiet, end)
 	go func() {
 		c.race(n)
-		allStarted.Stop()
+		undecided.Stop()
 		end()
 	}()
 }
@@ -85,13 +97,16 @@ func (c *Client) race(n *node) {
 	tried := map[*node]bool{n: true, present.via: true}
 	defenceFailed := false
 	// The present path has a head start, which spares other nodes when it is sound.
-	next := time.After(c.options.Quiet / 2)
+	usual := n.race.usualTrial(c.now())
+	next := time.After(max(c.options.Quiet/2, usual))
 	for started := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case t := <-defence:
 			if t.err == nil {
+				n.race.wonIn.Store(int64(t.took))
+				n.race.wonAt.Store(int64(c.now()))
 				return
 			}
 			defenceFailed = true
@@ -100,7 +115,7 @@ func (c *Client) race(n *node) {
 			if ok && started < maxChallengers {
 				started++
 				go func() { challenges <- c.try(ctx, n, via) }()
-				next = time.After(2 * c.options.Quiet)
+				next = time.After(max(2*c.options.Quiet, usual))
 			}
 		case t := <-challenges:
 			if t.err != nil {

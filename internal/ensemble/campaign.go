@@ -75,6 +75,10 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.concede()
 		return env.Now
 	}
+	if !p.gaveWay && p.heldUpByOwnDisk() {
+		p.giveWay()
+		return env.Now
+	}
 	if silent := p.silentPromisers(); len(silent) > 0 {
 		// The source was chosen from the promises in hand, so doing without it takes a new epoch.
 		c.silent = silent
@@ -84,6 +88,20 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.ask()
 	}
 	return c.askAt
+}
+
+// heldUpByOwnDisk reports whether a quorum of the others promised long ago, while this peer's own
+// promise has yet to reach its disk. Any of them would then be elected sooner.
+func (p *Peer) heldUpByOwnDisk() bool {
+	c, env := p.campaign, p.env
+	_, promised := c.ballots[env.Self]
+	if c.phase != preparing || promised {
+		return false
+	}
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool {
+		b, answered := c.ballots[id]
+		return answered && b.proven && env.Now >= b.at.Add(env.Leases.Period()/2)
+	}))
 }
 
 // concede ends a campaign, and lets every other peer have its turn before this one's next.
@@ -234,9 +252,14 @@ func (p *Peer) standOrGiveWay() {
 		p.prepare()
 		return
 	}
+	p.giveWay()
+	p.send(bestID, &Message{Kind: Stand})
+}
+
+// giveWay ends a campaign in favour of a peer that would be quicker.
+func (p *Peer) giveWay() {
 	p.gaveWay = true
 	p.concede()
-	p.send(bestID, &Message{Kind: Stand})
 }
 
 // onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.

@@ -494,3 +494,25 @@ func TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn(t *testing.T) {
 		s.require(served, "the three sound peers elected nobody")
 	})
 }
+
+// A leader of the root waits for its own disk twice to be elected, and twice for each decision.
+func TestAnHeirWhoseDiskHasJustBecomeSlowGivesWay(t *testing.T) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		old := s.leader(quorum.Root)
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			if isOf(m, quorum.Root) && m.Kind == ensemble.Release && m.Heir == p.to.id {
+				p.to.syncLag = s.leases(1.2)
+			}
+			return false
+		})
+		old.step(old.core.Leave)
+		s.await("an heir is named", func() bool { return len(s.nodesWhere(func(n *node) bool { return n.syncLag != 0 })) > 0 })
+		began := s.now
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			cluster := *state.Cluster
+			return []meta.Record{&cluster}, nil
+		})
+		s.require(s.now-began < s.leases(3), "the next decision came %v later", s.now-began)
+	})
+}

@@ -180,6 +180,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "hasBestState || fetchIsQuick || p.gaveWay", "hasBestState || fetchIsQuick || true"}}},
 	{"always-give-way", "a candidate keeps giving way to a peer that cannot win",
 		[]edit{{"ensemble", "p.gaveWay = true", ""}}},
+	{"slow-heir-persists", "a candidate whose own disk is the only slow one keeps the others waiting",
+		[]edit{{"ensemble", "!p.gaveWay && p.heldUpByOwnDisk()", "false"}}},
 	{"losers-keep-their-turns", "candidates that cannot win stand again before the others have had a turn",
 		[]edit{{"ensemble", "p.stoodInVain = true", ""}}},
 

@@ -40,8 +40,13 @@ type raceState struct {
 	heard   atomic.Int64 // the instant of its latest reply, on any connection
 	ended   atomic.Int64 // the instant at which the last race ended
 	running atomic.Bool
-	// The present path last won a race at wonAt, with a trial that took wonIn.
+	// The last race was won at wonAt, by a trial that took wonIn.
 	wonAt, wonIn atomic.Int64
+}
+
+func (r *raceState) noteWinner(t trial, now instant) {
+	r.wonIn.Store(int64(t.took))
+	r.wonAt.Store(int64(now))
 }
 
 // usualTrial returns how long a sound path has lately needed for a trial, or zero. When a machine is
@@ -71,7 +76,7 @@ func (c *Client) suspectPath(n *node, now instant) {
 	})
 	// A trial takes several round trips, which is a long time for a client that is far away or busy.
 	// So a race that is still undecided goes on, but no longer holds up the next.
-	undecided := time.AfterFunc((maxChallengers+2)*2*c.options.Quiet, end)
+	undecided := time.AfterFunc((maxChallengers+2)*max(2*c.options.Quiet, n.race.usualTrial(now)), end)
 	go func() {
 		c.race(n)
 		undecided.Stop()
@@ -105,8 +110,7 @@ func (c *Client) race(n *node) {
 			return
 		case t := <-defence:
 			if t.err == nil {
-				n.race.wonIn.Store(int64(t.took))
-				n.race.wonAt.Store(int64(c.now()))
+				n.race.noteWinner(t, c.now())
 				return
 			}
 			defenceFailed = true
@@ -125,6 +129,7 @@ func (c *Client) race(n *node) {
 				// The node itself may have been down until just now.
 				go func() { defence <- c.try(ctx, n, present.via) }()
 			}
+			n.race.noteWinner(t, c.now())
 			// The slower the trials, the more they differ by chance.
 			if !succeedsWithin(defence, max(c.options.Quiet, t.took/2)) {
 				c.switchPath(n, present, t)

@@ -73,7 +73,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Sweeps used the room that is kept for elections** (an independent review, by reading and then a script). When no node had room even for a client's delete, leaders went on deleting ended holds. Sweeps now wait; holds still end. `sim.TestSweepsWaitWhileThereIsNoRoomEvenForDeletes`.
 - **A lone peer with a stalled disk kept every write in memory** (an independent review, likewise). It needs nobody's support, so it kept its lease, and writes that had timed out no longer counted against the limit on waiting bytes. It now takes 32 MiB during a stall, and refuses the rest. Our first fix refused every write at once, and 6 seeds of 80,000 failed (506679 at a243896 is one), because their last writes no longer sat out the end of a stall. `sim.TestALonePeerBoundsWhatPilesUpBehindAStalledDisk`.
 - **Four other seeds that failed at dbe9838 were traced by that review,** by applying single later changes to that commit. Seeds 107990 and 112261 are the two nodes that sent clients to each other, and 139698 is the leader that refused growth; 87d4402 mends all three. In 112465 the check counted the first leader as a change.
-- **Open: a handover to a node whose disk has just become slow can stop the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision.
+- **A handover to a node whose disk had just become slow stopped the root for over 2 s** (an independent review; seed 336258 at dd0b53c, 5.7 leases). The heir waits for its own disk at each step of its election, and again for each decision. A candidate now gives way if the others promised half a lease ago and its own promise is not yet on its disk; with that change alone the seed passes at dd0b53c. A disk that slows down after the promise is not covered. `sim.TestAnHeirWhoseDiskHasJustBecomeSlowGivesWay`.
 - **Not a bug in the system: the checker ran out of time on the first histories through gateways** (`tutti chaos --gateways 2 --duration 90s`, seeds 1 and 2 at c247b08). A faster search finds both saved histories linearizable. See [gateway.md](gateway.md#chaos).
 - **An heir that won its election but heard no acknowledgement was handed the lead again for ever** (an independent review; seeds 576336 and 559746 at a243896, where the root recorded nothing for 13 s). Its followers took its seal for success, and it stopped just before they would have objected. Its release now says that it failed, and it is tried again after pauses that double. `sim.TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce`.
 - **A script's hold could end early by one correction of the time** (suspected by an independent review, then proved by a script). A script reads the time before its write starts. If the time was put forward in between, and nothing had been written since the last correction, the timer passed for one of the present clock's. The script is now run again. `sim.TestADraftDoesNotOutliveACorrectionOfTheTime`.
@@ -83,3 +83,9 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **`tutti prefer` returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, at 1be885f). The node had been slow, and was on probation. The command now says so, and waits for it.
 - **A leader with a full link held the root for six leases** (simulator, seed 427990 at abbc060). Its neighbours waited for a handover whose releases were queued behind its data. They now withhold support at once. The fix changes that seed's story, so `sim.TestNobodyWaitsForACongestedNodeToHandOver` guards it.
 - **Unexplained: a cut-off client got no write through for 4.9 s** (`chaos.TestSlice/lasting`, once, with `kind-loss` and `client-cut` on one node, while slow nodes were being built, on a very busy machine). Eight more runs, four of them without that work, passed.
+- **A Go client that was far away or short of CPU never went round a cut** (`chaos.TestSlice/lasting` on a busy machine: 4.0 s without a write, while other clients waited 1.4 s). A [race for a path](client-paths.md) was given up after 480 ms, and a trial needs six round trips. The history showed that they took 100 to 400 ms; the cause was inferred from that, then reproduced in a script. A race now has 3 s. Races also took a quarter of a starved client's CPU, so they are now paced by the last winner's time. With four clusters on two shared cores, `lasting` failed 4 times of 4 before, and 1 of 4 after (see the next entry). `client.TestADistantClientGoesRoundACut`.
+- **`tutti recover --accept-data-loss` reported failure, probably after it had succeeded** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, once). The log shows the root being elected again just before. A command is then sent again, and this one was safe to repeat only until the ensembles were whole; after that it said that they "still have a majority". It now carries the generation that the operator saw. We did not see the failure again on real processes. A second way to the same message, found by reading, is mended too, without a test: the command waited only for the losses that its own node knew of. `admin.TestAcceptingALossCanBeRepeatedAfterTheEnsembleIsBack`.
+- **Two candidates that could not win took every turn** (simulator, seed 229716 at a14ada5). Each was given promises and lost the answers, and after each the turns began again, so the three sound peers never stood. Later commits had only hidden it. Such a candidate now stands last; with that change alone the seed passes at a14ada5. `sim.TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn`.
+- **Seed 202365 at a14ada5 is the challenger that took a repair for a slow disk,** as in seed 15714. It passes at 487cd8c with only the changes of a243896 to probes. In that run one write gets through, and the next takes 3.8 leases.
+- **Unexplained: seed 37476 once reported no progress,** on a commit that was not recorded. It passes at 83eb0a9, 11a64a9, df87ad4, dd0b53c, d73bb9c, 487cd8c, a14ada5 and a243896, so there is no trace to read.
+- **Unexplained: `TestARollingRestartFailsNoRequest` failed once, when one node took 7 s to start.** The message was lost. A slow start alone does not do it: with two nodes kept down for 7 s each, on a busy machine, both tests of that name passed 3 times of 3. We guess that whatever held up that node, such as a stall of the shared disk, held up the others too.

@@ -18,7 +18,7 @@ they are a slower link. The middle node can hold a hang-up back, so the far node
 that have no deadline.
 
 Silence does not say whether the node or the path is at fault. So the client races a new connection on the present path against tunnels, each with a login and four
-pings, and changes only if a tunnel wins by 40 ms. A frozen or overloaded node is no quicker through another. The same rule serves for cuts, refusals and slow paths.
+pings, and changes only if a tunnel wins by 40 ms, or by half its own time if that is more. A frozen or overloaded node is no quicker through another. The same rule serves for cuts, refusals and slow paths.
 Calls on the old path are treated like those of a replaced leader, so there is no new rule about sending again.
 
 `tutti scenario cutoff --writes 300`, ten nodes, three trials in two runs. Before, the wait was the whole cut (an earlier measurement).

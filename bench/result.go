@@ -33,6 +33,7 @@ type result struct {
 	Footprint []footprint `json:"footprint,omitempty"`
 	// Elections counts those that Tutti held during the sale, without handovers.
 	Elections int `json:"elections"`
+	Handovers int `json:"handovers"`
 	// Problem says why the sale did not pass.
 	Problem string `json:"problem,omitempty"`
 
@@ -76,6 +77,7 @@ var columns = []struct {
 	{"gateway's part", "%.2f", func(r *result) float64 { return r.GatewayMicros }},
 	{"load CPU µs", "%.1f", func(r *result) float64 { return r.LoadMicros }},
 	{"elections", "%.0f", func(r *result) float64 { return float64(r.Elections) }},
+	{"handovers", "%.0f", func(r *result) float64 { return float64(r.Handovers) }},
 	{"MB", "%.0f", func(r *result) float64 { return float64(r.MemoryMB) }},
 }
 

@@ -27,8 +27,8 @@ type cluster struct {
 	gateway int
 	// restart, for Tutti, kills a node, starts it again and waits until it has caught up.
 	restart func(context.Context) error
-	// elections, for Tutti, returns how many its nodes have won since they started.
-	elections func(context.Context) (int, error)
+	// moves, for Tutti, returns how many leaderships its nodes have gained since they started.
+	moves func(context.Context) (moves, error)
 	// connect pipelines its requests, unless given a number of connections to spread them over.
 	connect func(connections int) connector
 }
@@ -117,7 +117,7 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 			fmt.Fprintf(os.Stderr, "%4.0fs %s\n", elapsed.Seconds(), s.Line())
 		}
 	}
-	before, err := t.elections(ctx)
+	before, err := t.moves(ctx)
 	if err != nil {
 		return err
 	}
@@ -125,11 +125,12 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 	if err != nil {
 		return err
 	}
-	after, err := t.elections(ctx)
+	after, err := t.moves(ctx)
 	if err != nil {
 		return err
 	}
-	r.Elections = after - before
+	r.Elections = after.elections - before.elections
+	r.Handovers = after.handovers - before.handovers
 	r.Report, r.PerSecond = report, float64(answered(report.Summary))/report.Summary.Seconds
 	if requests > 0 {
 		r.ServerMicros = float64((last.servers - first.servers).Microseconds()) / float64(requests)
@@ -143,11 +144,11 @@ func (t *trial) measure(ctx context.Context, step string, c onsale.Config) error
 	return nil
 }
 
-func (t *trial) elections(ctx context.Context) (int, error) {
-	if t.cluster.elections == nil {
-		return 0, nil
+func (t *trial) moves(ctx context.Context) (moves, error) {
+	if t.cluster.moves == nil {
+		return moves{}, nil
 	}
-	return t.cluster.elections(ctx)
+	return t.cluster.moves(ctx)
 }
 
 func answered(s onsale.Summary) int64 {

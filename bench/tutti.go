@@ -59,7 +59,7 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 	}
 	t.cluster.connect = func(connections int) connector { return connect(c.Addrs(), connections) }
 	if credentials == "" {
-		t.cluster.elections = func(ctx context.Context) (int, error) { return countElections(ctx, c.Nodes()) }
+		t.cluster.moves = func(ctx context.Context) (moves, error) { return countMoves(ctx, c.Nodes()) }
 	}
 	t.cluster.restart = func(ctx context.Context) error {
 		n := c.Nodes()[0]
@@ -73,20 +73,25 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 	return c.WaitHealthy(ctx)
 }
 
-var electionsMetric = regexp.MustCompile(`(?m)^tutti_elections_total (\d+)$`)
+// moves counts changes of leader: by election, and by handover from the last leader.
+type moves struct{ elections, handovers int }
 
-func countElections(ctx context.Context, nodes []*devcluster.Node) (total int, err error) {
+var movesMetrics = regexp.MustCompile(`(?ms)^tutti_elections_total (\d+)$.*^tutti_handovers_total (\d+)$`)
+
+func countMoves(ctx context.Context, nodes []*devcluster.Node) (total moves, err error) {
 	for _, n := range nodes {
 		_, metrics, err := n.Get(ctx, "/metrics")
 		if err != nil {
-			return 0, err
+			return moves{}, err
 		}
-		match := electionsMetric.FindSubmatch(metrics)
+		match := movesMetrics.FindSubmatch(metrics)
 		if match == nil {
-			return 0, fmt.Errorf("%v does not report its elections", n)
+			return moves{}, fmt.Errorf("%v does not report its elections and handovers", n)
 		}
-		count, _ := strconv.Atoi(string(match[1]))
-		total += count
+		elections, _ := strconv.Atoi(string(match[1]))
+		handovers, _ := strconv.Atoi(string(match[2]))
+		total.elections += elections
+		total.handovers += handovers
 	}
 	return total, nil
 }

@@ -60,8 +60,6 @@ type Call struct {
 // the one goroutine that took it out.
 type attempt struct {
 	deadline instant
-	began    instant // when it was first dispatched
-	overdue  bool    // it belongs to a backlog
 	route    route   // of the slot when the call was last dispatched
 	sent     instant // a write, most recently
 	startBy  instant // that write cannot start after this; never beyond deadline

@@ -85,8 +85,6 @@ type Client struct {
 	poller  poller
 	sweeper sweeper
 	waiters sync.Pool
-	// nodeCount is len(known), for those who hold a conn's lock.
-	nodeCount atomic.Int32
 
 	waitingRooms waitingRooms
 

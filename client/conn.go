@@ -40,7 +40,6 @@ type conn struct {
 	client *Client
 	node   *node
 	path   *path
-	lane   lane
 	// life ends when the client is closed, or the conn is retired because its path is no longer used.
 	life    context.Context
 	end     context.CancelFunc
@@ -68,12 +67,10 @@ type conn struct {
 	// The sweeper need not look at the calls before reviewAt, unless the routes change.
 	reviewAt instant
 	reviewed *routes
-	// It does not look at them before restUntil in any case.
-	restUntil instant
 }
 
-func newConn(c *Client, n *node, p *path, l lane) *conn {
-	cn := &conn{client: c, node: n, path: p, lane: l, work: make(chan struct{}, 1), reviewAt: never}
+func newConn(c *Client, n *node, p *path) *conn {
+	cn := &conn{client: c, node: n, path: p, work: make(chan struct{}, 1), reviewAt: never}
 	cn.life, cn.end = context.WithCancel(c.life)
 	cn.taken.Store(true)
 	return cn
@@ -236,8 +233,7 @@ func (cn *conn) take(out []byte) []byte {
 		return out
 	}
 	now, taken := cn.client.now(), 0
-	first := cn.firstToSend()
-	for _, call := range cn.queue[first:] {
+	for _, call := range cn.queue {
 		if len(out) >= keptBuffer {
 			break
 		}
@@ -258,14 +254,7 @@ func (cn *conn) take(out []byte) []byte {
 		cn.sent = append(cn.sent, call)
 		taken++
 	}
-	if first == 0 {
-		cn.queue = dropFront(cn.queue, taken)
-		return out
-	}
-	cn.queue = slices.Delete(cn.queue, first, first+taken)
-	if taken > 0 && len(out) == 0 {
-		cn.wake() // they had all expired, so no reply will prompt the next turn
-	}
+	cn.queue = dropFront(cn.queue, taken)
 	return out
 }
 

@@ -171,30 +171,6 @@ func TestACrowdBacksOffButFollowsANewLeaderAtOnce(t *testing.T) {
 	}
 }
 
-func TestNewCallsDoNotWaitForTheBacklogOfAnOutage(t *testing.T) {
-	inCluster(t, func(t *testing.T, f *fakeCluster) {
-		c, leader := f.dial(Options{}), f.nodes[0]
-		leader.on("CAS.GET", func() string { time.Sleep(ms); return "" })
-		leader.kill()
-		var backlog sync.WaitGroup
-		for range 2000 {
-			backlog.Go(func() {
-				_, err := c.Get(t.Context(), "old")
-				expect(t, err)
-			})
-		}
-		time.Sleep(time.Second)
-		leader.restart()
-		time.Sleep(lastRedial + tick)
-		began := time.Now()
-		_, err := c.Get(t.Context(), "new")
-		if took := time.Since(began); err != nil || took > tick {
-			t.Errorf("a new call took %v: %v", took, err)
-		}
-		backlog.Wait()
-	})
-}
-
 func TestCancelIsNotFinal(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		// The first write must still be able to start when the node wakes.

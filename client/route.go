@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"net"
 	"slices"
 	"strings"
@@ -37,7 +36,6 @@ const (
 	laneBulky
 	laneScript
 	laneSlowScript
-	laneBacklog
 	lanes
 )
 
@@ -53,9 +51,6 @@ func (c *Call) lane() lane {
 	}
 	if c.relay.BriefScripts {
 		return laneScript
-	}
-	if c.overdue {
-		return laneBacklog
 	}
 	l := laneRead
 	if c.write {
@@ -91,7 +86,6 @@ func (c *Client) node(addr string) *node {
 		n = &node{addr: strings.Clone(addr)}
 		n.path.Store(new(path))
 		c.nodes[n.addr], c.known = n, append(c.known, n)
-		c.nodeCount.Add(1)
 	}
 	return n
 }
@@ -139,7 +133,7 @@ func (c *Client) conn(n *node, l lane) *conn {
 		p.turn = (p.turn + 1) % len(p.conns)
 		return p.conns[p.turn]
 	}
-	cn := newConn(c, n, way, l)
+	cn := newConn(c, n, way)
 	p.conns = append(p.conns, cn)
 	if limit == 1 {
 		p.only.Store(cn)
@@ -172,8 +166,6 @@ func (b *batch) dispatch(call *Call) {
 }
 
 func (b *batch) send(call *Call, to *node) {
-	call.began = cmp.Or(call.began, b.now, 1) // zero means that it is new
-	call.overdue = call.joinsBacklog(b.now)
 	cn := b.client.conn(to, call.lane())
 	wake, err := cn.enqueue(call, b.now)
 	if err == errSuperseded {

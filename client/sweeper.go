@@ -35,10 +35,6 @@ type sweeper struct {
 	stopped    chan struct{}
 	lastExpiry atomic.Pointer[expiry]
 
-	// backlog is how many overdue calls the last sweep found, and counted is that for the present
-	// one. They belong to the sweeper's goroutine.
-	backlog, counted int
-
 	mu      sync.Mutex // taken after a conn's
 	waiting []waiting
 	over    bool
@@ -117,8 +113,6 @@ func (s *sweeper) sweep() (busy bool) {
 			c.forgetRetired()
 		}
 	}
-	s.backlog = s.counted
-	s.counted = 0
 	for _, w := range s.due(b.now, table) {
 		if w.err != nil {
 			w.call.finish(w.err)
@@ -259,17 +253,13 @@ func (cn *conn) sweep(now instant, table *routes) bool {
 		cn.taken.Store(false)
 		return false
 	}
-	if cn.lane == laneBacklog {
-		c.sweeper.counted += len(cn.queue)
-	}
 	if cn.stalled == 0 && now-cn.heard >= c.options.Quiet {
 		cn.stalled, cn.reviewAt = now, 0
 	}
 	mayMove := superseded || table != cn.reviewed
 	due := now >= cn.reviewAt || cn.stalled != 0 && mayMove
-	if due && now >= cn.restUntil {
+	if due {
 		cn.review(now, table)
-		cn.restUntil = now + cn.restAfterReview()
 	}
 	if cn.stalled == 0 {
 		return true
@@ -331,19 +321,7 @@ func (cn *conn) review(now instant, table *routes) {
 			cn.sent[i] = nil
 		}
 	}
-	long := len(cn.queue) > leastBacklogWindow
-	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool {
-		if leaves(call, false) {
-			return true
-		}
-		// A short queue does no harm, and on another connection it would have to stall all over again.
-		joins := long && !call.overdue && call.joinsBacklog(now)
-		if joins {
-			call.obstacle = cmp.Or(cn.trouble, call.obstacle)
-			s.resend(call)
-		}
-		return joins
-	})
+	cn.queue = slices.DeleteFunc(cn.queue, func(call *Call) bool { return leaves(call, false) })
 }
 
 // replaced reports whether, since the call was dispatched, another node has come to lead it, or

@@ -70,7 +70,24 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 		t.cluster.pids[0] = n.PID()
 		return c.WaitHealthy(ctx)
 	}
-	return c.WaitHealthy(ctx)
+	if err := c.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	return t.awaitSettledLeaders(ctx)
+}
+
+// awaitSettledLeaders waits until no leadership has moved for a second. A new cluster is healthy
+// before it has evened out its leaders, and those handovers are not to be charged to the load.
+func (t *trial) awaitSettledLeaders(ctx context.Context) error {
+	var before moves
+	return devcluster.Until(ctx, time.Second, func() error {
+		now, err := t.moves(ctx)
+		if err == nil && now != before {
+			err = errors.New("leaderships are still moving")
+		}
+		before = now
+		return err
+	})
 }
 
 // moves counts changes of leader: by election, and by handover from the last leader.

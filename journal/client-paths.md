@@ -56,9 +56,9 @@ Having nodes push routes was not tried.
 We suspected back-off, dialling and the limit on writes. It was the backlog. With 40 nodes at half of their capacity, the client sent five seconds of waiting calls at once,
 and for 4.5 to 7 s after the last election it served at full speed with hardly a call on time. A queue that is served in order, with half of the capacity to spare, lasts as long as the outage did.
 
-So calls older than 500 ms now have their own connections, with about a thousand under way, the newest first. **At first that gained nothing,** for two reasons. The generator got so little
+So we gave calls older than 500 ms their own connections, with about a thousand under way, the newest first. **At first that gained nothing,** for two reasons. The generator got so little
 of the shared cores that it fell 6 s behind, so the scenario now leaves it a quarter of them. And looking through long queues for timeouts and new routes took up to 46% of its CPU, so
-that is now done less often during a backlog.
+that was then done less often during a backlog.
 
 `tutti scenario blackout --nodes 10 --ensembles 1024 --writes 3000 --watch 8s`, three trials each:
 
@@ -67,8 +67,20 @@ that is now done less often during a backlog.
 | before | 1.1, 3.0, 3.4 | 528,000 |
 | after | 2.0, 1.7, 2.5 | 921,000 |
 
-**The target of 1 s is missed,** the gain is within the noise of three trials, and it has a price: more of the backlog times out. With 4,096 ensembles, later runs gave 0.2 to 3.2 s against
-2.2 to 6.0 s, but there three cores were too few for the nodes, whose elections took anything from 4 to 34 s. Forty nodes did not settle on three cores at all. This needs measuring on separate machines.
+There the target of 1 s was missed, the gain was within the noise of three trials, and it had a price: more of the backlog timed out. With 4,096 ensembles, later runs gave 0.2 to 3.2 s against
+2.2 to 6.0 s, but there three cores were too few for the nodes, whose elections took anything from 4 to 34 s. Forty nodes did not settle on three cores at all.
+
+**On a quiet machine it gained nothing, so it is gone.** We ran the client with and without it in turn, three runs of two trials each, on 32 cores that did nothing else.
+The command is `tutti scenario blackout --nodes 20 --writes 12000 --trials 2 --watch 11s`, which offers 312,000 requests a second.
+
+| | Ms from the last election until new requests are on time: median, and every trial | Thousand requests failed, unknown or not sent in each run |
+|---|---|---|
+| with a backlog of its own (13fb280) | 343: 293, 393, 60, 173, 558, 486 | 2,893, 2,857, 2,885 |
+| in order (kept) | 325: 333, 317, 248, 438, 421, 180 | 2,789, 2,798, 2,787 |
+
+Both meet the target of 1 s in every trial, and the simpler client fails 3% fewer requests. Most failures are those of the 5 s for which every node is down.
+We did not measure this cluster's capacity, so a fleet with less to spare may take longer, as the starved machine above did. The mechanism is `client/backlog.go`,
+from f8976c1 to 92a849a. Only its cheaper errors for timeouts remain.
 
 ## An overloaded node that then stalls
 

@@ -341,6 +341,10 @@ func (p *Peer) onState(m *Message) {
 // startLeading seals this peer, whose keys are now the chosen state, and starts on the rest.
 func (p *Peer) startLeading(seq kv.Seq) {
 	c := p.campaign
+	if p.env.Now < p.refundBefore {
+		p.env.campaigns.refund()
+	}
+	p.refundBefore = 0
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()

@@ -108,6 +108,8 @@ type Env struct {
 	// repairTurn is the last peer that was allowed a repair while the node was overfull.
 	repairTurn *Peer
 
+	campaigns campaignPace
+
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
 	write, ack Message

@@ -31,6 +31,8 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
 	gaveWay bool
+	// refundBefore is when a win stops counting as quick enough to give the campaign's token back.
+	refundBefore mono.Time
 	// fetchFailed is set from when a fetch stalls until this peer's mark next changes. Meanwhile it stands
 	// after all the others, or it would be first again each time that another's leadership came to nothing.
 	fetchFailed bool
@@ -281,7 +283,12 @@ func (p *Peer) tickFollow() mono.Time {
 	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
 		return turn
 	}
+	granted := env.campaigns.take(env.Now, rank == 0)
+	if !granted {
+		return env.Now.Add(env.tokenWait(rank == 0))
+	}
 	p.campaign = &campaign{lastResort: env.Health.Aside}
+	p.refundBefore = env.Now.Add(env.Leases.Period() / 2)
 	return p.tickCampaign()
 }
 

@@ -358,6 +358,8 @@ var catalog = []mutant{
 		[]edit{{"kv", "h.cutoffs { if c.ends(e) {", "h.cutoffs { if c.ownOnly = false; c.ends(e) {"}}},
 	{"draft-outlives-correction", "a script's timer is accepted although the time was corrected after it was read",
 		[]edit{{"kv", "d.needsClock && d.basis.SteadySince != tx.basis.SteadySince", "false"}}},
+	{"campaigns-unpaced", "a node stands in all its ensembles at once, however slowly they answer",
+		[]edit{{"ensemble", "c.fullAt.Sub(now) >= limit", "c.fullAt.Sub(now) >= 1000*limit"}}},
 	{"rewrite-adopts-timer", "a key that is rewritten with its timer loses the skew allowance that the rest of its hold keeps",
 		[]edit{{"kv", "old.Expiry |= foreignClockBit", ""}}},
 	{"double-skew-allowance", "an inherited hold lasts more than a second too long",

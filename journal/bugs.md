@@ -83,7 +83,8 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **`tutti prefer` returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, at 1be885f). The node had been slow, and was on probation. The command now says so, and waits for it.
 - **A leader with a full link held the root for six leases** (simulator, seed 427990 at abbc060). Its neighbours waited for a handover whose releases were queued behind its data. They now withhold support at once. The fix changes that seed's story, so `sim.TestNobodyWaitsForACongestedNodeToHandOver` guards it.
 - **Unexplained: a cut-off client got no write through for 4.9 s** (`chaos.TestSlice/lasting`, once, with `kind-loss` and `client-cut` on one node, while slow nodes were being built, on a very busy machine). Eight more runs, four of them without that work, passed.
-- **A Go client that was far away or short of CPU never went round a cut** (`chaos.TestSlice/lasting` on a busy machine: 4.0 s without a write, while other clients waited 1.4 s). A [race for a path](client-paths.md) was given up after 480 ms, and a trial needs six round trips. The history showed that they took 100 to 400 ms; the cause was inferred from that, then reproduced in a script. A race now has 3 s. Races also took a quarter of a starved client's CPU, so they are now paced by the last winner's time. With four clusters on two shared cores, `lasting` failed 4 times of 4 before, and 1 of 4 after (see the next entry). `client.TestADistantClientGoesRoundACut`.
+- **A Go client that was far away or short of CPU never went round a cut** (`chaos.TestSlice/lasting` on a busy machine: 4.0 s without a write, while other clients waited 1.4 s). A [race for a path](client-paths.md) was given up after 480 ms, and a trial needs six round trips. The history showed that they took 100 to 400 ms; the cause was inferred from that, then reproduced in a script. A race now has 3 s. Races also took a quarter of a starved client's CPU, so they are now paced by the last winner's time. With four clusters on two shared cores, `lasting` failed 4 times of 4 before, and 1 of 4 after, in the way of the next entry. `client.TestADistantClientGoesRoundACut`.
+- **`chaos.TestSlice` took the starvation of its own clients for an outage** (`lasting` and `lags`, 4 to 6 s without a write, on a busy machine). The first failure kept no logs, so this is the cause of failures that look the same. Two clusters whose clients shared a process failed together, with one gap across several episodes, while others on the same cores went on. Most writes were refused as too late to start. With six clusters on two shared cores, the longest gap was 49 s when the test's process had two threads, and 6.0 s when it had eight, which it now has. That load is still too much: 12 runs of 12 failed with two threads, and 9 of 12 with eight. A cluster with its clients needs about two thirds of a core. We also let the Go client remember that a node needs a longer time to start writes, saw no gain above the noise, and dropped it.
 - **`tutti recover --accept-data-loss` reported failure, probably after it had succeeded** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, once). The log shows the root being elected again just before. A command is then sent again, and this one was safe to repeat only until the ensembles were whole; after that it said that they "still have a majority". It now carries the generation that the operator saw. We did not see the failure again on real processes. A second way to the same message, found by reading, is mended too, without a test: the command waited only for the losses that its own node knew of. `admin.TestAcceptingALossCanBeRepeatedAfterTheEnsembleIsBack`.
 - **Two candidates that could not win took every turn** (simulator, seed 229716 at a14ada5). Each was given promises and lost the answers, and after each the turns began again, so the three sound peers never stood. Later commits had only hidden it. Such a candidate now stands last; with that change alone the seed passes at a14ada5. `sim.TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn`.
 - **Seed 202365 at a14ada5 is the challenger that took a repair for a slow disk,** as in seed 15714. It passes at 487cd8c with only the changes of a243896 to probes. In that run one write gets through, and the next takes 3.8 leases.

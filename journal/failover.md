@@ -105,7 +105,7 @@ new epoch. But F1 asks only that a confirmation be requested after the promises 
 after 22 ms, begins a round that covers the promises that came late. Beginning one for each late promise would double the messages of every election (reasoned only).
 In the simulator the heir now serves within 30 ms of the exit (`TestAHandoverGoesOnWhenAPromiserExits`).
 
-## Failures that we have not explained
+## A failure that we could not explain at first
 
 With these changes, `chaos.TestSlice` failed once in `lasting` and in `lags`: ensembles took no write for 4 to 6 s, though no answer was wrong. Four packages' tests were sharing
-four cores of a busy machine. Run again to look for the cause, both passed, with short terms and with every term a whole period. So the cause is unknown.
+four cores of a busy machine. Run again to look for the cause, both passed, with short terms and with every term a whole period. Failures like it were later [traced](bugs.md) to clients that were short of CPU.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,13 @@ import (
 	"github.com/brightgate/tutti/internal/workload"
 )
 
-func TestMain(m *testing.M) { devtest.Main(m) }
+func TestMain(m *testing.M) {
+	// The kernel shares a busy machine out by threads, and this process has the clients of several
+	// clusters. With fewer threads than the nodes have, it falls behind and reports that as an outage.
+	const leastThreads = 8
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
+	devtest.Main(m)
+}
 
 // slice has every kind of fault, in parts that can run side by side. The lasting ones are held for
 // long enough to demand progress meanwhile.

@@ -141,6 +141,9 @@ func TestFailoverWhileTheRootIsDown(t *testing.T) {
 		s.Node(name).Kill()
 	}
 	s.sell(key)
+	// Until the root stopped, it may have recorded a handover, as follows soon after init.
+	views, err = s.Views(devtest.Context(t))
+	devtest.Must(t, err)
 	leader := s.Node(views.OfKey(key).Leader)
 	leader.Kill()
 	s.sell(key)

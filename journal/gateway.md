@@ -98,3 +98,15 @@ tried on the two saved histories, of 2,615 groups, on a heavily shared machine:
 | and tries only the first of equal increments, without rationing them | 0; the slowest took 9.5 s |
 
 So both histories are linearizable. The last group had six timed-out `INCR`s that all applied.
+
+## Packets on separate machines
+
+Five eight-core generators each kept 4,096 requests under way against two-core servers, at 13fb280, for 6 s a run. Runs alternated between the Go client as it is and a build
+that sends every request at once (`readPackets` and `writePackets` in `client/conn.go` set to 2^20). The figures are requests a second over all five.
+
+| Servers | Every request at once | Packets that grow with the load |
+|---|--:|--:|
+| 20 | 1,288,000; 1,286,000; 1,242,000 | 1,504,000; 1,479,000; 1,465,000 |
+| 40 | 805,000; 777,000; 769,000 | 1,537,000; 1,573,000; 1,624,000 |
+
+So doubling the servers no longer loses throughput. It gains only 6%, and we did not find what limits it then.

@@ -93,3 +93,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Five nodes on two cores never elected anybody** (an independent audit, at 13fb280). Thousands of elections timed out in each other's queues, and were all tried again. See [election-storms](election-storms.md). `sim.TestANodeWhoseElectionsAreSlowStartsFewAtATime`.
 - **Open: under the race detector, a cut-off Go client can still go unserved for about 5 s** (`chaos.TestSlice/lasting`: 5.4 s once before the changes to races for a path, and 4.9 s after them, in `go test -race -short ./internal/chaos` on two cores of a busy machine). No answer was wrong, and the other clients were served in time. Neither run kept its history, so the cause is not known. Without the race detector, on two cores, the package passed.
 - **Not a bug in the system: `e2e.TestFailoverWhileTheRootIsDown` failed once** (at 63cc5a7). It noted the leader, killed three of the root's peers one by one, and later required the metadata to name the same leader. The logs show that the leadership was handed to its preferred peer while those kills were under way. It now notes the leader once the root is down.
+- **A leader handed over again and again to an heir that could not win** (simulator, seed 1121687 at b665070, the only failure of 160,000). The leader had itself once failed as an heir, and that old record kept the new failure from being noted. `sim.TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir`.

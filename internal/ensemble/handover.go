@@ -52,11 +52,11 @@ const maxBackoff = 7
 func (p *Peer) noteSuccessor(leader quorum.NodeID) {
 	r := &p.heirs
 	switch {
+	case r.named != 0 && r.named != leader:
+		p.doubtHeir(r.named)
 	case leader == r.failed:
 		// It has yet to seal a quorum, so its failures are not forgotten.
 		r.retryAt = min(r.retryAt, p.env.Now)
-	case r.named != 0 && r.named != leader:
-		p.doubtHeir(r.named)
 	}
 	r.named = 0
 }

@@ -516,3 +516,21 @@ func TestAnHeirWhoseDiskHasJustBecomeSlowGivesWay(t *testing.T) {
 		s.require(s.now-began < s.leases(3), "the next decision came %v later", s.now-began)
 	})
 }
+
+func TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cut := s.drop(all(kind(ensemble.Prepare), from(cast[1])))
+		s.prefer(cast[1])
+		s.pass(2 * time.Second)
+		s.mend(cut)
+		s.require(s.within(time.Minute, func() bool { return cast[1].serves(0) }), "the heir is never tried again")
+
+		// Nobody else can be elected, so the leadership comes back to that peer each time.
+		s.drop(all(kind(ensemble.Prepare), not(from(cast[1]))))
+		before := cast[1].peer(0).Promised.Number
+		s.prefer(cast[2])
+		s.pass(time.Minute)
+		epochs := cast[1].peer(0).Promised.Number - before
+		s.require(epochs <= 30, "a minute took %d epochs", epochs)
+	})
+}

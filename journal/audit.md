@@ -394,3 +394,10 @@ This check had put some of the gateways' pipelines back too, and `tutti chaos --
 At 43aba76, with the whole workload back, both seeds pass (105 faults, 1,815,670 requests), and so do the simulator's seeds 21,501 to 33,500.
 
 The new tests and the fix to elections were written by this check, and have had none of their own.
+
+# An independent review of the last changes
+
+Somebody who wrote none of them read the changes from 13fb280 to b665070, and the tests that the previous check had changed; no limit, workload or seed was loosened, and no way to a wrong answer was found.
+One client test went with the backlog that it tested, and the chaos tests' clients were given more threads after failures, which makes a starved client rarer there.
+Simulator scripts showed two faults at 775fba9: once all five peers have stood in vain, two that never hear promises take every turn again, and the three sound ones had no leader for the 500 leases that we watched.
+And the pacing of campaigns takes slow disks for a lack of CPU: with three nodes, 4,096 ensembles and syncs of 100 or 180 ms, the last failover after a crash took 3.2 or 5.2 s, against 0.6 or 0.9 s unpaced.

@@ -40,6 +40,9 @@ allocations were cold by the time its reply came. 63afaa3 keeps a command in one
 
 The on-sale gained little. Its requests name several keys each, and in the profile the cost is spread thin: no function of ours takes over 6%.
 
+0e67762 then moved each prefetch to just before its use, without a measurement. **It gains nothing that we can measure.** At 27e5b1a, in turn on a quiet machine, one core carried
+279,000, 314,000 and 328,000 of the on-sale's requests a second with it, and 279,000, 341,000 and 311,000 with it reverted. It is still in the code, and could go.
+
 ## A busy slot
 
 **A wrong guess.** A caller's line needs a round trip for each write that follows a read, and one row takes 5% of the on-sale. We took that for the limit, and built a way round

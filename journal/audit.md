@@ -401,3 +401,50 @@ Somebody who wrote none of them read the changes from 13fb280 to b665070, and th
 One client test went with the backlog that it tested, and the chaos tests' clients were given more threads after failures, which makes a starved client rarer there.
 Simulator scripts showed two faults at 775fba9: once all five peers have stood in vain, two that never hear promises take every turn again, and the three sound ones had no leader for the 500 leases that we watched.
 And the pacing of campaigns takes slow disks for a lack of CPU: with three nodes, 4,096 ensembles and syncs of 100 or 180 ms, the last failover after a crash took 3.2 or 5.2 s, against 0.6 or 0.9 s unpaced.
+
+# A ninth audit
+
+An independent audit at f4ab8ae, from the documents and the binary, with a new harness that shares only `client/` with this repository and is not kept here.
+**No promise that was checked was broken, and no history was undecided.** At an earlier commit it found that thousands of elections at once could swamp a cluster.
+
+**The promises checked.** Compare-and-set of several keys, scripts, transactions and `CAS.WAIT` are linearizable, and versions grow. No seat is sold twice, and no
+acknowledged write is lost. Errors, `TIMEOUT`, the Go client's timeouts and a hang-up are final, the last after 1.5 s through a gateway. A failed script changes nothing.
+A hold ends whole, never early and at most 1 s late. Pipelines keep their order, and `EXEC` passes no write to a watched key. A watcher sees nothing uncommitted, torn or older,
+its progress is true, and it ends with the store's state. No node's views go backwards, and a version means the same lists everywhere. Nothing is answered without a majority, and
+service goes on without a minority. A running gateway answers, and a running node times out, within 1.5 s. A rolling restart fails no call of the Go client. A full cluster goes on reading, deleting and confirming.
+
+**The faults,** with each node in its own network namespace and two gateways: kills, crash loops and graceful restarts; freezes of 60 ms to 8 s, of gateways too; partitions, one-way and flapping cuts;
+loss of packets, or of large ones only; a link of 1 Mbit/s; clients cut off from a node; old, wiped and full disks; kills of all; drain, remove, `recover --lost` and rebalance; and storms of overlapping faults.
+Each run ends with a kill of all and a read of every seat.
+
+| Commit | Nodes, ensembles | Episodes | Requests | Writes with unknown outcome | Result |
+|---|---|--:|--:|--:|---|
+| f4ab8ae | 5, 32 | 49 | 947,004 | 21,417 | pass |
+| f4ab8ae | 7, 64; `--runtime-dir` | 40 | 1,011,509 | 21,311 | pass |
+| f4ab8ae | 5, 64; `--runtime-dir`, disks of 160 MiB | 23 | 458,045 | 10,624 | pass |
+| f4ab8ae | 7, 4,096; `--runtime-dir` | 17 | 495,095 | 9,890 | pass |
+| f4ab8ae | 7, 64; no faults | 0 | 70,367 | 1,839 | pass; no hold was late, and an expiry woke a wait within 27 ms |
+| 7ff6c85 | 7, 64; `--runtime-dir` | 6 | 209,180 | 3,342 | pass |
+| 0e0dd70 to 775fba9 | eight runs, while the harness grew | 130 | about 2 million | | pass |
+| e2245f6 | 7, 4,096 | | | | **failed:** the cluster never started |
+
+The first six runs also had 2.4 million pipelined commands and 1.1 million changes sent to watchers. Their checks rejected all 686 errors, of 23 kinds, that were planted in their records.
+With old copies of all five disks, which is beyond what is promised, the checks of sales, linearizability, pipelines and watchers failed, as they should.
+
+| Fault, in the first six runs | Longest time without a write, for any ensemble that was probed |
+|---|--:|
+| One or two nodes killed or frozen; clients cut off from a node | 0.46 s |
+| A partition or a one-way cut | 0.88 s |
+| A lossy or slow node | 1.4 s |
+| A kill of all, with up to 0.6 s before the restart | 1.4 s |
+| A storm, with `--runtime-dir` | 2.6 s |
+| A storm without it, in which four nodes of five restarted within 7 s | 6.7 s |
+
+The machine was shared and busy, and these times include the harness's own pauses. At 13fb280 a slow link cost 2.2 s.
+
+**Found: elections that swamp their nodes.** With 4,096 ensembles on seven nodes and four busy cores, `init` had not finished after 70 s. On two cores no ensemble served after 25 s,
+with both cores fully used. bb6c7fa fails on two cores too; on four, noisy trials put a step for the worse at 529a07e. Since 63cc5a7 campaigns are paced, and at f4ab8ae
+the same start took 3 s on two cores and 8 s on one, in one trial each.
+
+Not tested: wrong or drifting clocks, loss of unsynced data, slow or damaged disks, added delay other than by a slow link, TLS and roles, backups, `--resume-after`, memory limits,
+stock client libraries, most of the string and bit commands, loads above about 7,000 requests a second, and more than seven nodes. A hold's time is counted from when it was sent, so one that ends early by less than its own round trip would be missed.

@@ -12,7 +12,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [slow-nodes](slow-nodes.md) | a machine that limps: who judges it, and why overload is not sickness |
 | [stuck-leader](stuck-leader.md) | a leader that heartbeats but cannot commit; slow heirs; progress under lasting faults |
 | [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
-| [election-storms](election-storms.md) | why a node paces its campaigns, unless it wins them quickly |
+| [election-storms](election-storms.md) | why a node paces its campaigns, unless it wins them |
 | [identity](identity.md) | what a node is; `init` and joining |
 | [lost-by-mistake](lost-by-mistake.md) | nodes that start before their volumes are mounted; wiping a node that is leaving |
 | [restarts](restarts.md) | showing that a disk is current; going on after a power cut with a machine missing |

@@ -94,3 +94,5 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Open: under the race detector, a cut-off Go client can still go unserved for about 5 s** (`chaos.TestSlice/lasting`: 5.4 s once before the changes to races for a path, and 4.9 s after them, in `go test -race -short ./internal/chaos` on two cores of a busy machine). No answer was wrong, and the other clients were served in time. Neither run kept its history, so the cause is not known. Without the race detector, on two cores, the package passed.
 - **Not a bug in the system: `e2e.TestFailoverWhileTheRootIsDown` failed once** (at 63cc5a7). It noted the leader, killed three of the root's peers one by one, and later required the metadata to name the same leader. The logs show that the leadership was handed to its preferred peer while those kills were under way. It now notes the leader once the root is down.
 - **A leader handed over again and again to an heir that could not win** (simulator, seed 1121687 at b665070, the only failure of 160,000). The leader had itself once failed as an heir, and that old record kept the new failure from being noted. `sim.TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir`.
+- **Once all five peers had stood in vain, two that could not win took every turn again** (an independent review, at b665070). Standing last now wears off as the others have their turns. `sim.TestSoundPeersGetATurnAfterAllHaveStoodInVain`.
+- **Open: a node with a thin link passed its own probes, led the root again, and stalled it** (simulator, seed 2133011 at 21efe70, the only failure of 152,000). It was set aside a second time after 1.2 s, which at that seed's lease is 7.1 leases and over the check's limit. No answer was wrong. Its probes seem too light to show a thin link.

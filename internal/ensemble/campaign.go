@@ -63,7 +63,7 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.fetchFailed = true
 	}
 	if c.phase != polling && env.Now >= c.preparedAt.Add(env.Leases.Period()/2) {
-		p.stoodInVain = true
+		p.stoodInVain = len(p.members) - 1
 	}
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
@@ -341,10 +341,10 @@ func (p *Peer) onState(m *Message) {
 // startLeading seals this peer, whose keys are now the chosen state, and starts on the rest.
 func (p *Peer) startLeading(seq kv.Seq) {
 	c := p.campaign
-	if p.env.Now < p.refundBefore {
+	if p.paidToken {
 		p.env.campaigns.refund()
 	}
-	p.refundBefore = 0
+	p.paidToken = false
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()

@@ -31,14 +31,14 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
 	gaveWay bool
-	// refundBefore is when a win stops counting as quick enough to give the campaign's token back.
-	refundBefore mono.Time
+	// paidToken is set if a campaign has cost a token, which a win gives back.
+	paidToken bool
 	// fetchFailed is set from when a fetch stalls until this peer's mark next changes. Meanwhile it stands
 	// after all the others, or it would be first again each time that another's leadership came to nothing.
 	fetchFailed bool
-	// stoodInVain is set if this peer has held the others' promises for long without being elected,
-	// since it last had a leader.
-	stoodInVain bool
+	// stoodInVain is how many other candidates go first, after this peer has held the others' promises
+	// for long without being elected. It counts down, or once all had failed the first two would again take every turn.
+	stoodInVain int
 	// poller is the last candidate that was turned down because this peer still had a leader, at
 	// polledAt. It is told as soon as that changes, and need not ask again.
 	poller   quorum.NodeID
@@ -101,6 +101,9 @@ func (p *Peer) answerPollAgain() {
 func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	if !p.mayPromise(from) {
 		return // The candidate asks again.
+	}
+	if from != p.env.Self && m.Epoch != p.Promised && p.stoodInVain > 0 {
+		p.stoodInVain--
 	}
 	p.promise(m.Epoch)
 	p.court()
@@ -211,7 +214,7 @@ func (p *Peer) follow(e quorum.Epoch) {
 		p.noteSuccessor(e.Node)
 		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
 		p.gaveWay = false
-		p.stoodInVain = false
+		p.stoodInVain = 0
 	}
 }
 
@@ -269,7 +272,7 @@ func (p *Peer) tickFollow() mono.Time {
 		p.orphanedAt = env.Now
 	}
 	_, rank := p.succession()
-	if p.fetchFailed || p.stoodInVain {
+	if p.fetchFailed || p.stoodInVain > 0 {
 		// The turns start again after each candidate. Two that can never win would take them all.
 		rank += len(p.members)
 	}
@@ -288,7 +291,7 @@ func (p *Peer) tickFollow() mono.Time {
 		return env.Now.Add(env.tokenWait(rank == 0))
 	}
 	p.campaign = &campaign{lastResort: env.Health.Aside}
-	p.refundBefore = env.Now.Add(env.Leases.Period() / 2)
+	p.paidToken = true
 	return p.tickCampaign()
 }
 

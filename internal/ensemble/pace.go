@@ -8,8 +8,8 @@ import (
 
 // When thousands of ensembles lack a leader at once, a node that is short of CPU must not stand in all of
 // them. Its messages would queue for longer than an election may take, every election would time out, and
-// all would be tried again, for ever. So each campaign costs a token, and one that wins quickly gives
-// it back. A node that keeps up is never held back, and one that does not falls to a rate that it can serve.
+// all would be tried again, for ever. So each campaign costs a token, and one that wins gives it
+// back. A node whose elections succeed starts new ones as fast as they end, and any other falls to a slow rate.
 const (
 	campaignBurst = 256
 	// campaignCost is the time that it takes to earn a token.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -32,4 +33,35 @@ func TestANodeWhoseElectionsAreSlowStartsFewAtATime(t *testing.T) {
 			s.require(s.leader(id) != nil, "ensemble %d has no leader, although elections are quick again", id)
 		}
 	})
+}
+
+func TestANodeThatWinsItsElectionsIsNotHeldBack(t *testing.T) {
+	p := calm(3, 3)
+	p.ensembles = 1200
+	tell(t, p, func(s *story) {
+		s.await("the elections have begun", func() bool { return s.leader(0) != nil })
+		s.pass(s.leases(2))
+		for id := range quorum.EnsembleID(p.ensembles) {
+			s.require(s.leader(id) != nil, "ensemble %d has no leader yet", id)
+		}
+	})
+}
+
+// For a while nobody can win, so that every peer has stood in vain. Then only two stay faulty.
+func TestSoundPeersGetATurnAfterAllHaveStoodInVain(t *testing.T) {
+	for _, spell := range []float64{0, 10, 15, 20, 30} {
+		onStage(t, 5, 5, func(s *story, _ []*node) {
+			var order []*node
+			for id := range meta.Succession(0, s.view().Old, s.latest.Ensemble(0).Preferred) {
+				order = append(order, s.node(id))
+			}
+			s.drop(all(kind(ensemble.Promise), to(order[:2]...)))
+			everybody := s.drop(kind(ensemble.Promise))
+			order[0].crash()
+			order[0].boot()
+			s.pass(s.leases(spell))
+			s.mend(everybody)
+			s.await("there is a leader", func() bool { return s.leader(0) != nil })
+		})
+	}
 }

@@ -183,7 +183,7 @@ var catalog = []mutant{
 	{"slow-heir-persists", "a candidate whose own disk is the only slow one keeps the others waiting",
 		[]edit{{"ensemble", "!p.gaveWay && p.heldUpByOwnDisk()", "false"}}},
 	{"losers-keep-their-turns", "candidates that cannot win stand again before the others have had a turn",
-		[]edit{{"ensemble", "p.stoodInVain = true", ""}}},
+		[]edit{{"ensemble", "p.stoodInVain = len(p.members) - 1", ""}}},
 
 	// Views.
 	{"joint-counts-old-only", "a write in a joint view needs only the old list",
@@ -360,6 +360,8 @@ var catalog = []mutant{
 		[]edit{{"kv", "d.needsClock && d.basis.SteadySince != tx.basis.SteadySince", "false"}}},
 	{"campaigns-unpaced", "a node stands in all its ensembles at once, however slowly they answer",
 		[]edit{{"ensemble", "c.fullAt.Sub(now) >= limit", "c.fullAt.Sub(now) >= 1000*limit"}}},
+	{"campaigns-never-refunded", "a node that wins its elections is paced like one that loses them",
+		[]edit{{"ensemble", "p.env.campaigns.refund()", ""}}},
 	{"rewrite-adopts-timer", "a key that is rewritten with its timer loses the skew allowance that the rest of its hold keeps",
 		[]edit{{"kv", "old.Expiry |= foreignClockBit", ""}}},
 	{"double-skew-allowance", "an inherited hold lasts more than a second too long",

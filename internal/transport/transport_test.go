@@ -311,27 +311,45 @@ func TestIdleConnectionsClose(t *testing.T) {
 	a.reach(t, b, "second")
 }
 
-// slowListener's connections read 64 KiB in each millisecond at most.
-type slowListener struct{ net.Listener }
+// slowListener's connections read 64 KiB in each millisecond at most, and count the bytes.
+type slowListener struct {
+	net.Listener
+	bytes *atomic.Int64
+}
 
-type slowConn struct{ net.Conn }
+type slowConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
 
 func (l slowListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	return slowConn{c}, err
+	return slowConn{c, l.bytes}, err
 }
 
 func (c slowConn) Read(b []byte) (int, error) {
 	time.Sleep(time.Millisecond)
-	return c.Conn.Read(b[:min(len(b), 64<<10)])
+	n, err := c.Conn.Read(b[:min(len(b), 64<<10)])
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 func TestASlowFrameIsNotIdleness(t *testing.T) {
 	// The frame takes at least a second, which is more than two of these periods.
 	a, b := newPair(t)
 	a.idleAfter, b.idleAfter = 400*time.Millisecond, 400*time.Millisecond
-	go b.Serve(slowListener{b.listener})
+	var arrived atomic.Int64
+	go b.Serve(slowListener{b.listener, &arrived})
 	a.reach(t, b, "first")
+	// Under the race detector, just preparing the frame can take more than a period, and that is true
+	// idleness. So the other side keeps the connection in use until the frame has begun to arrive.
+	go func() {
+		for arrived.Load() < 64<<10 && t.Context().Err() == nil {
+			b.Send(a.id, Control, []byte("still here"))
+			b.Flush()
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
 	a.Send(b.id, Control, make([]byte, MaxPayload))
 	a.Flush()
 	eventually(t, "the whole frame", func() bool { return len(b.received.get()) > MaxPayload })

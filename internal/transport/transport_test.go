@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
@@ -311,48 +312,42 @@ func TestIdleConnectionsClose(t *testing.T) {
 	a.reach(t, b, "second")
 }
 
-// slowListener's connections read 64 KiB in each millisecond at most, and count the bytes.
-type slowListener struct {
-	net.Listener
-	bytes *atomic.Int64
-}
-
-type slowConn struct {
-	net.Conn
-	bytes *atomic.Int64
-}
-
-func (l slowListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	return slowConn{c, l.bytes}, err
-}
+// slowConn reads 64 KiB in each millisecond at most.
+type slowConn struct{ net.Conn }
 
 func (c slowConn) Read(b []byte) (int, error) {
 	time.Sleep(time.Millisecond)
-	n, err := c.Conn.Read(b[:min(len(b), 64<<10)])
-	c.bytes.Add(int64(n))
-	return n, err
+	return c.Conn.Read(b[:min(len(b), 64<<10)])
 }
 
+// The clock here moves only while every goroutine waits, so a slow machine cannot pass for an idle link.
 func TestASlowFrameIsNotIdleness(t *testing.T) {
-	// The frame takes at least a second, which is more than two of these periods.
-	a, b := newPair(t)
-	a.idleAfter, b.idleAfter = 400*time.Millisecond, 400*time.Millisecond
-	var arrived atomic.Int64
-	go b.Serve(slowListener{b.listener, &arrived})
-	a.reach(t, b, "first")
-	// Under the race detector, just preparing the frame can take more than a period, and that is true
-	// idleness. So the other side keeps the connection in use until the frame has begun to arrive.
-	go func() {
-		for arrived.Load() < 64<<10 && t.Context().Err() == nil {
-			b.Send(a.id, Control, []byte("still here"))
-			b.Flush()
-			time.Sleep(20 * time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		// The frame takes at least a second, which is more than two of these periods.
+		const idleAfter = 400 * time.Millisecond
+		near, far := net.Pipe()
+		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, true)
+		receiver := newConn(&link{t: &Transport{idleAfter: idleAfter}}, slowConn{far}, false)
+		sender.closeWhenIdle()
+		receiver.closeWhenIdle()
+
+		f := newFrame()
+		f.add(make([]byte, MaxPayload))
+		f.seal()
+		go sender.write(f)
+		received := 0
+		err := readFrames(receiver, func(payload []byte, _ int) bool {
+			received = len(payload)
+			return false
+		})
+		if received != MaxPayload {
+			t.Errorf("the frame did not arrive: %v", err)
 		}
-	}()
-	a.Send(b.id, Control, make([]byte, MaxPayload))
-	a.Flush()
-	eventually(t, "the whole frame", func() bool { return len(b.received.get()) > MaxPayload })
+		time.Sleep(3 * idleAfter)
+		if !sender.closed.Load() || !receiver.closed.Load() {
+			t.Error("the connection outlives true idleness")
+		}
+	})
 }
 
 func TestSplitSharesATLSPortWithHTTP(t *testing.T) {

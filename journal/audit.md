@@ -448,3 +448,26 @@ the same start took 3 s on two cores and 8 s on one, in one trial each.
 
 Not tested: wrong or drifting clocks, loss of unsynced data, slow or damaged disks, added delay other than by a slow link, TLS and roles, backups, `--resume-after`, memory limits,
 stock client libraries, most of the string and bit commands, loads above about 7,000 requests a second, and more than seven nodes. A hold's time is counted from when it was sent, so one that ends early by less than its own round trip would be missed.
+
+## Repeated after the last fixes to elections
+
+Another independent auditor ran the same harness, unchanged, at 9765b18, with the same seeds and the two longest runs cut from 270 s to 220.
+**No answer was wrong and no history was undecided. Six runs passed, and one failed** because a signal from outside killed a node.
+
+| Nodes, ensembles | Episodes | Requests | Writes with unknown outcome | Result |
+|---|--:|--:|--:|---|
+| 5, 32 | 39 | 596,750 | 19,748 | pass |
+| 7, 64; `--runtime-dir` | 37 | 483,226 | 17,558 | pass |
+| 7, 64; `--runtime-dir` | 9 | 134,991 | 4,672 | pass |
+| 7, 4,096; `--runtime-dir` | 14 | 277,271 | 10,042 | pass |
+| 7, 64; no faults | 0 | 55,080 | 1,632 | pass |
+| 5, 64; `--runtime-dir`, disks of 160 MiB | 1 | 223,416 | 5,304 | **failed:** a node died, so the cluster never became healthy |
+| The same cluster, with only the faults that fill it | 4 | 124,420 | 2,465 | pass |
+
+In the failed run, a node that the first storm had frozen died of SIGHUP just as the shell command that had started the runs ended. Neither Tutti nor the harness sends that signal, and a frozen `sleep`
+started in the same way died of it too. The harness does not restart a node that it did not kill, so it gave up after 60 s; its checks of the answers all passed. That run was not repeated.
+The last row was added for the full disks that it never reached, and does not replace it. The checks rejected all 805 planted errors, and the control with old copies of all disks failed, as it should.
+
+The longest times without a write were 0.71 s with one or two nodes killed or frozen, 0.91 s in a partition or a one-way cut, 2.2 s with a slow link, 2.2 s after a kill of all (with 4,096 ensembles),
+and in a storm 2.7 s with `--runtime-dir` and 3.3 s without. The first, third and fourth are about half as long again as before. Four clusters ran at once on twelve cores of a machine whose load average reached 120,
+so these runs cannot say whether the load or the fixes made the difference.

@@ -327,21 +327,21 @@ func TestASlowFrameIsNotIdleness(t *testing.T) {
 		const idleAfter = 400 * time.Millisecond
 		near, far := net.Pipe()
 		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, true)
-		receiver := newConn(&link{t: &Transport{idleAfter: idleAfter}}, slowConn{far}, false)
+		received := 0
+		receiving := &Transport{idleAfter: idleAfter, ctx: t.Context(), cfg: Config{
+			Meta:    func() *meta.State { return new(meta.State) },
+			Receive: func(_ quorum.NodeID, payload []byte) { received += len(payload) },
+		}}
+		receiver := newConn(&link{t: receiving}, slowConn{far}, true)
 		sender.closeWhenIdle()
-		receiver.closeWhenIdle()
 
 		f := newFrame()
 		f.add(make([]byte, MaxPayload))
 		f.seal()
 		go sender.write(f)
-		received := 0
-		err := readFrames(receiver, func(payload []byte, _ int) bool {
-			received = len(payload)
-			return false
-		})
+		receiver.read() // until the connection has been idle for a period
 		if received != MaxPayload {
-			t.Errorf("the frame did not arrive: %v", err)
+			t.Errorf("%d bytes of the frame arrived", received)
 		}
 		time.Sleep(3 * idleAfter)
 		if !sender.closed.Load() || !receiver.closed.Load() {

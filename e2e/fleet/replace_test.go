@@ -83,8 +83,15 @@ var stages = []stage{
 		if s.Gossip.Delay = 2 * lease; incoming {
 			s.SyncDelay = slowSync
 		}
-	}, joint},
+	}, func(e admin.EnsembleStatus) bool { return joint(e) || learning(e) }},
 	{"copying", func(incoming, _ bool, s *fault.State) {
+		if incoming {
+			s.SyncDelay = slowSync
+		}
+	}, func(e admin.EnsembleStatus) bool {
+		return learning(e) && slices.Contains(e.Behind, added(e.Lists[0], e.Next))
+	}},
+	{"joining", func(incoming, _ bool, s *fault.State) {
 		if incoming {
 			s.SyncDelay = slowSync
 		}
@@ -97,10 +104,12 @@ var stages = []stage{
 		}
 	}, func(e admin.EnsembleStatus) bool { return joint(e) && e.Serving && len(e.Behind) == 0 }},
 	{"finished", func(_, _ bool, s *fault.State) { s.Gossip.Delay = 2 * lease },
-		func(e admin.EnsembleStatus) bool { return !joint(e) }},
+		func(e admin.EnsembleStatus) bool { return !joint(e) && !learning(e) }},
 }
 
 func joint(e admin.EnsembleStatus) bool { return len(e.Lists) == 2 }
+
+func learning(e admin.EnsembleStatus) bool { return len(e.Next) > 0 }
 
 // added returns a name that is in next but not in old, or "".
 func added(old, next []string) string {
@@ -119,10 +128,10 @@ type strike struct {
 	freeze bool
 }
 
-// strikeNumber goes through all 32 combinations, in an order whose first ten have every
-// stage and every victim both killed and frozen, or nearly.
+// strikeNumber goes through all 40 combinations, in an order whose first ten have every
+// stage and every victim both killed and frozen.
 func strikeNumber(i int) strike {
-	return strike{stages[i%4], victims[(i+i/4)%4], (i/4+i/16)%2 == 1}
+	return strike{stages[i%5], victims[i%4], (i/5+i/20)%2 == 1}
 }
 
 // The fleet is replaced one node at a time, and each of the ten changes is struck once.
@@ -193,7 +202,10 @@ func (f *fleet) findVictim(s strike, before []admin.EnsembleStatus) *node {
 	status := f.status()
 	for i, e := range status.Details {
 		old, next := before[i].Lists[0], e.Lists[len(e.Lists)-1]
-		if joint(e) {
+		if learning(e) {
+			next = e.Next
+		}
+		if joint(e) || learning(e) {
 			old = e.Lists[0]
 		}
 		if added(old, next) != "" && s.stage.reached(e) {
@@ -235,7 +247,7 @@ func TestADeadNodesPeersAreReplaced(t *testing.T) {
 		dead.Kill()
 		f.until(func() error {
 			for _, e := range f.status().Details {
-				if joint(e) || len(e.Lists[0]) != 5 || slices.Contains(e.Lists[0], dead.Name) {
+				if joint(e) || learning(e) || len(e.Lists[0]) != 5 || slices.Contains(e.Lists[0], dead.Name) {
 					return fmt.Errorf("ensemble %d is on %v", e.ID, e.Lists)
 				}
 			}

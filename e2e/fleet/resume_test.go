@@ -3,6 +3,7 @@ package fleet
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,6 +106,28 @@ func TestPowerCutResumesWithoutOneMachineIfTheOperatorChoseSo(t *testing.T) {
 		f.write("seat", "sold without "+missing.Name)
 		f.startAll(missing)
 		f.awaitMembers(f.Nodes()...)
+	})
+}
+
+// The nodes that have not heard could resume together with two old disks, so the setting is not off yet.
+func TestResumingIsOffOnlyWhenEveryNodeHasHeard(t *testing.T) {
+	f := start(t, 5, 4)
+	f.play(func() {
+		f.tutti("set", "--resume-after", "1s")
+		f.must(f.WaitAgreed(f.ctx()))
+		away := f.Nodes()[4]
+		away.Kill()
+		_, err := f.Admin(f.ctx(), "set", "--resume-after", "0")
+		f.refused(err, "NOT OFF YET, because "+away.Name)
+		if s := f.status(); s.ResumeAfter != admin.TurningOff || !slices.Equal(s.ResumeUnheard, []string{away.Name}) {
+			t.Errorf("status says %q, and that %v have not heard", s.ResumeAfter, s.ResumeUnheard)
+		}
+		f.startAll(away)
+		f.tutti("set", "--resume-after", "0")
+		f.must(f.WaitAgreed(f.ctx()))
+		if s := f.status(); s.ResumeAfter != "0s" {
+			t.Errorf("status says %q", s.ResumeAfter)
+		}
 	})
 }
 

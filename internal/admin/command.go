@@ -86,7 +86,9 @@ const (
 	AcceptLoss     Verb = "accept-loss"
 	SetHealAfter   Verb = "set-heal-after"
 	SetResumeAfter Verb = "set-resume-after"
-	FinishRestore  Verb = "finish-restore"
+	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of ResumeAfter 0.
+	ConfirmResumeOff Verb = "confirm-resume-off"
+	FinishRestore    Verb = "finish-restore"
 )
 
 // Command is an operator's request to the root. Every one is safe to repeat.
@@ -98,6 +100,7 @@ type Command struct {
 	Ensembles   []quorum.EnsembleID `json:"ensembles,omitzero"`
 	HealAfter   time.Duration       `json:"heal_after_ns,omitzero"`
 	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
+	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
 	// Generation is, for AcceptLoss, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
@@ -138,6 +141,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.FinishRestore(c.Backup)
 	case SetResumeAfter:
 		return root.SetResumeAfter(c.ResumeAfter)
+	case ConfirmResumeOff:
+		return root.ConfirmResumeOff(c.Seen)
 	case SetHealAfter:
 		return root.SetHealAfter(c.HealAfter)
 	}

@@ -44,6 +44,8 @@ type report struct {
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
+	// Resumes is set if its own copy of the settings has --resume-after.
+	Resumes bool `json:",omitzero"`
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
 	// followers. Those are the great majority, and are left out.
 	Leads     []lead
@@ -84,8 +86,8 @@ func (s *Server) report() *report {
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
-		Restoring: state.Cluster.Restoring != 0,
-		Aside:     status.Aside, Probation: status.Probation,
+		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
+		Aside: status.Aside, Probation: status.Probation,
 		AsideNeighbours: status.AsideNeighbours, SlowNeighbours: status.SlowNeighbours,
 	}
 	clients := s.front.Stats()

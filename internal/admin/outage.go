@@ -43,7 +43,7 @@ type Outage struct {
 
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
 func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
-	var silent, unheard, gone, answering, proven quorum.List
+	var silent, unheard, gone, answering, proven, resuming quorum.List
 	for _, m := range e.View.Members() {
 		switch u := a.unsettled[peer{e.ID, m}]; {
 		case a.reports[m] == nil && a.lost[m]:
@@ -56,6 +56,9 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 				gone = append(gone, m)
 			} else if !u.Unproven {
 				proven = append(proven, m)
+			}
+			if a.reports[m].Resumes {
+				resuming = append(resuming, m)
 			}
 		}
 	}
@@ -73,9 +76,8 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent
 	case len(silent) > 0 && !majorityOfEach(e.View, proven):
-		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept, Excused: setOf(e.View, silent)}
-		_, resumes := a.resumesIn(e)
-		if resumes && e.View.Rule().Elects(votes) {
+		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept, Excusing: setOf(e.View, resuming)}
+		if e.View.Rule().Elects(votes) {
 			return Resuming, silent
 		}
 		return Restarted, silent

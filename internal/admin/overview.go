@@ -88,7 +88,7 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 	}
 	for _, detail := range a.Details {
 		e := a.state.Ensemble(detail.ID)
-		moving := e.View.Joint() && !e.View.Founding()
+		moving := e.View.Changing() && !e.View.Founding()
 		if a.Confirmed && moving && len(o.Moves) < listedMoves {
 			o.Moves = append(o.Moves, Move{e.ID, names(a.state, e.View.Old.Without(e.View.New...)), names(a.state, e.View.New.Without(e.View.Old...))})
 		}
@@ -143,7 +143,7 @@ func byReason(outages []*Outage) []*Outage {
 
 func servingState(e *meta.Ensemble, detail EnsembleStatus) byte {
 	switch {
-	case e.View.Joint():
+	case e.View.Changing():
 		return mapMoving
 	case len(detail.Behind) > 0:
 		return mapDegraded

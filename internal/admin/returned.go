@@ -61,7 +61,7 @@ func (a *assessment) canSpare(id quorum.NodeID, returned []*meta.Node) bool {
 			continue
 		}
 		l, serving := a.leads[e.ID]
-		atRest := serving && l.View == e.View.Version && !e.View.Joint() && len(e.Target) == 0
+		atRest := serving && l.View == e.View.Version && !e.View.Changing() && len(e.Target) == 0
 		if !atRest {
 			return false
 		}

@@ -14,18 +14,24 @@ import (
 
 const recentElections = 32
 
+// TurningOff is how a Status shows meta.Cluster.ResumeTurningOff.
+const TurningOff = "turning off"
+
 // Status is the state of a whole cluster, as its nodes report it.
 type Status struct {
 	Cluster string `json:"cluster"`
 	// Confirmed says that the root has confirmed the answering node's metadata since that node
 	// started. Until then Revision and the ensembles' views are left out, and the nodes' states,
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
-	Confirmed   bool          `json:"confirmed"`
-	Revision    meta.Revision `json:"revision,omitzero"`
-	Peers       int           `json:"peers"`
-	Lease       string        `json:"lease"`
-	HealAfter   string        `json:"heal_after"`
-	ResumeAfter string        `json:"resume_after"`
+	Confirmed bool          `json:"confirmed"`
+	Revision  meta.Revision `json:"revision,omitzero"`
+	Peers     int           `json:"peers"`
+	Lease     string        `json:"lease"`
+	HealAfter string        `json:"heal_after"`
+	// ResumeAfter is a duration, or TurningOff. In that case ResumeUnheard names the nodes that are
+	// not known to have heard.
+	ResumeAfter   string   `json:"resume_after"`
+	ResumeUnheard []string `json:"resume_unheard,omitempty"`
 	// Available means that every ensemble is serving, the root included. Healthy means,
 	// besides, that every peer is caught up, no node is stuck or slow and no view is pending.
 	Available bool `json:"available"`
@@ -49,7 +55,7 @@ type Totals struct {
 	Serving int `json:"serving"`
 	// Degraded ensembles are serving, with a peer that is down or catching up.
 	Degraded int `json:"degraded"`
-	// Moving ensembles are in a joint view, and Queued ones are waiting to be.
+	// Moving ensembles are changing their views, and Queued ones are waiting to.
 	Moving int `json:"moving"`
 	Queued int `json:"queued"`
 	Keys   int `json:"keys"`
@@ -142,6 +148,10 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	for _, n := range state.Nodes() {
 		a.addNode(n)
 	}
+	if c.ResumeTurningOff {
+		a.ResumeAfter = TurningOff
+		a.ResumeUnheard = a.nodesBefore(c.Revision)
+	}
 	for id := quorum.Root; int(id) < c.Ensembles; id++ {
 		a.addEnsemble(id)
 	}
@@ -158,6 +168,19 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	slices.SortFunc(a.Elections, func(e, f Election) int { return f.At.Compare(e.At) })
 	a.Elections = a.Elections[:min(len(a.Elections), recentElections)]
 	return a
+}
+
+// nodesBefore names the nodes that are not lost, and have not shown that their disks have a revision.
+func (a *assessment) nodesBefore(revision meta.Revision) (behind []string) {
+	for _, n := range a.state.Nodes() {
+		r := a.reports[n.ID]
+		reached := r != nil && r.Revision >= revision
+		if !reached && !a.lost[n.ID] {
+			behind = append(behind, n.Name)
+		}
+	}
+	slices.Sort(behind)
+	return behind
 }
 
 // withholdViews leaves out all that would show a view of metadata that is not confirmed. What
@@ -271,7 +294,7 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
 	}
 	a.Details = append(a.Details, detail)
-	if e.View.Joint() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
+	if e.View.Changing() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
 		a.Healthy = false
 	}
 	if id == quorum.Root {
@@ -315,7 +338,7 @@ func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quoru
 	t := &a.Ensembles
 	switch {
 	case e.View.Founding():
-	case e.View.Joint():
+	case e.View.Changing():
 		t.Moving++
 	case len(e.Target) > 0:
 		t.Queued++

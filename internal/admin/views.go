@@ -22,9 +22,11 @@ type View struct {
 	// Version and Lists are left out of a Status that is not confirmed.
 	Version quorum.Version `json:"version,omitzero"`
 	// Lists has the old list and then, in a joint view, the new. The old is empty at founding.
-	Lists  [][]string `json:"lists,omitempty"`
-	Leader string     `json:"leader"`
-	Epoch  uint64     `json:"epoch"`
+	Lists [][]string `json:"lists,omitempty"`
+	// Next is the new list of a learning view. It has no part in quorums yet.
+	Next   []string `json:"next,omitempty"`
+	Leader string   `json:"leader"`
+	Epoch  uint64   `json:"epoch"`
 }
 
 // metadata returns the node's metadata, and whether its views may be shown. Until the root has
@@ -56,6 +58,9 @@ func viewOf(state *meta.State, e *meta.Ensemble) View {
 	}
 	if e.View.Joint() {
 		v.Lists = append(v.Lists, names(state, e.View.New))
+	}
+	if e.View.Learning {
+		v.Next = names(state, e.View.New)
 	}
 	if e.ID != quorum.Root {
 		first, last := slot.Range(int(e.ID), state.Cluster.Ensembles)

@@ -35,6 +35,7 @@ var slice = map[string][]string{
 		"rebalance slow-gossip kill", "bad-network delay loss", "rebalance split freeze", "isolate-majority", "freeze-majority",
 		"wrong-time",
 	},
+	"moves":   {"move-beside-dead", "move-beside-dead", "isolate-majority"},
 	"lags":    {"late-sends starved", "slightly-late thrashing", "lost-packets short-pauses", "thin-link slow-syncs"},
 	"lasting": {"data-cut client-reset client-delay", "small-mtu client-one-way", "kind-loss client-cut"},
 }

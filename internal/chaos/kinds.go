@@ -111,6 +111,8 @@ var Kinds = append([]*Kind{
 		reach: everyone, silences: true, strike: cutPower},
 	{Name: "restart-beside-dead", family: "process", About: "two peers of an ensemble are dead, and a third is killed again and again; it must serve",
 		reach: majority, alone: true, strike: restartBesideDead},
+	{Name: "move-beside-dead", family: "process", About: "one peer of an ensemble is dead, one is drained, and a third reboots meanwhile; it must serve",
+		reach: majority, alone: true, strike: moveBesideDead},
 	{Name: "blackout-one-short", family: "process", About: "a power cut on every node, and one stays away; with --resume-after, the rest must serve",
 		reach: everyone, alone: true, strike: blackoutOneShort},
 	{Name: "random-cuts", family: "network", About: "a quarter of all links are cut, each direction by itself",

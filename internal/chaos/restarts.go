@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/fault"
 )
 
 // These faults leave a cluster that must serve again while they last, with no operator's help.
@@ -64,6 +66,55 @@ func restartBesideDead(b *blow) error {
 	return b.awaitService()
 }
 
+// moveBesideDead leaves one victim dead, drains another, and reboots the third while peers are moving.
+func moveBesideDead(b *blow) error {
+	rebooted, dead, drained := b.victims[0], b.victims[1], b.victims[2]
+	if len(b.members()) == b.cfg.Nodes {
+		_, err := b.cluster.Add(b.ctx, 1)
+		if err = errors.Join(err, b.cluster.WaitAgreed(b.ctx)); err != nil {
+			return err
+		}
+	}
+	// The moves of a small cluster would be over before the reboot could meet them.
+	others := slices.DeleteFunc(b.members(), b.hit)
+	slowSyncs := func(_ *node, s *fault.State, on bool) { s.SyncDelay = when(on, b.cfg.Lease/4) }
+	if err := b.toggle(others, slowSyncs); err != nil {
+		return err
+	}
+	b.doom()
+	b.note("%s is dead, %s is drained, and %s reboots", dead, drained, rebooted)
+	dead.Kill()
+	b.meanwhile(func(ctx context.Context) error {
+		return errors.Join(b.insist(ctx, "drain", drained.Name), b.insist(ctx, "drain", "--undo", drained.Name), b.insist(ctx, "rebalance", "--wait"))
+	})
+	err := devcluster.Until(b.ctx, 5*time.Millisecond, func() error {
+		views, err := b.cluster.Views(b.ctx)
+		if err == nil && !slices.ContainsFunc(views.Ensembles, func(v devcluster.View) bool { return v.Incoming() != nil }) {
+			err = errors.New("no move has begun")
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	sleep(b.ctx, time.Duration(b.random.Int64N(int64(b.cfg.Lease))))
+	rebooted.Kill()
+	if err := errors.Join(rebooted.LoseMemory(), rebooted.Start(b.ctx)); err != nil {
+		return err
+	}
+	// A leader that has lost its quorum seems to serve until its lease ends.
+	sleep(b.ctx, 2*b.cfg.Lease)
+	return b.awaitService()
+}
+
+// insist repeats an operator's command until it succeeds.
+func (b *blow) insist(ctx context.Context, args ...string) error {
+	return devcluster.Until(ctx, 100*time.Millisecond, func() error {
+		_, err := b.cluster.Admin(ctx, args...)
+		return err
+	})
+}
+
 // blackoutOneShort cuts the power of every node, and starts all but one again. Half the time, one of
 // those has an old disk, which with the missing node makes the two that are tolerated.
 func blackoutOneShort(b *blow) error {
@@ -71,8 +122,9 @@ func blackoutOneShort(b *blow) error {
 		return err
 	}
 	b.onHeal(func() error {
-		_, err := b.cluster.Admin(b.ctx, "set", "--resume-after", "0")
-		return err
+		// This ends only when the missing node is back, and has heard.
+		b.meanwhile(func(ctx context.Context) error { return b.insist(ctx, "set", "--resume-after", "0") })
+		return nil
 	})
 	if err := b.cluster.WaitAgreed(b.ctx); err != nil {
 		return err

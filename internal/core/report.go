@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
@@ -56,6 +57,9 @@ func (c *Core) tickReports() {
 			n := state.Node(id)
 			return n == nil || n.Down || n.State == meta.Removed
 		})
+		report.Overfull = env.Health.Room >= room.Overfull
+		self := state.Node(c.cfg.Self)
+		report.RoomChanged = self != nil && self.Overfull != report.Overfull
 		if !c.Confirmed() {
 			boot = c.cfg.Boot
 		}
@@ -85,7 +89,7 @@ func (c *Core) leadsToReport(repeat bool) (leads []meta.Lead) {
 		if news && (repeat || lead != h.reported) {
 			leads, h.reported = append(leads, lead), lead
 		}
-		h.listed = news || leading && h.View.Joint()
+		h.listed = news || leading && h.View.Changing()
 		return !h.listed
 	})
 	return leads

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -112,6 +113,9 @@ func (c *Core) Peer(id quorum.EnsembleID) *ensemble.Peer {
 	}
 	return nil
 }
+
+// Leases returns this node's heartbeats, for checkers to look at.
+func (c *Core) Leases() *lease.Table { return c.env.Leases }
 
 func (c *Core) countElection(h *hosted, handover bool) {
 	if handover {

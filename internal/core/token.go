@@ -37,6 +37,11 @@ func (t *Token) Forget() {
 	}
 }
 
+// Accepts reports whether a disk is current, according to the token.
+func (t *Token) Accepts(image *Image) bool {
+	return image.stamp == t.synced.Load() || image.stamp == t.syncing.Load()
+}
+
 func (t *Token) bit(id quorum.EnsembleID) (word *atomic.Uint64, mask uint64) {
 	return &t.proven[(id+1)/64], 1 << ((id + 1) % 64)
 }
@@ -49,7 +54,7 @@ func (t *Token) vouchesFor(id quorum.EnsembleID) bool {
 // adoptToken compares the token with the disk that has just been read, before anything is answered.
 func (c *Core) adoptToken(image *Image, state *meta.State) {
 	t := c.cfg.Token
-	diskIsCurrent := image.stamp == t.synced.Load() || image.stamp == t.syncing.Load()
+	diskIsCurrent := t.Accepts(image)
 	self := state.Node(c.cfg.Self)
 	givenUp := image.lost.Has(c.cfg.Self) || self != nil && self.State >= meta.Lost
 	if !diskIsCurrent || givenUp {

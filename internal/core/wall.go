@@ -54,6 +54,7 @@ func (c *Core) tickWall() bool {
 	news := &c.wallNews
 	c.wall.Tick(c.cfg.Clock.Read())
 	c.env.Wall = c.wall.At(c.env.Now)
+	c.env.KnowsTime = c.wall.Status().Known
 	told := c.env.Wall != 0
 	changed := told != news.told || (told && news.lapsed)
 	news.told = told

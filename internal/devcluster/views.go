@@ -31,8 +31,10 @@ type View struct {
 	Slots   []int      `json:"slots"`
 	Version uint64     `json:"version"`
 	Lists   [][]string `json:"lists"`
-	Leader  string     `json:"leader"`
-	Epoch   uint64     `json:"epoch"`
+	// Next is the new list while its added peers are only learning.
+	Next   []string `json:"next"`
+	Leader string   `json:"leader"`
+	Epoch  uint64   `json:"epoch"`
 }
 
 // Root returns the root ensemble's view.
@@ -53,7 +55,15 @@ func (v Views) find(match func(View) bool) View {
 
 // Members returns the names in any of the view's lists, each once.
 func (v View) Members() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.Lists...))))
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Concat(v.Lists...), v.Next...))))
+}
+
+// Incoming returns the list that a learning or a joint view leads to, and nil for a stable view.
+func (v View) Incoming() []string {
+	if len(v.Lists) > 1 {
+		return v.Lists[1]
+	}
+	return v.Next
 }
 
 // Get fetches a path of the node's HTTP interface.
@@ -172,8 +182,8 @@ func (c *Cluster) WaitAgreed(ctx context.Context) error {
 				return fmt.Errorf("%s at revision %d differs from %s at %d", n, v.Revision, live[0], first.Revision)
 			}
 		}
-		if i := slices.IndexFunc(first.Ensembles, func(e View) bool { return len(e.Lists) > 1 }); i >= 0 {
-			return fmt.Errorf("ensemble %d is still in the joint view %v", first.Ensembles[i].ID, first.Ensembles[i].Lists)
+		if i := slices.IndexFunc(first.Ensembles, func(e View) bool { return e.Incoming() != nil }); i >= 0 {
+			return fmt.Errorf("ensemble %d is still moving to %v", first.Ensembles[i].ID, first.Ensembles[i].Incoming())
 		}
 		return nil
 	})
@@ -228,7 +238,7 @@ func (n *Node) ShowViews(ctx context.Context, log *history.ViewLog) {
 func (v Views) Shown() []history.View {
 	shown := make([]history.View, len(v.Ensembles))
 	for i, e := range v.Ensembles {
-		shown[i] = history.View{Ensemble: e.ID, Version: e.Version, Lists: fmt.Sprint(e.Lists)}
+		shown[i] = history.View{Ensemble: e.ID, Version: e.Version, Lists: fmt.Sprint(e.Lists, e.Next)}
 	}
 	return shown
 }

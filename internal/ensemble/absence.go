@@ -8,15 +8,14 @@ import (
 )
 
 // absence is how long an ensemble has waited for a leader, and for the last of its members. An
-// operator may limit the second wait (Env.ResumeAfter). The limit has no part in safety, which
+// operator may limit the second wait (Env.ResumeAfter). Its length has no part in safety, which
 // rests on quorum.Rule.Elects: it only makes it rare that the ensemble needs so much of its disks.
 type absence struct {
 	// leaderlessSince is zero while this peer is proven and has a leader.
 	leaderlessSince mono.Time
-	// missing is the last member to have been the only one that is down, and missingSince is when
-	// it became so. It is zero if there is none, or that member has been up since.
-	missing      quorum.NodeID
-	missingSince mono.Time
+	// nearlyWholeSince is the first time since then at which at most one member was down, or zero.
+	// Only a leader ends the wait. Heartbeats do not, because a member can send them and never vote.
+	nearlyWholeSince mono.Time
 }
 
 func (p *Peer) tickAbsence() {
@@ -29,29 +28,22 @@ func (p *Peer) tickAbsence() {
 	if p.leaderlessSince == 0 {
 		p.leaderlessSince = env.Now
 	}
-	var down quorum.List
-	for _, id := range p.members {
-		if !env.neighbour(id).Up {
-			down = append(down, id)
-		}
-	}
-	// A hiccup of some other member does not start the wait again.
-	if down.Has(p.missing) {
-		return
-	}
-	p.missing = 0
-	if len(down) == 1 {
-		p.missing = down[0]
-		p.missingSince = env.Now
+	if p.nearlyWholeSince == 0 && p.rule.Absent(p.membersUp()) <= 1 {
+		p.nearlyWholeSince = env.Now
 	}
 }
 
-// excusable returns the member that an election may do without, if any, and how much longer it
-// must be waited for.
-func (p *Peer) excusable() (member quorum.Set, wait time.Duration) {
-	i := p.index(p.missing)
-	if p.env.ResumeAfter == 0 || i < 0 {
-		return 0, 0
+// excuses reports whether this node's copy of the settings lets an election do without one member.
+func (e *Env) excuses() bool { return e.ResumeAfter > 0 }
+
+// resumesIn returns how much longer the last member must be waited for, if there is a limit.
+func (p *Peer) resumesIn() (wait time.Duration, limited bool) {
+	if !p.env.excuses() || p.nearlyWholeSince == 0 {
+		return 0, false
 	}
-	return member.With(i), max(0, p.env.ResumeAfter-p.env.Now.Sub(p.missingSince))
+	return max(0, p.env.ResumeAfter-p.env.Now.Sub(p.nearlyWholeSince)), true
+}
+
+func (p *Peer) membersUp() quorum.Set {
+	return p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Up })
 }

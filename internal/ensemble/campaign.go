@@ -47,6 +47,7 @@ type ballot struct {
 	at      mono.Time
 	boot    quorum.Boot
 	proven  bool
+	excuses bool
 	mark    Mark
 	summary repair.Summary
 	// firstRound is the first round of confirming that can count this promise, and confirmed the
@@ -63,7 +64,7 @@ func (p *Peer) tickCampaign() mono.Time {
 		p.fetchFailed = true
 	}
 	if c.phase != polling && env.Now >= c.preparedAt.Add(env.Leases.Period()/2) {
-		p.stoodInVain = len(p.members) - 1
+		p.standLast()
 	}
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
@@ -89,6 +90,9 @@ func (p *Peer) tickCampaign() mono.Time {
 	}
 	return c.askAt
 }
+
+// standLast follows an attempt to lead that has held the others' promises for long, and come to nothing.
+func (p *Peer) standLast() { p.stoodInVain = len(p.members) - 1 }
 
 // heldUpByOwnDisk reports whether a quorum of the others promised long ago, while this peer's own
 // promise has yet to reach its disk. Any of them would then be elected sooner.
@@ -194,8 +198,8 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 		if c.ballots == nil {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
-		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, mark: m.Mark, summary: m.Summary,
-			firstRound: c.round + 1}
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
+			mark: m.Mark, summary: m.Summary, firstRound: c.round + 1}
 	case m.Kind == Confirmed && c.phase == confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
 		b.confirmed = max(b.confirmed, m.Round)
@@ -279,9 +283,8 @@ func (p *Peer) elects(counts func(ballot) bool) bool {
 
 func (p *Peer) votes(counts func(ballot) bool) (v quorum.Votes) {
 	c, env := p.campaign, p.env
-	if member, wait := p.excusable(); wait == 0 {
-		v.Excused = member
-	}
+	wait, limited := p.resumesIn()
+	waitIsOver := limited && wait == 0
 	for i, id := range p.members {
 		if env.Lost.Has(id) {
 			v.Lost = v.Lost.With(i)
@@ -296,6 +299,9 @@ func (p *Peer) votes(counts func(ballot) bool) (v quorum.Votes) {
 		}
 		if !b.mark.IsZero() {
 			v.Marked = v.Marked.With(i)
+		}
+		if b.excuses && waitIsOver {
+			v.Excusing = v.Excusing.With(i)
 		}
 	}
 	return v

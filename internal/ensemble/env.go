@@ -49,7 +49,7 @@ const (
 	// by a handover.
 	Elected
 	Inherited
-	// Installed means that the root may finish the joint view.
+	// Installed means that the root may take the change of view to its next stage.
 	Installed
 	// Stuck means that Peer.Stuck has become true.
 	Stuck
@@ -68,6 +68,8 @@ type Env struct {
 	// clock is not trusted.
 	Now  mono.Time
 	Wall kv.Wall
+	// KnowsTime is set if Wall is zero only for a moment, while the time is being corrected.
+	KnowsTime bool
 	// Clock reads the time afresh.
 	Clock func() mono.Time
 

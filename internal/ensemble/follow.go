@@ -37,7 +37,7 @@ type following struct {
 	// after all the others, or it would be first again each time that another's leadership came to nothing.
 	fetchFailed bool
 	// stoodInVain is how many other candidates go first, after this peer has held the others' promises
-	// for long without being elected. It counts down, or once all had failed the first two would again take every turn.
+	// for long without coming to lead. It counts down, or once all had failed the first two would again take every turn.
 	stoodInVain int
 	// poller is the last candidate that was turned down because this peer still had a leader, at
 	// polledAt. It is told as soon as that changes, and need not ask again.
@@ -74,7 +74,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 // has merely lost touch cannot depose a working leader by raising epochs.
 func (p *Peer) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
-		Summary: p.summary()}
+		Summary: p.summary(), Excuses: p.env.excuses()}
 	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Responsive()
 	// If a leader's releases are lost, its own poll is the first that the heir hears of them.
 	heirsTurn := p.heir != 0 && p.heir != from && p.Promised == p.released && p.env.Now < p.orphanedAt.Add(p.env.turn())
@@ -107,7 +107,7 @@ func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	}
 	p.promise(m.Epoch)
 	p.court()
-	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary()})
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
 }
 
 // onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
@@ -126,14 +126,20 @@ func (p *Peer) mayPromise(candidate quorum.NodeID) bool {
 	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.leased(env.Now) {
 		return false
 	}
-	// No lease rests on a generation that has ended, but a leader that is back may keep its followers.
-	relied := env.Leases.Count(p.leader.Node) == p.boundBy || p.led()
-	bound := p.leader != p.released && p.leader.Node != candidate && relied && env.Leases.Supports(p.leader.Node, env.Now)
+	bound := p.leader.Node != candidate && p.Bound(env.Now)
 	if bound && env.Now >= p.queriedAt.Add(env.retry()) {
 		p.queriedAt = env.Now
 		p.send(p.leader.Node, &Message{Kind: Query, Epoch: p.leader, Promised: p.Promised})
 	}
 	return !bound
+}
+
+// Bound reports whether the lease of the leader that this peer last acknowledged may rest on it.
+func (p *Peer) Bound(now mono.Time) bool {
+	env := p.env
+	// No lease rests on a generation that has ended, but a leader that is back may keep its followers.
+	relied := env.Leases.Count(p.leader.Node) == p.boundBy || p.led()
+	return p.leader != p.released && relied && env.Leases.Supports(p.leader.Node, now)
 }
 
 // court gives the candidate that this peer has promised time to finish.
@@ -295,9 +301,7 @@ func (p *Peer) tickFollow() mono.Time {
 	return p.tickCampaign()
 }
 
-func (p *Peer) quorumInReach() bool {
-	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Up }))
-}
+func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }
 
 // succession returns the peer that should stand first, and how many stand before this one.
 // Peers that would make poor leaders stand last, but they do stand.
@@ -328,7 +332,7 @@ func (p *Peer) succession() (first quorum.NodeID, rank int) {
 // stays reports whether a member is one however the current change of view ends.
 func (p *Peer) stays(id quorum.NodeID) bool {
 	v := p.View
-	return (v.Founding() || v.Old.Has(id)) && (!v.Joint() || v.New.Has(id))
+	return (v.Founding() || v.Old.Has(id)) && (!v.Changing() || v.New.Has(id))
 }
 
 // Route returns where this peer sends clients. The node is zero if it cannot say.

@@ -223,10 +223,10 @@ func (p *Peer) finishHandover() {
 	}
 }
 
-// outgoing reports whether finishing the joint view would retire this peer.
-func (p *Peer) outgoing() bool { return p.View.Joint() && !p.View.New.Has(p.env.Self) }
+// outgoing reports whether finishing the change of view would retire this peer.
+func (p *Peer) outgoing() bool { return p.View.Changing() && !p.View.New.Has(p.env.Self) }
 
-// Lead returns what this peer would report to the root, if it leads. A leader that the joint
+// Lead returns what this peer would report to the root, if it leads. A leader that the change of
 // view would retire keeps quiet about the install while it has an heir to hand over to.
 func (p *Peer) Lead() (meta.Lead, bool) {
 	l := p.lead

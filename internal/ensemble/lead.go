@@ -76,6 +76,7 @@ type follower struct {
 	pulling   bool
 	pulledSeq kv.Seq
 	pulledAt  mono.Time
+	requestID uint64 // of its last pull
 	sealedSeq kv.Seq // of the last seal sent
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
@@ -246,9 +247,11 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 			p.seal(f)
 		}
 	case Pull:
-		if !l.established {
+		// A request that is repeated shows that the reply did not arrive, which is no progress.
+		if !l.established && m.Request.ID != f.requestID {
 			l.worriedAt = p.env.Now
 		}
+		f.requestID = m.Request.ID
 		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
 		// Otherwise it is still on its way, and a second copy would slow the network further.
 		if m.Serial < f.served {
@@ -323,8 +326,7 @@ func (p *Peer) advance() {
 			p.env.Notify(p.id, Elected)
 		}
 	}
-	if p.View.Joint() && !l.installed &&
-		p.rule.Installed(l.where(func(f *follower) bool { return f.acked.round != 0 }), counted) {
+	if !l.installed && p.rule.Installed(counted) {
 		l.installed = true
 		p.env.Notify(p.id, Installed)
 	}
@@ -358,6 +360,15 @@ func (p *Peer) leased(now mono.Time) bool {
 	return true
 }
 
+// CountsOn reports whether this peer leads, and would count a member towards its lease. It is for checkers.
+func (p *Peer) CountsOn(id quorum.NodeID, now mono.Time) bool {
+	if p.lead == nil {
+		return false
+	}
+	f := p.lead.follower(id)
+	return f != nil && now < f.grant.End()
+}
+
 func (p *Peer) tickLead() mono.Time {
 	l, env := p.lead, p.env
 	due := mono.Never
@@ -385,6 +396,9 @@ func (p *Peer) tickLead() mono.Time {
 		}
 		if env.Now >= due {
 			l.failed = !l.established
+			if l.failed {
+				p.standLast()
+			}
 			p.stop(0)
 			return env.Now
 		}

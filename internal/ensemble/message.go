@@ -110,6 +110,8 @@ type Message struct {
 	Heir quorum.NodeID
 	// Failed is set in a Release if the leader gave up waiting for a quorum to be sealed.
 	Failed bool
+	// Excuses is set in a vote if its sender lets the election do without one missing member.
+	Excuses bool
 
 	Mark Mark
 	// Summary describes the sender's keys.
@@ -136,14 +138,15 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fFailed
+	fExcuses
 )
 
 var fieldsOf = [kinds]fields{
 	Poll:      fReleased,
-	Willing:   fSender | fPromised | fMark | fSummary,
+	Willing:   fSender | fPromised | fMark | fSummary | fExcuses,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
-	Promise:   fSender | fMark | fSummary,
+	Promise:   fSender | fMark | fSummary | fExcuses,
 	Confirm:   fRound | fVouch,
 	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
@@ -192,6 +195,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fFailed != 0 {
 		b = codec.AppendBool(b, m.Failed)
+	}
+	if f&fExcuses != 0 {
+		b = codec.AppendBool(b, m.Excuses)
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
@@ -243,6 +249,9 @@ func (m *Message) Read(r *codec.Reader) {
 	}
 	if f&fFailed != 0 {
 		m.Failed = r.Bool()
+	}
+	if f&fExcuses != 0 {
+		m.Excuses = r.Bool()
 	}
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())

@@ -22,11 +22,13 @@ func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
 }
 
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
-func (p *Peer) quorumBelow(level room.Level) bool {
-	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool {
+func (p *Peer) quorumBelow(level room.Level) bool { return p.rule.Met(p.membersBelow(level)) }
+
+func (p *Peer) membersBelow(level room.Level) quorum.Set {
+	return p.membersWhere(func(_ int, id quorum.NodeID) bool {
 		n := p.env.neighbour(id)
 		return n.Up && n.Room < level
-	}))
+	})
 }
 
 // refusedAt returns the first level that has no room for a write.
@@ -101,12 +103,13 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 		return false
 	}
 	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.
-	if !m.Urgent {
+	urgent := m.Urgent || p.mustBeProven()
+	if !urgent {
 		p.urgedSince = 0
 	} else if p.urgedSince == 0 {
 		p.urgedSince = env.Now
 	}
-	needed := m.Urgent && env.Now >= p.urgedSince.Add(env.stall())
+	needed := urgent && env.Now >= p.urgedSince.Add(env.stall())
 	// At the last level a repair would stall the disk, and every other ensemble with it.
 	if needed && env.Health.Room < room.None {
 		return false
@@ -117,6 +120,14 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 		affordable = p.Keys.Bytes() / 2
 	}
 	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
+}
+
+// mustBeProven reports whether this peer is unproven, while the members that have room are only just
+// a quorum. It cannot wait until one of them fails, since it takes a quorum to prove it.
+func (p *Peer) mustBeProven() bool {
+	withRoom := p.membersBelow(room.Overfull)
+	isLearner := p.View.Learning && !p.View.Old.Has(p.env.Self)
+	return !p.proven && !isLearner && p.rule.Met(withRoom) && !p.rule.Spares(withRoom)
 }
 
 // takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps

@@ -124,6 +124,11 @@ func (p *Peer) start(w waiter) bool {
 	tx.Begin(p.basis(env.Wall))
 	w.Op.Run(tx)
 	changes := tx.Changes()
+	if !tx.Valid() && !env.KnowsTime {
+		// That can last, and every later request would be parked behind this one.
+		p.finish(w, kv.Electing, 0)
+		return true
+	}
 	if !tx.Valid() || len(changes) > 0 && l.heir != 0 {
 		return false
 	}

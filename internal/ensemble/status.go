@@ -52,9 +52,7 @@ func (p *Peer) Status() Status {
 		if p.leaderlessSince != 0 {
 			s.Waited = env.Now.Sub(p.leaderlessSince)
 		}
-		member, wait := p.excusable()
-		s.Resumes = member != 0
-		s.ResumesIn = wait
+		s.ResumesIn, s.Resumes = p.resumesIn()
 		for _, id := range p.members {
 			b, answered := ballot{}, env.neighbour(id).Up
 			if p.campaign != nil {

@@ -22,6 +22,9 @@ type Grant struct {
 	until      atomic.Int64
 }
 
+// Generation returns the stretch of support that g stands for.
+func (g *Grant) Generation() Generation { return g.generation }
+
 // End returns the time until which the follower is certainly supporting. It never falls, and is
 // zero for a nil Grant.
 func (g *Grant) End() mono.Time {

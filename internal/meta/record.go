@@ -65,7 +65,10 @@ type Cluster struct {
 	// ResumeAfter is how long an ensemble whose peers have restarted waits for the last of them,
 	// before it elects without that one; zero is for ever.
 	ResumeAfter time.Duration
-	// MaxMoves is how many ensembles may be in a joint view at once; zero picks a default.
+	// ResumeTurningOff is set from when ResumeAfter becomes zero until every node is known to have that
+	// on its disk. Until then, the nodes that have not heard could still resume together with old disks.
+	ResumeTurningOff bool
+	// MaxMoves is how many ensembles may be changing their views at once; zero picks a default.
 	MaxMoves int
 }
 
@@ -103,6 +106,8 @@ type Node struct {
 	// Down is set while neither the node's neighbours nor the root can hear it. It guides
 	// routing and placement, never safety.
 	Down bool
+	// Overfull is set while the node says that it has no room for another peer's keys.
+	Overfull bool
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -170,8 +175,15 @@ func (c *Cluster) appendBody(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
 	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
-	return codec.AppendInt(codec.AppendUint(b, c.Restoring), c.ResumeAfter)
+	resumeAfter := c.ResumeAfter
+	if c.ResumeTurningOff {
+		resumeAfter = turningOff
+	}
+	return codec.AppendInt(codec.AppendUint(b, c.Restoring), resumeAfter)
 }
+
+// turningOff takes the place of ResumeAfter in an encoded record that has ResumeTurningOff.
+const turningOff time.Duration = -1
 
 func (c *Cluster) readBody(r *codec.Reader) {
 	c.ID = ClusterID(r.Fixed())
@@ -180,8 +192,18 @@ func (c *Cluster) readBody(r *codec.Reader) {
 	c.Lease, c.Generation = time.Duration(r.Int()), quorum.ReadGeneration(r)
 	c.HealAfter, c.MaxMoves, c.Restoring = time.Duration(r.Int()), r.UintUpTo(slot.Count), r.Uint()
 	c.ResumeAfter = time.Duration(r.Int())
+	if c.ResumeAfter == turningOff {
+		c.ResumeAfter = 0
+		c.ResumeTurningOff = true
+	}
 	r.Require(c.ID != 0 && c.Ensembles > 0 && c.Peers > 0 && c.Lease > 0 && c.HealAfter >= 0 && c.ResumeAfter >= 0)
 }
+
+// These are the bits of a node's conditions in its encoded record.
+const (
+	downBit = 1 << iota
+	overfullBit
+)
 
 func (n *Node) appendBody(b []byte) []byte {
 	b = codec.AppendFixed(append(b, nodeTag), n.ID)
@@ -189,14 +211,24 @@ func (n *Node) appendBody(b []byte) []byte {
 		b = codec.AppendBytes(b, s)
 	}
 	b = codec.AppendUint(b, n.ReplacementState)
-	return codec.AppendBool(codec.AppendUint(b, n.State), n.Down)
+	conditions := 0
+	if n.Down {
+		conditions |= downBit
+	}
+	if n.Overfull {
+		conditions |= overfullBit
+	}
+	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
 }
 
 func (n *Node) readBody(r *codec.Reader) {
 	n.ID = quorum.NodeID(r.Fixed())
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
-	n.State, n.Down = NodeState(r.UintUpTo(int(Removed))), r.Bool()
+	n.State = NodeState(r.UintUpTo(int(Removed)))
+	conditions := r.UintUpTo(downBit | overfullBit)
+	n.Down = conditions&downBit != 0
+	n.Overfull = conditions&overfullBit != 0
 	r.Require(n.ID != 0)
 }
 

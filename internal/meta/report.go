@@ -17,21 +17,24 @@ type Report struct {
 	Silent quorum.List
 	// Lost lists the nodes that it knows to be gone for good and that are not yet recorded so.
 	Lost quorum.List
+	// RoomChanged says that the node's own record is wrong about Overfull.
+	RoomChanged, Overfull bool
 }
 
 // Lead is a leader's report on one ensemble.
 type Lead struct {
 	Ensemble quorum.EnsembleID
 	Epoch    quorum.Epoch
-	// Installed is the version of the joint view that is installed, or zero.
+	// Installed is the version of the learning or joint view that is installed, or zero.
 	Installed quorum.Version
 }
 
 // Empty reports whether there is nothing to tell.
-func (r Report) Empty() bool { return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 }
+func (r Report) Empty() bool { return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged }
 
 // Append encodes r.
 func (r Report) Append(b []byte) []byte {
+	b = codec.AppendBool(codec.AppendBool(b, r.RoomChanged), r.Overfull)
 	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
 	for _, l := range r.Leads {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
@@ -42,7 +45,7 @@ func (r Report) Append(b []byte) []byte {
 // ReadReport decodes what Report.Append wrote.
 func ReadReport(r *codec.Reader) Report {
 	const smallestLead = 19
-	rep := Report{Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
+	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
 		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint())})
 	}

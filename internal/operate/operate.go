@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	recoveryTimeout = 10 * time.Second
 	// probationTimeout is long enough for a node that was set aside once, and is well again, to return.
 	probationTimeout = 30 * time.Second
+	// hearingTimeout is long enough for gossip to reach every node that is running.
+	hearingTimeout = 20 * time.Second
 )
 
 // Operator runs commands against one cluster.
@@ -250,15 +254,51 @@ func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
 // SetResumeAfter sets how long a restarted ensemble waits for its last peer.
 func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
 	_, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
+	if err == nil && d == 0 {
+		err = o.confirmResumeOff(ctx)
+	}
 	if err == nil {
 		o.say("After a power cut, an ensemble %s.", resuming(d.String()))
 	}
 	return err
 }
 
+// confirmResumeOff waits until every node has heard that --resume-after is off, and has the root record that.
+func (o Operator) confirmResumeOff(ctx context.Context) error {
+	deadline := time.Now().Add(hearingTimeout)
+	for {
+		status, err := o.Client.Status(ctx, false)
+		if err != nil {
+			return fmt.Errorf("--resume-after may not be off yet, so run this again: %w", err)
+		}
+		if status.Confirmed && status.ResumeAfter == time.Duration(0).String() {
+			return nil
+		}
+		if status.ResumeAfter == admin.TurningOff && len(status.ResumeUnheard) == 0 {
+			_, err = o.do(ctx, admin.Command{Verb: admin.ConfirmResumeOff, Seen: status.Revision})
+		}
+		if err != nil || time.Now().After(deadline) || !wait.For(ctx, pollEvery) {
+			return errors.Join(errors.New(notOffYet(status.ResumeUnheard)), err)
+		}
+	}
+}
+
+// notOffYet says what is left to do while --resume-after is being turned off.
+func notOffYet(unheard []string) string {
+	const again = "tutti set --resume-after 0"
+	if len(unheard) == 0 {
+		return "--resume-after is NOT OFF YET; to finish: " + again
+	}
+	return fmt.Sprintf("--resume-after is NOT OFF YET, because %s may not have heard; start them or declare them lost, and then: %s",
+		strings.Join(unheard, ", "), again)
+}
+
 func resuming(after string) string {
-	if after == time.Duration(0).String() {
+	switch after {
+	case time.Duration(0).String():
 		return "waits for all its peers"
+	case admin.TurningOff:
+		return "may still go on without one missing peer"
 	}
 	return "goes on without one missing peer after " + after
 }

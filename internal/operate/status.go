@@ -101,6 +101,9 @@ func (o Operator) printSummary(s *admin.Status) {
 	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
 	o.say("             after a power cut, an ensemble %s", resuming(s.ResumeAfter))
+	if s.ResumeAfter == admin.TurningOff {
+		o.say("             %s", notOffYet(s.ResumeUnheard))
+	}
 }
 
 func (o Operator) printNodes(s *admin.Status, all bool) {
@@ -132,6 +135,9 @@ func (o Operator) printEnsembles(s *admin.Status) {
 			lists = append(lists, strings.Join(list, ","))
 		}
 		version, peers := fmt.Sprint(e.Version), strings.Join(lists, " -> ")
+		if len(e.Next) > 0 {
+			peers += " (next: " + strings.Join(e.Next, ",") + ")"
+		}
 		if !s.Confirmed {
 			version, peers = "?", "?"
 		}

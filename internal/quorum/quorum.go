@@ -14,16 +14,24 @@ func (s Set) With(i int) Set { return s | 1<<i }
 func (s Set) size() int { return bits.OnesCount32(uint32(s)) }
 
 // Rule decides which sets of members are quorums of one view. The zero Rule accepts none.
-type Rule struct{ old, new, unsealed Set }
+type Rule struct {
+	// new is empty unless the view is joint.
+	old, new Set
+	// added is the members that the change of view brings in.
+	added, unsealed Set
+	changing        bool
+}
 
 // Rule returns the quorum rule of v.
 func (v View) Rule() Rule {
-	r := Rule{unsealed: v.Unsealed}
+	r := Rule{unsealed: v.Unsealed, changing: v.Changing()}
 	for i, id := range v.Members() {
 		if v.Old.Has(id) {
 			r.old = r.old.With(i)
+		} else {
+			r.added = r.added.With(i)
 		}
-		if v.New.Has(id) {
+		if v.Joint() && v.New.Has(id) {
 			r.new = r.new.With(i)
 		}
 	}
@@ -36,10 +44,20 @@ func (r Rule) Met(proven Set) bool {
 	return r != Rule{} && majority(r.old, proven) && majority(r.new, proven)
 }
 
-// Installed reports whether the root may finish a joint view: a quorum has acknowledged
-// the leader under it, and so has every added peer, proven or not (F4, F11).
-func (r Rule) Installed(acknowledged, proven Set) bool {
-	return r.new != 0 && r.Met(proven) && r.new&^r.old&^acknowledged == 0
+// Spares reports whether the given proven peers would still be a quorum without any one of them.
+func (r Rule) Spares(proven Set) bool {
+	lessOne := func(s Set) Set { return s & (s - 1) }
+	return r != Rule{} && majority(r.old, lessOne(r.old&proven)) && majority(r.new, lessOne(r.new&proven))
+}
+
+// Absent counts the peers that have a part in quorums and are not in the given set.
+func (r Rule) Absent(from Set) int { return ((r.old | r.new) &^ from).size() }
+
+// Installed reports whether the root may take a change of view to its next stage, given the peers
+// that have acknowledged the leader under this view while proven. They must include a quorum (F4)
+// and every added peer (F11, F12).
+func (r Rule) Installed(proven Set) bool {
+	return r.changing && r.Met(proven) && r.added&^proven == 0
 }
 
 // Votes are the promises, or the confirmations, that a candidate has gathered.
@@ -49,8 +67,9 @@ type Votes struct {
 	// Lost is the peers that are known to be gone for good. One that has not voted counts
 	// as an empty disk that did.
 	Lost Set
-	// Excused is a peer that has been waited for as long as the operator allows, or empty.
-	Excused Set
+	// Excusing is the voters whose own copy of the settings lets them do without one peer. It is
+	// empty until that peer has been waited for.
+	Excusing Set
 }
 
 // MinToExcuse is the shortest list that may elect without one of its peers when no majority is
@@ -64,9 +83,9 @@ const MinToExcuse = 5
 //
 // An excused peer counts as one of that minority, whatever its disk holds. It must be the only
 // member that has not voted, and a founding view, which chooses what data survives, excuses nobody.
+// Every voter must agree to it, since an old disk remembers old settings (F13).
 func (r Rule) Elects(v Votes) bool {
-	absent := (r.old | r.new) &^ v.Given
-	excused := absent == v.Excused && absent.size() == 1 && r.old != 0
+	excused := r.Absent(v.Given) == 1 && r.Absent(v.Given&v.Excusing) == 1 && r.old != 0
 	unanimous := func(list Set) bool {
 		if excused && list.size() >= MinToExcuse {
 			return true

@@ -16,7 +16,7 @@ func drawList(t *rapid.T) List {
 		1, 6, rapid.ID).Draw(t, "list")
 }
 
-// drawView returns a founding, stable or joint view.
+// drawView returns a founding, stable, learning or joint view.
 func drawView(t *rapid.T) View {
 	v := View{Generation: rapid.Uint32().Draw(t, "generation")}.Begin(drawList(t))
 	steps := rapid.IntRange(0, 2).Draw(t, "steps")
@@ -24,7 +24,8 @@ func drawView(t *rapid.T) View {
 		v = rapid.SampledFrom([]View{v.Finish(), v.FinishEarly()}).Draw(t, "stable")
 	}
 	if steps > 1 {
-		v = v.Begin(drawList(t))
+		next := drawList(t)
+		v = rapid.SampledFrom([]View{v.Begin(next), v.AddLearners(next)}).Draw(t, "changing")
 	}
 	return v
 }
@@ -56,7 +57,11 @@ func TestMetIsAMajorityOfEveryList(t *testing.T) {
 		v := drawView(t)
 		for s := range everyone(v) + 1 {
 			want := true
-			for _, list := range []List{v.Old, v.New} {
+			lists := []List{v.Old, v.New}
+			if v.Learning {
+				lists = lists[:1]
+			}
+			for _, list := range lists {
 				missing := slices.DeleteFunc(slices.Clone(list), nodesOf(v, s).Has)
 				want = want && (list == nil || len(missing) < len(list)-len(missing))
 			}
@@ -67,12 +72,27 @@ func TestMetIsAMajorityOfEveryList(t *testing.T) {
 	})
 }
 
+func TestSparesIsAQuorumWithoutAnyOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		v := drawView(t)
+		for s := range everyone(v) + 1 {
+			want := true
+			for i := range v.Members() {
+				want = want && v.Rule().Met(s&^Set(0).With(i))
+			}
+			if v.Rule().Spares(s) != want {
+				t.Fatalf("%+v: Spares(%b) is not %v", v, s, want)
+			}
+		}
+	})
+}
+
 func TestQuorumsOfNeighbouringViewsIntersect(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		stable := View{Version: 1, Old: drawList(t)}
 		joint := stable.Begin(drawList(t))
 		for s := range everyone(joint) + 1 {
-			for _, other := range []View{stable, joint, joint.Finish(), joint.Abort()} {
+			for _, other := range []View{stable, stable.AddLearners(joint.New), joint, joint.Finish(), joint.Abort()} {
 				if rest := setOf(other, nodesOf(joint, ^s)); joint.Rule().Met(s) && other.Rule().Met(rest) {
 					t.Fatalf("%b of %+v and %b of %+v are disjoint quorums", s, joint, rest, other)
 				}
@@ -109,7 +129,7 @@ func TestAnElectionWithoutOnePeerFindsEveryCommittedWrite(t *testing.T) {
 		rule, all := v.Rule(), everyone(v)
 		for n := range Set(1) << (3 * size) {
 			wrote, stale, excused := n&all, n>>size&all, n>>(2*size)
-			votes := Votes{Given: all &^ excused, Marked: all, Excused: excused}
+			votes := Votes{Given: all &^ excused, Marked: all, Excusing: all &^ excused}
 			if excused == 0 || !rule.Met(wrote) {
 				continue
 			}
@@ -130,14 +150,17 @@ func TestWhoMayBeExcused(t *testing.T) {
 		votes Votes
 		want  bool
 	}{
-		"one of five":                 {five, Votes{Given: 0b01111, Marked: 0b01111, Excused: 0b10000}, true},
-		"not another":                 {five, Votes{Given: 0b01111, Marked: 0b01111, Excused: 0b01000}, false},
-		"not beside a lost one":       {five, Votes{Given: 0b00111, Marked: 0b00111, Lost: 0b01000, Excused: 0b10000}, false},
-		"not beside two empty ones":   {five, Votes{Given: 0b01111, Marked: 0b00011, Excused: 0b10000}, false},
-		"not a founder":               {View{}.Begin(five.Old), Votes{Given: 0b01111, Excused: 0b10000}, false},
-		"one of two long lists":       {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b111110, Marked: 0b011110, Excused: 0b1}, true},
-		"not one of each":             {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b001111, Marked: 0b001111, Excused: 0b110000}, false},
-		"not one of a short new list": {five.Begin(List{1, 2, 3}), Votes{Given: 0b11110, Marked: 0b11110, Excused: 0b1}, false},
+		"one of five":                   {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b01111}, true},
+		"not unless every voter agrees": {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b00111}, false},
+		"nor by the missing one's word": {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b10111}, false},
+		"whatever a learner says":       {five.AddLearners(List{1, 2, 3, 4, 6}), Votes{Given: 0b101111, Marked: 0b001111, Excusing: 0b001111}, true},
+		"but a learner is no voter":     {five.AddLearners(List{1, 2, 3, 4, 6}), Votes{Given: 0b100111, Marked: 0b100111, Excusing: 0b100111}, false},
+		"not beside a lost one":         {five, Votes{Given: 0b00111, Marked: 0b00111, Lost: 0b01000, Excusing: 0b00111}, false},
+		"not beside two empty ones":     {five, Votes{Given: 0b01111, Marked: 0b00011, Excusing: 0b01111}, false},
+		"not a founder":                 {View{}.Begin(five.Old), Votes{Given: 0b01111, Excusing: 0b01111}, false},
+		"one of two long lists":         {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b111110, Marked: 0b011110, Excusing: 0b111110}, true},
+		"not one of each":               {five.Begin(List{1, 2, 3, 4, 6}), Votes{Given: 0b001111, Marked: 0b001111, Excusing: 0b001111}, false},
+		"not one of a short new list":   {five.Begin(List{1, 2, 3}), Votes{Given: 0b11110, Marked: 0b11110, Excusing: 0b11110}, false},
 	} {
 		if c.view.Rule().Elects(c.votes) != c.want {
 			t.Errorf("%s: Elects is not %v", name, c.want)
@@ -185,7 +208,7 @@ func TestMoreVotesNeverHurt(t *testing.T) {
 		v := drawView(t)
 		all := everyone(v)
 		more := Votes{drawSet(t, all, "given"), drawSet(t, all, "proven"), drawSet(t, all, "marked"), drawSet(t, all, "lost"),
-			drawSet(t, all, "excused")}
+			all * Set(rapid.IntRange(0, 1).Draw(t, "excusing"))}
 		for given := range all + 1 {
 			fewer := more
 			if fewer.Given &= given; v.Rule().Elects(fewer) && !v.Rule().Elects(more) {
@@ -199,12 +222,10 @@ func TestInstalledNeedsAQuorumAndEveryAddedPeer(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		v := drawView(t)
 		added := everyone(v) &^ setOf(v, v.Old)
-		for acknowledged := range everyone(v) + 1 {
-			for _, proven := range []Set{acknowledged, acknowledged &^ added} {
-				want := v.Joint() && v.Rule().Met(proven) && acknowledged&added == added
-				if v.Rule().Installed(acknowledged, proven) != want {
-					t.Fatalf("%+v: Installed(%b, %b) is not %v", v, acknowledged, proven, want)
-				}
+		for proven := range everyone(v) + 1 {
+			want := v.Changing() && v.Rule().Met(proven) && proven&added == added
+			if v.Rule().Installed(proven) != want {
+				t.Fatalf("%+v: Installed(%b) is not %v", v, proven, want)
 			}
 		}
 	})

@@ -5,6 +5,7 @@
 package quorum
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/codec"
@@ -63,14 +64,19 @@ func ReadList(r *codec.Reader, limit int) List {
 // Version numbers an ensemble's views in the order in which the root decided them.
 type Version uint64
 
-// View is an ensemble's membership. The root takes it from stable(old) to joint(old, new)
-// and on to stable(new), or back to stable(old). An ensemble starts as joint(nobody, new).
+// View is an ensemble's membership. The root takes it from stable(old) to learning(old, new), then
+// to joint(old, new), and on to stable(new). From either of the middle two it may go back to
+// stable(old). An ensemble starts as joint(nobody, new).
 type View struct {
 	Version Version
 	// Old is the list of a stable view, and the outgoing list of a joint one.
 	Old List
-	// New is the incoming list of a joint view, and empty in a stable one.
+	// New is the incoming list of a learning or a joint view, and empty in a stable one.
 	New List
+	// Learning means that New has no part in quorums yet. The peers that it adds are learners: the
+	// leader copies its state to them and proves them, and nothing waits for them. A joint view that
+	// began with an empty peer would have one failure fewer to spare in its new list.
+	Learning bool
 	// Generation is the Unix second in which the data was last restored or given up, or zero.
 	// Seqs start from it (kv.FirstSeq), so versions handed out before are never used again.
 	Generation uint32
@@ -90,8 +96,11 @@ func (v View) Origin() Version {
 	return v.origin
 }
 
-// Joint reports whether a change of membership is under way.
-func (v View) Joint() bool { return len(v.New) > 0 }
+// Changing reports whether a change of membership is under way.
+func (v View) Changing() bool { return len(v.New) > 0 }
+
+// Joint reports whether a quorum needs a majority of the new list.
+func (v View) Joint() bool { return v.Changing() && !v.Learning }
 
 // Founding reports whether v is joint(nobody, new), under which no client is served.
 func (v View) Founding() bool { return len(v.Old) == 0 }
@@ -110,7 +119,14 @@ func (v View) Members() List {
 	return members
 }
 
-// Begin returns the joint view that starts a change from stable v to next.
+// AddLearners returns the learning view that prepares a change from stable v to next.
+func (v View) AddLearners(next List) View {
+	learning := v.next(v.Old, next)
+	learning.Learning = true
+	return learning
+}
+
+// Begin returns the joint view that starts a change to next from v, which is stable or learning.
 func (v View) Begin(next List) View { return v.next(v.Old, next) }
 
 // Finish returns the stable view that completes joint v. The root may decide it only
@@ -126,7 +142,7 @@ func (v View) FinishEarly() View {
 	return next
 }
 
-// Abort returns the stable view that abandons joint v, which must not be founding.
+// Abort returns the stable view that abandons the change in v, which must not be founding.
 func (v View) Abort() View { return v.next(v.Old, nil) }
 
 func (v View) next(old, new List) View {
@@ -139,9 +155,27 @@ func (v View) next(old, new List) View {
 	return next
 }
 
-// Append encodes v. Unsealed is nearly always empty, so it shares a number with the generation.
+// Format implements fmt.Formatter. The verb applies to the ids, so that a trace can show small ones as decimals.
+func (v View) Format(f fmt.State, verb rune) {
+	stage := "stable"
+	if v.Learning {
+		stage = "learning"
+	} else if v.Joint() {
+		stage = "joint"
+	}
+	list := "%" + string(verb)
+	fmt.Fprintf(f, "v%d %s("+list+list+") generation=%d unsealed=%b", v.Version, stage, v.Old, v.New, v.Generation, v.Unsealed)
+}
+
+// learningBit is above the bits of Unsealed in an encoded view.
+const learningBit = 1 << (32 + MaxPeers)
+
+// Append encodes v. Unsealed and Learning are nearly always zero, so they share a number with the generation.
 func (v View) Append(b []byte) []byte {
 	shared := uint64(v.Unsealed)<<32 | uint64(v.Generation)
+	if v.Learning {
+		shared |= learningBit
+	}
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, v.Version), shared), v.origin)
 	return v.New.Append(v.Old.Append(b))
 }
@@ -149,9 +183,11 @@ func (v View) Append(b []byte) []byte {
 // ReadView decodes what View.Append wrote.
 func ReadView(r *codec.Reader) View {
 	version, shared, origin := r.Uint(), r.Uint(), r.Uint()
-	v := View{Version: Version(version), Generation: uint32(shared), Unsealed: Set(shared >> 32), origin: Version(origin)}
+	v := View{Version: Version(version), Generation: uint32(shared), origin: Version(origin),
+		Unsealed: Set(shared &^ learningBit >> 32), Learning: shared&learningBit != 0}
 	v.Old, v.New = ReadList(r, MaxPeers), ReadList(r, MaxPeers)
 	r.Require(v.Version > 0 && len(v.Old)+len(v.New) > 0 && v.Unsealed>>len(v.Old) == 0)
+	r.Require(!v.Learning || v.Changing() && !v.Founding())
 	return v
 }
 

@@ -54,6 +54,7 @@ func Join(joiner meta.Node) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		n := withState(&joiner, meta.Active)
 		n.Down = false
+		n.Overfull = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -100,7 +101,11 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	if known.Name != n.Name || known.PeerAddr != n.PeerAddr {
 		return nil, fmt.Errorf("this data directory belongs to node %s at %s, and a copy of it must not run; start with an empty one", known.Name, known.PeerAddr)
 	}
-	if n.Revision, n.State, n.Down = known.Revision, known.State, known.Down; *n == *known {
+	n.Revision = known.Revision
+	n.State = known.State
+	n.Down = known.Down
+	n.Overfull = known.Overfull
+	if *n == *known {
 		return nil, nil
 	}
 	return []meta.Record{n}, nil
@@ -176,8 +181,8 @@ func dropTargets(s *meta.State, of func(*meta.Ensemble) bool) []meta.Record {
 	return records
 }
 
-// Rebalance evens out peers and leaders, with at most maxMoves ensembles in a joint view
-// at once; zero picks the default. It starts from where the present plan will end, so
+// Rebalance evens out peers and leaders, with at most maxMoves ensembles changing their
+// views at once; zero picks the default. It starts from where the present plan will end, so
 // repeating it changes nothing but the throttle.
 func Rebalance(maxMoves int) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
@@ -251,7 +256,8 @@ func SetHealAfter(d time.Duration) Command {
 	}
 }
 
-// SetResumeAfter sets how long a restarted ensemble waits for its last peer; zero is for ever.
+// SetResumeAfter sets how long a restarted ensemble waits for its last peer. Zero is for ever,
+// and is only in force after ConfirmResumeOff.
 func SetResumeAfter(d time.Duration) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		nodes := 0
@@ -268,6 +274,20 @@ func SetResumeAfter(d time.Duration) Command {
 		}
 		c := clone(s.Cluster)
 		c.ResumeAfter = d
+		c.ResumeTurningOff = d == 0
+		return []meta.Record{c}, nil
+	}
+}
+
+// ConfirmResumeOff clears ResumeTurningOff. The caller has seen that every node that is not lost
+// has the cluster's record as it was at the given revision.
+func ConfirmResumeOff(seen meta.Revision) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if !s.Cluster.ResumeTurningOff || s.Cluster.Revision > seen {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.ResumeTurningOff = false
 		return []meta.Record{c}, nil
 	}
 }

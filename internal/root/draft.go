@@ -95,10 +95,10 @@ func destination(e *meta.Ensemble) quorum.List {
 	return e.View.Old
 }
 
-func settled(e *meta.Ensemble) bool { return !e.View.Joint() && len(e.Target) == 0 }
+func settled(e *meta.Ensemble) bool { return !e.View.Changing() && len(e.Target) == 0 }
 
 // alive reports whether a node can be expected to answer.
 func alive(n *meta.Node) bool { return !n.Down && n.State < meta.Lost }
 
 // open reports whether a node may be given a peer.
-func open(n *meta.Node) bool { return !n.Down && n.State == meta.Active }
+func open(n *meta.Node) bool { return !n.Down && !n.Overfull && n.State == meta.Active }

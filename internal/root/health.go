@@ -58,17 +58,22 @@ func (h *health) suspect(now mono.Time, id quorum.NodeID) bool {
 
 func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdict }
 
+// resume starts again the waits that the last leader may have been in the middle of.
+func (h *health) resume(now mono.Time, s *meta.State) {
+	h.resumed = true
+	for _, n := range s.Nodes() {
+		if n.Down {
+			h.suspect(now, n.ID)
+		}
+		if n.State == meta.Lost {
+			h.bequests[n.ID] = now.Add(leases(s, heirWait))
+		}
+	}
+}
+
 // checkHealth sets and clears Down, and gives up on nodes that stay down.
 func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
 	h := &r.health
-	if !h.resumed {
-		h.resumed = true
-		for _, n := range d.Nodes() {
-			if n.Down {
-				h.suspect(r.now, n.ID)
-			}
-		}
-	}
 	var changed []meta.Record
 	for _, id := range sortedKeys(h.watches) {
 		n := d.Node(id)
@@ -105,6 +110,21 @@ func (r *Root) recordLost(d *draft) {
 			r.mustPlan = true
 		}
 	}
+}
+
+// recordRoom records which nodes are overfull. Such a node would never finish a copy.
+func (r *Root) recordRoom(d *draft) {
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.overfull) {
+		if n := d.Node(id); n != nil && n.Overfull != r.overfull[id] {
+			n = clone(n)
+			n.Overfull = r.overfull[id]
+			changed = append(changed, n)
+			r.mustPlan = true
+		}
+	}
+	clear(r.overfull)
+	d.put(changed...)
 }
 
 // judge updates the watch on a node, and reports whether the node is down.

@@ -162,7 +162,7 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 	was, is := old.View, e.View
 	switch {
 	case is.Version == was.Version:
-		return unless(is.Old.Same(was.Old) && is.New.Same(was.New) && is.Generation == was.Generation, "one version has two views")
+		return unless(is.Old.Same(was.Old) && is.New.Same(was.New) && is.Learning == was.Learning && is.Generation == was.Generation, "one version has two views")
 	case is.Version < was.Version:
 		return "the version went backwards"
 	case is.Founding():
@@ -170,13 +170,20 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 			BeyondRepair(m.s, old) && is.Generation > was.Generation), "data was given up without cause")
 	case is.Version != was.Version+1 || is.Generation != was.Generation:
 		return "a view was skipped"
-	case !was.Joint():
+	case !was.Changing() && !is.Learning:
+		return "a step began without learners"
+	case was.Learning && is.Joint():
+		reported := m.installed[meta.Lead{Ensemble: e.ID, Installed: was.Version}]
+		return unless(is.Old.Same(was.Old) && is.New.Same(was.New) && reported, "a joint view began before its learner was ready")
+	case !was.Changing():
 		return unless(is.Old.Same(was.Old) && len(is.New.Without(is.Old...)) == 1 && len(is.Old.Without(is.New...)) <= 1,
 			"a step does not add one peer and drop at most one")
-	case is.Joint():
-		return "one joint view followed another"
+	case is.Changing():
+		return "one change of view followed another"
 	case is.Old.Same(was.Old):
 		return ""
+	case was.Learning:
+		return "the joint view was skipped"
 	}
 	m.moves += rank(!was.Founding())
 	reported := m.installed[meta.Lead{Ensemble: e.ID, Installed: was.Version}] || e.ID == quorum.Root && was.Founding()
@@ -197,13 +204,12 @@ func (m *model) up(list quorum.List) quorum.List {
 // lead returns what an ensemble's leader would report, if there is one and it has news.
 func (m *model) lead(e *meta.Ensemble) (meta.Lead, bool) {
 	v, l := e.View, meta.Lead{Ensemble: e.ID, Epoch: e.Leader}
-	if !v.Joint() && e.Leader.Node == e.Preferred && !m.dead[e.Preferred] {
+	if !v.Changing() && e.Leader.Node == e.Preferred && !m.dead[e.Preferred] {
 		return l, false
 	}
-	for _, list := range []quorum.List{v.Old, v.New} {
-		if len(list) > 0 && 2*len(m.up(list)) <= len(list) {
-			return l, false
-		}
+	lacksMajority := func(list quorum.List) bool { return len(list) > 0 && 2*len(m.up(list)) <= len(list) }
+	if lacksMajority(v.Old) || v.Joint() && lacksMajority(v.New) {
+		return l, false
 	}
 	if !m.stubborn || !m.up(v.Members()).Has(e.Leader.Node) {
 		for id := range meta.Succession(e.ID, m.up(v.Members()), e.Preferred) {
@@ -213,7 +219,7 @@ func (m *model) lead(e *meta.Ensemble) (meta.Lead, bool) {
 			break
 		}
 	}
-	if added := v.New.Without(v.Old...); v.Joint() && len(m.up(added)) == len(added) {
+	if added := v.New.Without(v.Old...); v.Changing() && len(m.up(added)) == len(added) {
 		l.Installed, m.installed[meta.Lead{Ensemble: e.ID, Installed: v.Version}] = v.Version, true
 	}
 	return l, l.Installed != 0 || l.Epoch != e.Leader
@@ -256,7 +262,7 @@ func (m *model) done() bool {
 			return false
 		}
 	}
-	return m.s.Ensemble(0) != nil
+	return m.s.Ensemble(0) != nil && len(m.root.health.bequests) == 0
 }
 
 // settle runs until nothing is moving, and returns how long that took.

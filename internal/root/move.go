@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// DefaultMaxMoves is how many ensembles may be in a joint view at once, unless the
+	// DefaultMaxMoves is how many ensembles may be changing their views at once, unless the
 	// cluster's record says otherwise.
 	DefaultMaxMoves = 512
 	// maxIncoming is how many ensembles one node may be copying at once.
@@ -28,9 +28,11 @@ const (
 	longestTick = 250 * time.Millisecond
 )
 
-// recordLeads records new leaders, and finishes the joint views that they report installed.
-func (r *Root) recordLeads(d *draft) {
+// recordLeads records new leaders, and finishes the joint views that they report installed. It returns
+// the ensembles whose learning views are installed: whether those go on is for move to decide.
+func (r *Root) recordLeads(d *draft) (learned map[quorum.EnsembleID]bool) {
 	var changed []meta.Record
+	learned = map[quorum.EnsembleID]bool{}
 	for _, id := range sortedKeys(r.leads) {
 		e, l := d.Ensemble(id), r.leads[id]
 		if e == nil {
@@ -40,7 +42,11 @@ func (r *Root) recordLeads(d *draft) {
 		if e.Leader.Less(l.Epoch) && d.Node(l.Epoch.Node) != nil {
 			next.Leader = l.Epoch
 		}
-		if e.View.Joint() && l.Installed == e.View.Version && (e.View.Founding() || onCourse(e)) {
+		goesOn := e.View.Changing() && l.Installed == e.View.Version && (e.View.Founding() || onCourse(e))
+		if goesOn && e.View.Learning {
+			learned[id] = true
+			r.mustMove = true
+		} else if goesOn {
 			finish(&next, e.View.Finish())
 			r.mustMove, r.mustEven = true, true
 			// A founding view cannot have a target, so it may be owed one now.
@@ -52,6 +58,7 @@ func (r *Root) recordLeads(d *draft) {
 	}
 	clear(r.leads)
 	d.put(changed...)
+	return learned
 }
 
 func finish(e *meta.Ensemble, stable quorum.View) {
@@ -78,9 +85,9 @@ type mover struct {
 	unheard quorum.List
 }
 
-// move aborts the joint views that cannot or should not finish, and begins as many as the
+// move aborts the changes of view that cannot or should not finish, and begins as many as the
 // throttle allows. When nothing is left to move, it evens out the leaders.
-func (r *Root) move(d *draft, committed *meta.State, hears func(quorum.NodeID) bool) {
+func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.EnsembleID]bool, hears func(quorum.NodeID) bool) {
 	m := newMover(d.State)
 	m.hears = hears
 	var waiting []*meta.Ensemble
@@ -91,8 +98,8 @@ func (r *Root) move(d *draft, committed *meta.State, hears func(quorum.NodeID) b
 		switch {
 		case e.View.Founding():
 			r.mustPlan = m.rescueRoot(e, &r.health) || r.mustPlan
-		case e.View.Joint():
-			m.review(e)
+		case e.View.Changing():
+			m.review(e, learned[e.ID])
 		case slices.ContainsFunc(e.Target, func(id quorum.NodeID) bool { return committed.Node(id) == nil }):
 			// A node starts only when its join is answered, and a short list cannot serve without it.
 		case len(e.Target) > 0 && e.View.Version == committed.Ensemble(e.ID).View.Version:
@@ -179,9 +186,9 @@ func (m *mover) live(list quorum.List) int {
 	return n
 }
 
-// viable reports whether a joint view could be installed, and serve meanwhile. A new peer
-// is proven only by a quorum, so the members that stay must be a majority of the new list
-// by themselves; failing that, as in the shortest lists, an election needs every one of them.
+// viable reports whether a joint view could be installed, and serve meanwhile. The members that
+// stay must be a majority of the new list by themselves, so that losing the new peer stops nothing.
+// Failing that, as in the shortest lists, every one of them must be alive.
 func (m *mover) viable(old, next quorum.List, answers func(quorum.NodeID) bool) bool {
 	added, live := next.Without(old...), m.live
 	if 2*m.live(old) <= len(old) {
@@ -211,11 +218,16 @@ func (m *mover) listen(id quorum.NodeID) bool {
 	return heard
 }
 
-// review aborts a joint view that is no longer viable or planned, or else counts it
-// against the throttle.
-func (m *mover) review(e *meta.Ensemble) {
+// review aborts a change of view that is no longer viable or planned, or else counts it
+// against the throttle, and makes it joint if its learner is ready.
+func (m *mover) review(e *meta.Ensemble, learned bool) {
 	if onCourse(e) && m.viable(e.View.Old, e.View.New, func(quorum.NodeID) bool { return true }) {
 		m.count(e.View)
+		if learned {
+			e = clone(e)
+			e.View = e.View.Begin(e.View.New)
+			m.changed = append(m.changed, e)
+		}
 		return
 	}
 	e = clone(e)
@@ -225,7 +237,7 @@ func (m *mover) review(e *meta.Ensemble) {
 	m.changed = append(m.changed, e)
 }
 
-// onCourse reports whether a joint view is a step towards the ensemble's target.
+// onCourse reports whether a change of view is a step towards the ensemble's target.
 func onCourse(e *meta.Ensemble) bool {
 	added, dropped := e.View.New.Without(e.View.Old...), e.View.Old.Without(e.View.New...)
 	return len(added.Without(e.Target...)) == 0 && !slices.ContainsFunc(dropped, e.Target.Has)
@@ -261,11 +273,6 @@ func (m *mover) begin(e *meta.Ensemble) {
 		if old.Has(in) || m.incoming[in] >= maxIncoming && e.ID != quorum.Root {
 			continue
 		}
-		// The root cannot abort its own change without a leader. So it never counts on a node
-		// that may not have started: that one would need the root in order to start.
-		if e.ID == quorum.Root && !m.listen(in) {
-			continue
-		}
 		outs := old.Without(e.Target...)
 		if len(old) < len(e.Target) {
 			outs = append(outs, 0)
@@ -281,7 +288,7 @@ func (m *mover) begin(e *meta.Ensemble) {
 		return
 	}
 	e = clone(e)
-	e.View = e.View.Begin(best)
+	e.View = e.View.AddLearners(best)
 	m.count(e.View)
 	m.prefer(e)
 	m.changed = append(m.changed, e)

@@ -54,7 +54,9 @@ func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, ge
 	return &meta.Ensemble{ID: id, View: quorum.View{Version: 1, New: list, Generation: generation}, Preferred: preferred}
 }
 
-// fleet describes the nodes to the planner. Without h, none is being healed.
+// fleet describes the nodes to the planner. Without h, none is being healed, and overfull nodes are
+// open, because an operator's rebalance must be able to take peers off them. Any move that it
+// plans onto one is called off by the fixer.
 func fleet(s *meta.State, h *health) placement.Fleet {
 	f := placement.Fleet{Peers: s.Cluster.Peers}
 	for _, n := range s.Nodes() {
@@ -68,7 +70,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 			role = placement.Gone
 		case n.State != meta.Active:
 			role = placement.Leaving
-		case n.Down:
+		case n.Down || n.Overfull && h != nil:
 			role = placement.Fixed
 		}
 		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role})
@@ -180,7 +182,7 @@ func newFixer(s *meta.State, h *health) *fixer {
 	for _, n := range s.Nodes() {
 		if open(n) {
 			fix.open++
-		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent) {
+		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull) {
 			fix.unfit[n.ID] = v
 		}
 		if n.State != meta.Lost {

@@ -44,9 +44,11 @@ type Root struct {
 	waiting             []func(error)
 	committing, stopped bool
 
-	leads  map[quorum.EnsembleID]meta.Lead
-	lost   map[quorum.NodeID]bool
-	health health
+	leads map[quorum.EnsembleID]meta.Lead
+	lost  map[quorum.NodeID]bool
+	// overfull has the nodes that have reported a change of their room.
+	overfull map[quorum.NodeID]bool
+	health   health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
 
@@ -58,13 +60,13 @@ type Root struct {
 func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true,
-		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{},
+		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{}},
 	}
 }
 
 // Report takes in what a node has to tell. The next Decide acts on it.
-func (r *Root) Report(now mono.Time, _ quorum.NodeID, rep meta.Report) {
+func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 	for _, l := range rep.Leads {
 		known := r.leads[l.Ensemble]
 		if known.Epoch.Less(l.Epoch) {
@@ -76,11 +78,15 @@ func (r *Root) Report(now mono.Time, _ quorum.NodeID, rep meta.Report) {
 	for _, id := range rep.Lost {
 		r.lost[id] = true
 	}
+	if rep.RoomChanged {
+		r.overfull[from] = rep.Overfull
+	}
 	suspected := false
 	for _, id := range rep.Silent {
 		suspected = r.health.suspect(now, id) || suspected
 	}
-	if r.now = now; suspected || len(rep.Leads)+len(rep.Lost) > 0 {
+	r.now = now
+	if suspected || rep.RoomChanged || len(rep.Leads)+len(rep.Lost) > 0 {
 		r.due = min(r.due, now)
 	}
 }
@@ -114,21 +120,25 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 		return nil
 	}
 	r.now, r.due = now, mono.Never
+	if !r.health.resumed {
+		r.health.resume(now, s)
+	}
 	d := &draft{State: s}
 	if r.mustPlan || r.mustMove {
 		r.removeEmptyNodes(d)
 	}
 	// Losses come first, because a command to give up data depends on them.
 	r.recordLost(d)
+	r.recordRoom(d)
 	r.runCommands(d)
 	r.checkHealth(d, hears)
-	r.recordLeads(d)
+	learned := r.recordLeads(d)
 	if r.mustPlan {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 	}
 	if r.mustMove {
-		r.move(d, s, hears)
+		r.move(d, s, learned, hears)
 	}
 	records := d.changes()
 	if r.committing = len(records) > 0; !r.committing {

@@ -13,7 +13,7 @@ import (
 type Summary struct {
 	// Moves is the peers still to be added to a list, and Ensembles how many lists that changes.
 	Moves, Ensembles int
-	// Joint is the ensembles that are in a joint view now, founding ones included.
+	// Joint is the ensembles whose views are changing now, founding ones included.
 	Joint int
 	// Handovers is the ensembles whose recorded leader is not the preferred one.
 	Handovers int
@@ -52,7 +52,7 @@ func Plan(s *meta.State) Summary {
 	for e := range s.Ensembles() {
 		sum.Moves += len(e.Target.Without(e.View.Old...))
 		sum.Ensembles += rank(len(e.Target) > 0)
-		sum.Joint += rank(e.View.Joint())
+		sum.Joint += rank(e.View.Changing())
 		sum.Handovers += rank(e.Leader.Node != e.Preferred)
 		if e.ID == quorum.Root {
 			continue

@@ -85,9 +85,9 @@ func (c *cluster) judgePlacement(before devcluster.Views, target func(string, fl
 		if v.ID == devcluster.RootID {
 			continue
 		}
-		// A step moves one peer, through a joint view and then a stable one.
+		// A step moves one peer, through a learning view, a joint one and a stable one.
 		if versions := v.Version - before.Ensembles[i].Version; versions > 0 {
-			moved, steps = moved+1, steps+float64(versions)/2
+			moved, steps = moved+1, steps+float64(versions)/3
 		}
 		leaders[v.Leader]++
 		for _, name := range v.Members() {
@@ -118,7 +118,7 @@ func (c *cluster) startMoving() error {
 
 func (c *cluster) move() error { return errors.Join(c.startMoving(), c.awaitPlan()) }
 
-// moveAmidFaults delays all gossip by 10 s, for Watch, which also keeps views joint for long
+// moveAmidFaults delays all gossip by 10 s, for Watch, which also keeps views changing for long
 // enough to aim at. Meanwhile it kills and restarts the nodes that the moves depend on.
 func (c *cluster) moveAmidFaults(added []*devcluster.Node) error {
 	if err := c.startMoving(); err != nil {
@@ -136,30 +136,30 @@ func (c *cluster) moveAmidFaults(added []*devcluster.Node) error {
 		victims := c.movers(views, added)
 		c.say("killing %v", victims)
 		devcluster.Kill(victims...)
-		kills, joint = kills+len(victims), joint+len(jointViews(views))
+		kills, joint = kills+len(victims), joint+len(changingViews(views))
 		c.sleep(6 * c.Lease)
 		if err := devcluster.StartAll(c.ctx, victims...); err != nil {
 			return err
 		}
 	}
 	c.note("nodes killed", float64(kills))
-	c.note("joint views at the times of the kills", float64(joint))
+	c.note("changing views at the times of the kills", float64(joint))
 	// The root may have planned again without a node that was down, so it is asked again.
 	return errors.Join(c.heal(), c.awaitPlan(), c.within(c.nodes.WaitHealthy), c.move())
 }
 
-func jointViews(views devcluster.Views) []devcluster.View {
-	return slices.DeleteFunc(slices.Clone(views.Ensembles), func(v devcluster.View) bool { return len(v.Lists) < 2 })
+func changingViews(views devcluster.Views) []devcluster.View {
+	return slices.DeleteFunc(slices.Clone(views.Ensembles), func(v devcluster.View) bool { return v.Incoming() == nil })
 }
 
-// movers returns the root's leader, and the leaders and incoming nodes of a few joint views.
+// movers returns the root's leader, and the leaders and incoming nodes of a few changing views.
 func (c *cluster) movers(views devcluster.Views, added []*devcluster.Node) []*devcluster.Node {
-	names, joint := []string{views.Root().Leader}, jointViews(views)
+	names, joint := []string{views.Root().Leader}, changingViews(views)
 	for i, count := 0, min(len(joint), 3, c.Nodes/admin.DefaultPeers); i < count; i++ {
 		v := joint[i*len(joint)/count]
 		names = append(names, v.Leader)
 		for _, n := range added {
-			if slices.Contains(v.Lists[1], n.Name) && !slices.Contains(v.Lists[0], n.Name) {
+			if slices.Contains(v.Incoming(), n.Name) && !slices.Contains(v.Lists[0], n.Name) {
 				names = append(names, n.Name)
 			}
 		}

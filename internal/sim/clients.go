@@ -237,6 +237,20 @@ func (w *world) shop() {
 	}
 }
 
+// settleDoubt reads the keys of a write that has timed out, as its client would. Often another
+// client's write gets in first, so that the read has two to pass.
+func (w *world) settleDoubt(write *request) {
+	if !w.stormy || write.outcome != kv.Unknown || !write.node.up() {
+		return
+	}
+	if w.chance(0.5) {
+		w.send(w.newRequest(write.node, write.ensemble, set, w.rand.IntN(w.keys)), 0, 0)
+	}
+	r := w.newRequest(write.node, write.ensemble, get, write.keys...)
+	r.mayPass = true
+	w.send(r, w.upTo(w.latency), 0)
+}
+
 // watchEnd looks at a hold's keys one by one, from when its time is up until the next leader's
 // allowance for skew would be over. Often the leader is struck as soon as the first has been looked
 // at. Faults and requests at random times would seldom meet there.
@@ -249,6 +263,7 @@ func (w *world) watchEnd(hold *request) {
 		if n != nil && w.stormy {
 			r := w.newRequest(n, hold.ensemble, get, key)
 			r.lens = pick(w.rand, byName, byName, byScan, bySnapshot)
+			r.mayPass = r.id%2 == 0
 			w.send(r, 0, 0)
 		}
 	}
@@ -284,7 +299,10 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	r.submission = req
 	if r.hangsUp {
 		req.Sender = &kv.Sender{HungUp: func() bool { return r.ended != 0 }}
-		w.after(timeout, func() { w.finish(r, kv.Unknown) })
+		w.after(timeout, func() {
+			w.finish(r, kv.Unknown)
+			w.settleDoubt(r)
+		})
 	} else if timeout != 0 {
 		req.StartBy, req.Incarnation = n.clock.Now().Add(timeout), n.bootID
 		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
@@ -301,6 +319,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		w.tx.Arrived = sent
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
+			w.checkRead(r)
 			w.reply(r, kv.Done, timeout != 0)
 		} else if r.hangsUp {
 			req.Arrived = n.clock.Now()

@@ -35,9 +35,13 @@ type clock struct {
 
 func (c *clock) read() time.Duration { return c.reading + (c.w.now-c.since)*(1000+c.drift)/1000 }
 
-// Now implements core.Clock. Like the real one, it starts from an hour in every boot.
+// peek is Now for checkers, whose looking must set nothing off. Like the real clock, it starts from
+// an hour in every boot.
+func (c *clock) peek() mono.Time { return mono.Time(time.Hour + c.read() - c.bootedAt) }
+
+// Now implements core.Clock.
 func (c *clock) Now() mono.Time {
-	now := mono.Time(time.Hour + c.read() - c.bootedAt)
+	now := c.peek()
 	if interrupt := c.interrupt; interrupt != nil {
 		c.interrupt = nil
 		interrupt()
@@ -189,11 +193,32 @@ func (w *world) checkTime(n *node) {
 			o.clock.step = 0
 		}
 	}
+	w.compareTime(n, w.timeOfDay())
+}
+
+func (w *world) compareTime(n *node, truth kv.Wall) {
 	told := n.core.TimeOfDay()
 	if told == 0 || w.anyTime {
 		return
 	}
-	if off := time.Duration(told-w.timeOfDay()) * time.Microsecond; off.Abs() > wallclock.MaxError {
+	if off := time.Duration(told-truth) * time.Microsecond; off.Abs() > wallclock.MaxError {
 		w.fail("wrong time: %v goes by a time that is off by %v", n, off)
 	}
+}
+
+// checkTimeAfterPauses asks what time a node would tell if it stopped now, and a client's read came
+// before its first tick. The pauses of a run are too short, and its clocks too good, to show that.
+func (w *world) checkTimeAfterPauses(n *node) {
+	if !n.up() {
+		return
+	}
+	before := n.clock
+	n.clock.interrupt = nil
+	for pause := 100 * time.Millisecond; pause < time.Hour; pause *= 2 {
+		for _, drift := range [...]time.Duration{-maxDrift, maxDrift} {
+			n.clock.reading = before.reading + pause*(1000+drift)/1000
+			w.compareTime(n, w.timeOfDay()+kv.Wall(pause.Microseconds()))
+		}
+	}
+	n.clock = before
 }

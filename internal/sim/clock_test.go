@@ -332,3 +332,19 @@ func TestADraftDoesNotOutliveACorrectionOfTheTime(t *testing.T) {
 		leader.clock.setDrift(0)
 	})
 }
+
+// All five peers are back after a power cut, but most of the fleet is not, so nobody knows the time.
+func TestAHoldThatCannotStartHoldsUpNoOtherRequest(t *testing.T) {
+	tell(t, calm(11, 1), func(s *story) {
+		s.settle()
+		peers := append(s.nodesWhere(func(n *node) bool { return n != s.root() })[:4], s.root())
+		s.move(0, peers...)
+		s.powerCut(s.nodes, s.nodesWhere(func(n *node) bool { return !ids(peers...).Has(n.id) })...)
+		leader := s.awaitLeader()
+		refused := s.start(leader, hold, 0)
+		s.pass(time.Millisecond)
+		read := s.call(leader, 0, get, 1)
+		s.require(refused.outcome == kv.Electing, "the hold is %s", outcomeNames[refused.outcome])
+		s.require(read.done() && read.endedAt == read.beganAt, "a read waits %v behind the hold", read.endedAt-read.beganAt)
+	})
+}

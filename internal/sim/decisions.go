@@ -115,7 +115,10 @@ func fulfils(rec, wish meta.Record) bool {
 		return *rec == want
 	case *meta.Node:
 		want := *wish.(*meta.Node)
-		if want.Revision, want.Down = rec.Revision, rec.Down; rec.State >= meta.Lost {
+		want.Revision = rec.Revision
+		want.Down = rec.Down
+		want.Overfull = rec.Overfull
+		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.
 			if want.State < meta.Lost {
 				want.ReplacementState = want.State

@@ -421,8 +421,12 @@ func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
 		s.settle()
 		only, joiner := s.nodes[0], s.newNode("joiner")
 		w := s.write(only, 0)
+		// The other ensembles would be quicker than the root, and come to need the joiner too.
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			return p.to == joiner && m != nil && m.Ensemble != quorum.Root
+		})
 		s.join(joiner)
-		s.await("the root counts on the joiner", func() bool { return only.peer(quorum.Root).View.Has(joiner.id) })
+		s.await("the root counts on the joiner", func() bool { return only.peer(quorum.Root).View.Joint() })
 		joiner.crash()
 		joiner.lost, joiner.gone = true, true
 		s.pass(s.leases(10))
@@ -439,11 +443,12 @@ func TestRootNeverCountsOnANodeThatHasNotStarted(t *testing.T) {
 		s.settle()
 		only, joiner := s.nodes[0], s.newNode("joiner")
 		s.order(root.Join(*joiner.record()))
-		s.never(10, "the root's view names a node that never got its answer", func() bool {
-			return only.peer(quorum.Root).View.Has(joiner.id)
+		s.never(10, "the root's quorum needs a node that never got its answer", func() bool {
+			return voters(only.peer(quorum.Root).View).Has(joiner.id)
 		})
+		s.require(only.serves(quorum.Root), "the root has stopped")
 		s.join(joiner)
-		s.await("the root takes it in", func() bool { return only.peer(quorum.Root).View.Has(joiner.id) })
+		s.await("the root takes it in", func() bool { return only.peer(quorum.Root).View.Old.Has(joiner.id) })
 	})
 }
 

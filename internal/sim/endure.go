@@ -110,26 +110,39 @@ func (w *world) endure() {
 			watches = append(watches, w.startWatch(l.id))
 		}
 	}
-	// An election takes about a dozen messages and syncs in a row, which some worlds make slow.
-	outage := w.leases(outageLeases) + 12*(w.latency+w.syncTime)
+	w.whileEnduring(func() {
+		for _, lookout := range watches {
+			faulty := len(victims) + lookout.lostMembers
+			lookout.demandProgress(victims, faulty)
+			w.require(lookout.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
+				victims, lookout.id, lookout.changes)
+		}
+	})
+	w.checkRootKeepsUp(victims)
+	for _, n := range w.nodes {
+		w.healLastingFault(n)
+	}
+}
+
+// whileEnduring lets clients shop until the act ends, and makes a check four times in each lease.
+func (w *world) whileEnduring(check func()) {
 	for w.now < w.enduredAt {
 		w.pass(w.lease / 4)
 		if w.chance(0.3) {
 			w.shop()
 		}
-		for _, lookout := range watches {
-			faulty := len(victims) + lookout.lostMembers
-			allowed := time.Duration(max(faulty, 1)) * outage
-			w.require(w.now-lookout.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
-				victims, lookout.id, float64(w.now-lookout.servedAt)/float64(w.lease))
-			w.require(lookout.changes <= 2+changesPerVictim*faulty, "no rest: with only %v faulty, ensemble %d has changed its leader %d times",
-				victims, lookout.id, lookout.changes)
-		}
+		check()
 	}
-	w.checkRootKeepsUp(victims)
-	for _, n := range w.nodes {
-		w.healLastingFault(n)
-	}
+}
+
+// demandProgress fails if an ensemble has been out for longer than so many faulty nodes may cause.
+func (c *lookout) demandProgress(victims []*node, faulty int) {
+	w := c.w
+	// An election takes about a dozen messages and syncs in a row, which some worlds make slow.
+	outage := w.leases(outageLeases) + 12*(w.latency+w.syncTime)
+	allowed := time.Duration(max(faulty, 1)) * outage
+	w.require(w.now-c.servedAt <= allowed, "no progress: with only %v faulty, ensemble %d has taken no write for %.1f leases",
+		victims, c.id, float64(w.now-c.servedAt)/float64(w.lease))
 }
 
 // pickVictims returns few enough nodes to be a minority of any list, leaders for the most part.

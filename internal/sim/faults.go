@@ -13,21 +13,22 @@ import (
 
 // faults is what can happen to a running node.
 var faults = map[string]func(*node){
-	"crash":             (*node).restart,
-	"old disk":          (*node).restartFromBackup,
-	"empty disk":        (*node).wipe,
-	"power cut":         (*node).cutPower,
-	"graceful restart":  (*node).leave,
-	"pause":             func(n *node) { n.pause(n.w.while()) },
-	"stalled disk":      func(n *node) { n.stalledUntil = n.w.now + n.w.while() },
-	"full disk":         (*node).fillDisk,
-	"wall clock step":   (*node).stepClock,
-	"shared wrong time": (*node).shareWrongTime,
-	"partition":         func(n *node) { n.cutOff(true, true) },
-	"one-way cut":       func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
-	"partial cut":       (*node).cutSomeLinks,
-	"lag":               (*node).lagAWhile,
-	"data lane cut":     (*node).cutData,
+	"crash":                  (*node).restart,
+	"old disk":               (*node).restartFromBackup,
+	"empty disk":             (*node).wipe,
+	"power cut":              (*node).cutPower,
+	"graceful restart":       (*node).leave,
+	"pause":                  func(n *node) { n.pause(n.w.while()) },
+	"stalled disk":           func(n *node) { n.stalledUntil = n.w.now + n.w.while() },
+	"full disk":              (*node).fillDisk,
+	"restart on a full disk": (*node).restartFull,
+	"wall clock step":        (*node).stepClock,
+	"shared wrong time":      (*node).shareWrongTime,
+	"partition":              func(n *node) { n.cutOff(true, true) },
+	"one-way cut":            func(n *node) { out := n.w.chance(0.5); n.cutOff(out, !out) },
+	"partial cut":            (*node).cutSomeLinks,
+	"lag":                    (*node).lagAWhile,
+	"data lane cut":          (*node).cutData,
 }
 
 // suffer runs clients and operators while faults strike.
@@ -36,6 +37,9 @@ func (w *world) suffer() {
 	w.stormy, w.ambushes = true, 12
 	w.every(w.requestGap, w.shop)
 	w.every(w.taskGap, w.operate)
+	if w.resumeAfter != 0 && w.chance(0.5) {
+		w.after(w.upTo(w.storm/4), w.turnResumeOff)
+	}
 	w.every(w.faultGap, func() {
 		id := pick(w.rand, w.ledgers...).id
 		victim := w.anyNode(func(n *node) bool { return n.serves(id) })
@@ -111,13 +115,14 @@ func (n *node) rollBack(keep int) bool { return n.swapDisk(n.disk.asOf(keep), ke
 // swapDisk gives a stopped node another disk, if the protocol tolerates that. A stale one lacks
 // something that the node may have reported.
 func (n *node) swapDisk(other disk, stale bool) bool {
-	disk, peers := n.disk, slices.Clone(n.peers)
+	disk, peers, remembered := n.disk, slices.Clone(n.peers), n.mayRememberResume
 	n.disk = other
+	n.mayRememberResume = n.w.resumeAfter != 0
 	for i := range n.peers {
 		n.peers[i].rolledBack = true
 	}
 	if !n.w.tolerable() {
-		n.disk, n.peers = disk, peers
+		n.disk, n.peers, n.mayRememberResume = disk, peers, remembered
 		return false
 	}
 	if stale {
@@ -193,6 +198,7 @@ func (n *node) leave() {
 }
 
 func (n *node) pause(d time.Duration) {
+	n.w.checkTimeAfterPauses(n)
 	boot := n.bootID
 	n.paused = true
 	n.w.after(d, func() {
@@ -205,6 +211,18 @@ func (n *node) pause(d time.Duration) {
 func (n *node) fillDisk() {
 	n.core.SetDiskRoom(room.Full + room.Level(n.w.rand.IntN(int(room.None))))
 	n.later(n.w.while(), func() { n.core.SetDiskRoom(room.Plenty) })
+}
+
+// restartFull makes a peer that is behind, unproven and without the room to catch up.
+func (n *node) restartFull() {
+	n.crash()
+	n.loseMemory()
+	n.w.after(n.w.while(), func() {
+		n.boot()
+		if n.w.stormy {
+			n.step(n.fillDisk)
+		}
+	})
 }
 
 // nodeSet has a bit for each node's id.

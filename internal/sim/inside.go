@@ -18,6 +18,7 @@ import (
 // checkStep follows every step of a node.
 func (w *world) checkStep(n *node) {
 	w.checkMeta(n)
+	w.checkSupport(n)
 	for _, l := range w.ledgers {
 		p, known := n.peer(l.id), &n.peers[l.id+1]
 		if p == nil {
@@ -34,11 +35,17 @@ func (w *world) checkStep(n *node) {
 			w.note(n, "old disk is proven", l.id)
 			known.rolledBack = false
 		}
+		if n.meta.Cluster.ResumeAfter > 0 {
+			known.excusing = p.Promised
+		}
 		if p.Mark.Epoch.Boot == n.bootID && known.sealing != p.Mark.Epoch {
 			known.sealing = p.Mark.Epoch
 			w.checkElection(n, l.id)
 		}
+		w.checkNewProof(n, l)
 		n.noteProof(l.id)
+		w.checkBinding(n, l)
+		w.noteKeys(n, l)
 		w.checkCommit(n, l)
 		if n.serves(l.id) {
 			w.checkLease(n, l)
@@ -64,7 +71,7 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 	}
 	known.committed = committed
 	held := func(n *node) bool { return !n.peers[l.id+1].held.Less(committed) }
-	if !w.most(p.View.Old, held) || !w.most(p.View.New, held) {
+	if !w.most(p.View.Old, held) || !w.most(newList(p.View), held) {
 		w.fail("not durable: %v commits %v of ensemble %d without a majority of each list of %d", leader, committed, l.id, p.View)
 	}
 	if p.View.Joint() && !p.View.Founding() {
@@ -110,19 +117,21 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 	marked := func(n *node) bool { return votes(n) && !mark(n).IsZero() }
 	proven := func(n *node) bool { return marked(n) && n.peer(id).Status().Proven }
 	unanimous := func(list quorum.List) bool {
-		if w.mayExcuse(list) && !v.Founding() && w.count(v.Members(), votes) == len(v.Members())-1 {
+		excuses := func(n *node) bool { return votes(n) && n.core.Meta().Cluster.ResumeAfter > 0 }
+		if len(list) >= 5 && !v.Founding() && w.count(voters(v), excuses) == len(voters(v))-1 {
 			return true
 		}
 		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
 	}
 	intact := func(n *node) bool { return marked(n) || votes(n) && v.Unsealed.Has(slices.Index(v.Old, n.id)) }
 	return votes(source) && (w.most(v.Old, proven) || unanimous(v.Old) && w.most(v.Old, intact)) &&
-		(w.most(v.New, proven) || unanimous(v.New))
+		(w.most(newList(v), proven) || unanimous(v.New))
 }
 
 // checkMessage checks that an answer reports nothing that has not been on its sender's disk.
 func (w *world) checkMessage(n *node, m *ensemble.Message) {
 	known := &n.peers[m.Ensemble+1]
+	w.checkVouch(n, m)
 	switch m.Kind {
 	case ensemble.Promise, ensemble.Confirmed:
 		if m.Proven && known.promisedProven.Less(m.Epoch) {
@@ -175,6 +184,7 @@ func (w *world) noteSync(n *node, b *batch) {
 // checkBoot checks that a node has read back what it had in memory when its last batch was cut.
 func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
+	w.checkToken(n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
 		n.peers[l.id+1].view = 0
@@ -207,6 +217,7 @@ func (w *world) checkMeta(n *node) {
 	state, before := n.core.Meta(), n.meta
 	if state != before {
 		n.meta = state
+		n.mayRememberResume = state.Cluster.ResumeAfter > 0
 		_, news := before.Merge(state.Since(0))
 		var shown batch
 		if core.Seed(&shown, meta.Delta{To: state.Revision, Records: news}); !n.disk.has(shown) {
@@ -256,12 +267,17 @@ func (w *world) noteRecord(n *node, rec meta.Record) {
 			w.countChange(rec.ID, old.View, rec.View)
 		}
 		w.ledger(rec.ID).noteView(rec.View)
+		if w.onView != nil {
+			w.onView(rec.View)
+		}
 	}
 }
 
 func (w *world) countChange(id quorum.EnsembleID, from, to quorum.View) {
 	switch {
-	case from.Founding() || to.Joint():
+	case from.Learning && to.Joint():
+		w.reach("learner promoted")
+	case from.Founding() || to.Changing():
 	case to.Old.Same(from.Old):
 		w.reach("view change aborted")
 	case id == quorum.Root:

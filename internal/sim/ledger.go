@@ -19,6 +19,7 @@ type ledger struct {
 	// forgiven is set from the loss of a majority of disks until the ensemble is founded again.
 	forgiven bool
 	requests []*request
+	proofs
 }
 
 // peerLedger is what the checkers know of one node's peer of one ensemble.
@@ -35,6 +36,10 @@ type peerLedger struct {
 	proof      proof
 	// promisedProven is the highest epoch that it has told a candidate it promised while proven.
 	promisedProven quorum.Epoch
+	// excusing is the last epoch that it had promised while its metadata had --resume-after.
+	excusing quorum.Epoch
+	// shadow is its keys after each of its uncommitted writes, while it leads.
+	shadow shadow
 	// sealing is the last epoch of its own that it was seen to have a mark in.
 	sealing quorum.Epoch
 }
@@ -90,7 +95,11 @@ func (l *ledger) noteView(v quorum.View) {
 func (w *world) tolerable() bool {
 	for _, l := range w.ledgers {
 		for _, v := range l.views {
-			old := func(n *node) bool { return n.peers[l.id+1].rolledBack && n.disk.peer(l.id).view <= v.Version }
+			old := func(n *node) bool {
+				oldKeys := n.peers[l.id+1].rolledBack && n.disk.peer(l.id).view <= v.Version
+				oldSetting := w.resumeIsOff && n.mayRememberResume && len(v.Old) >= 5
+				return oldKeys || oldSetting
+			}
 			bad := func(n *node) bool { return n.lost || old(n) }
 			for _, list := range [...]quorum.List{v.Old, v.New} {
 				if len(list) > 0 && 2*w.count(list, bad) >= len(list) {
@@ -113,6 +122,17 @@ func (w *world) count(list quorum.List, test func(*node) bool) (count int) {
 	}
 	return count
 }
+
+// newList returns the list of which a quorum needs a majority besides the old one, if there is one.
+func newList(v quorum.View) quorum.List {
+	if v.Learning {
+		return nil
+	}
+	return v.New
+}
+
+// voters returns the members of a view that are not learners.
+func voters(v quorum.View) quorum.List { return slices.Concat(v.Old, newList(v).Without(v.Old...)) }
 
 // most reports whether test holds for a majority of a list, or there is no list. The checkers
 // count for themselves, since package quorum is among the things being checked.

@@ -115,7 +115,7 @@ func TestLargeCopyOvertakesWrites(t *testing.T) {
 		s.settle()
 		s.order(moveTo(0, ids(a, cast[1], cast[3])))
 		writes := 2
-		for ; s.view().Joint(); writes++ {
+		for ; s.view().Changing(); writes++ {
 			s.require(writes < 20_000, "the copy never catches up")
 			submit(a, bulk{first: s.rand.IntN(keys), count: 1, value: value}, outcomes)
 			s.pass(50 * time.Microsecond)

@@ -38,6 +38,8 @@ type node struct {
 	syncLag    time.Duration
 	limp       limp
 	clientLink clientLink
+	// mayRememberResume is set unless its disk is known to say that --resume-after is off.
+	mayRememberResume bool
 	// lost is set once an operator has given the node up, and gone once it can never run again.
 	lost, gone bool
 
@@ -64,6 +66,8 @@ type process struct {
 	meta *meta.State
 	// reached is the highest mark that each peer has had in memory.
 	reached []ensemble.Mark
+	// lapsed has the last generation of its support for each node that it was seen to have ended.
+	lapsed [maxNodes]uint64
 }
 
 // timer is the one tick that a node has asked for. Those it replaced stay on the agenda.
@@ -76,7 +80,7 @@ func (t *timer) stop() { *t = timer{due: mono.Never, at: -1} }
 
 func (w *world) newNode(name string) *node {
 	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w},
-		shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
+		mayRememberResume: w.resumeAfter != 0 && !w.resumeIsOff, shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
 	n.clock.steadyDrift = time.Duration(n.id%2)*2 - 1
 	w.nodes = append(w.nodes, n)
 	return n

@@ -108,7 +108,7 @@ func (w *world) reshuffle(id quorum.EnsembleID, count int) root.Command {
 	order := w.rand.Perm(len(w.nodes))
 	return func(s *meta.State) ([]meta.Record, error) {
 		e := s.Ensemble(id)
-		if e == nil || e.View.Joint() {
+		if e == nil || e.View.Changing() {
 			return abort(id)(s)
 		}
 		var in, out quorum.List
@@ -131,7 +131,7 @@ var errNotNow = errors.New("the ensemble's view does not allow that")
 // moveTo begins a change to any list. The root finishes it, or aborts it, by itself.
 func moveTo(id quorum.EnsembleID, list quorum.List) root.Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		if s.Ensemble(id) == nil || s.Ensemble(id).View.Joint() || list.Same(s.Ensemble(id).View.Old) {
+		if s.Ensemble(id) == nil || s.Ensemble(id).View.Changing() || list.Same(s.Ensemble(id).View.Old) {
 			return nil, errNotNow
 		}
 		e := *s.Ensemble(id)
@@ -142,7 +142,7 @@ func moveTo(id quorum.EnsembleID, list quorum.List) root.Command {
 
 func abort(id quorum.EnsembleID) root.Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		if s.Ensemble(id) == nil || !s.Ensemble(id).View.Joint() || s.Ensemble(id).View.Founding() {
+		if s.Ensemble(id) == nil || !s.Ensemble(id).View.Changing() || s.Ensemble(id).View.Founding() {
 			return nil, errNotNow
 		}
 		e := *s.Ensemble(id)

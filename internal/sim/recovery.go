@@ -94,7 +94,7 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 		return "was never founded"
 	case leader == nil:
 		return "is not served"
-	case rec.View.Joint() || len(rec.Target) > 0:
+	case rec.View.Changing() || len(rec.Target) > 0:
 		return "has a view pending"
 	case w.count(rec.View.Old, active) < len(rec.View.Old) && w.count(rec.View.Old, active) < len(w.nodesWhere(active)):
 		return "keeps a peer that should have been replaced"

@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/core"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
 )
 
 // This file has the two ways in which restarted peers serve without all the others: tokens
@@ -30,7 +31,22 @@ func (w *world) limitTheWait(genesis meta.Delta) {
 }
 
 // mayExcuse reports whether an election in a list may do without one peer.
-func (w *world) mayExcuse(list quorum.List) bool { return w.resumeAfter != 0 && len(list) >= 5 }
+func (w *world) mayExcuse(list quorum.List) bool {
+	return w.resumeAfter != 0 && !w.resumeIsOff && len(list) >= 5
+}
+
+// turnResumeOff does what tutti set --resume-after 0 does. Once every node has heard, disks may be
+// old in the full number again, and those disks remember the setting.
+func (w *world) turnResumeOff() {
+	w.persist(func() bool {
+		unheard := w.nodesWhere(func(n *node) bool { return n.mayRememberResume && !n.lost && !w.removed(n) && len(n.disk.synced) > 0 })
+		w.resumeIsOff = len(unheard) == 0 && w.latest.Cluster.ResumeAfter == 0
+		if w.resumeIsOff {
+			w.note(nil, "resuming turned off")
+		}
+		return w.resumeIsOff
+	}, func() { w.command(root.SetResumeAfter(0), func(error) {}) })
+}
 
 // proof is what the checkers know of whether a peer will be proven after a restart.
 type proof struct {
@@ -84,7 +100,7 @@ func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) 
 }
 
 // checkElection checks the promises on which a peer has begun to seal. Each list needs a proven
-// majority, or all of its peers that are not lost, or else the operator's leave to do without one.
+// majority, or all of its peers that are not lost, or else all but one, each with the operator's leave.
 func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
 	v, epoch := leader.peer(id).View, leader.peer(id).Mark.Epoch
 	absent := func(n *node) bool { return n.peers[id+1].promised.Less(epoch) }
@@ -95,11 +111,12 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
 		}
 		return !n.peers[id+1].promisedProven.Less(epoch)
 	}
-	for _, list := range [...]quorum.List{v.Old, v.New} {
+	for _, list := range [...]quorum.List{v.Old, newList(v)} {
 		if w.most(list, proven) || w.count(list, awaited) == 0 {
 			continue
 		}
-		excused := w.mayExcuse(list) && !v.Founding() && w.count(v.Members(), absent) == 1
+		objects := func(n *node) bool { return absent(n) || n.peers[id+1].excusing.Less(epoch) }
+		excused := len(list) >= 5 && !v.Founding() && w.count(voters(v), objects) == 1
 		w.require(excused, "%v is elected in ensemble %d with neither a proven majority nor all of %d", leader, id, list)
 		w.note(leader, "elected without a missing peer", id)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -267,5 +268,73 @@ func TestTheRootResumesToo(t *testing.T) {
 		s.powerCut(s.nodes, s.leader(quorum.Root))
 		s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
 		s.recoverAndAudit()
+	})
+}
+
+func TestResumingDoesNotWaitForAPeerThatIsHeardButNeverVotes(t *testing.T) {
+	crashLoop := func(up float64) func(*story, *node) {
+		return func(s *story, n *node) {
+			var loop func()
+			loop = func() {
+				n.boot()
+				n.stalledUntil = s.now + time.Hour
+				s.after(s.leases(up), n.crash)
+				s.after(s.leases(up+2), func() {
+					if !s.served() {
+						loop()
+					}
+				})
+			}
+			loop()
+		}
+	}
+	for name, fault := range map[string]func(*story, *node){
+		"it dies as soon as it starts":    crashLoop(0.25),
+		"it dies at its first promise":    crashLoop(1.5),
+		"only its heartbeats get through": func(s *story, n *node) { s.drop(all(data, touching(n))); n.boot() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
+				s.powerCut(cast, cast[4])
+				fault(s, cast[4])
+				s.never(resumeLeases-1, "it resumes early", s.served)
+				s.require(s.within(s.leases(6), s.served), "four healthy peers do not resume")
+				s.pass(s.leases(4))
+			})
+		})
+	}
+}
+
+func TestF13OldDisksDoNotTurnResumingBackOn(t *testing.T) {
+	p := withResume(5)
+	p.resumeAfter = p.lease
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		a, b, c := cast[0], cast[1], cast[2]
+		restoreB, restoreC := s.backup(b), s.backup(c)
+		s.turnResumeOff()
+		s.await("every node has heard", func() bool { return s.resumeIsOff })
+		cut := s.drop(all(messages, to(cast[3:]...)))
+		s.write(a, 0)
+		a.crash()
+		s.drop(news)
+		restoreB()
+		restoreC()
+		s.mend(cut)
+		s.never(20, "two old disks resume without the write", s.served)
+	})
+}
+
+// Nobody is proven until a leader has sealed it, so no follower can show that it would do better.
+func TestALeaderThatCannotRepairAfterAPowerCutGivesWay(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		a, b := cast[0], cast[1]
+		unsent := s.drop(all(messages, to(cast[2:]...)))
+		submit(a, largeWrite, map[kv.Outcome]int{})
+		s.await("B has the write", func() bool { return b.peer(0).Mark == a.peer(0).Mark })
+		s.pass(5 * ms)
+		s.powerCut(cast[:5])
+		s.mend(unsent)
+		s.drop(all(large, from(a)))
+		s.require(s.within(5*time.Second, s.served), "there is no leader, though B has the same state as A")
 	})
 }

@@ -102,3 +102,22 @@ func TestALonePeerBoundsWhatPilesUpBehindAStalledDisk(t *testing.T) {
 		s.write(lone, 0)
 	})
 }
+
+// Once a third peer has failed, it would be too late: there would be no quorum left to prove them.
+func TestOverfullFollowersGetThemselvesProvenWhileTheyCan(t *testing.T) {
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		restartBehind := func(n *node) {
+			n.crash()
+			s.write(cast[0], 0)
+			n.boot()
+			n.core.SetDiskRoom(room.Overfull)
+			s.pass(s.leases(10))
+		}
+		restartBehind(cast[3])
+		s.require(!cast[3].peer(0).Proven(), "an overfull peer catches up while the others have one to spare")
+		restartBehind(cast[4])
+		cast[2].crash()
+		s.pass(s.leases(10))
+		s.require(s.served(), "four running peers have no leader")
+	})
+}

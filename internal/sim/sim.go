@@ -49,6 +49,10 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.endure()
 			w.recoverAndAudit()
 		}
+		if w.hasWholeListsOfFive() && w.chance(0.5) {
+			w.moveBesideADeadNode()
+			w.recoverAndAudit()
+		}
 	})
 }
 
@@ -78,6 +82,10 @@ type world struct {
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go
 	// beyond what is assumed of clocks, and turns the check of the time off.
 	misleads, anyTime bool
+	// resumeIsOff is set once every node has heard that --resume-after has been turned off.
+	resumeIsOff bool
+	// onView, unless it is nil, hears of each record of an ensemble as the root decides it.
+	onView func(quorum.View)
 	// enduredAt is when the act of lasting faults ends.
 	enduredAt time.Duration
 	// ambushes is how many more faults may be set off by a message.

@@ -100,7 +100,7 @@ func (s *story) move(id quorum.EnsembleID, to ...*node) {
 		return
 	}
 	s.order(moveTo(id, ids(to...)))
-	s.await("the view is stable", func() bool { return !s.latest.Ensemble(id).View.Joint() })
+	s.await("the view is stable", func() bool { return !s.latest.Ensemble(id).View.Changing() })
 	s.require(s.latest.Ensemble(id).View.Old.Same(ids(to...)), "the change of view was aborted")
 }
 

@@ -22,7 +22,7 @@ function moves(o) {
   if (!left && !o.moves.length) return h('p.dim', 'Nothing is moving.');
   return [
     h('p', `${whole(moving)} under way, ${whole(queued)} queued`), h('div.move', bar(1 - left / (mostLeft || 1))),
-    ...o.moves.map(m => row(m.ensemble, h('span', `${m.from.join(', ')} → ${m.to.join(', ')}`), h('span.dim', 'joint view'))),
+    ...o.moves.map(m => row(m.ensemble, h('span', `${m.from.join(', ')} → ${m.to.join(', ')}`), h('span.dim', 'moving'))),
   ];
 }
 

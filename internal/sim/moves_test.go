@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// The seeds aim reboots at random stages of random moves (moves.go). This goes through every member and
+// every stage of one move, of the root and of another ensemble, with a machine that died before or at that stage.
+func TestF12AMoveSparesADeadNodeAndAReboot(t *testing.T) {
+	const stages, members = 3, 6
+	for i := range 2 * 2 * stages * members {
+		id, diesFirst := quorum.EnsembleID(i%2)-1, i/2%2 == 0
+		stage, victim := quorum.Version(i/4%stages)+1, i/4/stages
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			p := calm(6, 5)
+			p.ensembles = 1
+			p.lease = 350 * time.Millisecond
+			tell(t, p, func(s *story) {
+				s.settle()
+				before := s.latest.Ensemble(id).View
+				followers := before.Old.Without(s.leader(id).id)
+				dead, drained, rebooted := s.node(followers[0]), s.node(followers[1]), s.nodes[victim]
+				if rebooted == dead {
+					return
+				}
+				if diesFirst {
+					dead.crash()
+					s.pass(s.leases(30))
+				}
+				s.command(root.Drain(drained.name), func(error) {})
+				s.await("the move is at its stage", func() bool { return s.latest.Ensemble(id).View.Version >= before.Version+stage })
+				dead.crash()
+				s.powerCut([]*node{rebooted})
+				s.pass(5 * time.Second)
+				s.require(s.leader(id) != nil, "ensemble %d has no leader, with only %v dead; view %d", id, dead, s.latest.Ensemble(id).View)
+				s.recoverAndAudit()
+			})
+		})
+	}
+}
+
+func TestNothingWaitsForALearner(t *testing.T) {
+	p := calm(4, 3)
+	p.ensembles = 1
+	tell(t, p, func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		followers := s.view().Old.Without(leader.id)
+		learner := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		s.drop(all(messages, to(learner, s.node(followers[0]))))
+		s.order(root.Drain(s.node(followers[1]).name))
+		s.never(10, "the view is joint while its new peer has nothing", func() bool { return s.view().Joint() })
+		s.require(s.view().Learning, "the story needs a learner")
+		s.write(s.awaitLeader(), 0)
+		s.recoverAndAudit()
+	})
+}
+
+func TestALearnerMakesNoQuorum(t *testing.T) {
+	p := calm(4, 3)
+	p.ensembles = 1
+	tell(t, p, func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		followers := s.view().Old.Without(leader.id)
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			e := *state.Ensemble(0)
+			learner := s.anyNode(func(n *node) bool { return !e.View.Has(n.id) })
+			e.Target = append(e.View.Old.Without(followers[0]), learner.id)
+			e.View = e.View.AddLearners(e.Target)
+			return []meta.Record{&e}, nil
+		})
+		s.drop(all(messages, to(s.node(followers[0]), s.node(followers[1]))))
+		w := s.start(leader, set, 0)
+		s.never(4, "a write is acknowledged by a leader and a learner", w.done)
+		s.recoverAndAudit()
+	})
+}
+
+func TestAMoveGoesRoundAnOverfullNode(t *testing.T) {
+	for spare := range 2 {
+		p := calm(7, 5)
+		p.ensembles = 1
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.write(s.leader(0), 0)
+			spares := s.nodesWhere(func(n *node) bool { return !s.view().Has(n.id) })
+			overfull, empty := spares[spare], spares[1-spare]
+			// The root hears of it only after it has planned.
+			overfull.core.SetDiskRoom(room.Overfull)
+			s.order(root.Drain(s.node(s.view().Old[1]).name))
+			s.await("the peer has moved to the node with room", func() bool { return s.view().Old.Has(empty.id) })
+			s.recoverAndAudit()
+			s.await("the root knows that there is room again", func() bool { return !s.latest.Node(overfull.id).Overfull })
+		})
+	}
+}
+
+func TestADrainWaitsForRoom(t *testing.T) {
+	p := calm(6, 5)
+	p.ensembles = 1
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.write(s.leader(0), 0)
+		spare := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		spare.core.SetDiskRoom(room.Overfull)
+		s.pass(s.leases(2))
+		s.order(root.Drain(s.node(s.view().Old[1]).name))
+		s.never(20, "a move begins onto an overfull node", func() bool { return s.view().Changing() })
+		spare.core.SetDiskRoom(room.Plenty)
+		s.await("the peer has moved", func() bool { return s.view().Old.Has(spare.id) })
+	})
+}
+
+// A machine with an empty disk has its old self declared lost, and then joins.
+func TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader(t *testing.T) {
+	p := calm(7, 5)
+	p.ensembles = 1
+	tell(t, p, func(s *story) {
+		s.settle()
+		leader := s.leader(quorum.Root)
+		wiped := s.node(s.view().Old.Without(leader.id)[0])
+		wiped.destroy()
+		wiped.lost = true
+		leader.step(func() { leader.core.MarkLost(wiped.id, func() {}) })
+		s.await("the loss is recorded", func() bool { return s.latest.Node(wiped.id).State == meta.Lost })
+		leader.step(leader.core.Leave)
+		s.await("another node leads the root", func() bool { return s.leader(quorum.Root) != nil && s.leader(quorum.Root) != leader })
+		s.pass(s.lease)
+		replacement := s.newNode(wiped.name)
+		s.join(replacement)
+		s.await("the replacement has the peer", func() bool { return s.view().Old.Has(replacement.id) })
+	})
+}

@@ -16,6 +16,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [identity](identity.md) | what a node is; `init` and joining |
 | [lost-by-mistake](lost-by-mistake.md) | nodes that start before their volumes are mounted; wiping a node that is leaving |
 | [restarts](restarts.md) | showing that a disk is current; going on after a power cut with a machine missing |
+| [learners](learners.md) | why an incoming peer is proven before the joint view; five smaller stalls |
 | [old-views](old-views.md) | what a node may show while its disk could be an old one |
 
 | A node | |
@@ -50,5 +51,6 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 |---|---|
 | [bugs](bugs.md) | every bug that a fault test found |
 | [simulator](simulator.md), [chaos](chaos.md), [fleet-tests](fleet-tests.md), [onsale-checker](onsale-checker.md) | how each looks for them, and what it cannot see |
+| [invariants](invariants.md) | checking what each peer owes, so that a planted bug needs no script |
 | [audit](audit.md), [review](review.md) | independent audits of the promises, and a review of the code |
 | [scripts and gateways reviewed](second-review-of-scripts-and-gateways.md) | what an independent review found in the sandbox, the gateway and the bounds on strangers |

@@ -72,3 +72,25 @@ acknowledged write.
 
 In 170,000 seeds, on three commits, no check of safety failed. Three seeds missed the bound on an outage while a leader's node lost some kinds of message. No node had
 restarted during those faults, and every peer was proven.
+
+## Turning it off, and a peer that is heard but never votes
+
+An independent review found two faults in `--resume-after`, at 19f91e9.
+
+**Old disks remembered it.** The candidate went by its own copy of the setting. So after the operator had turned it off, two restored disks could resume without the one peer that had the last write, and a sale was lost.
+
+| Option | Why not |
+|---|---|
+| Use the setting only once the root has confirmed it | After a power cut the root needs the setting in order to run. |
+| A flag of `serve` | A snapshot restores unit files too, so every voter would have to have it. That is the chosen rule, with more to deploy. |
+| Put the setting into each ensemble's view | It costs 4,096 changes of view, and a peer that is away still keeps the old one. |
+| **Every vote carries its sender's consent** | Chosen. Four voters include at least two whose disks are not old. |
+
+That leaves a case which no protocol can mend. Two nodes are away while the setting is turned off, a write goes to the other three, and two of those are then restored. The four disks that meet are
+exactly those of a cluster in which nobody turned anything off, and which must resume. So the setting cannot be off before the nodes have heard, and the only honest thing is to say so.
+`tutti set --resume-after 0` now waits until every node has it on disk, and fails otherwise. The cluster's record says "turning off" meanwhile. Without that, `status` could not tell a node that is down and
+has never heard from one in a cluster that never had the setting.
+
+**The wait started again whenever the missing node was heard.** A node in a crash loop, or one whose heartbeats alone got through, therefore held four healthy peers for ever. Heartbeats were the wrong evidence, since
+what is missing is a vote. The wait now runs from the first moment at which at most one member was down, and only a leader ends it. That also removed the tracking of *which* member is missing. The price is that a
+member can be excused that has been away for only a moment, if the ensemble has had no leader for that long. The length of the wait was never part of safety.

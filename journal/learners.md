@@ -35,7 +35,13 @@ heard to its own view, since a learner that never starts stops nothing.
 
 A step takes three decisions where it took two, and each view costs its leader one round before it has a lease again.
 
-PRICE
+We expected that to show, and it did not. These are four runs each of `tutti scenario rebalance --nodes 20 --add 4`, which moves 2,982 ensembles under load, in turn on a quiet machine.
+
+| | 19f91e9 | With learners |
+|---|--:|--:|
+| Hold p99 during the moves, over that before | 1.49 (1.31–1.95) | 1.50 (1.37–1.88) |
+| Longest outage of a row | 83 ms (71–142) | 97 ms (80–104) |
+| The whole run | 43.6 s | 43.7 s |
 
 ## What went wrong on the way
 

@@ -28,6 +28,9 @@ Check what each single peer owes, at every step. The table gives the first of th
 Two bugs needed the world to change, too. A simulated disk always had room after a restart, so no peer was ever unproven and overfull at once; now one fault restarts a node on a full disk. And the
 history checker could always see the last bug, but no client ever looked. A client whose write has timed out now reads those keys at once, as the documents tell real ones to.
 
+An independent review then planted nine more, and four got through. Two broke a lease: one counted a learner, and the other made a follower ignore a binding that it knew of, which fooled a check that asked
+the follower. So the checkers now also count a lease's supporters for themselves, and look at what a follower really tells a candidate. The other two were in `--resume-after`, and have scripts.
+
 None of the new checks has failed on the product itself. They needed five small accessors in it.
 
 `go run ./test/mutants -tests 'Seeds$'` applies every deliberate bug with the seeds alone.

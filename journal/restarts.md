@@ -92,5 +92,7 @@ exactly those of a cluster in which nobody turned anything off, and which must r
 has never heard from one in a cluster that never had the setting.
 
 **The wait started again whenever the missing node was heard.** A node in a crash loop, or one whose heartbeats alone got through, therefore held four healthy peers for ever. Heartbeats were the wrong evidence, since
-what is missing is a vote. The wait now runs from the first moment at which at most one member was down, and only a leader ends it. That also removed the tracking of *which* member is missing. The price is that a
-member can be excused that has been away for only a moment, if the ensemble has had no leader for that long. The length of the wait was never part of safety.
+what is missing is a vote. The wait now runs whenever there is no leader and at most one member is down, and only a leader sets it back. That also removed the tracking of *which* member is missing.
+
+A second independent review broke the first version of both changes. The wait ran from the first such moment, so it was used up while two were missing, or while an unproven peer had a leader, and an ensemble
+resumed 0.85 s into a wait of 20 s. And the command believed any node that said "off", even one that had never heard that the setting was on.

@@ -92,7 +92,7 @@ var stages = []stage{
 		return learning(e) && slices.Contains(e.Behind, added(e.Lists[0], e.Next))
 	}},
 	{"joining", func(incoming, _ bool, s *fault.State) {
-		if incoming {
+		if s.Gossip.Delay = 2 * lease; incoming {
 			s.SyncDelay = slowSync
 		}
 	}, func(e admin.EnsembleStatus) bool {
@@ -131,7 +131,7 @@ type strike struct {
 // strikeNumber goes through all 40 combinations, in an order whose first ten have every
 // stage and every victim both killed and frozen.
 func strikeNumber(i int) strike {
-	return strike{stages[i%5], victims[i%4], (i/5+i/20)%2 == 1}
+	return strike{stages[i%5], victims[i/2%4], i%2 == 1}
 }
 
 // The fleet is replaced one node at a time, and each of the ten changes is struck once.

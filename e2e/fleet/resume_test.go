@@ -140,3 +140,21 @@ func TestResumeAfterIsRefusedBelowFivePeers(t *testing.T) {
 	_, err = f.Admin(f.ctx(), "set", "--resume-after", "1m")
 	f.refused(err, "needs 5 peers")
 }
+
+// The node that is being asked dies, and the next has never heard that the setting was on.
+func TestResumingIsNotCalledOffOnAStaleNodesWord(t *testing.T) {
+	f := start(t, 7, 4)
+	f.must(f.WaitAgreed(f.ctx()))
+	peers := f.rootPeers()
+	others := except(f.Nodes(), peers...)
+	first, stale, away := peers[4], others[0], others[1]
+	f.cutOff(stale)
+	_, err := f.Exec(f.ctx(), "set", "--resume-after", "1s", "--addr", away.Addr)
+	f.must(err)
+	away.Kill()
+	defer time.AfterFunc(3*time.Second, first.Kill).Stop()
+	_, err = f.Exec(f.ctx(), "set", "--resume-after", "0", "--addr", first.Addr+","+stale.Addr)
+	if err == nil {
+		t.Errorf("the command succeeds, though %s has the setting on its disk", away)
+	}
+}

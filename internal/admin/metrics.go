@@ -102,7 +102,7 @@ func (m sink) metadata(state *meta.State, confirmed bool) {
 	var joint, down float64
 	var nodes [meta.Removed]float64
 	for e := range state.Ensembles() {
-		joint += truth(e.View.Joint())
+		joint += truth(e.View.Changing())
 	}
 	for _, n := range state.Nodes() {
 		if n.State != meta.Removed {
@@ -111,7 +111,7 @@ func (m sink) metadata(state *meta.State, confirmed bool) {
 		}
 	}
 	m.gauge("metadata_revision", "The root commit up to which this node has every change.", float64(state.Revision))
-	m.gauge("cluster_joint_views", "Ensembles in a joint view, by this node's metadata.", joint)
+	m.gauge("cluster_joint_views", "Ensembles in a learning or a joint view, by this node's metadata.", joint)
 	m.gauge("cluster_nodes_down", "Nodes recorded as down, by this node's metadata.", down)
 	for i, count := range nodes {
 		m.gauge("cluster_nodes", "Nodes in each state, by this node's metadata.", count, "state", meta.NodeState(i).String())

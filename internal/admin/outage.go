@@ -44,7 +44,7 @@ type Outage struct {
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
 func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	var silent, unheard, gone, answering, proven, resuming quorum.List
-	for _, m := range e.View.Members() {
+	for _, m := range only(e.View.Members(), e.View.Votes) {
 		switch u := a.unsettled[peer{e.ID, m}]; {
 		case a.reports[m] == nil && a.lost[m]:
 			gone = append(gone, m)
@@ -77,7 +77,8 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 		return NoMajority, silent
 	case len(silent) > 0 && !majorityOfEach(e.View, proven):
 		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept, Excusing: setOf(e.View, resuming)}
-		if e.View.Rule().Elects(votes) {
+		_, waitIsRunning := a.resumesIn(e)
+		if waitIsRunning && e.View.Rule().Elects(votes) {
 			return Resuming, silent
 		}
 		return Restarted, silent

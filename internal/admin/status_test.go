@@ -181,3 +181,52 @@ func TestANodeOnProbationIsNamedButHealthy(t *testing.T) {
 		t.Errorf("healthy %v, warnings %q", s.Healthy, s.Nodes[4].Warnings)
 	}
 }
+
+func TestNoOutageWaitsForALearner(t *testing.T) {
+	for _, silent := range []quorum.List{nil, {5}} {
+		state, reports := stage(func(s scene) {
+			s.ensemble.View = s.ensemble.View.AddLearners(quorum.List{2, 3, 4, 5, 6})
+			s.reports[1].Leads = nil
+			s.unsettle(unsettled{Unproven: true}, 1, 2, 3, 4, 5)
+			s.silence(silent...)
+		})
+		state, _ = state.Merge(meta.Delta{Records: []meta.Record{&meta.Node{ID: 6, Name: "n6"}}})
+		if o := assess(state, reports).Unavailable[0]; o.Reason == Resuming || len(o.WaitingFor) != len(silent) {
+			t.Errorf("with %d voters silent: %s. %s", len(silent), o.Why, o.Remedy)
+		}
+	}
+}
+
+func TestResumptionIsPromisedOnlyOnceTheWaitIsRunningAndAllAgree(t *testing.T) {
+	for _, c := range []struct{ running, allAgree bool }{{true, true}, {true, false}, {false, true}} {
+		o := assessAfter(func(s scene) {
+			s.reports[1].Leads = nil
+			s.silence(5)
+			s.unsettle(unsettled{Unproven: true, Resumes: c.running}, 1, 2, 3, 4)
+			for id, r := range s.reports {
+				r.Resumes = c.allAgree || id != 4
+			}
+		}).Unavailable[0]
+		if promised := o.Reason == Resuming; promised != (c.running && c.allAgree) {
+			t.Errorf("%+v: %s. %s", c, o.Why, o.Remedy)
+		}
+	}
+}
+
+func TestANodeHasHeardThatResumingIsOffOnlyIfItShowsThatRevision(t *testing.T) {
+	const turnedOff = 100
+	state, reports := stage(func(s scene) {
+		s.silence(5)
+		for _, r := range s.reports {
+			r.Revision = turnedOff
+		}
+		s.reports[4].Revision--
+	})
+	cluster := *state.Cluster
+	cluster.Revision = turnedOff
+	cluster.ResumeTurningOff = true
+	state, _ = state.Merge(meta.Delta{Records: []meta.Record{&cluster}})
+	if s := assess(state, reports); s.ResumeAfter != TurningOff || !slices.Equal(s.ResumeUnheard, []string{"n4", "n5"}) {
+		t.Errorf("status says %q, and that %v have not heard", s.ResumeAfter, s.ResumeUnheard)
+	}
+}

@@ -87,9 +87,14 @@ func moveBesideDead(b *blow) error {
 	b.meanwhile(func(ctx context.Context) error {
 		return errors.Join(b.insist(ctx, "drain", drained.Name), b.insist(ctx, "drain", "--undo", drained.Name), b.insist(ctx, "rebalance", "--wait"))
 	})
+	// The victims are peers of one ensemble, which has to move since one of them is drained.
+	hasBegun := func(v devcluster.View) bool {
+		hasBoth := slices.Contains(v.Lists[0], dead.Name) && slices.Contains(v.Lists[0], rebooted.Name)
+		return hasBoth && v.Version > b.views.Ensembles[v.ID-devcluster.RootID].Version
+	}
 	err := devcluster.Until(b.ctx, 5*time.Millisecond, func() error {
 		views, err := b.cluster.Views(b.ctx)
-		if err == nil && !slices.ContainsFunc(views.Ensembles, func(v devcluster.View) bool { return v.Incoming() != nil }) {
+		if err == nil && !slices.ContainsFunc(views.Ensembles, hasBegun) {
 			err = errors.New("no move has begun")
 		}
 		return err

@@ -13,9 +13,11 @@ import (
 type absence struct {
 	// leaderlessSince is zero while this peer is proven and has a leader.
 	leaderlessSince mono.Time
-	// nearlyWholeSince is the first time since then at which at most one member was down, or zero.
-	// Only a leader ends the wait. Heartbeats do not, because a member can send them and never vote.
-	nearlyWholeSince mono.Time
+	// The wait for the last member runs while there is no leader and at most one member is down. That
+	// member's heartbeats do not end it, because it may send them and never vote. The wait has been
+	// running since waitRunsSince, which is zero if it is not, and had run for waitedBefore until then.
+	waitRunsSince mono.Time
+	waitedBefore  time.Duration
 }
 
 func (p *Peer) tickAbsence() {
@@ -28,9 +30,21 @@ func (p *Peer) tickAbsence() {
 	if p.leaderlessSince == 0 {
 		p.leaderlessSince = env.Now
 	}
-	if p.nearlyWholeSince == 0 && p.rule.Absent(p.membersUp()) <= 1 {
-		p.nearlyWholeSince = env.Now
+	p.waitedBefore = p.waited()
+	p.waitRunsSince = 0
+	if hasLeader {
+		p.waitedBefore = 0
+	} else if p.rule.Absent(p.membersUp()) <= 1 {
+		p.waitRunsSince = env.Now
 	}
+}
+
+// waited returns how long the last member has been waited for.
+func (p *Peer) waited() time.Duration {
+	if p.waitRunsSince == 0 {
+		return p.waitedBefore
+	}
+	return p.waitedBefore + p.env.Now.Sub(p.waitRunsSince)
 }
 
 // excuses reports whether this node's copy of the settings lets an election do without one member.
@@ -38,10 +52,10 @@ func (e *Env) excuses() bool { return e.ResumeAfter > 0 }
 
 // resumesIn returns how much longer the last member must be waited for, if there is a limit.
 func (p *Peer) resumesIn() (wait time.Duration, limited bool) {
-	if !p.env.excuses() || p.nearlyWholeSince == 0 {
+	if !p.env.excuses() || p.waitRunsSince == 0 {
 		return 0, false
 	}
-	return max(0, p.env.ResumeAfter-p.env.Now.Sub(p.nearlyWholeSince)), true
+	return max(0, p.env.ResumeAfter-p.waited()), true
 }
 
 func (p *Peer) membersUp() quorum.Set {

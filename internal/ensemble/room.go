@@ -103,7 +103,8 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 		return false
 	}
 	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.
-	urgent := m.Urgent || p.mustBeProven()
+	// A founding view needs every member.
+	urgent := m.Urgent || p.mustBeProven() || p.View.Founding()
 	if !urgent {
 		p.urgedSince = 0
 	} else if p.urgedSince == 0 {
@@ -122,12 +123,13 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
 }
 
-// mustBeProven reports whether this peer is unproven, while the members that have room are only just
-// a quorum. It cannot wait until one of them fails, since it takes a quorum to prove it.
+// mustBeProven reports whether this peer is unproven, and cannot wait until a quorum needs it: it takes
+// a quorum to prove it. That is so once the members with room have none to spare, unless there are
+// none at all, when a copy would only use up what the cluster has left.
 func (p *Peer) mustBeProven() bool {
 	withRoom := p.membersBelow(room.Overfull)
-	isLearner := p.View.Learning && !p.View.Old.Has(p.env.Self)
-	return !p.proven && !isLearner && p.rule.Met(withRoom) && !p.rule.Spares(withRoom)
+	noneToSpare := withRoom != 0 && !p.rule.Spares(withRoom) && p.View.Votes(p.env.Self)
+	return !p.proven && noneToSpare
 }
 
 // takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps

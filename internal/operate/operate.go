@@ -253,9 +253,9 @@ func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
 
 // SetResumeAfter sets how long a restarted ensemble waits for its last peer.
 func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
-	_, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
+	plan, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
 	if err == nil && d == 0 {
-		err = o.confirmResumeOff(ctx)
+		err = o.confirmResumeOff(ctx, plan.Revision)
 	}
 	if err == nil {
 		o.say("After a power cut, an ensemble %s.", resuming(d.String()))
@@ -264,17 +264,19 @@ func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
 }
 
 // confirmResumeOff waits until every node has heard that --resume-after is off, and has the root record that.
-func (o Operator) confirmResumeOff(ctx context.Context) error {
+// It believes no status from before the given revision, whose node may never have heard that it was on.
+func (o Operator) confirmResumeOff(ctx context.Context, since meta.Revision) error {
 	deadline := time.Now().Add(hearingTimeout)
 	for {
 		status, err := o.Client.Status(ctx, false)
 		if err != nil {
 			return fmt.Errorf("--resume-after may not be off yet, so run this again: %w", err)
 		}
-		if status.Confirmed && status.ResumeAfter == time.Duration(0).String() {
+		current := status.Confirmed && status.Revision >= since
+		if current && status.ResumeAfter == time.Duration(0).String() {
 			return nil
 		}
-		if status.ResumeAfter == admin.TurningOff && len(status.ResumeUnheard) == 0 {
+		if current && status.ResumeAfter == admin.TurningOff && len(status.ResumeUnheard) == 0 {
 			_, err = o.do(ctx, admin.Command{Verb: admin.ConfirmResumeOff, Seen: status.Revision})
 		}
 		if err != nil || time.Now().After(deadline) || !wait.For(ctx, pollEvery) {

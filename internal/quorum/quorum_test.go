@@ -208,7 +208,7 @@ func TestMoreVotesNeverHurt(t *testing.T) {
 		v := drawView(t)
 		all := everyone(v)
 		more := Votes{drawSet(t, all, "given"), drawSet(t, all, "proven"), drawSet(t, all, "marked"), drawSet(t, all, "lost"),
-			all * Set(rapid.IntRange(0, 1).Draw(t, "excusing"))}
+			drawSet(t, all, "excusing")}
 		for given := range all + 1 {
 			fewer := more
 			if fewer.Given &= given; v.Rule().Elects(fewer) && !v.Rule().Elects(more) {

@@ -108,6 +108,9 @@ func (v View) Founding() bool { return len(v.Old) == 0 }
 // Has reports whether id is in any list of the view.
 func (v View) Has(id NodeID) bool { return v.Old.Has(id) || v.New.Has(id) }
 
+// Votes reports whether id has a part in quorums, which a learner has not.
+func (v View) Votes(id NodeID) bool { return v.Old.Has(id) || v.Joint() && v.New.Has(id) }
+
 // Members returns each node of the view once: the old list, then those being added.
 func (v View) Members() List {
 	members := slices.Clip(v.Old)

@@ -539,3 +539,21 @@ func TestLossesAreRecordedBeforeCommandsRun(t *testing.T) {
 	})
 	r.Decide(m.now, m.s, func(quorum.NodeID) bool { return true })
 }
+
+func TestResumingIsConfirmedOffOnlyByWhoeverSawItsLastChange(t *testing.T) {
+	m := settledModel(t, 5, 5, 1)
+	turnOnAndOff := func() meta.Revision {
+		m.must(SetResumeAfter(time.Minute))
+		m.must(SetResumeAfter(0))
+		return m.s.Revision
+	}
+	first, second := turnOnAndOff(), turnOnAndOff()
+	m.must(ConfirmResumeOff(first))
+	if !m.s.Cluster.ResumeTurningOff {
+		t.Error("it is off, though nodes may only have heard that it was turned on again")
+	}
+	m.must(ConfirmResumeOff(second))
+	if m.s.Cluster.ResumeTurningOff {
+		t.Error("it is still being turned off")
+	}
+}

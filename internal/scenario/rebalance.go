@@ -87,7 +87,7 @@ func (c *cluster) judgePlacement(before devcluster.Views, target func(string, fl
 		}
 		// A step moves one peer, through a learning view, a joint one and a stable one.
 		if versions := v.Version - before.Ensembles[i].Version; versions > 0 {
-			moved, steps = moved+1, steps+float64(versions)/3
+			moved, steps = moved+1, steps+math.Ceil(float64(versions)/3)
 		}
 		leaders[v.Leader]++
 		for _, name := range v.Members() {

@@ -59,6 +59,7 @@ func (w *world) checkLease(holder *node, l *ledger) {
 			w.fail("two leases overlap: %v and %v both serve ensemble %d", holder, n, l.id)
 		}
 	}
+	w.checkSupporters(holder, l)
 }
 
 // checkCommit checks that whatever a leader has newly committed has been on the disks of a
@@ -129,7 +130,7 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 }
 
 // checkMessage checks that an answer reports nothing that has not been on its sender's disk.
-func (w *world) checkMessage(n *node, m *ensemble.Message) {
+func (w *world) checkMessage(n, to *node, m *ensemble.Message) {
 	known := &n.peers[m.Ensemble+1]
 	w.checkVouch(n, m)
 	switch m.Kind {
@@ -140,6 +141,8 @@ func (w *world) checkMessage(n *node, m *ensemble.Message) {
 		if known.promised.Less(m.Epoch) || known.held.Less(m.Mark) {
 			w.fail("not durable: %v sends %v before its sync", n, m)
 		}
+	case ensemble.Willing:
+		w.checkWilling(n, to, m)
 	case ensemble.Ack:
 		if known.held.Less(ensemble.Mark{Epoch: m.Epoch, Seq: m.Seq}) {
 			w.fail("not durable: %v sends %v before its sync", n, m)

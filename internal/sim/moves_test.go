@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,25 +64,78 @@ func TestNothingWaitsForALearner(t *testing.T) {
 	})
 }
 
-func TestALearnerMakesNoQuorum(t *testing.T) {
-	p := calm(4, 3)
-	p.ensembles = 1
-	tell(t, p, func(s *story) {
-		s.settle()
-		leader := s.leader(0)
-		followers := s.view().Old.Without(leader.id)
+// withLearner runs a script in a learning view that never ends. The last of the cast is the learner.
+func withLearner(t *testing.T, p params, script func(s *story, cast []*node)) {
+	t.Helper()
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		s.drop(all(reports, to(s.root())))
 		s.order(func(state *meta.State) ([]meta.Record, error) {
 			e := *state.Ensemble(0)
-			learner := s.anyNode(func(n *node) bool { return !e.View.Has(n.id) })
-			e.Target = append(e.View.Old.Without(followers[0]), learner.id)
+			e.Target = ids(cast[0], cast[1], cast[2], cast[3], cast[5])
 			e.View = e.View.AddLearners(e.Target)
 			return []meta.Record{&e}, nil
 		})
-		s.drop(all(messages, to(s.node(followers[0]), s.node(followers[1]))))
-		w := s.start(leader, set, 0)
-		s.never(4, "a write is acknowledged by a leader and a learner", w.done)
-		s.recoverAndAudit()
+		s.await("the learner is proven", func() bool { return cast[5].peer(0) != nil && cast[5].peer(0).Proven() })
+		script(s, cast)
 	})
+}
+
+func TestALearnerMakesNoQuorum(t *testing.T) {
+	withLearner(t, calm(7, 1), func(s *story, cast []*node) {
+		minority := []*node{cast[0], cast[1], cast[5]}
+		for _, n := range minority {
+			s.drop(between(n, cast[2:5]...))
+		}
+		w := s.start(cast[0], set, 0)
+		s.never(2, "two voters and a learner acknowledge a write", w.done)
+		s.never(10, "two voters and a learner serve", func() bool {
+			return slices.ContainsFunc(minority, func(n *node) bool { return n.serves(0) })
+		})
+	})
+}
+
+func TestALearnerDoesNotStandInAfterAPowerCut(t *testing.T) {
+	withLearner(t, withResume(6), func(s *story, cast []*node) {
+		s.powerCut(cast, cast[0], cast[1])
+		s.never(3*resumeLeases, "three restarted voters and a learner serve", s.served)
+	})
+}
+
+// What was acknowledged under the learning view does not show that anybody has the joint one.
+func TestF3AcknowledgementsDoNotOutliveALearningView(t *testing.T) {
+	withLearner(t, calm(7, 1), func(s *story, cast []*node) {
+		s.mend(s.cuts[0])
+		s.drop(all(messages, to(cast[1:]...)))
+		s.await("the leader has the joint view", func() bool { return cast[0].peer(0).View.Joint() })
+		s.never(0.5, "the view finishes though no follower has acknowledged it", func() bool { return !s.view().Changing() })
+	})
+}
+
+func TestDataThatIsGivenUpIsFoundedAgainBesideOverfullNodes(t *testing.T) {
+	for full := range 7 {
+		p := calm(10, 5)
+		p.ensembles = 1
+		tell(t, p, func(s *story) {
+			s.settle()
+			spares := s.latest.Ensemble(quorum.Root).View.Old
+			s.move(0, s.nodesWhere(func(n *node) bool { return !spares.Has(n.id) })...)
+			s.settle()
+			lost, survivors := s.view().Old[:3], s.view().Old[3:]
+			s.node(slices.Concat(spares, survivors)[full]).core.SetDiskRoom(room.Overfull)
+			s.pass(s.lease)
+			s.write(s.leader(0), 0)
+			s.ledger(0).forgiven = true
+			for _, id := range lost {
+				s.node(id).lost = true
+				s.node(id).destroy()
+				leader := s.leader(quorum.Root)
+				leader.step(func() { leader.core.MarkLost(id, func() {}) })
+			}
+			s.pass(s.leases(20))
+			s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+			s.awaitLeader()
+		})
+	}
 }
 
 func TestAMoveGoesRoundAnOverfullNode(t *testing.T) {

@@ -53,7 +53,7 @@ func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 		w.fail("%v sends to node %d, which does not exist", n, to)
 	}
 	if core.Peek(payload, &w.message) {
-		w.checkMessage(n, &w.message)
+		w.checkMessage(n, w.node(to), &w.message)
 		w.ambush(n, w.node(to), w.message.Kind)
 	}
 	if w.stormy && w.chance(w.loss) {

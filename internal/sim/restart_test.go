@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
 )
 
 func withTokens(actors int) params {
@@ -336,5 +338,42 @@ func TestALeaderThatCannotRepairAfterAPowerCutGivesWay(t *testing.T) {
 		s.mend(unsent)
 		s.drop(all(large, from(a)))
 		s.require(s.within(5*time.Second, s.served), "there is no leader, though B has the same state as A")
+	})
+}
+
+func TestOneVoterThatKnowsResumingIsOffIsEnough(t *testing.T) {
+	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
+		s.drop(all(news, to(cast[2:]...)))
+		s.order(root.SetResumeAfter(0))
+		s.await("B has heard", func() bool { return !cast[1].mayRememberResume })
+		s.pass(s.lease)
+		s.powerCut(cast, cast[0])
+		s.never(3*resumeLeases, "it resumes against the word of one voter", s.served)
+	})
+}
+
+func TestTheWaitForTheLastPeerStandsStillWhileTwoAreMissing(t *testing.T) {
+	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
+		s.powerCut(cast, cast[4])
+		s.pass(s.leases(2))
+		cast[3].crash()
+		s.pass(s.leases(3 * resumeLeases))
+		cast[4].boot()
+		s.never(resumeLeases-4, "it resumes early", s.served)
+		s.awaitLeader()
+	})
+}
+
+func TestAnUnprovenPeerWaitsForNobodyWhileItHasALeader(t *testing.T) {
+	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
+		unproven := cast[3]
+		unproven.crash()
+		s.write(cast[0], 0)
+		unproven.boot()
+		unproven.core.SetDiskRoom(room.Overfull)
+		s.pass(s.leases(2 * resumeLeases))
+		s.require(!unproven.peer(0).Proven(), "the story needs a peer that stays unproven")
+		s.powerCut(cast[:3], cast[0])
+		s.never(resumeLeases-1, "it resumes early", s.served)
 	})
 }

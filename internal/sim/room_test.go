@@ -121,3 +121,19 @@ func TestOverfullFollowersGetThemselvesProvenWhileTheyCan(t *testing.T) {
 		s.require(s.served(), "four running peers have no leader")
 	})
 }
+
+func TestOverfullFollowersGetThemselvesProvenBesideAThirdThatIsOverfull(t *testing.T) {
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		cast[3].crash()
+		cast[4].crash()
+		s.write(cast[0], 0)
+		for _, n := range cast[2:] {
+			n.boot()
+			n.core.SetDiskRoom(room.Overfull)
+		}
+		s.pass(s.leases(10))
+		cast[2].crash()
+		s.pass(s.leases(10))
+		s.require(s.served(), "four running peers have no leader")
+	})
+}

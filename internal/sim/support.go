@@ -1,5 +1,10 @@
 package sim
 
+import (
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
 // Two leases overlap only if a whole quorum of followers breaks its word at once, while a candidate
 // is ready, so a run would seldom show it. This file checks the word of each single follower instead.
 
@@ -42,18 +47,47 @@ func (w *world) checkLapse(giver, taker *node) {
 }
 
 // checkBinding checks that a follower would promise no other candidate while its leader counts on it.
-// One that has been sealed by a later leader is excused: that election was checked by other promises.
 func (w *world) checkBinding(follower *node, l *ledger) {
-	p, now := follower.peer(l.id), follower.clock.peek()
-	epoch := p.Promised
+	leader := w.whoCountsOn(follower, l.id)
+	if leader != nil && follower.isFree(l.id) {
+		w.fail("binding is cut short: %v would promise in ensemble %d, and the lease of %v counts on it", follower, l.id, leader)
+	}
+}
+
+// checkWilling is checkBinding for what the follower really tells a candidate.
+func (w *world) checkWilling(follower, candidate *node, m *ensemble.Message) {
+	leader := w.whoCountsOn(follower, m.Ensemble)
+	if leader != nil && leader != candidate {
+		w.fail("binding is cut short: %v tells %v %v, and the lease of %v counts on it", follower, candidate, m, leader)
+	}
+}
+
+// whoCountsOn returns the leader whose lease may rest on a follower, or nil. One that the follower has
+// left for a later leader's seal does not count: that election rested on the promises of others.
+func (w *world) whoCountsOn(follower *node, id quorum.EnsembleID) *node {
+	epoch := follower.peer(id).Promised
 	if epoch.Node == 0 || epoch.Node == follower.id {
-		return
+		return nil
 	}
 	leader := w.node(epoch.Node)
-	lead := leader.peer(l.id)
-	countedOn := lead != nil && lead.Promised == epoch && lead.CountsOn(follower.id, leader.clock.peek())
-	free := !p.Bound(now) && now >= follower.core.Leases().QuietUntil()
-	if countedOn && free {
-		w.fail("binding is cut short: %v would promise in ensemble %d, and the lease of %v counts on it", follower, l.id, leader)
+	lead := leader.peer(id)
+	if lead == nil || lead.Promised != epoch || !lead.CountsOn(follower.id, leader.clock.peek()) {
+		return nil
+	}
+	return leader
+}
+
+// isFree reports whether a node is running, and has a peer that would promise any candidate.
+func (n *node) isFree(id quorum.EnsembleID) bool {
+	p, now := n.peer(id), n.clock.peek()
+	return p != nil && !p.Bound(now) && now >= n.core.Leases().QuietUntil()
+}
+
+// checkSupporters checks that a lease rests on a majority of each list, whoever its holder has counted.
+func (w *world) checkSupporters(holder *node, l *ledger) {
+	v := holder.peer(l.id).View
+	supports := func(n *node) bool { return n == holder || !n.isFree(l.id) }
+	if !w.most(v.Old, supports) || !w.most(newList(v), supports) {
+		w.fail("a lease rests on too few: %v serves ensemble %d, and most of a list of %d would promise another", holder, l.id, v)
 	}
 }

@@ -3,17 +3,29 @@
 package clients
 
 import (
+	"bufio"
+	"bytes"
+	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
+	"regexp"
+	"runtime"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/resp/command"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
+
+var (
+	programs     = flag.Int("programs", 10_000, "how many programs TestRandomScriptsAgreeWithRedis runs")
+	firstProgram = flag.Uint64("first-program", 0, "the seed of the first of them")
 )
 
 // TestScriptsReplyAsInRedis runs scripts on Tutti and on Redis, in both protocols.
@@ -50,118 +62,142 @@ func compareScripts(t *testing.T, tuttiAddr, redisAddr string) {
 		})
 
 		t.Run("random/RESP"+protocol, func(t *testing.T) {
-			var failures []string
+			g := readGrammar(t)
+			var tally tally
 			for seed := range 100 * *seeds {
-				p := programmer{Rand: rand.New(rand.NewPCG(uint64(seed), uint64(protocol[0])))}
-				source := p.program(1 + seed%3)
-				a, b := tutti.do(t, "EVAL", source, "0"), redis.do(t, "EVAL", source, "0")
-				if !slices.Equal(a, b) {
-					failures = append(failures, fmt.Sprintf("%s\nTutti says %v\nRedis says %v", source, a, b))
-				}
+				request := g.request(uint64(seed))
+				tally.compare(t, request, tutti.do(t, request...), redis)
 			}
-			if len(failures) > 0 {
-				shortest := slices.MinFunc(failures, func(a, b string) int { return len(a) - len(b) })
-				t.Errorf("%d programs differ. The shortest is:\n%s", len(failures), shortest)
+			tally.report(t)
+		})
+	}
+}
+
+// TestRandomScriptsAgreeWithRedis runs the interpreter in this process, which is faster than through a node.
+func TestRandomScriptsAgreeWithRedis(t *testing.T) {
+	g, workers := readGrammar(t), runtime.GOMAXPROCS(0)
+	var tally tally
+	t.Cleanup(func() { tally.report(t) })
+	for worker := range workers {
+		t.Run(fmt.Sprint(worker), func(t *testing.T) {
+			t.Parallel()
+			redis := dialRaw(t, startRedis(t))
+			var request []string
+			defer func() {
+				if t.Failed() {
+					t.Log("The last program was:\n", sourceOf(request))
+				}
+			}()
+			for n := worker; n < *programs; n += workers {
+				redis.SetDeadline(time.Now().Add(devtest.Patience))
+				if n/workers%200 == 0 {
+					redis.do(t, "SCRIPT", "FLUSH", "SYNC") // The programs stop its collector.
+				}
+				request = g.request(*firstProgram + uint64(n))
+				tally.compare(t, request, runHere(t, request), redis)
 			}
 		})
 	}
 }
 
-// programmer writes random programs that end, and whose results Lua 5.1 defines. They test the
-// interpreter and the rewriting of scripts, not the libraries. Every variable holds a number.
-type programmer struct {
-	*rand.Rand
-	variables []string
-	named     int
-}
-
-func (p *programmer) program(depth int) string {
-	p.variables = []string{"a", "b", "c"}
-	return `local a, b, c, t, log, later = 1, 2, 3, {1, 2, 3, x = 4}, {}, {}
-local function two(x, ...) return x + select('#', ...), 7 end
-` + p.block(depth) + `
-for i = 1, #later do log[#log + 1] = later[i]() end
-return {a, b, c, t[1], t[2], t[3], t.x, log}`
-}
-
-func (p *programmer) pick(choices ...string) string { return choices[p.IntN(len(choices))] }
-
-// expand replaces each # in a form: #v with a variable, #t with one that may be assigned to, #e or #f
-// with a number, #c with a condition, #b with a block, and #n with a new variable, which #o brings into scope.
-func (p *programmer) expand(form string, depth int) string {
-	var text strings.Builder
-	var fresh string
-	for {
-		literal, rest, found := strings.Cut(form, "#")
-		text.WriteString(literal)
-		if !found {
-			return text.String()
+// runHere answers EVAL without keys, or SCRIPT LOAD.
+func runHere(t *testing.T, request []string) []string {
+	noPause := func() *wire.Error { return nil }
+	reply := wire.Encode(false, func(out *wire.Output) {
+		compiled, err := script.Compile([]byte(sourceOf(request)), noPause)
+		switch {
+		case err == nil && request[0] == "EVAL":
+			session := script.Session{Slot: command.NoSlot, Pause: noPause}
+			err = session.Run(script.Invocation{Script: compiled}, out)
+		case err == nil:
+			out.Text(compiled.SHA)
 		}
-		switch rest[0] {
-		case 'v':
-			text.WriteString(p.pick(p.variables...))
-		case 't':
-			text.WriteString(p.pick("t[1]", "t[2]", "t.x", "t[a % 3 + 1]", p.pick(p.variables...), p.pick(p.variables...)))
-		case 'e':
-			text.WriteString(p.number(2))
-		case 'f':
-			text.WriteString(p.number(depth - 1))
-		case 'c':
-			text.WriteString(p.condition(min(depth, 2) - 1))
-		case 'b':
-			text.WriteString(p.block(depth - 1))
-		case 'n':
-			p.named++
-			fresh = p.pick("a", "b", fmt.Sprint("v", p.named))
-			text.WriteString(fresh)
-		case 'o':
-			p.variables = append(p.variables, fresh)
-		default:
-			text.WriteString("#" + rest[:1])
+		if err != nil {
+			out.Error(err)
 		}
-		form = rest[1:]
+	})
+	return rawConn{replies: bufio.NewReader(bytes.NewReader(reply))}.reply(t)
+}
+
+func sourceOf(request []string) string {
+	if request[0] == "EVAL" {
+		return request[1]
+	}
+	return request[2]
+}
+
+// tally counts how programs have ended.
+type tally struct {
+	mu                                               sync.Mutex
+	ran, failed, caught, compiled, refused, tooLarge int
+	differences                                      []string
+}
+
+var (
+	// atLimit finds the errors of docs/scripts.md's limits, which Redis does not have.
+	atLimit = regexp.MustCompile(`so it was stopped|nested too deeply|stack overflow[^ ]|stack overflow script|may hold at most`)
+	// caughtError finds a failed pcall in a program's log.
+	caughtError = regexp.MustCompile(`\$"false, \\"`)
+)
+
+// compare requires Redis to give the same reply, down to the text and the line of every error.
+func (y *tally) compare(t *testing.T, request, ours []string, redis rawConn) {
+	text := strings.Join(ours, "\n")
+	isTooLarge := atLimit.MatchString(text)
+	var theirs []string
+	if !isTooLarge {
+		theirs = redis.do(t, request...)
+	}
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	switch {
+	case isTooLarge:
+		y.tooLarge++
+	case !slices.EqualFunc(ours, theirs, sameInScripts):
+		at := 0
+		for at < min(len(ours), len(theirs))-1 && sameInScripts(ours[at], theirs[at]) {
+			at++
+		}
+		_, own, _ := strings.Cut(sourceOf(request), endOfPrelude)
+		y.differences = append(y.differences, fmt.Sprintf("%s\nAt element %d, Tutti says %.600s\nand Redis says %.600s", own, at, ours[at], theirs[at]))
+	case request[0] == "SCRIPT" && text[0] == '-':
+		y.refused++
+	case request[0] == "SCRIPT":
+		y.compiled++
+	case text[0] == '-':
+		y.failed++
+	case caughtError.MatchString(text):
+		y.caught++
+	default:
+		y.ran++
 	}
 }
 
-func (p *programmer) number(depth int) string {
-	if depth <= 0 || p.IntN(4) == 0 {
-		return p.expand(p.pick("#v", "#v", "#t", strconv.Itoa(p.IntN(9))), 0)
+var (
+	// nearString finds where a syntax error quotes a string. Tutti does so as it was written.
+	nearString = regexp.MustCompile(`^(-ERR Error compiling.* near ')["'\[].*`)
+	// culprit finds where an error names a variable. Redis guesses that from its instructions, and so
+	// has a name for some values that Tutti has none for, such as that of (a and b or c).
+	culprit = regexp.MustCompile(`(?:local|upvalue|global|field|method) '[^']*' \((a \w+ value)\)`)
+)
+
+// sameInScripts allows for those two, and for spaces at the end of an error.
+func sameInScripts(ours, theirs string) bool {
+	if ours == theirs {
+		return true
 	}
-	return p.expand(p.pick("(#f + #f) % 97", "(#f * #f - #f) % 89", "(#c and #f or #f)", "(#f or #f)", "(#f and #f)", "(nil or #f)",
-		"(two(#f, two(#f)))", "#(#f .. 'x' .. #f)", "#({#f, two(#f)})", "({k = #f})['k']", "('1' .. #f) % 83",
-		"(function(...) return (...) end)(#f, #f)", "-(#f) % 7", "math.max(#f, #f)", "('12'):rep(#f % 2):len()",
-		"(function(x, y) x = x or #f; y = two(x); return x + y end)()", "({#f, [2] = #f, k = 1, two(1)})[1]", "select(2, #f, #f)"), depth)
+	trim := func(s string) string { return nearString.ReplaceAllString(strings.TrimSpace(s), "$1") }
+	return trim(ours) == trim(theirs) || ours == culprit.ReplaceAllString(theirs, "$1")
 }
 
-func (p *programmer) condition(depth int) string {
-	if depth <= 0 {
-		return p.expand(p.pick("#v < #v", "#v >= 3", "#v == #t", "#v ~= 2", "true", "false", "nil", "#v"), 0)
+func (y *tally) report(t *testing.T) {
+	t.Logf("Programs that agree: %d met no error, %d caught some, and %d ended in one. Of the damaged texts, %d compiled and %d did not. %d passed a limit, and were not compared.",
+		y.ran, y.caught, y.failed, y.compiled, y.refused, y.tooLarge)
+	if y.tooLarge > (y.ran+y.caught)/100 {
+		t.Error("too many programs passed a limit")
 	}
-	return p.expand(p.pick("(#c and #c)", "(#c or #c)", "not (#c)", "#f <= #f", "(#c) == (#c)"), depth)
-}
-
-func (p *programmer) block(depth int) string {
-	outer := len(p.variables)
-	var statements []string
-	for range 1 + p.IntN(3) {
-		statements = append(statements, p.statement(depth))
+	slices.SortFunc(y.differences, func(a, b string) int { return len(a) - len(b) })
+	if n := len(y.differences); n > 0 {
+		t.Errorf("%d programs differ. The shortest, without the prelude, are:\n\n%s", n, strings.Join(y.differences[:min(n, 60)], "\n\n"))
 	}
-	p.variables = p.variables[:outer]
-	return strings.Join(statements, ";\n")
-}
-
-func (p *programmer) statement(depth int) string {
-	if depth == 0 || p.IntN(2) == 0 {
-		return p.expand(p.pick("#t = #e", "#v = #e", "#v = #e + #v", "#v = two(#e)", "do local x, y; x = #c; log[# log + 1] = tostring(x) .. tostring(y) end", "#t, #t = #e, #e", "#v, t[3] = two(#e)", "local #n = #e#o", "local _, #n = #c, #e#o",
-			"log[# log + 1] = #e", "log[# log + 1] = tostring(#c)", "local kept = #c; log[# log + 1] = tostring(kept)",
-			"later[# later + 1] = function() #v = #e; return #e end"), 3)
-	}
-	outer := len(p.variables)
-	defer func() { p.variables = p.variables[:outer] }()
-	return p.expand(p.pick("if #c then #b end", "if #c then #b elseif #c then #b else #b end", "do #b end",
-		"for #n = #e % 3, 3 do #o#b end", "for _, #n in ipairs{#e, #e} do #o#b; if #c then break end end",
-		"for #n in pairs{5, 6} do #o#b end", "for i = 1, 2 do if #c then #b; break end; #b end",
-		"do local n = 0; while n < 2 and #c do n = n + 1; #b end end", "while true do #b; do #b; break end end",
-		"do local n = 0; repeat n = n + 1; local #n = #e#o; #b until n > 1 or #c end",
-		"pcall(function() #b; if #c then error('x') end; #b end)", "do local function f(#n, ...) #o#b end f(1) f(2, 3) end"), depth)
 }

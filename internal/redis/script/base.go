@@ -1,10 +1,19 @@
 package script
 
 import (
-	"strconv"
+	"fmt"
+	"math"
+	"math/bits"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/brightgate/tutti/internal/redis/lua"
+)
+
+const (
+	// maxResults bounds the arguments and results of a library function, together.
+	maxResults = 8000
+	// maxProtected bounds how deep calls of pcall may be nested.
+	maxProtected = 16
 )
 
 // baseLibrary leaves out all that loads code, reaches an environment, prints or collects garbage.
@@ -14,238 +23,269 @@ var baseLibrary = library{
 	"getmetatable": getMetatable,
 	"next":         next,
 	"pcall":        protectedCall,
-	"rawequal":     func(c call) int { return c.results(lua.LBool(c.value(1) == c.value(2))) },
-	"rawget":       func(c call) int { return c.results(c.table(1).RawGet(c.value(2))) },
+	"rawequal":     func(c call) int { return c.results(lua.Boolean(c.RawEqual(c.value(1), c.value(2)))) },
+	"rawget":       func(c call) int { return c.results(c.table(1).Get(c.value(2))) },
 	"rawset":       rawSet,
 	"select":       selectArguments,
 	"setmetatable": setMetatable,
 	"tonumber":     toNumber,
-	"tostring":     toString,
-	"type":         func(c call) int { return c.results(lua.LString(c.value(1).Type().String())) },
+	"tostring":     func(c call) int { return c.results(c.show(c.value(1))) },
+	"type":         func(c call) int { return c.results(lua.String(c.value(1).Kind().String())) },
 	"unpack":       unpack,
 	"xpcall":       protectedCallWithHandler,
 }
 
+var metatableField, toStringEvent = lua.Name("__metatable"), lua.Name("__tostring")
+
 func missingGlobal(c call) int {
-	return c.fail("Script attempted to access nonexistent global variable '%.100s'", c.text(2))
+	name, isText := c.ToString(c.Arg(2))
+	if !isText {
+		c.fail("Second argument to luaProtectedTableError must be a string or number")
+	}
+	return c.fail("Script attempted to access nonexistent global variable '%s'", c.cString(name))
 }
 
 func assert(c call) int {
-	if lua.LVAsBool(c.value(1)) {
-		return c.count()
+	if !c.value(1).IsTrue() {
+		c.fail("%s", c.cString(c.textOr(2, "assertion failed!")))
 	}
-	if c.given(2) {
-		return c.fail("%s", c.text(2))
-	}
-	return c.fail("assertion failed!")
+	return c.Count()
 }
 
 func raise(c call) int {
 	level := c.integerOr(2, 1)
-	if text, isText := c.toString(c.arg(1)); isText && level > 0 {
-		return c.throw(lua.LString(position(c.thread, level) + text))
+	if c.Arg(1).IsText() && level > 0 {
+		c.Fail(level, "%s", c.text(1))
 	}
-	return c.throw(c.arg(1))
+	c.Throw(c.Arg(1))
+	return 0
 }
 
-// try calls argument 1 with the next few arguments, on a thread of its own. It pushes true and the
-// results and returns how many those are, or else returns what was thrown.
-func (c call) try(arguments int) (pushed int, thrown lua.LValue) {
-	const threadBytes = 64 << 10
+// try calls the function at a position of the stack, as lua.Machine.Try does.
+func (c call) try(at int) (thrown lua.Value, failed bool) {
 	if c.protected == maxProtected {
 		c.fail("calls of pcall are nested too deeply")
 	}
-	function := c.value(1)
-	if c.protected+1 == len(c.threads) {
-		c.allocate(threadBytes)
-		c.addThread()
-	}
-	inner := c.threads[c.protected+1]
-	defer inner.SetTop(0)
-	c.limitResults(arguments)
-	inner.Push(c.entry)
-	inner.Push(function)
-	for i := range arguments {
-		inner.Push(c.arg(2 + i))
-	}
 	c.protected++
-	thrown = c.protect(inner)
+	failure, failed := c.Try(at)
 	c.protected--
-	if thrown != nil {
-		return 0, thrown
-	}
-	c.limitResults(inner.GetTop())
-	c.thread.Push(lua.LTrue)
-	for i := range inner.GetTop() {
-		c.thread.Push(inner.Get(1 + i))
-	}
-	return 1 + inner.GetTop(), nil
+	return failure.Value, failed
 }
 
 func protectedCall(c call) int {
-	pushed, thrown := c.try(c.count() - 1)
-	if thrown == nil {
-		return pushed
+	c.value(1)
+	c.Push(lua.Boolean(true))
+	at := c.Top()
+	for n := 1; n <= c.Count(); n++ {
+		c.Push(c.Arg(n))
 	}
-	// As in Redis, the error of a command is caught as a string.
-	if text, isReply := stringField(thrown, "err"); isReply {
-		thrown = lua.LString(text)
+	thrown, failed := c.try(at)
+	if !failed {
+		return 1 + c.Top() - at
 	}
-	return c.results(lua.LFalse, thrown)
+	if thrown.Table() == nil {
+		return c.results(lua.Boolean(false), thrown)
+	}
+	// As in Redis, the error of a command is caught as a string, and any other table with its field err.
+	text := c.Index(thrown, errField)
+	if text.IsText() {
+		return c.results(lua.Boolean(false), text)
+	}
+	return c.results(lua.Boolean(false), thrown, text)
 }
 
 func protectedCallWithHandler(c call) int {
+	// A handler that fails is given its own error, until Redis runs out of stack.
+	const mostAttempts = 220
 	handler := c.value(2)
-	pushed, thrown := c.try(0)
-	if thrown == nil {
-		return pushed
+	c.Push(lua.Boolean(true))
+	at := c.Top()
+	c.Push(c.Arg(1))
+	thrown, failed := c.try(at)
+	if !failed {
+		return 1 + c.Top() - at
 	}
-	c.thread.SetTop(0)
-	c.results(handler, thrown)
-	if _, again := c.try(1); again != nil {
-		return c.results(lua.LFalse, lua.LString("error in error handling"))
+	for attempt := 0; attempt < mostAttempts && handler.Kind() == lua.FunctionKind; attempt++ {
+		c.results(handler, thrown)
+		thrown, failed = c.try(at)
+		if !failed {
+			return c.results(lua.Boolean(false), c.Take(at))
+		}
 	}
-	return c.results(lua.LFalse, c.arg(4)) // after the handler, its argument and true
+	return c.results(lua.Boolean(false), lua.String("error in error handling"))
 }
 
-// limitResults pays for values that are about to be pushed.
-func (c call) limitResults(n int) {
-	if n > maxResults {
-		c.fail("too many results to unpack")
+// hasRoomFor reports whether a function may have that many results, and pays for them if so.
+func (c call) hasRoomFor(results int) bool {
+	if c.Count()+results > maxResults {
+		return false
 	}
-	c.spend(n / 2)
+	c.Spend(results / 2)
+	return true
 }
 
 func getMetatable(c call) int {
-	table, isTable := c.value(1).(*lua.LTable)
-	if isTable && c.isFrozen(table) {
-		return c.results(lua.LNil)
+	metatable := c.Metatable(c.value(1))
+	if metatable == nil {
+		return c.results(lua.Nil)
 	}
-	return c.results(c.thread.GetMetatable(c.arg(1)))
+	if disguise := metatable.Get(metatableField); !disguise.IsNil() {
+		return c.results(disguise)
+	}
+	return c.results(metatable.Value())
 }
 
 func setMetatable(c call) int {
-	table := c.changeable(1)
-	if c.value(2) != lua.LNil && c.arg(2).Type() != lua.LTTable {
-		c.failType(2, "nil or table")
+	table, metatable := c.table(1), c.Arg(2).Table()
+	isRemoval := c.Count() >= 2 && !c.given(2)
+	if metatable == nil && !isRemoval {
+		c.failArgument(2, "nil or table expected")
 	}
-	if c.metamethod("__metatable", table) != lua.LNil {
+	if !c.Metamethod(table.Value(), metatableField).IsNil() {
 		c.fail("cannot change a protected metatable")
 	}
-	table.Metatable = c.arg(2)
-	c.noteMetatable()
-	return c.results(table)
+	table.SetMetatable(metatable)
+	return c.results(table.Value())
 }
 
 func rawSet(c call) int {
-	c.store(c.table(1), c.value(2), c.value(3))
-	return c.results(c.arg(1))
+	c.table(1).Set(c.value(2), c.value(3))
+	return c.results(c.Arg(1))
 }
 
 // iterate makes pairs and ipairs.
-func iterate(step *lua.LFunction, start lua.LValue) func(call) int {
-	return func(c call) int { return c.results(step, c.table(1), start) }
+func iterate(step, start lua.Value) func(call) int {
+	return func(c call) int { return c.results(step, c.table(1).Value(), start) }
 }
 
 func next(c call) int {
-	c.spend(2)
-	table, last := c.table(1), c.arg(2)
-	// If table.remove has shortened the array to before the last key, gopher-lua would skip a field.
-	if index, isNumber := last.(lua.LNumber); isNumber && isArrayIndex(index) && int(index) > arrayLength(table) {
-		last = lua.LNil
-		if length := arrayLength(table); length > 0 {
-			last = lua.LNumber(length)
-		}
-	}
-	key, value := table.Next(last)
-	if key == lua.LNil {
-		return c.results(lua.LNil)
+	key, value := c.table(1).Next(c.Arg(2))
+	if key.IsNil() {
+		return c.results(lua.Nil)
 	}
 	return c.results(key, value)
 }
 
-func isArrayIndex(n lua.LNumber) bool {
-	return n >= 1 && n < lua.LNumber(lua.MaxArrayIndex) && n == lua.LNumber(int(n))
-}
-
 func nextIndex(c call) int {
 	index := c.integer(2) + 1
-	value := element(c.table(1), index)
-	if value == lua.LNil {
+	value := c.table(1).At(index)
+	if value.IsNil() {
 		return 0
 	}
-	return c.results(lua.LNumber(index), value)
-}
-
-// element returns table[index], without metamethods.
-func element(table *lua.LTable, index int) lua.LValue {
-	if index >= 1 && index < lua.MaxArrayIndex {
-		return table.RawGetInt(index)
-	}
-	return table.RawGet(lua.LNumber(index))
+	return c.results(lua.Number(index), value)
 }
 
 func selectArguments(c call) int {
-	others := c.count() - 1
-	if c.arg(1) == lua.LString("#") {
-		return c.results(lua.LNumber(others))
+	others := c.Count() - 1
+	if strings.HasPrefix(c.Arg(1).Text(), "#") {
+		return c.results(lua.Number(others))
 	}
 	first := c.integer(1)
 	if first < 0 {
 		first += others + 1
 	}
 	if first < 1 {
-		c.fail("bad argument #1 (index out of range)")
+		c.failArgument(1, "index out of range")
 	}
 	return max(others-first+1, 0)
 }
 
+// lastIndex returns an argument that is an index, or else the length of a list.
+func (c call) lastIndex(n int, list *lua.Table) int {
+	if !c.given(n) {
+		return list.Length()
+	}
+	return c.integer(n)
+}
+
 func unpack(c call) int {
 	table := c.table(1)
-	first, last := c.integerOr(2, 1), c.integerOr(3, table.Len())
+	first, last := c.integerOr(2, 1), c.lastIndex(3, table)
 	n := max(last-first+1, 0)
-	c.limitResults(n)
+	if !c.hasRoomFor(n) {
+		c.fail("too many results to unpack")
+	}
 	for i := range n {
-		c.thread.Push(element(table, first+i))
+		c.Push(table.At(first + i))
 	}
 	return n
 }
 
 func toNumber(c call) int {
-	base := c.integerOr(2, 10)
-	if base == 10 {
-		if n, ok := c.toNumber(c.value(1)); ok {
-			return c.results(lua.LNumber(n))
-		}
-		return c.results(lua.LNil)
+	var n float64
+	var ok bool
+	if base := c.integerOr(2, 10); base == 10 {
+		n, ok = c.ToNumber(c.value(1))
+	} else {
+		n, ok = c.readInBase(c.text(1), base)
 	}
-	if base < 2 || base > 36 {
-		c.fail("bad argument #2 (base out of range)")
+	if !ok {
+		return c.results(lua.Nil)
 	}
-	digits := c.text(1)
-	if len(digits) > maxNumeral {
-		return c.results(lua.LNil)
-	}
-	digits = strings.ToLower(strings.Trim(digits, spaces))
-	if base == 16 {
-		digits = strings.TrimPrefix(digits, "0x")
-	}
-	n, err := strconv.ParseUint(digits, base, 64)
-	if err != nil {
-		return c.results(lua.LNil)
-	}
-	return c.results(lua.LNumber(n))
+	return c.results(lua.Number(n))
 }
 
-func toString(c call) int {
-	value := c.value(1)
-	if handler := c.metamethod("__tostring", value); handler != lua.LNil {
-		return c.results(c.invoke(handler, value))
+// readInBase is C's strtoul, which wraps a negative number round, and saturates.
+func (c call) readInBase(text string, base int) (float64, bool) {
+	const digits = "0123456789abcdefghijklmnopqrstuvwxyz"
+	if base < 2 || base > len(digits) {
+		c.failArgument(2, "base out of range")
 	}
-	text, isText := c.toString(value)
-	if !isText {
-		c.spend(conversionSteps)
-		text = value.String()
+	c.Spend(len(text) / 2)
+	text = strings.Trim(lua.CString(text), spaces)
+	text, isNegative := strings.CutPrefix(text, "-")
+	if !isNegative {
+		text = strings.TrimPrefix(text, "+")
 	}
-	return c.results(lua.LString(text))
+	if base == 16 && len(text) > 2 && strings.EqualFold(text[:2], "0x") {
+		text = text[2:]
+	}
+	var n, overflow uint64
+	for i := range len(text) {
+		digit := strings.IndexByte(digits[:base], toLower(text[i]))
+		if digit < 0 {
+			return 0, false
+		}
+		high, low := bits.Mul64(n, uint64(base))
+		sum, carry := bits.Add64(low, uint64(digit), 0)
+		n = sum
+		overflow |= high | carry
+	}
+	if isNegative {
+		n = -n
+	}
+	if overflow != 0 {
+		n = math.MaxUint64
+	}
+	return float64(n), text != ""
+}
+
+// show is tostring.
+func (m *machine) show(value lua.Value) lua.Value {
+	if handler := m.Metamethod(value, toStringEvent); !handler.IsNil() {
+		return m.Invoke(handler, value)
+	}
+	return lua.String(m.plainText(value))
+}
+
+// plainText is tostring without metamethods.
+func (m *machine) plainText(value lua.Value) string {
+	const addressSteps, addressBytes = 10, 32
+	switch value.Kind() {
+	case lua.NilKind:
+		return "nil"
+	case lua.BooleanKind:
+		if value.IsTrue() {
+			return "true"
+		}
+		return "false"
+	case lua.UserdataKind:
+		return "userdata: (nil)"
+	case lua.TableKind, lua.FunctionKind:
+		m.Spend(addressSteps)
+		m.AllocateString(addressBytes)
+		return fmt.Sprintf("%s: 0x%012x", value.Kind(), value.Serial())
+	}
+	text, _ := m.ToString(value)
+	return text
 }

@@ -1,53 +1,51 @@
 package script
 
 import (
-	"fmt"
 	"math"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/brightgate/tutti/internal/redis/lua"
 )
 
 // call is one call of a library function. Arguments are numbered from 1.
 type call struct {
 	*machine
-	thread *lua.LState
+	*lua.Frame
 }
 
-func (c call) count() int { return c.thread.GetTop() }
+func (c call) given(n int) bool { return !c.Arg(n).IsNil() }
 
-// arg returns an argument, or nil if there are fewer.
-func (c call) arg(n int) lua.LValue { return c.thread.Get(n) }
-
-func (c call) given(n int) bool { return c.arg(n) != lua.LNil }
-
-func (c call) value(n int) lua.LValue {
-	if n > c.count() {
-		c.fail("bad argument #%d (value expected)", n)
+func (c call) value(n int) lua.Value {
+	if n > c.Count() {
+		c.failArgument(n, "value expected")
 	}
-	return c.arg(n)
+	return c.Arg(n)
 }
 
 func (c call) text(n int) string {
-	s, ok := c.toString(c.arg(n))
+	s, ok := c.ToString(c.Arg(n))
 	if !ok {
 		c.failType(n, "string")
 	}
 	return s
 }
 
+func (c call) textOr(n int, otherwise string) string {
+	if !c.given(n) {
+		return otherwise
+	}
+	return c.text(n)
+}
+
 func (c call) number(n int) float64 {
-	number, ok := c.toNumber(c.arg(n))
+	number, ok := c.ToNumber(c.Arg(n))
 	if !ok {
 		c.failType(n, "number")
 	}
 	return number
 }
 
-// integer returns an argument that is a position or a count. It is small enough for any sum or
-// product of two not to overflow.
-func (c call) integer(n int) int {
-	return int(min(max(truncate(c.number(n)), -math.MaxInt32), math.MaxInt32))
-}
+// integer returns an argument as C's int, which keeps only the low 32 bits.
+func (c call) integer(n int) int { return int(int32(truncate(c.number(n)))) }
 
 func (c call) integerOr(n, otherwise int) int {
 	if !c.given(n) {
@@ -56,66 +54,68 @@ func (c call) integerOr(n, otherwise int) int {
 	return c.integer(n)
 }
 
-func (c call) table(n int) *lua.LTable {
-	table, ok := c.arg(n).(*lua.LTable)
-	if !ok {
-		c.failType(n, "table")
+// truncate converts as Redis does on amd64, whatever this processor would do.
+func truncate(n float64) int64 {
+	if math.IsNaN(n) || math.Abs(n) >= 1<<63 {
+		return math.MinInt64
 	}
-	return table
+	return int64(n)
 }
 
-// changeable is table for a function that changes its argument.
-func (c call) changeable(n int) *lua.LTable {
-	table := c.table(n)
-	if c.isFrozen(table) {
-		c.failFrozen()
+func (c call) table(n int) *lua.Table { return c.ofKind(n, lua.TableKind).Table() }
+
+func (c call) ofKind(n int, kind lua.Kind) lua.Value {
+	if c.Arg(n).Kind() != kind {
+		c.failType(n, kind.String())
 	}
-	return table
+	return c.Arg(n)
 }
 
-func (c call) results(values ...lua.LValue) int {
+func (c call) results(values ...lua.Value) int {
 	for _, value := range values {
-		c.thread.Push(value)
+		c.Push(value)
 	}
 	return len(values)
 }
 
-// invoke calls a function of the script's, and returns its first result.
-func (c call) invoke(function lua.LValue, arguments ...lua.LValue) lua.LValue {
-	c.spend(2)
-	c.thread.Push(function)
-	c.thread.Call(c.results(arguments...), 1)
-	result := c.thread.Get(-1)
-	c.thread.Pop(1)
-	return result
-}
-
-// throw raises an error that the script may catch. Like the methods below, it never returns.
-func (c call) throw(value lua.LValue) int {
-	c.thread.Error(value, 0)
+// fail raises an error that the script may catch. Like the methods below, it never returns.
+func (c call) fail(format string, args ...any) int {
+	c.Fail(1, format, args...)
 	return 0
 }
 
-func (c call) fail(format string, args ...any) int {
-	return c.throw(lua.LString(position(c.thread, 1) + fmt.Sprintf(format, args...)))
+func (c call) failArgument(n int, why string) {
+	name, isMethod := c.Name()
+	if isMethod {
+		n--
+	}
+	if n == 0 {
+		c.fail("calling '%s' on bad self (%s)", name, why)
+	}
+	c.fail("bad argument #%d to '%s' (%s)", n, name, why)
 }
 
 func (c call) failType(n int, expected string) {
-	got := c.arg(n).Type().String()
-	if n > c.count() {
+	got := c.Arg(n).Kind().String()
+	if n > c.Count() {
 		got = "no value"
 	}
-	c.fail("bad argument #%d (%s expected, got %s)", n, expected, got)
+	c.failArgument(n, expected+" expected, got "+got)
 }
 
-func (c call) failFrozen() int { return c.fail("Attempt to modify a readonly table") }
+// cString is lua.CString for a string of any length.
+func (m *machine) cString(s string) string {
+	before := lua.CString(s)
+	m.Scan(len(before))
+	return before
+}
 
 // stringField returns a field of a value, if that is a table and the field a string.
-func stringField(value lua.LValue, name string) (string, bool) {
-	table, isTable := value.(*lua.LTable)
-	if !isTable {
+func stringField(value, name lua.Value) (string, bool) {
+	table := value.Table()
+	if table == nil {
 		return "", false
 	}
-	text, isText := table.RawGetString(name).(lua.LString)
-	return string(text), isText
+	field := table.Get(name)
+	return field.Text(), field.Kind() == lua.StringKind
 }

@@ -6,8 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf16"
+	"unicode/utf8"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/brightgate/tutti/internal/redis/lua"
 )
 
 // jsonLibrary is Lua CJSON with its default settings. Go's own package would not do: it cannot be
@@ -16,137 +17,157 @@ var jsonLibrary = library{"encode": encodeJSON, "decode": decodeJSON}
 
 const (
 	maxJSONDepth   = 1000
-	jsonValueSteps = 4
-	// jsonBytesPerStep is how much of a string is escaped or unescaped in the time of one instruction.
-	jsonBytesPerStep = 8
+	jsonValueSteps = 3
+	jsonDigits     = 14
 )
 
-// jsonEscapes holds what stands for each byte in a string, unless that is the byte itself.
-var jsonEscapes = func() (escapes [256]string) {
+var jsonEscapes = func() (escaped escapes) {
 	for b := range ' ' {
-		escapes[b] = fmt.Sprintf(`\u%04x`, b)
+		escaped[b] = fmt.Sprintf(`\u%04x`, b)
 	}
-	escapes[0x7f] = `\u007f`
+	escaped[0x7f] = `\u007f`
 	for i := range len(escapedBytes) {
-		escapes[escapedBytes[i]] = `\` + escapeLetters[i:i+1]
+		escaped[escapedBytes[i]] = `\` + escapeLetters[i:i+1]
 	}
-	return escapes
+	return escaped
 }()
 
 const escapedBytes, escapeLetters = "\"\\/\b\f\n\r\t", `"\/bfnrt`
 
+func (c call) requireOneArgument() {
+	if c.Count() != 1 {
+		c.failArgument(1, "expected 1 argument")
+	}
+}
+
+// payForDepth pays for the stack that recursion takes, and for unwinding it after an error.
+func (c call) payForDepth(depth int, deepest *int) {
+	const levelSteps, levelBytes = 8, 512
+	if depth > *deepest {
+		*deepest = depth
+		c.Spend(levelSteps)
+		c.Allocate(min(depth/8, 1) * levelBytes)
+	}
+}
+
 type jsonEncoder struct {
 	call
-	text builder
+	json    builder
+	deepest int
 }
 
 func encodeJSON(c call) int {
-	e := jsonEncoder{c, builder{machine: c.machine}}
-	e.encode(c.value(1), 1)
-	return c.results(lua.LString(e.text.finish()))
+	c.requireOneArgument()
+	e := jsonEncoder{call: c, json: builder{machine: c.machine}}
+	e.encode(c.Arg(1), 1)
+	return c.results(e.json.value())
 }
 
-func (e *jsonEncoder) encode(value lua.LValue, depth int) {
-	e.spend(jsonValueSteps)
-	if value == lua.LNil || value == e.jsonNull {
-		e.text.add("null")
-		return
-	}
-	switch v := value.(type) {
-	case lua.LBool:
-		e.text.add(v.String())
-	case lua.LString:
-		e.encodeString(string(v))
-	case lua.LNumber:
-		if math.IsInf(float64(v), 0) || math.IsNaN(float64(v)) {
-			e.fail("Cannot serialise number: must not be NaN or Inf")
-		}
-		e.text.add(formatNumber(float64(v)))
-	case *lua.LTable:
+func (e *jsonEncoder) encode(value lua.Value, depth int) {
+	e.Spend(jsonValueSteps)
+	switch value.Kind() {
+	case lua.NilKind, lua.UserdataKind:
+		e.json.add("null")
+	case lua.BooleanKind:
+		e.json.add(strconv.FormatBool(value.IsTrue()))
+	case lua.StringKind:
+		e.json.addQuoted(value.Text(), &jsonEscapes)
+	case lua.NumberKind:
+		e.encodeNumber(value.Float())
+	case lua.TableKind:
 		if depth > maxJSONDepth {
 			e.fail("Cannot serialise, excessive nesting (%d)", depth)
 		}
-		if length := e.arrayLength(v); length > 0 {
-			e.encodeArray(v, length, depth)
+		e.payForDepth(depth, &e.deepest)
+		if length := e.arrayLength(value.Table()); length > 0 {
+			e.encodeArray(value.Table(), length, depth)
 		} else {
-			e.encodeObject(v, depth)
+			e.encodeObject(value.Table(), depth)
 		}
 	default:
-		e.fail("Cannot serialise %s: type not supported", value.Type())
+		e.fail("Cannot serialise %s: type not supported", value.Kind())
 	}
 }
 
-func (e *jsonEncoder) encodeString(s string) {
-	e.spend(len(s) / jsonBytesPerStep)
-	e.text.add(`"`)
-	copied := 0
-	for i := range len(s) {
-		if escape := jsonEscapes[s[i]]; escape != "" {
-			e.spend(1)
-			e.text.add(s[copied:i])
-			e.text.add(escape)
-			copied = i + 1
-		}
+func (e *jsonEncoder) encodeNumber(n float64) {
+	if math.IsInf(n, 0) || math.IsNaN(n) {
+		e.fail("Cannot serialise number: must not be NaN or Inf")
 	}
-	e.text.add(s[copied:])
-	e.text.add(`"`)
+	var buffer [lua.NumeralBytes]byte
+	e.json.add(string(e.AppendNumber(buffer[:0], n, jsonDigits)))
 }
 
-// arrayLength returns a table's largest key if all are positive integers, and else zero.
-func (e *jsonEncoder) arrayLength(table *lua.LTable) int {
+// arrayLength returns a table's largest key if all are positive integers, and else no positive number.
+func (e *jsonEncoder) arrayLength(table *lua.Table) int {
 	const alwaysDense = 10
-	largest, keys := 0.0, 0.0
-	for key := range e.fields(table) {
-		n, isNumber := key.(lua.LNumber)
-		if !isNumber || n < 1 || float64(n) != math.Floor(float64(n)) {
+	largest, keys := 0, 0
+	for key := range table.All {
+		n := key.Float()
+		isIndex := key.Kind() == lua.NumberKind && n >= 1 && n == math.Floor(n)
+		if !isIndex {
 			return 0
 		}
-		largest = max(largest, float64(n))
+		if n > math.MaxInt32 {
+			largest = math.MinInt32 // CJSON's int overflows.
+		} else {
+			largest = max(largest, int(n))
+		}
 		keys++
 	}
 	if largest > alwaysDense && largest > 2*keys {
 		e.fail("Cannot serialise table: excessively sparse array")
 	}
-	return int(largest)
+	return largest
 }
 
-func (e *jsonEncoder) encodeArray(table *lua.LTable, length, depth int) {
+func (e *jsonEncoder) encodeArray(table *lua.Table, length, depth int) {
 	separator := "["
 	for i := 1; i <= length; i++ {
-		e.text.add(separator)
-		e.encode(element(table, i), depth+1)
+		e.json.add(separator)
+		e.encode(table.At(i), depth+1)
 		separator = ","
 	}
-	e.text.add("]")
+	e.json.add("]")
 }
 
-func (e *jsonEncoder) encodeObject(table *lua.LTable, depth int) {
-	e.text.add("{")
+func (e *jsonEncoder) encodeObject(table *lua.Table, depth int) {
+	e.json.add("{")
 	separator := ""
-	for key, value := range e.fields(table) {
-		name, isName := e.toString(key)
-		if !isName {
-			e.fail("Cannot serialise %s: table key must be a number or string", key.Type())
+	for key, value := range table.All {
+		e.Spend(jsonValueSteps)
+		e.json.add(separator)
+		switch key.Kind() {
+		case lua.StringKind:
+			e.json.addQuoted(key.Text(), &jsonEscapes)
+		case lua.NumberKind:
+			e.json.add(`"`)
+			e.encodeNumber(key.Float())
+			e.json.add(`"`)
+		default:
+			e.fail("Cannot serialise %s: table key must be a number or string", key.Kind())
 		}
-		e.text.add(separator)
-		e.encodeString(name)
-		e.text.add(":")
+		e.json.add(":")
 		e.encode(value, depth+1)
 		separator = ","
 	}
-	e.text.add("}")
+	e.json.add("}")
 }
 
 type jsonDecoder struct {
 	call
-	size int
-	rest string
+	size    int
+	rest    string
+	deepest int
 }
 
 func decodeJSON(c call) int {
+	c.requireOneArgument()
 	text := c.text(1)
-	c.spend(len(text) / jsonBytesPerStep)
-	d := jsonDecoder{c, len(text), text}
+	if len(text) >= 2 && strings.Contains(text[:2], "\x00") {
+		c.fail("JSON parser does not support UTF-16 or UTF-32")
+	}
+	text = c.cString(text)
+	d := jsonDecoder{call: c, size: len(text), rest: text}
 	value := d.decode(1)
 	d.skipSpace()
 	if d.rest != "" {
@@ -159,7 +180,15 @@ func (d *jsonDecoder) expected(what string) {
 	d.fail("Expected %s but found invalid token at character %d", what, d.size-len(d.rest)+1)
 }
 
-func (d *jsonDecoder) skipSpace() { d.rest = strings.TrimLeft(d.rest, " \t\r\n") }
+func (d *jsonDecoder) skipSpace() {
+	const skippedPerStep = 8
+	for n := 1; d.rest != "" && strings.IndexByte(" \t\r\n", d.rest[0]) >= 0; n++ {
+		d.rest = d.rest[1:]
+		if n%skippedPerStep == 0 {
+			d.Spend(1)
+		}
+	}
+}
 
 // take consumes a token, if it comes next.
 func (d *jsonDecoder) take(token string) (found bool) {
@@ -174,8 +203,8 @@ func (d *jsonDecoder) require(token, what string) {
 	}
 }
 
-func (d *jsonDecoder) decode(depth int) lua.LValue {
-	d.spend(jsonValueSteps)
+func (d *jsonDecoder) decode(depth int) lua.Value {
+	d.Spend(jsonValueSteps)
 	switch {
 	case d.take(`"`):
 		return d.decodeString()
@@ -184,79 +213,98 @@ func (d *jsonDecoder) decode(depth int) lua.LValue {
 	case d.take("["):
 		return d.decodeTable("]", depth)
 	case d.take("true"):
-		return lua.LTrue
+		return lua.Boolean(true)
 	case d.take("false"):
-		return lua.LFalse
+		return lua.Boolean(false)
 	case d.take("null"):
-		return d.jsonNull
+		return lua.Null
 	}
-	after := strings.TrimLeft(d.rest, "+-.0123456789eE")
-	n, isNumber := d.toNumber(lua.LString(d.rest[:len(d.rest)-len(after)]))
-	if !isNumber {
+	// CJSON takes all that C does, even 0x10 and nan, unless it starts with a point.
+	n, after := lua.ReadNumber(d.rest, d.Spend)
+	if len(after) == len(d.rest) || d.rest[0] == '.' {
 		d.expected("value")
 	}
 	d.rest = after
-	return lua.LNumber(n)
+	return lua.Number(n)
 }
 
-func (d *jsonDecoder) decodeTable(closing string, depth int) lua.LValue {
+func (d *jsonDecoder) decodeTable(closing string, depth int) lua.Value {
 	if depth > maxJSONDepth {
-		d.fail("Found too many nested data structures (%d)", depth)
+		d.fail("Found too many nested data structures (%d) at character %d", depth, d.size-len(d.rest))
 	}
-	table := d.newList(0)
+	d.payForDepth(depth, &d.deepest)
+	table := d.NewTable(0, 0)
 	if d.take(closing) {
-		return table
+		return table.Value()
 	}
 	for index := 1; ; index++ {
-		var key lua.LValue = lua.LNumber(index)
+		key := lua.Number(index)
 		if closing == "}" {
 			d.require(`"`, "object key string")
 			key = d.decodeString()
 			d.require(":", "colon")
 		}
-		d.store(table, key, d.decode(depth+1))
+		table.Set(key, d.decode(depth+1))
 		if d.take(closing) {
-			return table
+			return table.Value()
 		}
-		d.require(",", "comma or "+closing)
+		d.require(",", "comma or the end of a table")
 	}
 }
 
 // decodeString starts after the opening quote.
-func (d *jsonDecoder) decodeString() lua.LValue {
+func (d *jsonDecoder) decodeString() lua.Value {
 	text := builder{machine: d.machine}
 	for {
-		d.spend(1)
-		end := strings.IndexAny(d.rest, `"\`)
-		if end < 0 {
+		literal := d.takeLiteral()
+		if d.rest == "" {
 			d.expected("the end of a string")
 		}
-		literal, closed := d.rest[:end], d.rest[end] == '"'
-		d.rest = d.rest[end+1:]
-		if closed && text.bytes == nil {
-			return lua.LString(literal)
+		isClosed := d.rest[0] == '"'
+		d.rest = d.rest[1:]
+		if isClosed && text.text.Len() == 0 {
+			return lua.String(literal)
 		}
 		text.add(literal)
-		if closed {
-			return lua.LString(text.finish())
+		if isClosed {
+			return text.value()
 		}
-		text.add(d.decodeEscape())
+		d.decodeEscape(&text)
 	}
 }
 
+// takeLiteral consumes all before the next quote or backslash.
+func (d *jsonDecoder) takeLiteral() string {
+	const bytesPerStep = 16
+	end := 0
+	for ; end < len(d.rest) && d.rest[end] != '"' && d.rest[end] != '\\'; end++ {
+		if end%bytesPerStep == 0 {
+			d.Spend(1)
+		}
+	}
+	literal := d.rest[:end]
+	d.rest = d.rest[end:]
+	return literal
+}
+
 // decodeEscape starts after the backslash.
-func (d *jsonDecoder) decodeEscape() string {
+func (d *jsonDecoder) decodeEscape(text *builder) {
+	d.Spend(2)
 	if d.rest != "" {
 		if i := strings.IndexByte(escapeLetters, d.rest[0]); i >= 0 {
 			d.rest = d.rest[1:]
-			return escapedBytes[i : i+1]
+			text.add(escapedBytes[i : i+1])
+			return
 		}
 	}
 	character := d.decodeCodeUnit("u")
 	if utf16.IsSurrogate(character) {
 		character = utf16.DecodeRune(character, d.decodeCodeUnit(`\u`))
+		if character == utf8.RuneError {
+			d.expected("a surrogate pair")
+		}
 	}
-	return string(character)
+	text.add(string(character))
 }
 
 func (d *jsonDecoder) decodeCodeUnit(prefix string) rune {

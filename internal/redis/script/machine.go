@@ -1,75 +1,43 @@
 package script
 
 import (
-	"context"
 	"maps"
-	"math/rand/v2"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
 
-	lua "github.com/yuin/gopher-lua"
-
+	"github.com/brightgate/tutti/internal/redis/lua"
+	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
-
-const (
-	maxCallDepth = 256
-	// maxValues bounds a thread's stack of values, and maxResults what one function may put on it.
-	maxValues, maxResults = 16 << 10, 8000
-	// maxList bounds the length of a list. It is enough for any request's ARGV.
-	maxList = 1 << 15
-	// maxProtected bounds how deep calls of pcall may be nested.
-	maxProtected = 16
-)
-
-func init() {
-	// A table stores every integer key below this in an array, however sparse it is.
-	lua.MaxArrayIndex = maxList + 1
-	// Lua 5.0's "arg" would be a table that no guard sees.
-	lua.CompatVarArg = false
-}
 
 // machine is an interpreter with its libraries. It is reused, so nothing that one run can change
 // may outlive it: every table that is made beforehand is frozen, and forget resets the rest.
 type machine struct {
-	// threads holds a Lua thread for the script, and one for each level of pcall. On any error,
-	// gopher-lua detaches all of a thread's closures from the variables that they share, which is
-	// right only if the whole thread ends.
-	threads []*lua.LState
-	hook    instructionHook
-	// entry is what a thread runs first. It calls its first argument with the others.
-	entry *lua.LFunction
-	// onError is throwTop as a value, so that setting it allocates nothing.
-	onError func(*lua.LState)
-	globals *lua.LTable
-	// sealedGlobals shows the globals, but has none of its own that an assignment could replace.
-	sealedGlobals *lua.LTable
-	// A table is frozen if it has one of these metatables.
-	frozen, frozenGlobals *lua.LTable
-	jsonNull              *lua.LUserData
+	*lua.Machine
 	// commandReply is where redis.call has a command write.
 	commandReply wire.Output
 
 	runState
 }
 
-// runState is all that a run changes in its machine.
+// runState is all else that a run changes in its machine.
 type runState struct {
 	session  *Session
-	main     lua.LFunction
 	readOnly bool
 	// resp3 is set by redis.setresp(3).
 	resp3 bool
 	// protected is the number of calls of pcall under way.
 	protected int
-	// paidElements is how long an array has been paid for by the constructor that began last.
-	paidElements int
-	// thrownAt is the place in the script of the last error.
-	thrownAt string
-	random   *rand.Rand
-	// stopped is why the run has been stopped for good.
-	stopped *wire.Error
+	// random is the state of math.random, once isSeeded is set.
+	random   uint64
+	isSeeded bool
+
+	// These are redis.call's, and are kept here only so that it need not allocate them.
+	request   command.Call
+	word      wire.Word
+	replyText strings.Builder
 }
 
 var machines = sync.Pool{New: func() any { return newMachine() }}
@@ -77,149 +45,81 @@ var machines = sync.Pool{New: func() any { return newMachine() }}
 // library is a set of functions for scripts. Each returns how many results it has pushed.
 type library map[string]func(call) int
 
+// fields is the contents of a table.
+type fields map[string]lua.Value
+
 func newMachine() *machine {
-	m := new(machine)
-	m.hook = instructionHook{context.Background(), m}
-	thread := m.addThread()
-	m.entry = m.function(enter)
-	m.onError = m.throwTop
-	m.jsonNull = thread.NewUserData()
-	m.globals = thread.G.Global
-	m.frozen = thread.CreateTable(0, 0)
-	m.frozenGlobals = m.fill(thread.NewTable(), library{"__index": missingGlobal})
-
-	m.fill(m.globals, baseLibrary)
-	m.fill(m.globals, guards)
-	m.globals.Metatable = m.frozenGlobals
-	m.globals.RawSetString("_G", m.globals)
-	m.globals.RawSetString("_VERSION", lua.LString("Lua 5.1"))
-	m.globals.RawSetString("pairs", m.function(iterate(m.function(next), lua.LNil)))
-	m.globals.RawSetString("ipairs", m.function(iterate(m.function(nextIndex), lua.LNumber(0))))
-	m.open("table", tableLibrary, nil)
-	m.open("math", mathLibrary, mathConstants)
-	m.open("bit", bitLibrary, nil)
-	m.open("cjson", jsonLibrary, map[string]lua.LValue{"null": m.jsonNull})
-	m.globals.RawSetString("server", m.open("redis", redisLibrary, redisConstants))
-
-	stringMeta := m.fill(thread.NewTable(), stringArithmetic)
-	stringMeta.RawSetString("__index", m.open("string", stringLibrary, nil))
-	stringMeta.Metatable = m.frozen
-	thread.SetMetatable(lua.LString(""), stringMeta)
-
-	seal := m.fill(thread.NewTable(), library{"__newindex": call.failFrozen})
-	seal.RawSetString("__index", m.globals)
-	m.sealedGlobals = thread.CreateTable(0, 0)
-	m.sealedGlobals.Metatable = seal
+	m := &machine{Machine: lua.NewMachine()}
+	m.Check = m.checkLimits
+	stringTable, redisTable := m.frozenTable(stringLibrary, nil), m.frozenTable(redisLibrary, redisConstants)
+	m.StringMetatable = m.frozenTable(nil, fields{"__index": stringTable.Value()})
+	m.Globals.SetMetatable(m.frozenTable(library{"__index": missingGlobal}, nil))
+	m.fill(m.Globals, baseLibrary, fields{
+		"_G":       m.Globals.Value(),
+		"_VERSION": lua.String("Lua 5.1"),
+		"KEYS":     lua.Boolean(false),
+		"ARGV":     lua.Boolean(false),
+		"pairs":    m.function(iterate(m.function(next), lua.Nil)),
+		"ipairs":   m.function(iterate(m.function(nextIndex), lua.Number(0))),
+		"string":   stringTable.Value(),
+		"table":    m.frozenTable(tableLibrary, nil).Value(),
+		"math":     m.frozenTable(mathLibrary, mathConstants).Value(),
+		"bit":      m.frozenTable(bitLibrary, nil).Value(),
+		"cjson":    m.frozenTable(jsonLibrary, fields{"null": lua.Null}).Value(),
+		"redis":    redisTable.Value(),
+		"server":   redisTable.Value(),
+	})
+	m.Reset()
 	return m
 }
 
-func (m *machine) addThread() *lua.LState {
-	thread := lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: 512, RegistryGrowStep: 2048, RegistryMaxSize: maxValues})
-	if len(m.threads) > 0 {
-		thread.G = m.threads[0].G
-	}
-	thread.SetContext(&m.hook)
-	m.threads = append(m.threads, thread)
-	return thread
+func (m *machine) function(body func(call) int) lua.Value {
+	return m.NewFunction(func(frame *lua.Frame) int { return body(call{m, frame}) })
 }
 
-func (m *machine) function(body func(call) int) *lua.LFunction {
-	return &lua.LFunction{IsG: true, GFunction: func(thread *lua.LState) int {
-		m.spend(1 + thread.GetTop()/4)
-		return body(call{m, thread})
-	}}
+func (m *machine) frozenTable(functions library, others fields) *lua.Table {
+	// The spare room makes collisions rare.
+	table := m.NewTable(0, 2*(len(functions)+len(others)))
+	m.fill(table, functions, others)
+	return table
 }
 
-func (m *machine) fill(table *lua.LTable, functions library) *lua.LTable {
+// fill freezes a table. It adds the fields in order, so that pairs finds the same order on every machine.
+func (m *machine) fill(table *lua.Table, functions library, others fields) {
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
-		table.RawSetString(name, m.function(functions[name]))
+		table.Set(lua.String(name), m.function(functions[name]))
 	}
-	return table
-}
-
-// open makes a library a frozen, global table.
-func (m *machine) open(name string, functions library, constants map[string]lua.LValue) *lua.LTable {
-	table := m.fill(m.threads[0].CreateTable(0, len(functions)+len(constants)), functions)
-	for _, name := range slices.Sorted(maps.Keys(constants)) {
-		table.RawSetString(name, constants[name])
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		table.Set(lua.String(name), others[name])
 	}
-	table.Metatable = m.frozen
-	m.globals.RawSetString(name, table)
-	return table
-}
-
-func (m *machine) isFrozen(table *lua.LTable) bool {
-	return table.Metatable == m.frozen || table.Metatable == m.frozenGlobals
+	table.Freeze()
 }
 
 // forget ends a run.
 func (m *machine) forget() {
 	const keptBytes = 4 << 10
-	// The next run replaces these, so all that matters is the memory that they hold until then.
-	if m.session.memory > keptBytes {
-		m.globals.RawSetString("KEYS", lua.LFalse)
-		m.globals.RawSetString("ARGV", lua.LFalse)
-	}
+	m.Reset()
+	m.SetGlobal(keysName, lua.Boolean(false))
+	m.SetGlobal(argvName, lua.Boolean(false))
 	m.commandReply.Reset(keptBytes)
-	m.runState = runState{stopped: m.stopped}
+	m.runState = runState{}
 }
 
-// noTraceback keeps gopher-lua from describing the stack, which takes it long.
-const noTraceback = "-"
+var keysName, argvName = lua.Name("KEYS"), lua.Name("ARGV")
 
-// stop ends the run in a way that pcall cannot catch.
-func (m *machine) stop(reason *wire.Error) {
-	m.stopped = reason
-	panic(&lua.ApiError{Object: lua.LNil, StackTrace: noTraceback})
+// newList returns a table with room for some elements. Redis would add them one by one, which doubles
+// the room each time. The length of a list with holes depends on that.
+func (m *machine) newList(elements int) *lua.Table {
+	if elements == 0 {
+		return m.NewTable(0, 0)
+	}
+	return m.NewTable(1<<bits.Len(uint(elements-1)), 0)
 }
 
-func enter(c call) int {
-	c.thread.Panic = c.onError
-	c.thread.Call(c.count()-1, lua.MultRet)
-	return c.count()
-}
-
-// throwTop is how every error that a script can catch is raised.
-func (m *machine) throwTop(thread *lua.LState) {
-	m.thrownAt = strings.TrimSuffix(position(thread, 0), ": ")
-	panic(&lua.ApiError{Type: lua.ApiErrorRun, Object: thread.Get(-1), StackTrace: noTraceback})
-}
-
-// position returns "user_script:line: " for the first Lua function at or above a level of the
-// stack, or nothing if there is none.
-func position(thread *lua.LState, level int) string {
-	for ; level < maxCallDepth; level++ {
-		where := thread.Where(level)
-		if where == "" {
-			break
-		}
-		if strings.HasPrefix(where, chunkName) {
-			return where + " "
-		}
-	}
-	return ""
-}
-
-// protect runs a thread whose stack holds entry, a function and its arguments. It leaves the results
-// on that stack, or returns what was thrown.
-func (m *machine) protect(thread *lua.LState) (thrown lua.LValue) {
-	const throwSteps = 100
-	err := thread.PCall(thread.GetTop()-1, lua.MultRet, nil)
-	if err == nil {
-		return nil
-	}
-	failure := err.(*lua.ApiError)
-	if m.stopped != nil {
-		m.stop(m.stopped)
-	}
-	if failure.Type == lua.ApiErrorPanic {
-		m.stop(interpreterFailed(failure.Object.String()))
-	}
-	m.spend(throwSteps)
-	m.paidElements = 0
-	if text, isText := failure.Object.(lua.LString); isText {
-		m.allocateString(len(text))
-	}
-	return failure.Object
+// newRecord returns a table with one field.
+func (m *machine) newRecord(name lua.Value, text string) lua.Value {
+	m.AllocateString(len(text))
+	record := m.NewTable(0, 1)
+	record.Set(name, lua.String(text))
+	return record.Value()
 }

@@ -1,12 +1,10 @@
 package script
 
 import (
-	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -63,29 +61,6 @@ func TestACompiledScriptTakesNoMoreThanItsSize(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if kept := int(after.HeapAlloc) - int(before.HeapAlloc); kept > script.size {
 		t.Errorf("the cache would count %d bytes for %d", script.size, kept)
-	}
-}
-
-// Each of these can make one instruction take far longer than usual, without taking much memory.
-func TestTheClockIsReadOftenWhereInstructionsCanBeSlow(t *testing.T) {
-	names := "a"
-	for range 70 {
-		names += fmt.Sprint(", a", len(names))
-	}
-	for source, want := range map[string]int{
-		"local " + names + " return function() return " + names + " end": shortestStride,
-		"return #'" + strings.Repeat("x", 60_000) + "'":                  shortStride,
-		"local t = {} t[3000] = 1":                                       shortStride,
-		"local t = {[3000] = 1}":                                         shortStride,
-		"setmetatable({}, {__index = {}})":                               shortStride,
-		"local s = ('x'):rep(1e6)":                                       shortestStride,
-		"local s = ('x'):rep(2e4) setmetatable({}, {__index = {s}})":     shortestStride,
-	} {
-		script, _ := Compile([]byte(source), noPause)
-		session := Session{Slot: command.NoSlot, Pause: noPause}
-		if err := session.Run(Invocation{Script: script}, new(wire.Output)); err != nil || session.stride > want {
-			t.Errorf("%.60s\n got %v and a stride of %d, want %d", source, err, session.stride, want)
-		}
 	}
 }
 

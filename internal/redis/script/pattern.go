@@ -3,17 +3,17 @@ package script
 import (
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/brightgate/tutti/internal/redis/lua"
 )
 
 // This file matches Lua's patterns by backtracking. That can take exponential time, so every
-// attempt is paid for. gopher-lua's matcher cannot be interrupted.
+// attempt is paid for.
 
 const (
 	maxCaptures = 32
 	// maxBacktracking bounds the matcher's recursion.
 	maxBacktracking = 200
-	// testsPerStep is how many bytes can be compared with a class in the time of one instruction.
+	// testsPerStep is how many bytes can be compared with a class in the time of one step.
 	testsPerStep = 4
 
 	noMatch = -1
@@ -23,8 +23,10 @@ const (
 
 type matcher struct {
 	call
-	subject  string
-	captures []capture
+	subject string
+	// The first opened of the captures are in use.
+	captures [maxCaptures]capture
+	opened   int
 	depth    int
 	tests    int // that are not paid for yet
 }
@@ -68,12 +70,12 @@ func inClass(b, name byte) bool {
 
 // inSet reports whether b matches a set, which is given with its brackets.
 func inSet(b byte, set string) bool {
-	members, negated := strings.CutPrefix(set[1:len(set)-1], "^")
-	for members != "" {
+	members, negated := strings.CutPrefix(set[1:], "^")
+	for len(members) > len("]") {
 		size, found := 1, members[0] == b
-		if members[0] == '%' && len(members) >= 2 {
+		if members[0] == '%' {
 			size, found = 2, inClass(b, members[1])
-		} else if len(members) >= 3 && members[1] == '-' {
+		} else if len(members) > 3 && members[1] == '-' {
 			size, found = 3, members[0] <= b && b <= members[2]
 		}
 		if found {
@@ -86,7 +88,7 @@ func inSet(b byte, set string) bool {
 
 func (m *matcher) pay(tests int) {
 	m.tests += tests
-	m.spend(m.tests / testsPerStep)
+	m.Spend(m.tests / testsPerStep)
 	m.tests %= testsPerStep
 }
 
@@ -109,13 +111,14 @@ func (m *matcher) cutItem(pattern string) (item, rest string) {
 				size++
 			}
 			size++
+			m.pay(1)
 			if size >= len(pattern) {
 				m.fail("malformed pattern (missing ']')")
 			}
 		}
 		size++
 	}
-	m.pay(size)
+	m.pay(1)
 	return pattern[:size], pattern[size:]
 }
 
@@ -139,12 +142,12 @@ func (m *matcher) accepts(at int, item string) bool {
 
 // matchAt starts afresh, and returns the end of a match that begins at a position, or noMatch.
 func (m *matcher) matchAt(at int, pattern string) int {
-	m.captures = m.captures[:0]
+	m.opened = 0
 	return m.match(at, pattern)
 }
 
 func (m *matcher) match(at int, pattern string) int {
-	m.pay(2)
+	m.pay(2 + m.depth/8) // An error would have to unwind the recursion.
 	m.depth++
 	if m.depth > maxBacktracking {
 		m.fail("pattern too complex")
@@ -220,19 +223,20 @@ func (m *matcher) quantified(at int, item string, quantifier byte, rest string) 
 }
 
 func (m *matcher) open(c capture, rest string) int {
-	if len(m.captures) == maxCaptures {
+	if m.opened == maxCaptures {
 		m.fail("too many captures")
 	}
-	m.captures = append(m.captures, c)
+	m.captures[m.opened] = c
+	m.opened++
 	end := m.match(c.start, rest)
 	if end == noMatch {
-		m.captures = m.captures[:len(m.captures)-1]
+		m.opened--
 	}
 	return end
 }
 
 func (m *matcher) close(at int, rest string) int {
-	for i := len(m.captures) - 1; i >= 0; i-- {
+	for i := m.opened - 1; i >= 0; i-- {
 		if m.captures[i].end != stillOpen {
 			continue
 		}
@@ -276,6 +280,7 @@ func (m *matcher) frontier(at int, pattern string) (int, string) {
 		m.fail("missing '[' after '%%f' in pattern")
 	}
 	set, rest := m.cutItem(pattern)
+	m.pay(2 * len(set))
 	var before, after byte
 	if at > 0 {
 		before = m.subject[at-1]
@@ -291,14 +296,14 @@ func (m *matcher) frontier(at int, pattern string) (int, string) {
 
 // repeated is %1 to %9.
 func (m *matcher) repeated(at, index int) int {
-	if index < 0 || index >= len(m.captures) || m.captures[index].end == stillOpen {
+	if index < 0 || index >= m.opened || m.captures[index].end == stillOpen {
 		m.fail("invalid capture index")
 	}
 	c := m.captures[index]
 	if c.end == positionOnly {
 		return noMatch
 	}
-	m.scan(c.end - c.start)
+	m.Scan(c.end - c.start)
 	if !strings.HasPrefix(m.subject[at:], m.subject[c.start:c.end]) {
 		return noMatch
 	}
@@ -306,12 +311,12 @@ func (m *matcher) repeated(at, index int) int {
 }
 
 // captured returns one capture of the last match. If there are none, the whole match is the first.
-func (m *matcher) captured(index int, whole string) lua.LValue {
-	m.spend(2)
-	if index == 0 && len(m.captures) == 0 {
-		return lua.LString(whole)
+func (m *matcher) captured(index int, whole string) lua.Value {
+	m.Spend(2)
+	if index == 0 && m.opened == 0 {
+		return lua.String(whole)
 	}
-	if index >= len(m.captures) {
+	if index >= m.opened {
 		m.fail("invalid capture index")
 	}
 	c := m.captures[index]
@@ -319,27 +324,32 @@ func (m *matcher) captured(index int, whole string) lua.LValue {
 	case stillOpen:
 		m.fail("unfinished capture")
 	case positionOnly:
-		return lua.LNumber(c.start + 1)
+		return lua.Number(c.start + 1)
 	}
-	return lua.LString(m.subject[c.start:c.end])
+	return lua.String(m.subject[c.start:c.end])
 }
 
-func (m *matcher) allCaptured(whole string) []lua.LValue {
-	values := make([]lua.LValue, max(len(m.captures), 1))
-	for i := range values {
-		values[i] = m.captured(i, whole)
+// pushCaptured pushes all captures of the last match, or else the whole match, and returns how many.
+func (m *matcher) pushCaptured(whole string) int {
+	count := max(m.opened, 1)
+	for i := range count {
+		m.Push(m.captured(i, whole))
 	}
-	return values
+	return count
 }
 
 // search is string.find, which returns positions, and string.match.
 func search(c call, positions bool) int {
-	subject, pattern := c.text(1), c.text(2)
-	start := min(max(fromStart(subject, c.integerOr(3, 1))-1, 0), len(subject))
-	c.scan(len(pattern))
-	isPlain := lua.LVAsBool(c.arg(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-")
-	if positions && isPlain {
-		return findPlain(c, subject, pattern, start)
+	subject, wanted := c.text(1), c.text(2)
+	start := min(max(c.position(3, subject, 1)-1, 0), len(subject))
+	if positions && c.Arg(4).IsTrue() {
+		return findPlain(c, subject, wanted, start)
+	}
+	// A pattern ends at a zero byte.
+	pattern := c.cString(wanted)
+	c.Spend(len(pattern) / 16)
+	if positions && !strings.ContainsAny(pattern, "^$*+?.([%-") {
+		return findPlain(c, subject, wanted, start)
 	}
 	m := matcher{call: c, subject: subject}
 	pattern, anchored := strings.CutPrefix(pattern, "^")
@@ -353,45 +363,52 @@ func search(c call, positions bool) int {
 		}
 		pushed := 0
 		if positions {
-			pushed += c.results(lua.LNumber(start+1), lua.LNumber(end))
+			pushed += c.results(lua.Number(start+1), lua.Number(end))
 		}
-		if !positions || len(m.captures) > 0 {
-			pushed += c.results(m.allCaptured(subject[start:end])...)
+		if !positions || m.opened > 0 {
+			pushed += m.pushCaptured(subject[start:end])
 		}
 		return pushed
 	}
-	return c.results(lua.LNil)
+	return c.results(lua.Nil)
 }
 
 // findPlain pays for each place at which it compares, since even strings.Index can be made to take
 // the product of the two lengths.
 func findPlain(c call, subject, wanted string, start int) int {
-	for ; start+len(wanted) <= len(subject); start++ {
-		skipped := strings.Index(subject[start:], wanted[:min(len(wanted), 8)])
+	// It looks for the first few bytes, in one window of the subject at a time.
+	const headBytes, windowBytes, searchedPerStep = 8, 4 << 10, 16
+	head := wanted[:min(len(wanted), headBytes)]
+	for start+len(wanted) <= len(subject) {
+		window := subject[start:min(len(subject), start+windowBytes+len(head))]
+		skipped := strings.Index(window, head)
 		if skipped < 0 {
-			c.scan(len(subject) - start)
-			break
+			c.Spend(len(window) / searchedPerStep)
+			start += windowBytes
+			continue
 		}
 		start += skipped
-		c.scan(skipped + len(wanted))
+		c.Spend(skipped / searchedPerStep)
+		c.Scan(len(wanted))
 		if strings.HasPrefix(subject[start:], wanted) {
-			return c.results(lua.LNumber(start+1), lua.LNumber(start+len(wanted)))
+			return c.results(lua.Number(start+1), lua.Number(start+len(wanted)))
 		}
+		start++
 	}
-	return c.results(lua.LNil)
+	return c.results(lua.Nil)
 }
 
 // matchAll is string.gmatch.
 func matchAll(c call) int {
-	const iteratorBytes = 256
-	subject, pattern, from := c.text(1), c.text(2), 0
-	c.allocate(iteratorBytes)
+	const iteratorBytes = 128
+	subject, pattern, from := c.text(1), c.cString(c.text(2)), 0
+	c.Allocate(iteratorBytes)
 	return c.results(c.function(func(c call) int {
 		m := matcher{call: c, subject: subject}
 		for start := from; start <= len(subject); start++ {
 			if end := m.matchAt(start, pattern); end != noMatch {
 				from = max(end, start+1)
-				return c.results(m.allCaptured(subject[start:end])...)
+				return m.pushCaptured(subject[start:end])
 			}
 		}
 		return 0
@@ -401,12 +418,14 @@ func matchAll(c call) int {
 // substitute is string.gsub.
 func substitute(c call) int {
 	subject := c.text(1)
-	pattern, anchored := strings.CutPrefix(c.text(2), "^")
-	replacement := c.arg(3)
-	if replacement.Type() != lua.LTFunction && replacement.Type() != lua.LTTable {
-		replacement = lua.LString(c.text(3))
-	}
+	pattern, anchored := strings.CutPrefix(c.cString(c.text(2)), "^")
 	most := c.integerOr(4, len(subject)+1)
+	replacement := c.Arg(3)
+	if replacement.IsText() {
+		replacement = lua.String(c.text(3))
+	} else if kind := replacement.Kind(); kind != lua.FunctionKind && kind != lua.TableKind {
+		c.failArgument(3, "string/function/table expected")
+	}
 
 	m := matcher{call: c, subject: subject}
 	result := builder{machine: c.machine}
@@ -425,44 +444,51 @@ func substitute(c call) int {
 		at = max(end, at+1)
 	}
 	result.add(subject[copied:])
-	return c.results(lua.LString(result.finish()), lua.LNumber(count))
+	return c.results(result.value(), lua.Number(count))
 }
 
-func (m *matcher) replace(result *builder, replacement lua.LValue, whole string) {
-	var value lua.LValue
-	switch r := replacement.(type) {
-	case lua.LString:
-		m.expand(result, string(r), whole)
+func (m *matcher) replace(result *builder, replacement lua.Value, whole string) {
+	var value lua.Value
+	switch replacement.Kind() {
+	case lua.StringKind:
+		m.expand(result, replacement.Text(), whole)
 		return
-	case *lua.LTable:
-		value = m.thread.GetTable(r, m.captured(0, whole))
+	case lua.TableKind:
+		value = m.Index(replacement, m.captured(0, whole))
 	default:
-		value = m.invoke(r, m.allCaptured(whole)...)
+		at := m.Top()
+		m.Push(replacement)
+		m.pushCaptured(whole)
+		m.Call(at)
+		value = m.Take(at)
 	}
-	text, isText := m.toString(value)
+	text, isText := m.ToString(value)
 	switch {
 	case isText:
 		result.add(text)
-	case lua.LVIsFalse(value):
+	case !value.IsTrue():
 		result.add(whole)
 	default:
-		m.fail("invalid replacement value (a %s)", value.Type())
+		m.fail("invalid replacement value (a %s)", value.Kind())
 	}
 }
 
 // expand adds a template, in which %0 to %9 stand for the match and its captures.
 func (m *matcher) expand(result *builder, template, whole string) {
 	for {
-		m.spend(1)
-		literal, rest, _ := strings.Cut(template, "%")
+		m.Spend(1)
+		literal, rest, found := strings.Cut(template, "%")
 		result.add(literal)
 		switch {
+		case !found:
+			return
 		case rest == "":
+			result.add("\x00") // which ends the template in C
 			return
 		case rest[0] == '0':
 			result.add(whole)
 		case isDigit(rest[0]):
-			text, _ := m.toString(m.captured(int(rest[0]-'1'), whole))
+			text, _ := m.ToString(m.captured(int(rest[0]-'1'), whole))
 			result.add(text)
 		default:
 			result.add(rest[:1])

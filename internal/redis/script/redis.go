@@ -1,13 +1,16 @@
 package script
 
 import (
+	"crypto/sha1"
+	"encoding/hex"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -16,20 +19,20 @@ var redisLibrary = library{
 	"call":         redisCall,
 	"pcall":        redisProtectedCall,
 	"error_reply":  makeErrorReply,
-	"status_reply": func(c call) int { return c.results(c.newRecord("ok", c.text(1))) },
+	"status_reply": makeStatusReply,
 	"sha1hex":      redisSHA1,
 	"setresp":      setProtocol,
 	// Only a script's effects are ever replicated, and all of them are.
-	"replicate_commands": func(c call) int { return c.results(lua.LTrue) },
+	"replicate_commands": func(c call) int { return c.results(lua.Boolean(true)) },
 	"set_repl":           func(call) int { return 0 },
 	// Any client could fill the node's log, or forge lines in it.
 	"log": func(call) int { return 0 },
 }
 
-var redisConstants = map[string]lua.LValue{
-	"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3),
-	"REPL_NONE": lua.LNumber(0), "REPL_AOF": lua.LNumber(1), "REPL_SLAVE": lua.LNumber(2), "REPL_REPLICA": lua.LNumber(2),
-	"REPL_ALL": lua.LNumber(3), "REDIS_VERSION": lua.LString("7.2.0"), "REDIS_VERSION_NUM": lua.LNumber(0x070200),
+var redisConstants = fields{
+	"LOG_DEBUG": lua.Number(0), "LOG_VERBOSE": lua.Number(1), "LOG_NOTICE": lua.Number(2), "LOG_WARNING": lua.Number(3),
+	"REPL_NONE": lua.Number(0), "REPL_AOF": lua.Number(1), "REPL_SLAVE": lua.Number(2), "REPL_REPLICA": lua.Number(2),
+	"REPL_ALL": lua.Number(3), "REDIS_VERSION": lua.String("7.2.0"), "REDIS_VERSION_NUM": lua.Number(0x070200),
 }
 
 // timeSpec is TIME, which in a script reads the transaction's clock.
@@ -68,89 +71,93 @@ const longKey = 256
 func redisCall(c call) int {
 	reply, err := c.runCommand()
 	if err != nil {
-		return c.throw(c.newRecord("err", err.String()))
+		c.failCommand(err.String())
 	}
 	return c.results(reply)
 }
+
+// failCommand throws an error as Redis's own functions do.
+func (c call) failCommand(text string) { c.Throw(c.newRecord(errField, text)) }
 
 func redisProtectedCall(c call) int {
 	reply, err := c.runCommand()
 	if err != nil {
-		return c.results(c.newRecord("err", err.String()))
+		return c.results(c.newRecord(errField, err.String()))
 	}
 	return c.results(reply)
 }
 
-func (c call) runCommand() (lua.LValue, *wire.Error) {
-	c.spend(commandSteps)
-	args, err := c.commandArguments()
-	if err != nil {
-		return nil, err
+func (c call) runCommand() (lua.Value, *wire.Error) {
+	c.Spend(commandSteps)
+	request, out := &c.request, &c.commandReply
+	if err := c.readArguments(request); err != nil {
+		return lua.Nil, err
 	}
-	var word wire.Word
-	request := command.Call{Spec: callable[string(word.Lower(args[0]))], Args: args}
-	if err := c.admit(&request); err != nil {
-		return nil, err
+	request.Spec = callable[string(c.word.Lower(request.Args[0]))]
+	if err := c.admit(request); err != nil {
+		return lua.Nil, err
 	}
-	out := &c.commandReply
 	out.Rewind(wire.Mark{})
 	out.RESP3 = c.resp3
 	if request.Spec == timeSpec {
 		c.writeTime(out)
-	} else if err := c.execute(&request, out); err != nil {
-		return nil, err
+	} else if err := c.execute(request, out); err != nil {
+		return lua.Nil, err
 	}
 	// The reply holds long values by reference, so it is paid for before they are copied.
-	c.allocate(out.Len())
-	var reply strings.Builder
-	reply.Grow(out.Len())
-	out.Send(&reply) // cannot fail
-	value, _ := c.readReply(reply.String())
+	c.Allocate(out.Len())
+	c.replyText.Reset()
+	c.replyText.Grow(out.Len())
+	out.Send(&c.replyText) // cannot fail
+	value, _ := c.readReply(c.replyText.String())
 	return value, nil
 }
 
 // execute runs a command. Some make or search a value far longer than their arguments and their
-// reply, so it pays for the values that they set, and then looks at the clock.
+// reply, and that is paid for afterwards.
 func (c call) execute(request *command.Call, out *wire.Output) *wire.Error {
 	draft := c.session.Draft
 	if draft == nil {
 		return request.Exec(nil, out)
 	}
-	before := draft.BytesSet()
+	set, work := draft.BytesSet(), draft.Work()
 	err := request.Exec(&draft.Txn, out)
-	c.allocate(draft.BytesSet() - before)
-	c.checkLimits()
+	c.Allocate(draft.BytesSet() - set)
+	c.Scan(draft.Work() - work)
 	return err
 }
 
-// commandArguments copies the arguments, since the transaction keeps them.
-func (c call) commandArguments() (command.Args, *wire.Error) {
-	if c.count() == 0 {
-		return nil, errNoCommand
+// readArguments copies the arguments' bytes, since the transaction keeps them.
+func (c call) readArguments(request *command.Call) *wire.Error {
+	const headerBytes = 24
+	if c.Count() == 0 {
+		return errNoCommand
 	}
-	texts, size := make([]string, 0, 8), 0
-	for i := 1; i <= c.count(); i++ {
-		var text string
-		switch v := c.arg(i).(type) {
-		case lua.LString:
-			text = string(v)
-		case lua.LNumber:
-			c.spend(conversionSteps)
-			text = formatExactly(float64(v))
+	size := 0
+	for n := 1; n <= c.Count(); n++ {
+		switch argument := c.Arg(n); argument.Kind() {
+		case lua.StringKind:
+			size += len(argument.Text())
+		case lua.NumberKind:
+			size += lua.NumeralBytes
 		default:
-			return nil, errArgument
+			return errArgument
 		}
-		texts = append(texts, text)
-		size += len(text)
 	}
-	const headerBytes = 40
-	c.allocate(size + headerBytes*len(texts))
-	args, buffer := make(command.Args, len(texts)), make([]byte, 0, size)
-	for i, text := range texts {
-		buffer = append(buffer, text...)
-		args[i] = buffer[len(buffer)-len(text) : len(buffer) : len(buffer)]
+	c.Spend(c.Count() / 2)
+	c.Allocate(size + headerBytes*c.Count())
+	request.Args = slices.Grow(request.Args[:0], c.Count())
+	buffer := make([]byte, 0, size)
+	for n := 1; n <= c.Count(); n++ {
+		start := len(buffer)
+		if argument := c.Arg(n); argument.Kind() == lua.NumberKind {
+			buffer = c.AppendNumber(buffer, argument.Float(), allDigits)
+		} else {
+			buffer = append(buffer, argument.Text()...)
+		}
+		request.Args = append(request.Args, slices.Clip(buffer[start:]))
 	}
-	return args, nil
+	return nil
 }
 
 // admit returns why a script may not make a request, or nil.
@@ -165,7 +172,7 @@ func (c call) admit(request *command.Call) *wire.Error {
 	case !spec.Accepts(len(request.Args)):
 		return errArity
 	case spec.Writes && !session.MayWrite:
-		c.stop(wire.Errorf(wire.NoPerm, "these credentials are read-only, and the script called '%s', which writes", spec.Name))
+		stop(wire.Errorf(wire.NoPerm, "these credentials are read-only, and the script called '%s', which writes", spec.Name))
 	case spec.Writes && c.readOnly:
 		return errReadOnly
 	}
@@ -175,9 +182,9 @@ func (c call) admit(request *command.Call) *wire.Error {
 	}
 	session.keys += keys
 	if session.keys > command.MaxKeys {
-		c.stop(errManyKeys)
+		stop(errManyKeys)
 	}
-	c.spend(keySteps * keys)
+	c.Spend(keySteps * keys)
 	slot, err := request.Slot()
 	switch {
 	case err == command.ErrCrossSlot:
@@ -206,28 +213,55 @@ func (c call) writeTime(out *wire.Output) {
 	out.Text(strconv.FormatInt(now%microsecondsPerSecond, 10))
 }
 
+// isOneString reports whether the arguments are right for status_reply and error_reply. If they are
+// not, those return an error, and do not throw it.
+func (c call) isOneString() bool { return c.Count() == 1 && c.Arg(1).Kind() == lua.StringKind }
+
+const notOneString = "ERR wrong number or type of arguments"
+
+func makeStatusReply(c call) int {
+	if !c.isOneString() {
+		return c.results(c.newRecord(errField, notOneString))
+	}
+	return c.results(c.newRecord(okField, c.text(1)))
+}
+
 // makeErrorReply takes the first word for the error's code, as Redis does, unless it is the only one.
 func makeErrorReply(c call) int {
-	text := strings.TrimPrefix(c.text(1), "-")
-	c.scan(len(text))
-	if !strings.Contains(text, " ") {
-		text = "ERR " + text
+	if !c.isOneString() {
+		return c.results(c.newRecord(errField, notOneString))
 	}
-	return c.results(c.newRecord("err", strings.TrimRight(text, "\r\n")))
+	text := strings.TrimPrefix(c.cString(c.text(1)), "-")
+	c.Spend(len(text) / 16)
+	code, message, hasCode := strings.Cut(text, " ")
+	if !hasCode {
+		code, message = "ERR", text
+	}
+	return c.results(c.newRecord(errField, code+" "+strings.Trim(message, "\r\n")))
 }
 
 func redisSHA1(c call) int {
-	const hashedPerStep = 8
-	text, _ := c.toString(c.value(1))
-	c.spend(20 + len(text)/hashedPerStep)
-	return c.results(lua.LString(sha1Hex(text)))
+	const hashSteps, hashedPerStep, hashBytes = 15, 8, 256
+	if c.Count() != 1 {
+		c.failCommand("ERR wrong number of arguments")
+	}
+	text, _ := c.ToString(c.Arg(1))
+	c.Spend(hashSteps)
+	c.Allocate(hashBytes + len(text))
+	digest := sha1.New()
+	c.inPieces(text, hashedPerStep, func(piece string) { io.WriteString(digest, piece) })
+	return c.results(lua.String(hex.EncodeToString(digest.Sum(nil))))
 }
 
 func setProtocol(c call) int {
-	version := c.number(1)
-	if version != 2 && version != 3 {
-		c.throw(c.newRecord("err", "ERR RESP version must be 2 or 3."))
+	if c.Count() != 1 {
+		c.failCommand("ERR redis.setresp() requires one argument.")
 	}
-	c.resp3 = version == 3
+	version, isNumber := c.ToNumber(c.Arg(1))
+	isKnown := isNumber && version >= 2 && version < 4
+	if !isKnown {
+		c.failCommand("ERR RESP version must be 2 or 3.")
+	}
+	c.resp3 = version >= 3
 	return 0
 }

@@ -1,13 +1,12 @@
 package script
 
 import (
-	"iter"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
+	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -17,58 +16,65 @@ const (
 	maxReplyDepth = 12
 	// maxLine bounds a status or an error.
 	maxLine = 1 << 10
+	// allDigits is how many a number needs to leave the script unchanged.
+	allDigits = 17
+)
+
+// A table with one of these fields stands for a kind of reply that Lua has no type for.
+var (
+	okField, errField               = lua.Name("ok"), lua.Name("err")
+	doubleField, mapField, setField = lua.Name("double"), lua.Name("map"), lua.Name("set")
 )
 
 var errDeepReply = overLimit("returned tables nested more than %d deep", maxReplyDepth)
 
 // readReply converts the reply of a command, and returns what follows it.
-func (m *machine) readReply(reply string) (value lua.LValue, rest string) {
-	m.spend(1)
+func (m *machine) readReply(reply string) (value lua.Value, rest string) {
+	m.Spend(2)
 	line, rest, _ := strings.Cut(reply[1:], "\r\n")
 	if reply[0] == '+' {
-		return m.newRecord("ok", line), rest
+		return m.newRecord(okField, line), rest
 	}
 	if reply[0] == '_' {
-		return lua.LNil, rest
+		return lua.Nil, rest
 	}
 	n, _ := strconv.ParseInt(line, 10, 64)
 	switch {
 	case reply[0] == ':':
-		return lua.LNumber(n), rest
+		return lua.Number(n), rest
 	case n < 0:
-		return lua.LFalse, rest
+		return lua.Boolean(false), rest
 	case reply[0] == '$':
-		m.noteString(int(n))
-		return lua.LString(rest[:n]), rest[n+2:]
+		return lua.String(rest[:n]), rest[n+2:]
 	case reply[0] == '*':
 		list := m.newList(int(n))
 		for i := range int(n) {
 			value, rest = m.readReply(rest)
-			list.RawSetInt(i+1, value)
+			list.SetAt(i+1, value)
 		}
-		return list, rest
+		return list.Value(), rest
 	}
 	panic("a command gave a kind of reply that scripts do not know")
 }
 
 // writeReply converts what a script has returned.
-func (m *machine) writeReply(out *wire.Output, value lua.LValue, depth int) {
+func (m *machine) writeReply(out *wire.Output, value lua.Value, depth int) {
 	// A reply is copied several times as it grows.
 	const framingBytes, replyCopies = 32, 4
-	m.allocate(framingBytes)
-	switch v := value.(type) {
-	case lua.LString:
-		m.allocate(replyCopies * len(v))
-		out.Text(string(v))
-	case lua.LNumber:
-		out.Int(truncate(float64(v)))
-	case lua.LBool:
-		m.writeBoolean(out, bool(v))
-	case *lua.LTable:
+	m.Allocate(framingBytes)
+	switch value.Kind() {
+	case lua.StringKind:
+		m.Allocate(replyCopies * len(value.Text()))
+		out.Text(value.Text())
+	case lua.NumberKind:
+		out.Int(truncate(value.Float()))
+	case lua.BooleanKind:
+		m.writeBoolean(out, value.IsTrue())
+	case lua.TableKind:
 		if depth == maxReplyDepth {
-			m.stop(errDeepReply)
+			stop(errDeepReply)
 		}
-		m.writeTable(out, v, depth+1)
+		m.writeTable(out, value.Table(), depth+1)
 	default:
 		out.Null()
 	}
@@ -85,71 +91,60 @@ func (m *machine) writeBoolean(out *wire.Output, b bool) {
 	}
 }
 
-func (m *machine) writeTable(out *wire.Output, table *lua.LTable, depth int) {
-	const lineSteps = 100
-	m.spend(4)
-	if text, isError := stringField(table, "err"); isError {
-		m.spend(lineSteps + min(len(text), maxLine))
-		out.Error(errorReply(text))
+func (m *machine) writeTable(out *wire.Output, table *lua.Table, depth int) {
+	m.Spend(4)
+	if text, isError := stringField(table.Value(), errField); isError {
+		out.Error(m.errorReply(text))
 		return
 	}
-	if text, isStatus := stringField(table, "ok"); isStatus {
-		m.allocate(min(len(text), maxLine))
+	if text, isStatus := stringField(table.Value(), okField); isStatus {
+		m.Spend(min(len(text), maxLine) / 16)
+		m.Allocate(4 * min(len(text), maxLine))
 		out.Status(oneLine(text))
 		return
 	}
-	if n, isDouble := table.RawGetString("double").(lua.LNumber); isDouble {
-		out.Double(formatFloat(float64(n), 17))
+	if n := table.Get(doubleField); n.Kind() == lua.NumberKind {
+		out.Double(string(m.AppendNumber(nil, n.Float(), allDigits)))
 		return
 	}
-	if pairs, isMap := table.RawGetString("map").(*lua.LTable); isMap {
-		out.Map(m.countFields(pairs))
-		for key, value := range m.fields(pairs) {
+	if pairs := table.Get(mapField).Table(); pairs != nil {
+		out.Map(countFields(pairs))
+		for key, value := range pairs.All {
 			m.writeReply(out, key, depth)
 			m.writeReply(out, value, depth)
 		}
 		return
 	}
-	if members, isSet := table.RawGetString("set").(*lua.LTable); isSet {
-		out.Set(m.countFields(members))
-		for member := range m.fields(members) {
+	if members := table.Get(setField).Table(); members != nil {
+		out.Set(countFields(members))
+		for member := range members.All {
 			m.writeReply(out, member, depth)
 		}
 		return
 	}
 	length := 0
-	for element(table, length+1) != lua.LNil {
+	for !table.At(length + 1).IsNil() {
+		m.Spend(1)
 		length++
 	}
 	out.Array(length)
 	for i := 1; i <= length; i++ {
-		m.writeReply(out, element(table, i), depth)
+		m.writeReply(out, table.At(i), depth)
 	}
 }
 
-// fields yields a table's keys and values in the order of pairs. The table must not change meanwhile.
-func (m *machine) fields(table *lua.LTable) iter.Seq2[lua.LValue, lua.LValue] {
-	return func(yield func(key, value lua.LValue) bool) {
-		m.scan(tableBytes(table))
-		for key, value := table.Next(lua.LNil); key != lua.LNil; key, value = table.Next(key) {
-			m.spend(2)
-			if !yield(key, value) {
-				return
-			}
-		}
-	}
-}
-
-func (m *machine) countFields(table *lua.LTable) (n int) {
-	for range m.fields(table) {
+func countFields(table *lua.Table) (n int) {
+	for range table.All {
 		n++
 	}
 	return n
 }
 
-var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ", "\x00", " ")
+var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ")
 
-func oneLine(text string) string { return lineBreaks.Replace(text[:min(len(text), maxLine)]) }
+func oneLine(text string) string {
+	return lineBreaks.Replace(lua.CString(text[:min(len(text), maxLine)]))
+}
 
 // Clients act on some errors: they send the command again, or others with it, or go elsewhere. Most
 // look at how the error starts, some after dropping "ERR" and some in either case. A few search the
@@ -165,6 +160,19 @@ var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 	phrases := "max number of clients|invalid password|unknown command|protocol error"
 	return regexp.MustCompile(`(?i)^(\W|ERR)*(` + anyWord + "|" + phrases + ")"), regexp.MustCompile(`\b(` + anyWord + ")|NOSCRIPT")
 }()
+
+// errorReply pays for the function of that name, whose regular expressions are slow.
+func (m *machine) errorReply(text string) *wire.Error {
+	const lineSteps, stepsPerByte = 100, 8
+	length := min(len(text), maxLine)
+	m.Spend(lineSteps + stepsPerByte*length)
+	m.Allocate(4 * length)
+	return errorReply(text)
+}
+
+func errorReplyf(format string, args ...any) *wire.Error {
+	return errorReply(fmt.Sprintf(format, args...))
+}
 
 // errorReply makes an error of a text that a script may have chosen. The script's own code, such
 // as SOLDOUT, is kept. But the result never passes for one of the errors that clients act on.

@@ -39,12 +39,7 @@ func (s *store) run(script *Script, argv ...string) []byte {
 		s.begin(&tx)
 		op.Run(&tx)
 	})
-	s.last = &Session{Draft: &draft, Slot: slot.Of("{s}"), MayWrite: !s.readOnly}
-	// Tests must not depend on time, least of all under the race detector.
-	s.last.Pause = func() *wire.Error {
-		s.last.time = 0
-		return nil
-	}
+	s.last = &Session{Draft: &draft, Slot: slot.Of("{s}"), MayWrite: !s.readOnly, Pause: noPause}
 	call := Invocation{Script: script, Keys: command.Args{[]byte("{s}a"), []byte("{s}b")}}
 	for _, arg := range argv {
 		call.Argv = append(call.Argv, []byte(arg))
@@ -129,14 +124,6 @@ func TestHostileScriptsAreStoppedAndChangeNothing(t *testing.T) {
 			t.Errorf("%s\nallocated %d bytes", c[0], allocated)
 		}
 		s.expect(t, "return redis.call('exists', KEYS[1])", ":0")
-	}
-}
-
-func TestSlowInstructionsRunOutOfTime(t *testing.T) {
-	script, _ := Compile([]byte("local a = ('x'):rep(1e6) local b = a .. 'y' while a < b do end"), noPause)
-	session := Session{Slot: command.NoSlot, Pause: func() *wire.Error { return nil }}
-	if err := session.Run(Invocation{Script: script}, new(wire.Output)); err != errTime {
-		t.Errorf("got %v after %d steps", err, session.steps)
 	}
 }
 
@@ -252,8 +239,8 @@ func TestAThousandSeatsFitTheLimits(t *testing.T) {
 	var s store
 	s.eval(takeAllButTheLast)
 	s.expect(t, adjacentSeats, ":998")
-	if s.last.steps > MaxSteps/5 || s.last.memory > MaxMemory/5 {
-		t.Errorf("it took %d steps and %d bytes, which leaves little room", s.last.steps, s.last.memory)
+	if s.last.used.Steps > MaxSteps/5 || s.last.used.Memory > MaxMemory/5 {
+		t.Errorf("it took %d steps and %d bytes, which leaves little room", s.last.used.Steps, s.last.used.Memory)
 	}
 	s.expect(t, adjacentSeats, "$-1")
 }
@@ -291,8 +278,7 @@ func checkReply(t *testing.T, r *bufio.Reader, depth int) {
 		if err := wire.ParseError([]byte(line)); err != nil && err.Code != wire.Err {
 			t.Fatalf("forged %q", line)
 		}
-		// gopher-lua is known to panic if its stack overflows just as a function is entered.
-		if strings.HasPrefix(line, "-ERR the Lua interpreter failed") && !strings.Contains(line, "index out of range [-1]") {
+		if strings.HasPrefix(line, "-ERR the Lua interpreter failed") {
 			t.Fatal(line)
 		}
 	case '$':
@@ -354,7 +340,7 @@ func BenchmarkScripts(b *testing.B) {
 			for b.Loop() {
 				s.run(script, "ann", "4")
 			}
-			b.ReportMetric(float64(s.last.steps), "steps")
+			b.ReportMetric(float64(s.last.used.Steps), "steps")
 		})
 	}
 }

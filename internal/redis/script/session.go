@@ -1,12 +1,8 @@
 package script
 
 import (
-	"fmt"
-	"time"
-
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -21,7 +17,10 @@ type Session struct {
 	// Pause is called after each Slice and before much memory is taken, and may block. If it returns an error, the script fails with it.
 	Pause func() *wire.Error
 
-	usage
+	// used and keys are what its scripts have used so far.
+	used  lua.Usage
+	keys  int
+	pacer pacer
 }
 
 // Invocation is a script with its arguments.
@@ -33,30 +32,24 @@ type Invocation struct {
 }
 
 // Allocated returns about how much memory the session's scripts have allocated.
-func (s *Session) Allocated() int { return s.memory }
+func (s *Session) Allocated() int { return s.used.Memory }
 
 // Run runs a script. It writes one reply, or else returns an error having written and changed nothing.
 func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
-	if s.stride == 0 {
-		s.stride = usualStride
-	}
-	if s.steps > MaxSteps {
+	if s.used.Steps > MaxSteps {
 		return errSteps
 	}
 	m := machines.Get().(*machine)
 	// Time between scripts, as for compiling, counts for nothing.
-	s.sliceBegan = time.Since(epoch) - s.sliceUsed
-	defer func() { s.sliceUsed = time.Since(epoch) - s.sliceBegan }()
+	s.pacer.resume()
+	defer s.pacer.suspend()
 	start := out.Mark()
 	var before kv.Savepoint
 	if s.Draft != nil {
 		before = s.Draft.Save()
 	}
 	err := m.run(s, call, out)
-	if m.stopped == nil {
-		// A machine that was stopped in mid-instruction cannot be trusted again.
-		machines.Put(m)
-	}
+	machines.Put(m)
 	if err != nil {
 		out.Rewind(start)
 		if s.Draft != nil {
@@ -97,63 +90,50 @@ func (s *Session) CheckWrite() *wire.Error {
 
 func (m *machine) run(s *Session, call Invocation, out *wire.Output) (err *wire.Error) {
 	defer func() {
-		if failure := recover(); failure != nil && m.stopped == nil {
-			m.stopped = interpreterFailed(failure)
+		if failure := recover(); failure != nil {
+			err = reasonFor(failure)
 		}
-		if m.stopped != nil {
-			err = m.stopped
-		}
+		s.used = m.Used
 		m.forget()
 	}()
 	m.session = s
 	m.readOnly = call.ReadOnly || call.Script.NoWrites
+	m.Used = s.used
+	m.planCheck()
 	if s.Draft != nil {
-		m.spend(len(s.Draft.Changes())) // for the savepoint
+		m.Spend(len(s.Draft.Changes())) // for the savepoint
 	}
-	m.noteString(call.Script.longestConstant)
-	m.noteCaptures(call.Script.captures)
-	m.globals.RawSetString("KEYS", m.stringList(call.Keys))
-	m.globals.RawSetString("ARGV", m.stringList(call.Argv))
-	m.main = lua.LFunction{Proto: call.Script.code, Env: m.globals}
-	if call.Script.assignsGlobals {
-		m.main.Env = m.sealedGlobals
-	}
+	m.SetGlobal(keysName, m.stringList(call.Keys))
+	m.SetGlobal(argvName, m.stringList(call.Argv))
 
-	thread := m.threads[0]
-	defer thread.SetTop(0)
-	thread.Push(m.entry)
-	thread.Push(&m.main)
-	if thrown := m.protect(thread); thrown != nil {
-		return errorReply(fmt.Sprintf("%.900s script: %s, on @%s.", thrownText(thrown), call.Script.SHA, m.thrownAt))
+	m.Push(m.Load(call.Script.program))
+	if thrown, failed := m.Try(0); failed {
+		return errorReplyf("%s script: %s, on @%s:%d.", m.thrownText(thrown.Value), call.Script.SHA, lua.ChunkName, thrown.Line)
 	}
-	result := thread.Get(1)
-	if text, isError := stringField(result, "err"); isError {
+	result := m.Take(0)
+	if text, isError := stringField(result, errField); isError {
 		return errorReply(text)
 	}
 	m.writeReply(out, result, 0)
 	return s.CheckWrite()
 }
 
-func interpreterFailed(failure any) *wire.Error {
-	return errorReply(fmt.Sprintf("ERR the Lua interpreter failed, and the script has changed nothing: %.200v", failure))
+// thrownText words an error that a script has not caught. It leaves room on the line for the place.
+func (m *machine) thrownText(thrown lua.Value) string {
+	const longest = 900
+	text, isReply := stringField(thrown, errField)
+	if isReply {
+		return lua.CString(text[:min(len(text), longest)])
+	}
+	text = m.plainText(thrown)
+	return "ERR " + lua.CString(text[:min(len(text), longest)])
 }
 
-// thrownText words an error that a script has not caught.
-func thrownText(thrown lua.LValue) string {
-	if text, isReply := stringField(thrown, "err"); isReply {
-		return text
-	}
-	if text, isText := asString(thrown); isText {
-		return "ERR " + text
-	}
-	return "ERR the script raised a " + thrown.Type().String() + " as an error"
-}
-
-func (m *machine) stringList(items command.Args) *lua.LTable {
+func (m *machine) stringList(items command.Args) lua.Value {
 	list := m.newList(len(items))
 	for i, item := range items {
-		m.allocateString(len(item))
-		list.RawSetInt(i+1, lua.LString(item))
+		m.AllocateString(len(item))
+		list.SetAt(i+1, lua.String(string(item)))
 	}
-	return list
+	return list.Value()
 }

@@ -1,12 +1,10 @@
 package script
 
 import (
-	"fmt"
 	"math"
-	"slices"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/brightgate/tutti/internal/redis/lua"
 )
 
 var stringLibrary = library{
@@ -14,79 +12,95 @@ var stringLibrary = library{
 	"char":    stringChar,
 	"find":    func(c call) int { return search(c, true) },
 	"format":  stringFormat,
+	"gfind":   matchAll,
 	"gmatch":  matchAll,
 	"gsub":    substitute,
-	"len":     func(c call) int { return c.results(lua.LNumber(len(c.text(1)))) },
-	"lower":   transform(func(b []byte) { mapBytes(b, toLower) }),
+	"len":     func(c call) int { return c.results(lua.Number(len(c.text(1)))) },
+	"lower":   transform(func(s string, i int) byte { return toLower(s[i]) }),
 	"match":   func(c call) int { return search(c, false) },
 	"rep":     stringRepeat,
-	"reverse": transform(slices.Reverse[[]byte]),
-	"sub": func(c call) int {
-		return c.results(lua.LString(substring(c.text(1), c.integer(2), c.integerOr(3, -1))))
-	},
-	"upper": transform(func(b []byte) { mapBytes(b, toUpper) }),
+	"reverse": transform(func(s string, i int) byte { return s[len(s)-1-i] }),
+	"sub":     stringSub,
+	"upper":   transform(func(s string, i int) byte { return toUpper(s[i]) }),
 }
 
-// fromStart converts a position that, if negative, counts from the end of s.
-func fromStart(s string, position int) int {
+const spaces = " \t\n\v\f\r"
+
+// position returns an argument that is a position in a string, counted from 1. A negative one counts
+// from the end. The result is not negative, but may be beyond the end.
+func (c call) position(n int, s string, otherwise int) int {
+	position := otherwise
+	if c.given(n) {
+		position = int(truncate(c.number(n)))
+	}
 	if position < 0 {
-		return len(s) + position + 1
+		return max(len(s)+position+1, 0)
 	}
 	return position
 }
 
 func substring(s string, first, last int) string {
-	first = max(fromStart(s, first), 1)
-	last = min(fromStart(s, last), len(s))
+	first, last = max(first, 1), min(last, len(s))
 	if first > last {
 		return ""
 	}
 	return s[first-1 : last]
 }
 
+func stringSub(c call) int {
+	s := c.text(1)
+	if !c.given(2) {
+		c.failType(2, "number")
+	}
+	return c.results(lua.String(substring(s, c.position(2, s, 1), c.position(3, s, -1))))
+}
+
 func stringByte(c call) int {
-	first := c.integerOr(2, 1)
-	part := substring(c.text(1), first, c.integerOr(3, first))
-	c.limitResults(len(part))
+	s := c.text(1)
+	first := c.position(2, s, 1)
+	part := substring(s, first, c.position(3, s, first))
+	if !c.hasRoomFor(len(part)) {
+		c.fail("stack overflow (string slice too long)")
+	}
 	for i := range len(part) {
-		c.thread.Push(lua.LNumber(part[i]))
+		c.Push(lua.Number(part[i]))
 	}
 	return len(part)
 }
 
 func stringChar(c call) int {
-	c.allocateString(c.count())
-	bytes := make([]byte, c.count())
-	for i := range bytes {
-		code := c.integer(i + 1)
+	c.Spend(c.Count() / 2)
+	result := builder{machine: c.machine}
+	result.reserve(c.Count())
+	for n := 1; n <= c.Count(); n++ {
+		code := c.integer(n)
 		if code < 0 || code > math.MaxUint8 {
-			c.fail("bad argument #%d (invalid value)", i+1)
+			c.failArgument(n, "invalid value")
 		}
-		bytes[i] = byte(code)
+		result.text.WriteByte(byte(code))
 	}
-	return c.results(lua.LString(bytes))
+	return c.results(result.value())
 }
 
 func stringRepeat(c call) int {
 	s, times := c.text(1), max(c.integer(2), 0)
-	c.allocateString(len(s) * times)
-	return c.results(lua.LString(strings.Repeat(s, times)))
+	c.AllocateString(len(s) * times)
+	return c.results(lua.String(strings.Repeat(s, times)))
 }
 
-func transform(change func([]byte)) func(call) int {
+// transform makes a function whose result is as long as its argument.
+func transform(byteAt func(s string, i int) byte) func(call) int {
+	const bytesPerStep = 8
 	return func(c call) int {
 		s := c.text(1)
-		c.allocateString(len(s))
-		c.spend(len(s) / 8)
-		bytes := []byte(s)
-		change(bytes)
-		return c.results(lua.LString(bytes))
-	}
-}
-
-func mapBytes(bytes []byte, f func(byte) byte) {
-	for i, b := range bytes {
-		bytes[i] = f(b)
+		result := builder{machine: c.machine}
+		result.reserve(len(s))
+		c.inPieces(s, bytesPerStep, func(piece string) {
+			for range len(piece) {
+				result.text.WriteByte(byteAt(s, result.text.Len()))
+			}
+		})
+		return c.results(result.value())
 	}
 }
 
@@ -104,119 +118,23 @@ func toUpper(b byte) byte {
 	return b
 }
 
-func stringFormat(c call) int {
-	const directiveSteps = 10
-	rest, argument := c.text(1), 1
-	result := builder{machine: c.machine}
-	for {
-		literal, after, found := strings.Cut(rest, "%")
-		result.add(literal)
-		if !found {
-			return c.results(lua.LString(result.finish()))
+// escapes holds what stands for each byte in a quoted string, unless that is the byte itself.
+type escapes [256]string
+
+func (b *builder) addQuoted(s string, escaped *escapes) {
+	const bytesPerStep = 8
+	b.add(`"`)
+	b.machine.inPieces(s, bytesPerStep, func(piece string) {
+		copied := 0
+		for i := range len(piece) {
+			if escape := escaped[piece[i]]; escape != "" {
+				b.machine.Spend(1)
+				b.add(piece[copied:i])
+				b.add(escape)
+				copied = i + 1
+			}
 		}
-		c.spend(directiveSteps)
-		if strings.HasPrefix(after, "%") {
-			result.add("%")
-			rest = after[1:]
-			continue
-		}
-		var d directive
-		d, rest = c.parseDirective(after)
-		argument++
-		result.add(c.formatArgument(d, argument))
-	}
-}
-
-// directive is what follows a % in a format.
-type directive struct {
-	flags     string
-	width     int
-	precision int // or -1
-	verb      byte
-}
-
-func (c call) parseDirective(s string) (d directive, rest string) {
-	const maxFlags = 5
-	rest = strings.TrimLeft(s, "-+ #0")
-	d.flags = s[:len(s)-len(rest)]
-	d.width, rest = twoDigits(rest)
-	d.precision = -1
-	if strings.HasPrefix(rest, ".") {
-		d.precision, rest = twoDigits(rest[1:])
-	}
-	if len(d.flags) > maxFlags || rest == "" || isDigit(rest[0]) {
-		c.fail("invalid format (repeated flags, or width or precision too long)")
-	}
-	d.verb = rest[0]
-	return d, rest[1:]
-}
-
-func twoDigits(s string) (n int, rest string) {
-	for i := 0; i < 2 && s != "" && isDigit(s[0]); i++ {
-		n = 10*n + int(s[0]-'0')
-		s = s[1:]
-	}
-	return n, s
-}
-
-func (c call) formatArgument(d directive, n int) string {
-	switch d.verb {
-	case 'd', 'i':
-		return d.print('d', truncate(c.number(n)))
-	case 'u':
-		return d.print('d', unsigned(c.number(n)))
-	case 'o', 'x', 'X':
-		return d.print(d.verb, unsigned(c.number(n)))
-	case 'e', 'E', 'f', 'g', 'G':
-		number := c.number(n)
-		if math.IsInf(number, 0) || math.IsNaN(number) {
-			return d.pad(formatNumber(number))
-		}
-		if d.precision < 0 {
-			d.precision = 6
-		}
-		text := d.print(d.verb, number)
-		c.spend(len(text))
-		return text
-	case 'c':
-		return d.pad(string([]byte{byte(c.integer(n))}))
-	case 's':
-		s := c.text(n)
-		if d.precision >= 0 {
-			s = s[:min(len(s), d.precision)]
-		}
-		return d.pad(s)
-	case 'q':
-		s := c.text(n)
-		c.spend(len(s) / 4)
-		return `"` + luaQuotes.Replace(s) + `"`
-	}
-	c.fail("invalid option '%%%c' to 'format'", d.verb)
-	return ""
-}
-
-var luaQuotes = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
-
-func unsigned(n float64) uint64 {
-	if n >= 1<<63 && n < 1<<64 {
-		return uint64(n)
-	}
-	return uint64(truncate(n))
-}
-
-// print formats a number, for which Go's directives are C's.
-func (d directive) print(verb byte, number any) string {
-	if d.precision < 0 {
-		return fmt.Sprintf("%"+d.flags+"*"+string(verb), d.width, number)
-	}
-	return fmt.Sprintf("%"+d.flags+"*.*"+string(verb), d.width, d.precision, number)
-}
-
-// pad counts bytes, where Go would count characters.
-func (d directive) pad(s string) string {
-	padding := strings.Repeat(" ", max(d.width-len(s), 0))
-	if strings.Contains(d.flags, "-") {
-		return s + padding
-	}
-	return padding + s
+		b.add(piece[copied:])
+	})
+	b.add(`"`)
 }

@@ -1,108 +1,198 @@
 package script
 
-import (
-	"sort"
-
-	lua "github.com/yuin/gopher-lua"
-)
+import "github.com/brightgate/tutti/internal/redis/lua"
 
 var tableLibrary = library{
-	"concat": tableConcat,
-	"getn":   func(c call) int { return c.results(lua.LNumber(c.table(1).Len())) },
-	"insert": tableInsert,
-	"maxn":   tableMaxN,
-	"remove": tableRemove,
-	"sort":   tableSort,
+	"concat":   tableConcat,
+	"foreach":  tableForEach,
+	"foreachi": tableForEachIndex,
+	"getn":     func(c call) int { return c.results(lua.Number(c.table(1).Length())) },
+	"insert":   tableInsert,
+	"maxn":     tableMaxN,
+	"remove":   tableRemove,
+	"sort":     tableSort,
 }
 
 func tableConcat(c call) int {
-	table, separator := c.table(1), ""
-	if c.given(2) {
-		separator = c.text(2)
-	}
+	separator, table := c.textOr(2, ""), c.table(1)
+	first, last := c.integerOr(3, 1), c.lastIndex(4, table)
 	result := builder{machine: c.machine}
-	last := c.integerOr(4, table.Len())
-	for i := c.integerOr(3, 1); i <= last; i++ {
-		c.spend(1)
-		text, isText := c.toString(element(table, i))
+	for i := first; i <= last; i++ {
+		c.Spend(1)
+		element := table.At(i)
+		text, isText := c.ToString(element)
 		if !isText {
-			c.fail("invalid value (at index %d) in table for 'concat'", i)
+			c.fail("invalid value (%s) at index %d in table for 'concat'", element.Kind(), i)
 		}
 		result.add(text)
 		if i < last {
 			result.add(separator)
 		}
 	}
-	return c.results(lua.LString(result.finish()))
+	return c.results(result.value())
+}
+
+func tableForEach(c call) int {
+	table, visit := c.table(1), c.ofKind(2, lua.FunctionKind)
+	for key, value := range table.All {
+		if result := c.Invoke(visit, key, value); !result.IsNil() {
+			return c.results(result)
+		}
+	}
+	return 0
+}
+
+func tableForEachIndex(c call) int {
+	table, visit := c.table(1), c.ofKind(2, lua.FunctionKind)
+	for i := range table.Length() {
+		if result := c.Invoke(visit, lua.Number(i+1), table.At(i+1)); !result.IsNil() {
+			return c.results(result)
+		}
+	}
+	return 0
 }
 
 func tableInsert(c call) int {
-	table := c.changeable(1)
-	end := table.Len() + 1
-	if c.count() == 2 {
-		c.store(table, lua.LNumber(end), c.arg(2))
+	table := c.table(1)
+	end := table.Length() + 1
+	if c.Count() == 2 {
+		table.SetAt(end, c.Arg(2))
 		return 0
 	}
-	if c.count() != 3 {
+	if c.Count() != 3 {
 		c.fail("wrong number of arguments to 'insert'")
 	}
 	place := c.integer(2)
-	if place < 1 || place >= end {
-		c.store(table, lua.LNumber(place), c.arg(3))
-		return 0
+	for i := end; i > place; i-- {
+		c.Spend(i & 1)
+		table.SetAt(i, table.At(i-1))
 	}
-	c.spend((end - place) / 4)
-	c.store(table, lua.LNumber(end), element(table, end-1))
-	for i := end - 1; i > place; i-- {
-		table.RawSetInt(i, table.RawGetInt(i-1))
-	}
-	table.RawSetInt(place, c.arg(3))
+	table.SetAt(place, c.Arg(3))
 	return 0
 }
 
 func tableRemove(c call) int {
-	table := c.changeable(1)
-	length := table.Len()
-	place := c.integerOr(2, length)
-	if place < 1 || place > length {
+	table := c.table(1)
+	last := table.Length()
+	place := c.integerOr(2, last)
+	if place < 1 || place > last {
 		return 0
 	}
-	c.spend((length - place) / 8)
-	return c.results(table.Remove(place))
+	removed := table.At(place)
+	for i := place; i < last; i++ {
+		c.Spend(i & 1)
+		table.SetAt(i, table.At(i+1))
+	}
+	table.SetAt(last, lua.Nil)
+	return c.results(removed)
 }
 
 func tableMaxN(c call) int {
-	var largest lua.LNumber
-	c.table(1).ForEach(func(key, _ lua.LValue) {
-		c.spend(1)
-		if n, isNumber := key.(lua.LNumber); isNumber {
-			largest = max(largest, n)
+	largest := 0.0
+	for key := range c.table(1).All {
+		if key.Kind() == lua.NumberKind && key.Float() > largest {
+			largest = key.Float()
 		}
-	})
-	return c.results(largest)
+	}
+	return c.results(lua.Number(largest))
 }
 
-// tableSort sorts a copy, so that a comparison may do what it likes to the table.
 func tableSort(c call) int {
-	table, before := c.changeable(1), c.arg(2)
-	if c.given(2) && before.Type() != lua.LTFunction {
-		c.failType(2, "function")
+	s := sorter{c, c.table(1)}
+	length := s.list.Length()
+	if c.given(2) {
+		c.ofKind(2, lua.FunctionKind)
 	}
-	length := table.Len()
-	c.allocate(elementBytes * length)
-	values := make([]lua.LValue, length)
-	for i := range values {
-		values[i] = table.RawGetInt(i + 1)
-	}
-	sort.Slice(values, func(i, j int) bool {
-		if before != lua.LNil {
-			return lua.LVAsBool(c.invoke(before, values[i], values[j]))
-		}
-		c.spend(1)
-		return c.thread.LessThan(values[i], values[j])
-	})
-	for i, value := range values {
-		table.RawSetInt(i+1, value)
-	}
+	s.sort(1, length)
 	return 0
+}
+
+// sorter is a quicksort that makes the same comparisons and swaps as Lua's, since those decide the
+// order of ties.
+type sorter struct {
+	call
+	list *lua.Table
+}
+
+// element is a value with the index at which it was found.
+type element struct {
+	index int
+	value lua.Value
+}
+
+func (s sorter) at(index int) element { return element{index, s.list.At(index)} }
+
+func (s sorter) before(a, b element) bool {
+	s.Spend(1)
+	if !s.given(2) {
+		return s.Less(a.value, b.value)
+	}
+	return s.Invoke(s.Arg(2), a.value, b.value).IsTrue()
+}
+
+func (s sorter) swap(a, b element) {
+	s.Spend(1)
+	s.list.SetAt(a.index, b.value)
+	s.list.SetAt(b.index, a.value)
+}
+
+// order swaps two elements if they are out of order, and reports whether they were.
+func (s sorter) order(low, high int) bool {
+	a, b := s.at(low), s.at(high)
+	isReversed := s.before(b, a)
+	if isReversed {
+		s.swap(a, b)
+	}
+	return isReversed
+}
+
+// sort recurses only into the smaller part, so its depth is logarithmic.
+func (s sorter) sort(first, last int) {
+	for first < last {
+		s.order(first, last)
+		if last-first == 1 {
+			return
+		}
+		middle := (first + last) / 2
+		if !s.order(first, middle) {
+			s.order(middle, last)
+		}
+		if last-first == 2 {
+			return
+		}
+		pivot := s.partition(first, middle, last)
+		if pivot-first < last-pivot {
+			s.sort(first, pivot-1)
+			first = pivot + 1
+		} else {
+			s.sort(pivot+1, last)
+			last = pivot - 1
+		}
+	}
+}
+
+// partition takes the middle element for the pivot, and returns where that ends up.
+func (s sorter) partition(first, middle, last int) int {
+	pivot := s.at(middle)
+	s.swap(pivot, s.at(last-1))
+	low, high := element{index: first}, element{index: last - 1}
+	for {
+		for low = s.at(low.index + 1); s.before(low, pivot); low = s.at(low.index + 1) {
+			s.requireOrder(low.index <= last)
+		}
+		for high = s.at(high.index - 1); s.before(pivot, high); high = s.at(high.index - 1) {
+			s.requireOrder(high.index >= first)
+		}
+		if high.index < low.index {
+			s.swap(s.at(last-1), s.at(low.index))
+			return low.index
+		}
+		s.swap(low, high)
+	}
+}
+
+func (s sorter) requireOrder(isWithinRange bool) {
+	if !isWithinRange {
+		s.fail("invalid order function for sorting")
+	}
 }

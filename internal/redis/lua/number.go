@@ -1,0 +1,169 @@
+package lua
+
+import (
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Lua leaves conversions between numbers and strings to C's printf and strtod. This file follows those.
+
+const (
+	// NumeralBytes is enough for any number with up to 17 digits.
+	NumeralBytes = 24
+	// luaDigits is how many digits of a number Lua shows.
+	luaDigits = 14
+)
+
+// AppendNumber is C's "%.*g", for up to 17 digits.
+func (m *Machine) AppendNumber(text []byte, n float64, digits int) []byte {
+	m.Spend(1)
+	if math.Signbit(n) {
+		text = append(text, '-')
+	}
+	n = math.Abs(n)
+	switch {
+	case math.IsNaN(n):
+		return append(text, "nan"...)
+	case math.IsInf(n, 0):
+		return append(text, "inf"...)
+	case n == math.Trunc(n) && n < math.Pow10(digits):
+		return strconv.AppendInt(text, int64(n), 10)
+	}
+	m.Spend(4)
+	return strconv.AppendFloat(text, n, 'g', digits, 64)
+}
+
+// ToString returns a string, or a number as a string.
+func (m *Machine) ToString(v Value) (text string, ok bool) {
+	if v.kind != NumberKind {
+		return v.Text(), v.kind == StringKind
+	}
+	var buffer [NumeralBytes]byte
+	m.Allocate(len(buffer))
+	return string(m.AppendNumber(buffer[:0], v.Float(), luaDigits)), true
+}
+
+// ToNumber returns a number, or the number that a string spells.
+func (m *Machine) ToNumber(v Value) (n float64, ok bool) {
+	if v.kind != StringKind {
+		return v.Float(), v.kind == NumberKind
+	}
+	text := SkipSpaces(v.Text(), m.Spend)
+	n, rest := ReadNumber(text, m.Spend)
+	after := SkipSpaces(rest, m.Spend)
+	isAtEnd := after == "" || after[0] == 0
+	return n, len(rest) < len(text) && isAtEnd
+}
+
+// ReadNumber is C's strtod. It returns the number at the start of a text, and what follows it, which
+// is the whole text if there is none.
+func ReadNumber(text string, spend func(steps int)) (n float64, rest string) {
+	spend(2)
+	unsigned := skipSign(text)
+	n, rest = readUnsigned(unsigned, spend)
+	switch {
+	case len(rest) == len(unsigned):
+		return 0, text
+	case text[0] == '-':
+		return math.Copysign(n, -1), rest
+	}
+	return n, rest
+}
+
+func readUnsigned(text string, spend func(int)) (n float64, rest string) {
+	switch {
+	case startsWith(text, "infinity"):
+		return math.Inf(1), text[len("infinity"):]
+	case startsWith(text, "inf"):
+		return math.Inf(1), text[len("inf"):]
+	case startsWith(text, "nan"):
+		return math.NaN(), text[len("nan"):]
+	case startsWith(text, "0x"):
+		rest, hasExponent := skipNumeral(text[2:], isHexDigit, "p", spend)
+		numeral := text[:len(text)-len(rest)]
+		if len(numeral) == 2 {
+			return 0, text[1:]
+		}
+		if !hasExponent {
+			numeral += "p0" // which Go requires
+		}
+		spend(len(numeral))
+		n, _ = strconv.ParseFloat(numeral, 64)
+		return n, rest
+	}
+	rest, hasExponent := skipNumeral(text, isDigit, "e", spend)
+	if len(rest) == len(text) {
+		return 0, text
+	}
+	return readDecimal(text[:len(text)-len(rest)], hasExponent, spend), rest
+}
+
+// readDecimal is given a valid numeral. To round one that is long or has an exponent, Go may have to
+// shift all its digits again and again, for longer the further the number is from 1.
+func readDecimal(numeral string, hasExponent bool, spend func(int)) float64 {
+	const easyLength, largestExponent = 19, 1074
+	isEasy := len(numeral) <= easyLength && !hasExponent
+	if isEasy {
+		spend(len(numeral) / 3)
+	} else {
+		spend(2 * len(numeral))
+	}
+	n, _ := strconv.ParseFloat(numeral, 64) // Out of range, it is infinite, as in C.
+	if !isEasy {
+		exponent := math.Logb(n)
+		spend(10 + int(min(math.Abs(exponent), largestExponent)))
+	}
+	return n
+}
+
+// skipNumeral skips digits with a point and an exponent, or nothing if there is no digit.
+func skipNumeral(text string, digit func(byte) bool, exponentMark string, spend func(int)) (rest string, hasExponent bool) {
+	rest = skip(text, digit, spend)
+	if strings.HasPrefix(rest, ".") {
+		rest = skip(rest[1:], digit, spend)
+	}
+	if digits := text[:len(text)-len(rest)]; digits == "" || digits == "." {
+		return text, false
+	}
+	if !startsWith(rest, exponentMark) {
+		return rest, false
+	}
+	exponent := skipSign(rest[1:])
+	if after := skip(exponent, isDigit, spend); len(after) < len(exponent) {
+		return after, true
+	}
+	return rest, false
+}
+
+func skipSign(text string) string {
+	if strings.HasPrefix(text, "-") || strings.HasPrefix(text, "+") {
+		return text[1:]
+	}
+	return text
+}
+
+// SkipSpaces returns a text without the white space at its start.
+func SkipSpaces(text string, spend func(steps int)) string { return skip(text, isSpace, spend) }
+
+func skip(text string, class func(byte) bool, spend func(int)) string {
+	const skippedPerStep = 8
+	i := 0
+	for i < len(text) && class(text[i]) {
+		i++
+		if i%skippedPerStep == 0 {
+			spend(1)
+		}
+	}
+	return text[i:]
+}
+
+// startsWith ignores case.
+func startsWith(text, prefix string) bool {
+	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
+}
+
+func isDigit(b byte) bool    { return '0' <= b && b <= '9' }
+func isHexDigit(b byte) bool { return isDigit(b) || 'a' <= b|0x20 && b|0x20 <= 'f' }
+func isSpace(b byte) bool    { return b == ' ' || '\t' <= b && b <= '\r' }
+func isNameByte(b byte) bool { return isDigit(b) || b == '_' || 'a' <= b|0x20 && b|0x20 <= 'z' }

@@ -436,6 +436,26 @@ var catalog = []mutant{
 	{"copy-forgets-whose-timer", "a copied key's timer passes for one that this leader stamped",
 		[]edit{{"resp/command", "tx.Replace(args[2], e.Value, e)", "tx.Set(args[2], e.Value, e.ExpiresAt())"}}},
 
+	// The interpreter of scripts.
+	{"lua-reads-locals-early", "x + f() uses the x from before the call, unlike Redis",
+		[]edit{{"redis/lua", "if variable, isLocal := left.(*local); isLocal {", "if variable, isLocal := left.(*local); isLocal && false {"}}},
+	{"lua-target-unprotected", "t[i], i = 1, 2 stores under the new i",
+		[]edit{{"redis/lua", "use.slot = copySlot", ""}}},
+	{"lua-loop-shares-variable", "the closures of all turns of a loop share one variable",
+		[]edit{{"redis/lua", "f.declare(s.slot, Number(i))", "(&local{slot: s.slot}).store(f, Nil, Nil, Number(i))"}}},
+	{"lua-libraries-changeable", "a script can change a library for the scripts after it",
+		[]edit{{"redis/lua", "table.checkChangeable() //", "//"}}},
+	{"lua-closures-free", "closures do not count as memory",
+		[]edit{{"redis/lua", "f.m.Allocate(functionBytes + pointerBytes*(1+len(c.captures)))", ""}}},
+	{"lua-collisions-free", "keys that collide cost no steps",
+		[]edit{{"redis/lua", "t.machine.Spend(links % 2)", ""}}},
+	{"lua-recursion-free", "Go's stack does not count as memory",
+		[]edit{{"redis/lua", "m.Allocate((f.levels - m.mostLevels) * levelBytes)", ""}}},
+	{"lua-serials-run-on", "a script that runs again finds its tables in another order",
+		[]edit{{"redis/lua", "m.serial = firstSerial", ""}}},
+	{"lua-catches-limits", "pcall catches the panic that stops a script",
+		[]edit{{"redis/lua", "if !m.throwing {", "if !m.throwing && m.depth == depth {"}}},
+
 	// Scripts.
 	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
 		[]edit{{"resp", "if !a.keyless && !a.draft.ApplyTo(tx) {", "if !a.keyless && !a.draft.ApplyTo(tx) && false {"}}},

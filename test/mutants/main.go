@@ -81,10 +81,13 @@ var (
 )
 
 // unsimulated is the packages whose bugs their own tests must catch.
-var unsimulated = []string{"node", "resp", "resp/command", "store"}
+var unsimulated = []string{"node", "redis/script", "resp", "resp/command", "store"}
 
 // suiteFor returns the arguments of go test for a bug in a package.
 func suiteFor(pkg string) []string {
+	if pkg == "redis/lua" {
+		pkg = "redis/script" // The language is tested with its libraries.
+	}
 	if slices.Contains(unsimulated, pkg) {
 		return []string{"./internal/" + pkg}
 	}

@@ -85,7 +85,7 @@ func (m *Machine) Call(at int) { m.call(at, nil) }
 
 func (m *Machine) call(at int, callee expression) {
 	target := m.callable(at, callee)
-	if m.depth == MaxCallDepth {
+	if m.depth >= m.protection.maxDepth {
 		m.fail("stack overflow")
 	}
 	outerLevels := m.frames[m.depth].levels + callLevels
@@ -172,8 +172,22 @@ type Error struct {
 	Line int
 }
 
+// Handler is given an error where it is thrown, and returns what is to be thrown instead. If it throws
+// an error itself, it is given that too.
+type Handler func(thrown Value) Value
+
+// protection is what holds until the innermost call of Try returns.
+type protection struct {
+	handler  Handler
+	maxDepth int
+}
+
 // Throw raises an error that a program can catch. It does not return.
 func (m *Machine) Throw(value Value) {
+	if handler := m.protection.handler; handler != nil {
+		m.protection.maxDepth = MaxCallDepth + handlerDepth
+		value = handler(value)
+	}
 	m.thrown = Error{Value: value}
 	for depth := m.depth; depth > 0 && m.thrown.Line == 0; depth-- {
 		m.thrown.Line = m.frames[depth].line
@@ -183,10 +197,13 @@ func (m *Machine) Throw(value Value) {
 }
 
 // Try is Call, but catches an error. It then leaves nothing in place of the function and its arguments.
-func (m *Machine) Try(at int) (thrown Error, failed bool) {
+// The handler may be nil.
+func (m *Machine) Try(at int, handler Handler) (thrown Error, failed bool) {
 	const throwSteps, stepsPerLevel = 30, 4
-	depth := m.depth
+	depth, outer := m.depth, m.protection
+	m.protection.handler = handler
 	defer func() {
+		m.protection = outer
 		if !m.throwing {
 			return // Any other panic goes on.
 		}

@@ -291,20 +291,33 @@ func (e *comparison) eval(f *Frame) Value {
 	return Boolean(e.holds(f.m, a, b))
 }
 
-// concatenation is a whole chain of the operator "..".
+// concatenation is the operator "..". It groups to the right, and a whole chain is evaluated at once.
 type concatenation struct {
-	parts []expression
-	line  int
+	left, right expression
+	line        int
 }
 
 func (e *concatenation) eval(f *Frame) Value {
-	f.m.Spend(len(e.parts))
-	at := f.m.Top()
-	for _, part := range e.parts {
-		f.m.Push(part.eval(f))
+	at, last := f.m.Top(), e
+	for link, goesOn := e, true; goesOn; link, goesOn = link.right.(*concatenation) {
+		f.m.Spend(1)
+		f.m.Push(link.left.eval(f))
+		last = link
 	}
+	f.m.Push(last.right.eval(f))
 	f.line = e.line
-	return f.m.concatenate(at, e.parts)
+	return f.m.concatenate(at, e)
+}
+
+// part returns an operand of the chain, counting from zero.
+func (e *concatenation) part(n int) expression {
+	if n == 0 {
+		return e.left
+	}
+	if rest, goesOn := e.right.(*concatenation); goesOn {
+		return rest.part(n - 1)
+	}
+	return e.right
 }
 
 // constructor makes a table.

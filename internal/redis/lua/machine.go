@@ -18,6 +18,8 @@ const (
 	MaxString, MaxList = 2 << 20, 1 << 15
 	// MaxCallDepth bounds the calls that are under way. Tail calls do not count.
 	MaxCallDepth = 256
+	// handlerDepth is how much deeper the handler of an error may go, since that may be a stack overflow.
+	handlerDepth = 16
 
 	// bytesPerStep is how much can be allocated, copied or compared in the time of one step.
 	bytesPerStep = 64
@@ -53,8 +55,9 @@ type Machine struct {
 	stack     []Value
 	keptStack [keptValues]Value
 	// frames[depth] is the innermost call, and frames[0] stands for the host.
-	frames [1 + MaxCallDepth]Frame
-	depth  int
+	frames     [1 + MaxCallDepth + handlerDepth]Frame
+	depth      int
+	protection protection
 	// mostLevels is how much of Go's stack has been paid for. See Frame.levels.
 	mostLevels int
 	// serial numbers tables and functions, in place of addresses that would differ from run to run.
@@ -82,6 +85,7 @@ func (m *Machine) Reset() {
 	m.stack = m.keptStack[:0]
 	clear(m.frames[:m.depth+1])
 	m.depth = 0
+	m.protection = protection{maxDepth: MaxCallDepth}
 	m.mostLevels = freeLevels
 	m.serial = firstSerial
 	m.thrown = Error{}

@@ -99,20 +99,21 @@ func readUnsigned(text string, spend func(int)) (n float64, rest string) {
 	return readDecimal(text[:len(text)-len(rest)], hasExponent, spend), rest
 }
 
-// readDecimal is given a valid numeral. To round one that is long or has an exponent, Go may have to
+// readDecimal is given a valid numeral. To round one that has many digits or an exponent, Go may have to
 // shift all its digits again and again, for longer the further the number is from 1.
 func readDecimal(numeral string, hasExponent bool, spend func(int)) float64 {
-	const easyLength, largestExponent = 19, 1074
-	isEasy := len(numeral) <= easyLength && !hasExponent
-	if isEasy {
-		spend(len(numeral) / 3)
-	} else {
+	const exactDigits, wholeDigits, largestExponent = 15, 19, 1074
+	if len(numeral) <= wholeDigits && !hasExponent && !strings.Contains(numeral, ".") {
+		n, _ := strconv.ParseUint(numeral, 10, 64)
+		return float64(n)
+	}
+	isEasy := len(numeral) <= exactDigits && !hasExponent
+	if !isEasy {
 		spend(2 * len(numeral))
 	}
 	n, _ := strconv.ParseFloat(numeral, 64) // Out of range, it is infinite, as in C.
 	if !isEasy {
-		exponent := math.Logb(n)
-		spend(10 + int(min(math.Abs(exponent), largestExponent)))
+		spend(10 + int(min(math.Abs(math.Logb(n)), largestExponent)))
 	}
 	return n
 }

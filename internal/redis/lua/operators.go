@@ -229,7 +229,7 @@ func (m *Machine) failComparison(a, b Value) {
 
 // concatenate takes the values from a position of the stack on. It works from the right, and joins
 // each run of strings and numbers at once.
-func (m *Machine) concatenate(at int, sources []expression) Value {
+func (m *Machine) concatenate(at int, chain *concatenation) Value {
 	for last := len(m.stack) - 1; last > at; last = len(m.stack) - 1 {
 		first := last - 1
 		a, b := m.stack[first], m.stack[last]
@@ -242,10 +242,10 @@ func (m *Machine) concatenate(at int, sources []expression) Value {
 		} else {
 			handler := m.eitherMetamethod(a, b, concatEvent)
 			if handler.IsNil() && a.IsText() {
-				m.failOperand("concatenate", b, sources[last-at])
+				m.failOperand("concatenate", b, chain.part(last-at))
 			}
 			if handler.IsNil() {
-				m.failOperand("concatenate", a, sources[first-at])
+				m.failOperand("concatenate", a, chain.part(first-at))
 			}
 			result = m.Invoke(handler, a, b)
 		}

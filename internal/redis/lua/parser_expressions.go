@@ -127,15 +127,10 @@ func (p *parser) binary(operator string, left expression, limit int) expression 
 	}
 	p.used(left)
 	right := p.used(p.operators(limit))
-	if operator != ".." {
-		return &comparison{comparisons[operator], left, right, p.previous.line}
+	if operator == ".." {
+		return &concatenation{left, right, p.previous.line}
 	}
-	parts := []expression{right}
-	if chain, isChain := right.(*concatenation); isChain {
-		parts = chain.parts
-	}
-	p.spend(len(parts) / valuesPerStep)
-	return &concatenation{append([]expression{left}, parts...), p.previous.line}
+	return &comparison{comparisons[operator], left, right, p.previous.line}
 }
 
 func (p *parser) logical(isOr bool, left expression, limit int) expression {
@@ -307,8 +302,11 @@ func (p *parser) constructor() expression {
 	return c
 }
 
-// kindAfterNext looks ahead with a copy of the lexer, so that token will be read twice.
+// kindAfterNext looks ahead with a copy of the lexer, so that token will be read twice. As in the
+// reference implementation, the next token then counts as being on its line.
 func (p *parser) kindAfterNext() string {
 	ahead := p.lexer
-	return ahead.next().kind
+	afterNext := ahead.next()
+	p.token.line = afterNext.line
+	return afterNext.kind
 }

@@ -17,7 +17,7 @@ func Pow(x, y float64) float64 {
 		return math.Abs(x)
 	case math.IsNaN(rough):
 		return NotANumber(x, y)
-	case !isOrdinary(rough) || math.Abs(rough) == 1 && math.Abs(x) == 1 || y == 0 || y == 2:
+	case !isOrdinary(rough), math.Abs(x) == 1, y == 0, y == 2:
 		return rough
 	}
 	return math.Copysign(exp(log(math.Abs(x)).times(wide{y, 0})), rough)

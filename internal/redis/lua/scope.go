@@ -9,7 +9,7 @@ import (
 const (
 	maxLocals, maxUpvalues = 200, 60
 	// maxNesting bounds the recursion of the parser.
-	maxNesting = 199
+	maxNesting = 200
 	// maxHeight bounds the recursion of the evaluator within one function. A chain such as a + b + c
 	// makes the tree higher without nesting in the text.
 	maxHeight = 1000
@@ -99,7 +99,7 @@ func (p *parser) reach(s *scope, v *variable) expression {
 // enter begins a statement or an expression within another. Its result is for leave.
 func (p *parser) enter() (outerHeight int) {
 	p.nesting++
-	if p.nesting >= maxNesting {
+	if p.nesting > maxNesting {
 		panic(syntaxError(place(p.token.line) + "chunk has too many syntax levels"))
 	}
 	outerHeight, p.height = p.height, 0

@@ -14,6 +14,8 @@ const (
 	maxResults = 8000
 	// maxProtected bounds how deep calls of pcall may be nested.
 	maxProtected = 16
+	// closureBytes is enough for a function in Go with the few variables that it captures.
+	closureBytes = 128
 )
 
 // baseLibrary leaves out all that loads code, reaches an environment, prints or collects garbage.
@@ -62,12 +64,12 @@ func raise(c call) int {
 }
 
 // try calls the function at a position of the stack, as lua.Machine.Try does.
-func (c call) try(at int) (thrown lua.Value, failed bool) {
+func (c call) try(at int, handler lua.Handler) (thrown lua.Value, failed bool) {
 	if c.protected == maxProtected {
 		c.fail("calls of pcall are nested too deeply")
 	}
 	c.protected++
-	failure, failed := c.Try(at)
+	failure, failed := c.Try(at, handler)
 	c.protected--
 	return failure.Value, failed
 }
@@ -79,7 +81,7 @@ func protectedCall(c call) int {
 	for n := 1; n <= c.Count(); n++ {
 		c.Push(c.Arg(n))
 	}
-	thrown, failed := c.try(at)
+	thrown, failed := c.try(at, nil)
 	if !failed {
 		return 1 + c.Top() - at
 	}
@@ -96,23 +98,25 @@ func protectedCall(c call) int {
 
 func protectedCallWithHandler(c call) int {
 	// A handler that fails is given its own error, until Redis runs out of stack.
-	const mostAttempts = 220
-	handler := c.value(2)
+	const mostAttempts, attemptSteps, attemptBytes = 220, 30, 2 << 10
+	m, handler, attempts := c.machine, c.value(2), 0
+	c.Allocate(closureBytes)
 	c.Push(lua.Boolean(true))
 	at := c.Top()
 	c.Push(c.Arg(1))
-	thrown, failed := c.try(at)
-	if !failed {
-		return 1 + c.Top() - at
-	}
-	for attempt := 0; attempt < mostAttempts && handler.Kind() == lua.FunctionKind; attempt++ {
-		c.results(handler, thrown)
-		thrown, failed = c.try(at)
-		if !failed {
-			return c.results(lua.Boolean(false), c.Take(at))
+	thrown, failed := c.try(at, func(thrown lua.Value) lua.Value {
+		if handler.Kind() != lua.FunctionKind || attempts == mostAttempts {
+			return lua.String("error in error handling")
 		}
+		m.Spend(attemptSteps)
+		m.Allocate(min(attempts, 1) * attemptBytes) // of Go's stack
+		attempts++
+		return m.Invoke(handler, thrown)
+	})
+	if failed {
+		return c.results(lua.Boolean(false), thrown)
 	}
-	return c.results(lua.Boolean(false), lua.String("error in error handling"))
+	return 1 + c.Top() - at
 }
 
 // hasRoomFor reports whether a function may have that many results, and pays for them if so.

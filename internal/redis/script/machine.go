@@ -119,6 +119,7 @@ func (m *machine) newList(elements int) *lua.Table {
 // newRecord returns a table with one field.
 func (m *machine) newRecord(name lua.Value, text string) lua.Value {
 	m.AllocateString(len(text))
+	m.Allocate(len(text)) // An error's text is put together twice.
 	record := m.NewTable(0, 1)
 	record.Set(name, lua.String(text))
 	return record.Value()

@@ -100,11 +100,15 @@ func splitFraction(c call) int {
 
 // log10 is exact for powers of ten, as C's is. Go's makes 1,000 a little less than 3.
 func log10(x float64) float64 {
-	logarithm := math.Log10(x)
-	if whole := math.Round(logarithm); x > 0 && math.Pow10(int(whole)) == x {
-		return whole
+	// The logarithm of 2 is split so that its larger part can be multiplied without rounding.
+	const larger = 0x1.34413509f6p-2
+	const smaller = math.Ln2/math.Ln10 - larger
+	fraction, exponent := math.Frexp(x)
+	if exponent > 0 {
+		fraction, exponent = 2*fraction, exponent-1
 	}
-	return logarithm
+	twos := float64(exponent)
+	return float64(twos*smaller) + float64(math.Log10E*lua.Log(fraction)) + twos*larger
 }
 
 func extreme(beats func(x, best float64) bool) func(call) int {

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -53,7 +54,7 @@ func reasonFor(failure any) *wire.Error {
 	case lua.Excess:
 		return overLimit("%s", failure)
 	}
-	return errorReplyf("ERR the Lua interpreter failed, and the script has changed nothing: %.200v", failure)
+	return errorReply(fmt.Sprintf("ERR the Lua interpreter failed, and the script has changed nothing: %.200v", failure))
 }
 
 var epoch = time.Now()

@@ -400,9 +400,8 @@ func findPlain(c call, subject, wanted string, start int) int {
 
 // matchAll is string.gmatch.
 func matchAll(c call) int {
-	const iteratorBytes = 128
 	subject, pattern, from := c.text(1), c.cString(c.text(2)), 0
-	c.Allocate(iteratorBytes)
+	c.Allocate(closureBytes)
 	return c.results(c.function(func(c call) int {
 		m := matcher{call: c, subject: subject}
 		for start := from; start <= len(subject); start++ {

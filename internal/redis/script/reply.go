@@ -1,7 +1,6 @@
 package script
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,6 +15,8 @@ const (
 	maxReplyDepth = 12
 	// maxLine bounds a status or an error.
 	maxLine = 1 << 10
+	// replyCopies is how often a reply is copied as it grows.
+	replyCopies = 4
 	// allDigits is how many a number needs to leave the script unchanged.
 	allDigits = 17
 )
@@ -59,8 +60,7 @@ func (m *machine) readReply(reply string) (value lua.Value, rest string) {
 
 // writeReply converts what a script has returned.
 func (m *machine) writeReply(out *wire.Output, value lua.Value, depth int) {
-	// A reply is copied several times as it grows.
-	const framingBytes, replyCopies = 32, 4
+	const framingBytes = 32
 	m.Allocate(framingBytes)
 	switch value.Kind() {
 	case lua.StringKind:
@@ -98,13 +98,15 @@ func (m *machine) writeTable(out *wire.Output, table *lua.Table, depth int) {
 		return
 	}
 	if text, isStatus := stringField(table.Value(), okField); isStatus {
-		m.Spend(min(len(text), maxLine) / 16)
-		m.Allocate(4 * min(len(text), maxLine))
+		m.Spend(min(len(text), maxLine) / 4)
+		m.Allocate(replyCopies * min(len(text), maxLine))
 		out.Status(oneLine(text))
 		return
 	}
 	if n := table.Get(doubleField); n.Kind() == lua.NumberKind {
-		out.Double(string(m.AppendNumber(nil, n.Float(), allDigits)))
+		var buffer [lua.NumeralBytes]byte
+		m.Allocate(replyCopies * len(buffer))
+		out.Double(string(m.AppendNumber(buffer[:0], n.Float(), allDigits)))
 		return
 	}
 	if pairs := table.Get(mapField).Table(); pairs != nil {
@@ -163,15 +165,11 @@ var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 
 // errorReply pays for the function of that name, whose regular expressions are slow.
 func (m *machine) errorReply(text string) *wire.Error {
-	const lineSteps, stepsPerByte = 100, 8
+	const lineSteps, stepsPerByte = 100, 16
 	length := min(len(text), maxLine)
 	m.Spend(lineSteps + stepsPerByte*length)
-	m.Allocate(4 * length)
+	m.Allocate(replyCopies * length)
 	return errorReply(text)
-}
-
-func errorReplyf(format string, args ...any) *wire.Error {
-	return errorReply(fmt.Sprintf(format, args...))
 }
 
 // errorReply makes an error of a text that a script may have chosen. The script's own code, such

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -23,6 +22,8 @@ type store struct {
 	seq      kv.Seq
 	// readOnly is for the client's credentials.
 	readOnly bool
+	// pause may be nil.
+	pause func() *wire.Error
 	// last is the session of the last script.
 	last *Session
 }
@@ -40,6 +41,9 @@ func (s *store) run(script *Script, argv ...string) []byte {
 		op.Run(&tx)
 	})
 	s.last = &Session{Draft: &draft, Slot: slot.Of("{s}"), MayWrite: !s.readOnly, Pause: noPause}
+	if s.pause != nil {
+		s.last.Pause = s.pause
+	}
 	call := Invocation{Script: script, Keys: command.Args{[]byte("{s}a"), []byte("{s}b")}}
 	for _, arg := range argv {
 		call.Argv = append(call.Argv, []byte(arg))
@@ -128,10 +132,6 @@ func TestHostileScriptsAreStoppedAndChangeNothing(t *testing.T) {
 }
 
 func TestHostileSourcesAreRefused(t *testing.T) {
-	var constants strings.Builder
-	for i := range 5000 {
-		fmt.Fprintf(&constants, "%d,", i)
-	}
 	for _, source := range []string{
 		strings.Repeat(" ", MaxSource+1),
 		"return " + strings.Repeat("{", 30_000) + strings.Repeat("}", 30_000),
@@ -139,11 +139,29 @@ func TestHostileSourcesAreRefused(t *testing.T) {
 		"return " + strings.Repeat("a..", 10_000) + "a",
 		"return a" + strings.Repeat(".a", 30_000),
 		strings.Repeat("do ", 9000) + strings.Repeat("end ", 9000),
-		"return {" + constants.String() + "}",
+		"return f" + strings.Repeat("()", 30_000),
+		"return " + strings.Repeat("(", 100) + "a" + strings.Repeat(strings.Repeat("+a", 300)+")", 100),
+		"return " + strings.Repeat("-(", 20_000),
+		strings.Repeat("return function() ", 3000),
+		"function a" + strings.Repeat(".a", 30_000) + "() end",
+		strings.Repeat("a,", 30_000) + "a = 1",
+		"local " + strings.Repeat("a,", 30_000) + "a",
+		"return {" + strings.Repeat("5e-324,", 5000) + "}",
 		"\x1bLua\x51",
 	} {
 		new(store).expect(t, source, "-ERR ...")
 	}
+}
+
+func TestLimitsThatCanBeCaught(t *testing.T) {
+	const depth = "local n = 0 local function f() n = n + 1 %s end pcall(f) return n"
+	new(store).expect(t, fmt.Sprintf(depth, "f()"), ":254")
+	new(store).expect(t, fmt.Sprintf(depth, "pcall(f)"), ":16")
+	new(store).expect(t, "return {select('#', unpack({}, 1, 7997)), (pcall(unpack, {}, 1, 7998))}", "*2 :7997 $-1")
+}
+
+func TestLineBreaksOfEveryKind(t *testing.T) {
+	new(store).expect(t, "--[[\r\n]] local s = [[\r\na\n\rb\r\rc]] .. 'd\\\r\ne' --\r error((s:gsub('\\n', '/')))", "-ERR user_script:8: a/b//cd/e script...")
 }
 
 func TestNothingOutlivesARun(t *testing.T) {
@@ -163,7 +181,8 @@ func TestNothingOutlivesARun(t *testing.T) {
 				function() table.insert(t, 1) end,
 				function() setmetatable(t, {}) end,
 				function() setmetatable({}, {__newindex = t}).mark = 1 end,
-				function() _G['(assign)'](t, 'mark', 1) end,
+				function() table.insert(t, 1, nil) end,
+				function() setmetatable({}, {__newindex = t})[next(t)] = 1 end,
 			} do
 				if pcall(change) then changed = changed + 1 end
 			end
@@ -239,7 +258,7 @@ func TestAThousandSeatsFitTheLimits(t *testing.T) {
 	var s store
 	s.eval(takeAllButTheLast)
 	s.expect(t, adjacentSeats, ":998")
-	if s.last.used.Steps > MaxSteps/5 || s.last.used.Memory > MaxMemory/5 {
+	if s.last.used.Steps > MaxSteps/10 || s.last.used.Memory > MaxMemory/5 {
 		t.Errorf("it took %d steps and %d bytes, which leaves little room", s.last.used.Steps, s.last.used.Memory)
 	}
 	s.expect(t, adjacentSeats, "$-1")
@@ -253,7 +272,7 @@ func TestCacheIsBoundedAndKeepsWhatWasLoaded(t *testing.T) {
 		return script
 	}
 	loaded, seen := add(0, true), add(1, false)
-	for n := 2; n < 100; n++ {
+	for n := 2; n < 300; n++ {
 		add(n, false)
 	}
 	if cache.BySHA([]byte(strings.ToUpper(loaded.SHA))) != loaded || cache.BySource(seen.Source) != nil || cache.seen.bytes > shelfBytes {
@@ -306,6 +325,7 @@ func checkAnyScript(t *testing.T, source string) {
 	s.expect(t, "return {#KEYS, ('a'):upper(), redis.call('get', '{s}never') == false}", "*3 :2 $1 A :1")
 }
 
+// FuzzScripts compiles and runs whatever text there may be.
 func FuzzScripts(f *testing.F) {
 	for _, c := range readCases(f, "replies.txt") {
 		f.Add(c[0])
@@ -345,26 +365,21 @@ func BenchmarkScripts(b *testing.B) {
 	}
 }
 
-// BenchmarkHostile shows how long each hostile script runs, and the longest that it goes without a pause.
+// BenchmarkHostile shows how long each hostile script runs, how long it takes for a step, and the
+// longest that it goes without a pause.
 func BenchmarkHostile(b *testing.B) {
 	for _, c := range readCases(b, "hostile.txt") {
 		script, _ := Compile([]byte(c[0]), noPause)
-		if strings.Contains(c[0], "redis.call") {
-			continue
-		}
-		b.Run(fmt.Sprintf("%.70s", c[0]), func(b *testing.B) {
-			var gaps time.Duration
+		b.Run(c[0][max(len(c[0])-70, 0):], func(b *testing.B) {
+			var watch gapWatch
+			s := store{pause: watch.pause}
+			b.ReportAllocs()
 			for b.Loop() {
-				longest, last := time.Duration(0), time.Now()
-				session := Session{Slot: command.NoSlot, Pause: func() *wire.Error {
-					longest = max(longest, time.Since(last))
-					last = time.Now()
-					return nil
-				}}
-				session.Run(Invocation{Script: script}, new(wire.Output))
-				gaps += max(longest, time.Since(last))
+				watch.measure(func() { s.run(script) })
 			}
-			b.ReportMetric(float64(gaps.Microseconds())/float64(b.N), "µs/gap")
+			watch.report(b)
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.last.used.Steps), "ns/step")
+			b.ReportMetric(float64(s.last.Allocated()), "counted-B/op")
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package script
 
 import (
+	"fmt"
+
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -107,12 +109,12 @@ func (m *machine) run(s *Session, call Invocation, out *wire.Output) (err *wire.
 	m.SetGlobal(argvName, m.stringList(call.Argv))
 
 	m.Push(m.Load(call.Script.program))
-	if thrown, failed := m.Try(0); failed {
-		return errorReplyf("%s script: %s, on @%s:%d.", m.thrownText(thrown.Value), call.Script.SHA, lua.ChunkName, thrown.Line)
+	if thrown, failed := m.Try(0, nil); failed {
+		return m.errorReply(fmt.Sprintf("%s script: %s, on @%s:%d.", m.thrownText(thrown.Value), call.Script.SHA, lua.ChunkName, thrown.Line))
 	}
 	result := m.Take(0)
 	if text, isError := stringField(result, errField); isError {
-		return errorReply(text)
+		return m.errorReply(text)
 	}
 	m.writeReply(out, result, 0)
 	return s.CheckWrite()

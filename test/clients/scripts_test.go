@@ -198,6 +198,6 @@ func (y *tally) report(t *testing.T) {
 	}
 	slices.SortFunc(y.differences, func(a, b string) int { return len(a) - len(b) })
 	if n := len(y.differences); n > 0 {
-		t.Errorf("%d programs differ. The shortest, without the prelude, are:\n\n%s", n, strings.Join(y.differences[:min(n, 60)], "\n\n"))
+		t.Errorf("%d programs differ. The shortest, without the prelude, are:\n\n%s", n, strings.Join(y.differences[:min(n, 3)], "\n\n"))
 	}
 }

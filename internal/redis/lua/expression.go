@@ -44,12 +44,29 @@ func (l *list) pushExactly(f *Frame, count int) (at int) {
 // operands evaluates two expressions in order, except that a local variable is read last. The
 // reference implementation leaves it in its register, so in x + f() the call can still change x.
 func (f *Frame) operands(left, right expression) (a, b Value) {
-	if variable, isLocal := left.(*local); isLocal {
-		b = right.eval(f)
-		return variable.eval(f), b
+	a, b = left.eval(f), right.eval(f)
+	return f.latest(left, a), b
+}
+
+// latest returns the value of an expression that has been evaluated, but reads a local variable again.
+func (f *Frame) latest(e expression, earlier Value) Value {
+	if variable := registerOf(e); variable != nil {
+		return variable.eval(f)
 	}
-	a = left.eval(f)
-	return a, right.eval(f)
+	return earlier
+}
+
+// registerOf returns the local variable that an expression comes down to, or nil.
+func registerOf(e expression) *local {
+	switch e := e.(type) {
+	case *local:
+		return e
+	case *logical:
+		if e.isAlwaysRight {
+			return registerOf(e.right)
+		}
+	}
+	return nil
 }
 
 type constant struct{ value Value }
@@ -268,6 +285,8 @@ func (e *not) eval(f *Frame) Value {
 type logical struct {
 	isOr        bool
 	left, right expression
+	// isAlwaysRight is set if the left operand plainly never decides, as in (x and nil) or y.
+	isAlwaysRight bool
 }
 
 func (e *logical) eval(f *Frame) Value {

@@ -306,7 +306,7 @@ func (p *parser) protectEarlier(earlier []target, next target) target {
 	// No variable is declared within an assignment, so the slots beyond those in sight are free.
 	copySlot := len(p.scope.locals) + len(earlier)
 	redirect := func(e expression) {
-		if use, isLocal := e.(*local); isLocal && use.slot == variable.slot {
+		if use := registerOf(e); use != nil && use.slot == variable.slot {
 			use.slot = copySlot
 			next = &savedLocal{variable, copySlot}
 			p.scope.code.slots = max(p.scope.code.slots, copySlot+1)

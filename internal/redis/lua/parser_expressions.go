@@ -140,7 +140,21 @@ func (p *parser) logical(isOr bool, left expression, limit int) expression {
 	if isOr {
 		p.used(left)
 	}
-	return &logical{isOr, left, p.operators(limit)}
+	return &logical{isOr, left, p.operators(limit), !mayCountAs(isOr, left)}
+}
+
+// mayCountAs reports whether an expression may count as true, or as false, for all that its constants tell.
+func mayCountAs(truth bool, e expression) bool {
+	switch e := e.(type) {
+	case *constant:
+		return e.value.IsTrue() == truth
+	case *not:
+		return mayCountAs(!truth, e.operand)
+	case *logical:
+		leftMayDecide := e.isOr == truth && !e.isAlwaysRight
+		return leftMayDecide || mayCountAs(truth, e.right)
+	}
+	return true
 }
 
 func (p *parser) arithmetic(op arithmeticOperator, left expression, limit int) expression {

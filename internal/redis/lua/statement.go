@@ -93,15 +93,8 @@ func (e *upvalue) store(f *Frame, _, _, value Value) { *f.function.upvalues[e.in
 
 func (*global) store(f *Frame, object, key, value Value) { f.m.setIndex(object, key, value, nil) }
 
-// store reads local variables again, for the reason given at Frame.operands.
 func (e *index) store(f *Frame, object, key, value Value) {
-	if variable, isLocal := e.object.(*local); isLocal {
-		object = variable.eval(f)
-	}
-	if variable, isLocal := e.key.(*local); isLocal {
-		key = variable.eval(f)
-	}
-	f.m.setIndex(object, key, value, e.object)
+	f.m.setIndex(f.latest(e.object, object), f.latest(e.key, key), value, e.object)
 }
 
 // savedLocal is the i of "t[i], i = 1, 2". It is stored first, so the other target uses a copy.

@@ -174,7 +174,13 @@ var bitLibrary = library{
 
 // bits returns the low 32 bits of an argument. As in Redis, an addition rounds it and moves them to
 // the end, which works up to 2^51.
-func (c call) bits(n int) uint32 { return uint32(math.Float64bits(c.number(n) + (1<<52 + 1<<51))) }
+func (c call) bits(n int) uint32 {
+	x := c.number(n)
+	if math.IsNaN(x) {
+		return 0 // Go's NaN has a bit set there that C's has not.
+	}
+	return uint32(math.Float64bits(x + (1<<52 + 1<<51)))
+}
 
 func (c call) bitsResult(word uint32) int { return c.results(lua.Number(int32(word))) }
 

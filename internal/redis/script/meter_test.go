@@ -52,8 +52,8 @@ var largeSources = map[string]string{
 	"chains":    filled("return {", strings.Repeat("a..", 190)+"a,", "}"),
 	"targets":   "local a,b " + strings.Repeat(strings.Repeat("a[a],", 95)+strings.Repeat("b,", 95)+"a=1 ", 60),
 	"names":     filled("local "+numbered("a", 200)+" return {", "a,", "}"),
-	"captures": filled("local "+numbered("a", 60)+" return {",
-		strings.Repeat("function()return ", 90)+numbered("a", 60)+strings.Repeat(" end", 90)+",", "}"),
+	"captures": "local " + numbered("a", 60) + " return {" +
+		strings.Repeat(strings.Repeat("function()return ", 90)+numbered("a", 60)+strings.Repeat(" end", 90)+",", 18) + "}",
 	"brackets": filled("return [==[", "]=", "]==]"),
 }
 

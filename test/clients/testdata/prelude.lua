@@ -27,6 +27,8 @@ local function try(f, ...) calls = 0 out(pcall(f, ...)) end
 -- guarded keeps pcall and xpcall within their limit of nesting.
 local function leave(...) protected = protected - 1 return ... end
 local function guarded(protect, ...) if protected < 10 then protected = protected + 1 return leave(protect(...)) end end
+-- A handler that keeps failing is called until the stack is full, which is sooner in Tutti.
+local function limited(handler) local n = 0 return function(e) n = n + 1 if n > 3 then return 'gave up' end return handler(e) end end
 -- Tables and functions are told apart by their addresses, so they are neither keys nor printed.
 local function plain(v) if type(v) == 'table' or type(v) == 'function' or v == cjson.null then return type(v) end return v end
 -- C's and Go's mathematical functions can differ in the last bit.

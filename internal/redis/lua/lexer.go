@@ -153,7 +153,7 @@ func wordKind(word string) string {
 // readNumber takes all that could belong to a number, so that 3x is an error and not two tokens.
 func (l *lexer) readNumber() float64 {
 	l.takeWhile(func(b byte) bool { return isDigit(b) || b == '.' })
-	if l.peek()|0x20 == 'e' {
+	if startsWith(l.source[l.at:], "e") {
 		l.at = len(l.source) - len(skipSign(l.source[l.at+1:]))
 	}
 	l.takeWhile(isNameByte)

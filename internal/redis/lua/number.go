@@ -165,6 +165,9 @@ func startsWith(text, prefix string) bool {
 }
 
 func isDigit(b byte) bool    { return '0' <= b && b <= '9' }
-func isHexDigit(b byte) bool { return isDigit(b) || 'a' <= b|0x20 && b|0x20 <= 'f' }
-func isSpace(b byte) bool    { return b == ' ' || '\t' <= b && b <= '\r' }
-func isNameByte(b byte) bool { return isDigit(b) || b == '_' || 'a' <= b|0x20 && b|0x20 <= 'z' }
+func isHexDigit(b byte) bool { return isDigit(b) || isLetterUpTo('f', b) }
+func isNameByte(b byte) bool { return isDigit(b) || isLetterUpTo('z', b) || b == '_' }
+func isSpace(b byte) bool    { return b == ' ' || isBetween('\t', b, '\r') }
+
+func isLetterUpTo(last, b byte) bool   { return isBetween('a', b|('a'-'A'), last) }
+func isBetween(low, b, high byte) bool { return low <= b && b <= high }

@@ -83,6 +83,28 @@ func (t *Table) At(index int) Value { return t.Get(Number(index)) }
 // SetAt is Set for an integer.
 func (t *Table) SetAt(index int, value Value) { t.Set(Number(index), value) }
 
+// Shift moves the elements from first to last by one place, up if the distance is 1 and down if it is -1.
+func (t *Table) Shift(first, last, distance int) {
+	if first > last {
+		return
+	}
+	t.checkChangeable()
+	staysInArray := min(first, first+distance) >= 1 && max(last, last+distance) <= len(t.array)
+	if staysInArray {
+		t.machine.Spend((last - first) / (2 * valuesPerStep))
+		copy(t.array[first+distance-1:], t.array[first-1:last])
+		return
+	}
+	from := first
+	if distance > 0 {
+		from = last
+	}
+	for ; first <= from && from <= last; from -= distance {
+		t.machine.Spend(1)
+		t.SetAt(from+distance, t.At(from))
+	}
+}
+
 // listIndex returns a key that is a positive integer, and zero for any other.
 func listIndex(key Value) int {
 	n := key.Float()

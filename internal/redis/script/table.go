@@ -63,10 +63,7 @@ func tableInsert(c call) int {
 		c.fail("wrong number of arguments to 'insert'")
 	}
 	place := c.integer(2)
-	for i := end; i > place; i-- {
-		c.Spend(i & 1)
-		table.SetAt(i, table.At(i-1))
-	}
+	table.Shift(place, end-1, 1)
 	table.SetAt(place, c.Arg(3))
 	return 0
 }
@@ -79,10 +76,7 @@ func tableRemove(c call) int {
 		return 0
 	}
 	removed := table.At(place)
-	for i := place; i < last; i++ {
-		c.Spend(i & 1)
-		table.SetAt(i, table.At(i+1))
-	}
+	table.Shift(place+1, last, -1)
 	table.SetAt(last, lua.Nil)
 	return c.results(removed)
 }

@@ -438,7 +438,7 @@ var catalog = []mutant{
 
 	// The interpreter of scripts.
 	{"lua-reads-locals-early", "x + f() uses the x from before the call, unlike Redis",
-		[]edit{{"redis/lua", "if variable, isLocal := left.(*local); isLocal {", "if variable, isLocal := left.(*local); isLocal && false {"}}},
+		[]edit{{"redis/lua", "return f.latest(left, a), b", "return a, b"}}},
 	{"lua-target-unprotected", "t[i], i = 1, 2 stores under the new i",
 		[]edit{{"redis/lua", "use.slot = copySlot", ""}}},
 	{"lua-loop-shares-variable", "the closures of all turns of a loop share one variable",

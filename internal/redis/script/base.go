@@ -1,9 +1,9 @@
 package script
 
 import (
-	"fmt"
 	"math"
 	"math/bits"
+	"strconv"
 	"strings"
 
 	"github.com/brightgate/tutti/internal/redis/lua"
@@ -274,7 +274,7 @@ func (m *machine) show(value lua.Value) lua.Value {
 
 // plainText is tostring without metamethods.
 func (m *machine) plainText(value lua.Value) string {
-	const addressSteps, addressBytes = 10, 32
+	const addressSteps, addressBytes = 4, 32
 	switch value.Kind() {
 	case lua.NilKind:
 		return "nil"
@@ -286,9 +286,10 @@ func (m *machine) plainText(value lua.Value) string {
 	case lua.UserdataKind:
 		return "userdata: (nil)"
 	case lua.TableKind, lua.FunctionKind:
+		// A serial number passes for an address.
 		m.Spend(addressSteps)
 		m.AllocateString(addressBytes)
-		return fmt.Sprintf("%s: 0x%012x", value.Kind(), value.Serial())
+		return value.Kind().String() + ": 0x" + strconv.FormatUint(1<<44|uint64(value.Serial()), 16)
 	}
 	text, _ := m.ToString(value)
 	return text

@@ -99,4 +99,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: `transport.TestASlowFrameIsNotIdleness` failed under the race detector** (at b665070). Preparing its frame took 0.5 to 1.5 s there, and the test allows a connection 0.4 s of idleness, so it was rightly closed before a byte was sent. Keeping the connection in use meanwhile still failed 2 of 12 runs with three on one core. The test now runs on a simulated clock, with the same sizes and limits. An independent check found that this first missed two of six deliberate bugs that the old test caught; it now catches all six.
 - **Not a bug in the system: a frozen node died of SIGHUP in one run of an independent audit** (at 9765b18). The signal came when the shell command that had started the run ended, and a frozen `sleep` dies in the same way. No answer was wrong. See [audit.md](audit.md#repeated-after-the-last-fixes-to-elections).
 - **Open: a wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The likely cause, not proved: the root's wait for a replacement (`bequests`) is only in its leader's memory, and that leader changed in the same second.
-- **Open: `resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node can refuse a script that would otherwise fit.
+- **`resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node could refuse a script that would otherwise fit. That limit is gone, now that [steps bound the time](lua.md#steps-bound-the-time).

@@ -72,6 +72,8 @@ for the gateway to send on another. The gateway always sends a script's text. Th
 
 ## The sandbox
 
+This section and the next are history: gopher-lua has since been [replaced](lua.md).
+
 The interpreter asks its context whether it is done before every instruction, so a context that counts is a budget. That leaves the instructions that can take any amount of
 memory: concatenation, and making or growing a table. The syntax tree is rewritten to call guards for those, which also keep the libraries read-only, so that interpreters can be reused.
 The libraries are our own, since none of gopher-lua's can be interrupted. A few instructions are slow without taking memory, such as comparing long strings; a limit on time

@@ -64,8 +64,7 @@ type pacer struct {
 	// sliceBegan is measured from epoch.
 	sliceBegan time.Duration
 	// sliceUsed is how much of the slice had passed at suspend.
-	sliceUsed    time.Duration
-	isFirstEnded bool
+	sliceUsed time.Duration
 }
 
 func (p *pacer) resume()  { p.sliceBegan = time.Since(epoch) - p.sliceUsed }
@@ -76,10 +75,8 @@ func (p *pacer) pace(steps int, pause func() *wire.Error) {
 	if time.Since(epoch)-p.sliceBegan < Slice {
 		return
 	}
-	// One slow slice in which little was done is the fault of a busy machine.
-	isExcused := !p.isFirstEnded && steps < briefSteps
-	p.isFirstEnded = true
-	if isExcused {
+	// If little has been done, a slow slice is the fault of a busy machine.
+	if steps < briefSteps {
 		p.sliceBegan = time.Since(epoch)
 	} else {
 		p.pause(pause)

@@ -100,3 +100,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: a frozen node died of SIGHUP in one run of an independent audit** (at 9765b18). The signal came when the shell command that had started the run ended, and a frozen `sleep` dies in the same way. No answer was wrong. See [audit.md](audit.md#repeated-after-the-last-fixes-to-elections).
 - **Open: a wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The likely cause, not proved: the root's wait for a replacement (`bequests`) is only in its leader's memory, and that leader changed in the same second.
 - **Open: `resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node can refuse a script that would otherwise fit.
+- **Best available said "sold out" beside a free seat, and gave a reused order another fan's seats** (an independent review, at 19f91e9). It believed a map and a receipt that any plain command could make stale. See [best-available](best-available.md#the-second-design-share-searches-and-cache-nothing). `seating.TestBestAvailable`, and `TestAReusedOrderBuysOnlyWhatItHolds` for each example.

@@ -2,75 +2,147 @@
 -- they can be.
 --
 --   KEYS  block, order           such as {gig:stalls} and {gig:stalls}:order:ann-1
---   ARGV  rows, seats in a row, seats wanted, value, milliseconds
+--   ARGV  rows, seats in a row, seats wanted, value, milliseconds [, version of the block's key]
 --
 -- It replies {row, first seat, version}, or null if no such seats are free. Rows and seats count from 1,
--- and a seat's key is block:row:seat. The seats are set to the value as CAS.SET would do it, so they end
--- together, and are confirmed by their version. The order's key remembers the reply for as long as the
--- hold would last, so the same request can safely be sent again.
+-- and a seat's key is block:row:seat. The seats are set to the value, which should name the order, as
+-- CAS.SET would do it. So they end together, and are confirmed or released by their version.
 --
--- Only the seats' keys say whether they are free. The block's key holds a map of those that are known to
--- be taken, which spares each latecomer from reading them all. The map ends before any hold on it does.
--- Whoever frees a seat sooner than that must correct or delete the map in the same write, as release.lua does.
--- Otherwise the seat may be overlooked until the map ends, which it does after a second at the most.
+-- The order's key is a receipt, which lasts as long as the hold would. The same request gets the same
+-- reply for as long as the hold is untouched. Any other use of the order gets the error ORDERUSED.
+--
+-- With five arguments, it searches the seats themselves from the first row. The sixth lets a crowd share
+-- that work. Read it with CAS.GET, afresh for every request, and after freeing any seats of your own.
+-- Searches leave what they found in the block's key, and the version tells which of them were made after
+-- that read, while this caller was already waiting. No older search is believed, so it does not matter
+-- how seats are freed. Null then means that there was no room at one instant since the read, and a better
+-- place is passed over only if it has come free since the read.
 
-local block, order = KEYS[1], KEYS[2]
-local rows, width, wanted = tonumber(ARGV[1]), tonumber(ARGV[2]), tonumber(ARGV[3])
-local value, lifetime = ARGV[4], tonumber(ARGV[5])
-if not (order and rows and width and wanted and lifetime) or math.min(rows, width, wanted) < 1 then
-  return redis.error_reply('ERR give a block and an order, then rows, seats in a row, seats wanted, value and milliseconds')
+-- Within these bounds a search fits the limits of a script, however full the block is.
+local maxSeats, maxWanted, maxNameBytes, maxValueBytes = 2000, 100, 200, 1024
+local maxMilliseconds, maxVersion = 366 * 24 * 60 * 60 * 1000, 2 ^ 53
+-- A note is of use only to requests that are already under way.
+local noteMilliseconds = 1000
+
+local function wholeNumber(text, least, most)
+  local number = string.find(text, '^%d+$') and tonumber(text)
+  return number and number >= least and number <= most and number
 end
 
-local earlier = redis.call('CAS.GET', order)[1]
-if earlier[1] then
-  local row, first = string.match(earlier[1], '(%d+):(%d+)')
-  return {tonumber(row), tonumber(first), earlier[2]}
+local function refuse(reason) return redis.error_reply('ERR ' .. reason) end
+
+if #KEYS ~= 2 or #ARGV < 5 or #ARGV > 6 then
+  return refuse('give a block and an order, then rows, seats in a row, seats wanted, value and milliseconds')
+end
+local block, order, value = KEYS[1], KEYS[2], ARGV[4]
+local rows, width = wholeNumber(ARGV[1], 1, maxSeats), wholeNumber(ARGV[2], 1, maxSeats)
+local wanted, lifetime = wholeNumber(ARGV[3], 1, maxWanted), wholeNumber(ARGV[5], 1, maxMilliseconds)
+local sharesSearches = #ARGV == 6
+local versionRead = sharesSearches and wholeNumber(ARGV[6], 0, maxVersion)
+if not (rows and width) or rows * width > maxSeats then
+  return refuse('a block has whole numbers of rows and seats, and 1 to ' .. maxSeats .. ' seats in all; divide a larger one')
+elseif not wanted then
+  return refuse('ask for a whole number of seats, from 1 to ' .. maxWanted)
+elseif not lifetime then
+  return refuse('a hold lasts a whole number of milliseconds, from 1 to a year')
+elseif sharesSearches and not versionRead then
+  return refuse("the last argument is the version of the block's key, as CAS.GET has just given it")
+elseif #block > maxNameBytes or #value > maxValueBytes then
+  return refuse("a block's name may have " .. maxNameBytes .. ' bytes, and the value ' .. maxValueBytes)
+elseif string.sub(order, 1, #block + 7) ~= block .. ':order:' then
+  return refuse("an order's key is the block's, then :order: and its id")
 end
 
--- The map has a line for each row, with x for a seat that is taken and a dot for one that may be free.
-local gap, lineLength = string.rep('.', wanted), width + 1
-local map = redis.call('GET', block)
-local isMapped = map and #map == rows * lineLength
-if isMapped and not string.find(map, gap, 1, true) then
-  return false
-end
-
-local time = redis.call('TIME')
-local now = time[1] * 1000 + math.floor(time[2] / 1000)
-local mapEnds = now + 1000
-if isMapped then
-  mapEnds = redis.call('PEXPIRETIME', block)
-else
-  map = string.rep(string.rep('.', width) .. '\n', rows)
-end
+local shape = ARGV[1] .. 'x' .. ARGV[2]
+local request = shape .. ' ' .. ARGV[3] .. ' ' .. ARGV[5]
+local remembered = redis.call('CAS.GET', order, block)
+local receipt, receiptVersion = remembered[1][1], remembered[1][2]
+local note, noteVersion = remembered[2][1], remembered[2][2]
 
 local function seatKey(row, seat) return block .. ':' .. row .. ':' .. seat end
 
-local function readRow(row)
-  local marks, prefix = {}, seatKey(row, '')
-  for seat = 1, width do
-    local ends = redis.call('PEXPIRETIME', prefix .. seat) -- -2 if free, -1 if sold
-    marks[seat] = ends == -2 and '.' or 'x'
-    if ends > 0 then
-      mapEnds = math.min(mapEnds, ends - 1)
+-- The receipt was written together with its seats, so any seat with another version has changed since.
+if receipt then
+  local row, first, earlierRequest = string.match(receipt, '^(%d+):(%d+) (.*)$')
+  if earlierRequest ~= request then
+    return redis.error_reply('ORDERUSED this order has made another request; use a new order')
+  end
+  for seat = tonumber(first), first + wanted - 1 do
+    local found = redis.call('CAS.GET', seatKey(row, seat))[1]
+    if found[1] ~= value or found[2] ~= receiptVersion then
+      return redis.error_reply("ORDERUSED this order's hold has another value, or has been confirmed, released or changed; use a new order")
     end
   end
-  return table.concat(marks)
+  return {tonumber(row), tonumber(first), receiptVersion}
 end
 
--- Returns the first seat of the gap nearest the middle of a line, or nil.
-local function bestIn(line)
-  local ideal, best = (width - wanted) / 2 + 1, nil
-  local first = string.find(line, gap, 1, true)
-  while first and (not best or math.abs(first - ideal) < math.abs(best - ideal)) do
-    best = first
-    first = string.find(line, gap, first + 1, true)
+-- A note such as "40x25 since 41: 2=7 4=41" says that, after the block's key had version 41, a search for
+-- two seats found no room before row 7, and one for four seats found none at all.
+local noteShape, since, findings = string.match(note or '', '^(%S+) since (%d+):(.*)$')
+local believesNote = sharesSearches and noteShape == shape and versionRead <= tonumber(since)
+if not believesNote then
+  since = string.format('%.0f', noteVersion)
+  findings = ''
+end
+local firstRow = 1
+for party, row in string.gmatch(findings, '(%d+)=(%d+)') do
+  if tonumber(party) <= wanted then
+    firstRow = math.max(firstRow, tonumber(row))
+  end
+end
+if firstRow > rows then
+  return false
+end
+
+-- A hold that runs out frees its seats without a write, and so without a version. A note must
+-- therefore end before any hold that its searches have met.
+local time = redis.call('TIME')
+local now = time[1] * 1000 + math.floor(time[2] / 1000)
+local noteEnds = believesNote and redis.call('PEXPIRETIME', block) or now + noteMilliseconds
+
+local function noteNoRoomBefore(row)
+  if sharesSearches and row ~= firstRow and noteEnds > now then
+    local finding = ' ' .. wanted .. '='
+    local others = string.gsub(findings, finding .. '%d+', '')
+    redis.call('SET', block, shape .. ' since ' .. since .. ':' .. others .. finding .. row, 'PXAT', noteEnds)
+  end
+end
+
+-- Returns the last seat from low to high that is taken, or nil.
+local function lastTaken(rowPrefix, low, high)
+  for seat = high, low, -1 do
+    local ends = redis.call('PEXPIRETIME', rowPrefix .. seat) -- -2 if free, -1 if it has no timer
+    if ends > 0 and ends <= noteEnds then
+      noteEnds = ends - 1
+    end
+    if ends ~= -2 then
+      return seat
+    end
+  end
+end
+
+-- Returns the first seat of the free place nearest the middle of a row, or nil. It looks at each place
+-- from its far end, since a taken seat there rules out the most places, and reads no seat twice.
+local function bestIn(row)
+  local rowPrefix, ideal = seatKey(row, ''), (width - wanted) / 2 + 1
+  local best, first, unread = nil, 1, 1
+  while first + wanted - 1 <= width do
+    local taken = lastTaken(rowPrefix, unread, first + wanted - 1)
+    unread = first + wanted
+    if taken then
+      first = taken + 1
+    else
+      if not best or math.abs(first - ideal) < math.abs(best - ideal) then
+        best = first
+      end
+      first = first + 1
+    end
   end
   return best
 end
 
 local function hold(row, first)
-  local command = {'CAS.SET', order, 0, row .. ':' .. first}
+  local command = {'CAS.SET', order, 0, row .. ':' .. first .. ' ' .. request}
   for seat = first, first + wanted - 1 do
     table.insert(command, seatKey(row, seat))
     table.insert(command, 0)
@@ -78,22 +150,17 @@ local function hold(row, first)
   end
   table.insert(command, 'PX')
   table.insert(command, lifetime)
-  mapEnds = math.min(mapEnds, now + lifetime - 1)
   return {row, first, redis.call(unpack(command))}
 end
 
-local held = false
-local candidate = string.find(map, gap, 1, true)
-while candidate and not held do
-  local row = math.floor((candidate - 1) / lineLength) + 1
-  local line = readRow(row)
-  local first = bestIn(line)
+-- The rows that the note rules out come last. "No room" must be true of every row at one instant.
+for i = 0, rows - 1 do
+  local row = (firstRow - 1 + i) % rows + 1
+  local first = bestIn(row)
   if first then
-    held = hold(row, first)
-    line = string.sub(line, 1, first - 1) .. string.rep('x', wanted) .. string.sub(line, first + wanted)
+    noteNoRoomBefore(row)
+    return hold(row, first)
   end
-  map = string.sub(map, 1, (row - 1) * lineLength) .. line .. string.sub(map, row * lineLength)
-  candidate = string.find(map, gap, row * lineLength, true)
 end
-redis.call('SET', block, map, 'PXAT', math.max(mapEnds, 1))
-return held
+noteNoRoomBefore(rows + 1)
+return false

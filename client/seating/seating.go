@@ -1,5 +1,5 @@
-// Package seating holds the best adjacent free seats of a block in one request, however many fans want
-// them. The work is done on the server by best.lua and release.lua, which any Redis client can send too.
+// Package seating holds the best adjacent free seats of a block without a race, however many fans want
+// them. The work is done on the server by best.lua, which any Redis client can send too.
 package seating
 
 import (
@@ -16,25 +16,26 @@ import (
 	"github.com/brightgate/tutti/client"
 )
 
-var (
-	//go:embed best.lua
-	bestSource string
-	//go:embed release.lua
-	releaseSource string
+//go:embed best.lua
+var bestSource string
 
-	best, release = newScript(bestSource), newScript(releaseSource)
-)
+var best = newScript(bestSource)
 
-// MaxSeats bounds a block, since one script may have to read all its seats, well within its time.
+// MaxSeats is the largest block that the script accepts, since it may have to read every seat.
 const MaxSeats = 2000
 
-// ErrSoldOut means that no row of the block had enough adjacent seats free.
-var ErrSoldOut = errors.New("no such seats are free")
+var (
+	// ErrSoldOut means that, at some instant during the call, no row had enough adjacent seats free.
+	ErrSoldOut = errors.New("no such seats are free")
+	// ErrOrderUsed means that the order has asked for something else, or that its hold has since been
+	// confirmed, released or changed.
+	ErrOrderUsed = errors.New("the order has been used; give each request an order of its own")
+)
 
 // Block is rows of seats that share a slot. The first row is the best. To leave a seat out, as for an
 // aisle or a shorter row, give its key any value.
 type Block struct {
-	// Name must have a hash tag, as "{gig:stalls}" does. It is a key too, which the scripts use.
+	// Name must have a hash tag, as "{gig:stalls}" does. It is a key too, which only the script may write.
 	Name           string
 	Rows, RowSeats int
 }
@@ -58,16 +59,22 @@ func (b Block) Seats(h Hold) (keys []string) {
 	return keys
 }
 
-// HoldBest sets the best count adjacent free seats to "hold:" and the order's id, for ttl. Confirm the
-// hold with [client.Client.CompareAndSet]. After an error other than ErrSoldOut, call it again with the same
-// order: for as long as ttl, an order that has been given seats gets the same answer again.
+// HoldBest sets the best count adjacent free seats to "hold:" and the order's id, for ttl. Confirm the hold
+// with [client.Client.CompareAndSet], or release it with [client.Client.CompareAndDelete]. If the outcome is
+// unknown, call it again with the same arguments: an order whose hold is untouched gets the same answer.
 func (b Block) HoldBest(ctx context.Context, c *client.Client, order string, count int, ttl time.Duration) (Hold, error) {
-	if b.Rows*b.RowSeats > MaxSeats {
-		return Hold{}, fmt.Errorf("a block may have at most %d seats: divide %s", MaxSeats, b.Name)
+	// This version tells the script which searches, made for other fans, are recent enough to answer this one.
+	note, err := c.Get(ctx, b.Name)
+	if err != nil {
+		return Hold{}, err
 	}
 	milliseconds := (ttl + time.Millisecond - 1).Milliseconds() // rounded up: a hold never ends early
 	reply, err := best.run(ctx, c, []string{b.Name, b.Name + ":order:" + order},
-		strconv.Itoa(b.Rows), strconv.Itoa(b.RowSeats), strconv.Itoa(count), "hold:"+order, strconv.FormatInt(milliseconds, 10))
+		strconv.Itoa(b.Rows), strconv.Itoa(b.RowSeats), strconv.Itoa(count), "hold:"+order,
+		strconv.FormatInt(milliseconds, 10), strconv.FormatUint(uint64(note.Version), 10))
+	if refusal, ok := errors.AsType[client.ServerError](err); ok && refusal.Code() == "ORDERUSED" {
+		return Hold{}, ErrOrderUsed
+	}
 	if err != nil {
 		return Hold{}, err
 	}
@@ -85,16 +92,6 @@ func (b Block) HoldBest(ctx context.Context, c *client.Client, order string, cou
 		return Hold{}, fmt.Errorf("unexpected reply from the script: %v", reply)
 	}
 	return Hold{Row: int(numbers[0]), First: int(numbers[1]), Count: count, Version: client.Version(numbers[2])}, nil
-}
-
-// Release frees seats, held or sold, if they all still have a version, and otherwise returns
-// [client.ErrRefused]. HoldBest may overlook, for up to a second, seats that are deleted in any other way.
-func (b Block) Release(ctx context.Context, c *client.Client, version client.Version, seats ...string) error {
-	reply, err := release.run(ctx, c, append([]string{b.Name}, seats...), strconv.FormatUint(uint64(version), 10))
-	if reply == int64(0) {
-		return client.ErrRefused
-	}
-	return err
 }
 
 type script struct{ source, sha string }

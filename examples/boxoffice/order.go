@@ -230,7 +230,7 @@ func (o *Office) free(ctx context.Context, hold Hold) error {
 			return nil
 		}
 		err = o.step("free seats", func() error {
-			return hall[hold.Block].Release(ctx, o.tutti, seats[0].Version, hold.keys()...)
+			return o.tutti.CompareAndDelete(ctx, seats...)
 		})
 		if !shouldReadAgain(err) {
 			return err

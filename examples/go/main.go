@@ -26,7 +26,8 @@ type Hold struct {
 	Version client.Version
 }
 
-// BoxOffice sells the seats of one block, which share a {hash tag}.
+// BoxOffice sells the seats of one block, which share a {hash tag}. After an error that is not a
+// refusal, repeat the step.
 type BoxOffice struct {
 	tutti *client.Client
 	block seating.Block
@@ -34,47 +35,69 @@ type BoxOffice struct {
 
 // Hold takes all the seats for an order, whose id must be unique, or returns client.ErrRefused.
 func (b BoxOffice) Hold(ctx context.Context, order string, seats ...string) (Hold, error) {
-	version, err := b.swap(ctx, items(seats, 0, "hold:"+order), holdFor)
-	return Hold{order, seats, version}, err
+	version, err := b.swap(ctx, seats, 0, "hold:"+order, holdFor)
+	if err != nil {
+		return Hold{}, err
+	}
+	return Hold{order, seats, version}, nil
 }
 
-// HoldBest takes the best adjacent seats that are free, or returns seating.ErrSoldOut. After any other
-// error, call it again with the same order.
+// HoldBest takes the best adjacent seats that are free, or returns seating.ErrSoldOut or seating.ErrOrderUsed.
 func (b BoxOffice) HoldBest(ctx context.Context, order string, count int) (Hold, error) {
 	best, err := b.block.HoldBest(ctx, b.tutti, order, count, holdFor)
-	return Hold{order, b.block.Seats(best), best.Version}, err
+	if err != nil {
+		return Hold{}, err
+	}
+	return Hold{order, b.block.Seats(best), best.Version}, nil
 }
 
 // Confirm makes a hold permanent, or returns client.ErrRefused if it has ended.
 func (b BoxOffice) Confirm(ctx context.Context, h Hold) error {
-	_, err := b.swap(ctx, items(h.Seats, h.Version, "sold:"+h.Order), 0)
+	// With the version in it, this value can come only from a confirm of this very hold.
+	sold := fmt.Sprintf("sold:%s:%d", h.Order, h.Version)
+	_, err := b.swap(ctx, h.Seats, h.Version, sold, 0)
 	return err
 }
 
 // Release frees the seats, unless the hold has ended. If it fails, the hold still expires.
 func (b BoxOffice) Release(ctx context.Context, h Hold) error {
-	err := b.block.Release(ctx, b.tutti, h.Version, h.Seats...)
+	err := b.tutti.CompareAndDelete(ctx, items(h.Seats, h.Version, "")...)
 	if errors.Is(err, client.ErrRefused) {
 		return nil
 	}
 	return err
 }
 
-func (b BoxOffice) swap(ctx context.Context, seats []client.Item, ttl time.Duration) (client.Version, error) {
+func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version, value string, ttl time.Duration) (client.Version, error) {
 	for {
-		version, err := b.tutti.CompareAndSet(ctx, ttl, seats...)
-		if !errors.Is(err, client.ErrUnknown) {
+		version, err := b.tutti.CompareAndSet(ctx, ttl, items(seats, from, value)...)
+		isRefused := errors.Is(err, client.ErrRefused)
+		if !isRefused && !errors.Is(err, client.ErrUnknown) {
 			return version, err
 		}
-		// The outcome is unknown but settled, and the write was all or nothing: one read tells.
-		now, readErr := b.tutti.Get(ctx, seats[0].Key)
+		// A write whose outcome is unknown may have applied. So may the first attempt of a step that is
+		// being repeated, which is then what refused this one. Either way, one read tells.
+		found, readErr := b.tutti.MGet(ctx, seats...)
 		if readErr != nil {
-			return 0, fmt.Errorf("%w; and the read after it: %v", err, readErr)
+			return 0, fmt.Errorf("the outcome is unknown, so repeat the step: %w", readErr)
 		}
-		if string(now.Value) == string(seats[0].Value) {
-			return now.Version, nil
+		if setTogether(found, value) {
+			return found[0].Version, nil
+		}
+		if isRefused {
+			return 0, err
 		}
 	}
+}
+
+// setTogether reports whether one write has given every seat the value.
+func setTogether(seats []client.Item, value string) bool {
+	for _, seat := range seats {
+		if string(seat.Value) != value || seat.Version != seats[0].Version {
+			return false
+		}
+	}
+	return true
 }
 
 func items(seats []string, version client.Version, value string) (items []client.Item) {

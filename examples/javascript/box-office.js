@@ -8,13 +8,13 @@ import { fileURLToPath } from "node:url";
 import { Redis } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
-const script = (name) => readFileSync(new URL(`../../client/seating/${name}.lua`, import.meta.url), "utf8");
+const BEST = readFileSync(new URL("../../client/seating/best.lua", import.meta.url), "utf8");
 
 /** Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step. */
 export class BoxOffice {
   constructor(address, block, rows, rowSeats) {
     Object.assign(this, { block, rows, rowSeats });
-    this.tutti = new Redis(address, { scripts: { holdBest: { lua: script("best") }, release: { lua: script("release") } } });
+    this.tutti = new Redis(address, { scripts: { holdBest: { lua: BEST } } });
   }
 
   seat(row, number) {
@@ -27,10 +27,12 @@ export class BoxOffice {
     return version && { order, seats, version };
   }
 
-  /** Takes the best adjacent seats that are free, or returns null. */
+  /** Takes the best adjacent seats that are free, or returns null. An order that has been used throws ORDERUSED. */
   async holdBest(order, count) {
     const { block, rows, rowSeats } = this;
-    const best = await this.tutti.holdBest(2, block, `${block}:order:${order}`, rows, rowSeats, count, `hold:${order}`, HOLD_MS);
+    // This version tells the script which searches, made for other fans, are recent enough to answer this one.
+    const [[, searched]] = await this.tutti.call("CAS.GET", block);
+    const best = await this.tutti.holdBest(2, block, `${block}:order:${order}`, rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched);
     if (!best) return null;
     const [row, first, version] = best;
     return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };
@@ -38,20 +40,23 @@ export class BoxOffice {
 
   /** Makes a hold permanent, or returns false if it has ended. */
   async confirm({ order, seats, version }) {
-    return Boolean(await this.#swap(seats, version, `sold:${order}`));
+    // With the version in it, this value can come only from a confirm of this very hold.
+    return Boolean(await this.#swap(seats, version, `sold:${order}:${version}`));
   }
 
   /** Frees the seats, unless the hold has ended. */
   async release({ seats, version }) {
-    await this.tutti.release(1 + seats.length, this.block, ...seats, version);
+    await this.tutti.call("CAS.DEL", ...seats.flatMap((seat) => [seat, version]));
   }
 
   async #swap(seats, version, value, ...expiry) {
     const written = await this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...expiry);
     if (written) return written;
     // If this step is being repeated, what refused it may be its own first attempt.
-    const [[found, current]] = await this.tutti.call("CAS.GET", seats[0]);
-    return found === value ? current : null;
+    // Then every seat has this value, from one write.
+    const found = await this.tutti.call("CAS.GET", ...seats);
+    const [[, current]] = found;
+    return found.every((seat) => seat[0] === value && seat[1] === current) ? current : null;
   }
 }
 

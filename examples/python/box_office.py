@@ -11,7 +11,7 @@ from pathlib import Path
 import redis
 
 HOLD_MS = 10 * 60 * 1000
-SCRIPTS = Path(__file__).resolve().parents[2] / "client" / "seating"
+BEST = Path(__file__).resolve().parents[2] / "client" / "seating" / "best.lua"
 
 Hold = namedtuple("Hold", "order seats version")
 
@@ -22,8 +22,7 @@ class BoxOffice:
     def __init__(self, address, block, rows, row_seats):
         self.tutti = redis.from_url(f"redis://{address}", decode_responses=True)
         self.block, self.rows, self.row_seats = block, rows, row_seats
-        self._best = self.tutti.register_script((SCRIPTS / "best.lua").read_text())
-        self._release = self.tutti.register_script((SCRIPTS / "release.lua").read_text())
+        self._best = self.tutti.register_script(BEST.read_text())
 
     def seat(self, row, number):
         return f"{self.block}:{row}:{number}"
@@ -34,8 +33,11 @@ class BoxOffice:
         return Hold(order, seats, version) if version else None
 
     def hold_best(self, order, count):
-        """Takes the best adjacent seats that are free, or returns None."""
-        best = self._best([self.block, f"{self.block}:order:{order}"], [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS])
+        """Takes the best adjacent seats that are free, or returns None. An order that has been used raises ORDERUSED."""
+        # This version tells the script which searches, made for other fans, are recent enough to answer this one.
+        [(_, searched)] = self.tutti.execute_command("CAS.GET", self.block)
+        keys = [self.block, f"{self.block}:order:{order}"]
+        best = self._best(keys, [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched])
         if not best:
             return None
         row, first, version = best
@@ -43,19 +45,22 @@ class BoxOffice:
 
     def confirm(self, hold):
         """Makes a hold permanent, or returns False if it has ended."""
-        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}"))
+        # With the version in it, this value can come only from a confirm of this very hold.
+        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}:{hold.version}"))
 
     def release(self, hold):
         """Frees the seats, unless the hold has ended."""
-        self._release([self.block, *hold.seats], [hold.version])
+        self.tutti.execute_command("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, hold.version)))
 
     def _swap(self, seats, version, value, *expiry):
         written = self.tutti.execute_command("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *expiry)
         if written:
             return written
         # If this step is being repeated, what refused it may be its own first attempt.
-        [(found, version)] = self.tutti.execute_command("CAS.GET", seats[0])
-        return version if found == value else None
+        # Then every seat has this value, from one write.
+        found = self.tutti.execute_command("CAS.GET", *seats)
+        current = found[0][1]
+        return current if all(seat == [value, current] for seat in found) else None
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/client/seating"
 )
 
 // mayHold reports whether a fan's seats can have been taken at some time between from and to.
@@ -49,15 +50,37 @@ func (c Config) check(visits []visit, final []client.Item) (wrong []string) {
 			fail("seat %d ends as %q at version %d, not %q at %d", at, seat.Value, seat.Version, want.Value, want.Version)
 		}
 	}
-	for _, v := range visits {
-		if v.hold.Count > 0 {
-			continue
-		}
+	for i := range visits {
+		v := &visits[i]
+		rivalMayHold := func(holder *visit) bool { return holder != v && holder.mayHold(v.arrived, v.answered) }
 		mayHold := func(holder *visit) bool { return holder.mayHold(v.lastAsked, v.answered) }
-		wasFree := func(at int) bool { return !slices.ContainsFunc(holders[at], mayHold) }
-		if places := c.places(v.party, wasFree); len(places) > 0 {
-			fail("fan %s was told \"sold out\" while %d seats from seat %d were free", v.order, v.party, places[0])
+		if v.hold.Count == 0 {
+			wasFree := func(at int) bool { return !slices.ContainsFunc(holders[at], mayHold) }
+			if places := c.places(v.party, wasFree); len(places) > 0 {
+				fail("fan %s was told \"sold out\" while %d seats from seat %d were free", v.order, v.party, places[0])
+			}
+		} else if c.Buy == ByScript {
+			// Any of the fan's tries may be the one that chose.
+			wasFree := func(at int) bool { return !slices.ContainsFunc(holders[at], rivalMayHold) }
+			for _, at := range c.places(v.party, wasFree) {
+				if c.isBetter(c.holdAt(at, v.party, 0), v.hold) {
+					fail("fan %s was given %+v while better seats from seat %d were free", v.order, v.hold, at)
+					break
+				}
+			}
 		}
 	}
 	return wrong
+}
+
+// isBetter reports whether a is in an earlier row than b, or nearer the middle of the same one.
+func (c Config) isBetter(a, b seating.Hold) bool {
+	offCentre := func(h seating.Hold) int {
+		twice := 2*h.First + h.Count - c.RowSeats - 2
+		return max(twice, -twice)
+	}
+	if a.Row != b.Row {
+		return a.Row < b.Row
+	}
+	return offCentre(a) < offCentre(b)
 }

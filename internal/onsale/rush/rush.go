@@ -23,7 +23,7 @@ import (
 
 // The ways to buy.
 const (
-	// ByScript sends one request, and the server chooses the seats.
+	// ByScript has the server choose the seats.
 	ByScript = "script"
 	// ByCAS reads the block, chooses seats, tries CAS.SET, and starts again if another fan was quicker.
 	ByCAS = "cas"
@@ -151,6 +151,7 @@ func insist(ctx context.Context, step func() error) error {
 		err := step()
 		refusal, _ := errors.AsType[client.ServerError](err)
 		hopeless := slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "OOM"}, refusal.Code())
+		hopeless = hopeless || errors.Is(err, seating.ErrOrderUsed)
 		if err == nil || hopeless || ctx.Err() != nil || time.Since(began) > patience {
 			return err
 		}
@@ -179,9 +180,13 @@ func (r *rush) visit(ctx context.Context, v *visit) {
 	if v.hold.Count == 0 || mathrand.Float64() >= r.Release {
 		return
 	}
+	var seats []client.Item
+	for _, key := range r.block.Seats(v.hold) {
+		seats = append(seats, client.Item{Key: key, Version: v.hold.Version})
+	}
 	v.releasing = r.now()
 	v.err = insist(ctx, func() error {
-		err := r.block.Release(ctx, r.client, v.hold.Version, r.block.Seats(v.hold)...)
+		err := r.client.CompareAndDelete(ctx, seats...)
 		if errors.Is(err, client.ErrRefused) {
 			return nil // An earlier try has applied.
 		}

@@ -41,6 +41,19 @@ func TestCheckFindsWrongAnswers(t *testing.T) {
 	}
 }
 
+func TestCheckFindsABetterSeatThatWasPassedOver(t *testing.T) {
+	config := Config{Buy: ByScript, Rows: 2, RowSeats: 3}
+	for at := range 6 {
+		ann := visit{order: "ann", party: 1, arrived: 1, answered: 2, hold: config.holdAt(at, 1, 1)}
+		final := make([]client.Item, 6)
+		final[at] = client.Item{Value: []byte("hold:ann"), Version: 1}
+		wrong := config.check([]visit{ann}, final)
+		if isBest := at == 1; isBest != (len(wrong) == 0) {
+			t.Errorf("seat %d: %q", at, wrong)
+		}
+	}
+}
+
 // Most fans give their seats back, so that the block sells out and reopens again and again.
 func TestRushThroughFreezes(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 4})

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/client/seating"
+	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// test/clients tells the same story to the examples in Python and JavaScript.
+func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
+	ctx := devtest.Context(t)
+	tutti, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	devtest.Must(t, err)
+	defer tutti.Close()
+	block := seating.Block{Name: "{stalls}", Rows: 1, RowSeats: 2}
+	office, one, two := BoxOffice{tutti, block}, block.Seat(1, 1), block.Seat(1, 2)
+	hold := func(order string, seats ...string) Hold {
+		h, err := office.Hold(ctx, order, seats...)
+		devtest.Must(t, err)
+		return h
+	}
+	wantRefused := func(what string, err error) {
+		if !errors.Is(err, client.ErrRefused) {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+
+	pair := hold("ann", one, two)
+	devtest.Must(t, office.Release(ctx, pair))
+	released := hold("ann", one)
+	devtest.Must(t, office.Release(ctx, released))
+	single := hold("ann", one)
+	hold("bob", two)
+	_, err = office.Hold(ctx, "ann", one, two)
+	wantRefused("a hold of her own seat and another's", err)
+	devtest.Must(t, office.Confirm(ctx, single))
+	devtest.Must(t, office.Confirm(ctx, single))
+	wantRefused("a confirm of a pair that was released", office.Confirm(ctx, pair))
+	wantRefused("a confirm of an earlier hold of the same seat", office.Confirm(ctx, released))
+}

@@ -28,7 +28,27 @@ Its price is that a customer's racing requests can briefly hold more than the li
 **The seat map.** Each browser gets the whole hall, 1,296 letters, up to ten times a second, from one watch for each web server. Sending changes (*reasoned*) would suit a stadium, but needs a queue
 for each browser and a second path for reconnecting.
 
-**The embedded database** is SQLite in pure Go, which takes the same three statements as PostgreSQL. An embedded PostgreSQL would have to download a server.
+**The embedded database** is SQLite in pure Go, which takes the same statements as PostgreSQL, but for one trigger. An embedded PostgreSQL would have to download a server.
+
+**What a payment names.** At first it named only the order. An independent review showed £40 in one tab, added five seats in another, paid in the first, and bought £315 of seats.
+Our audit did compare what was paid for with what was sold, but no test changed an order between the two. The same class had a second member: the price was worked out again by whichever process confirmed the order.
+
+| Option | Outcome |
+|---|---|
+| The price alone (*reasoned*) | Enough while holds can only be added, but it would fail silently on the day that one can be exchanged, or a seat is free of charge. |
+| The version of the customer's key (*reasoned*) | Exact, but a repeated payment could no longer recognise itself, since paying changes it. |
+| The holds' ids and the price, with the price stored in the order | **Chosen.** It says what it means, and can be compared with a bought order too. |
+
+**A seat in two orders.** The same review ran the box office twice on one PostgreSQL, each time with a new cluster, and the table took the same seats again without a word. That start is now refused,
+but a restored backup or a wrong address does the same, so the database needs its own rule.
+
+| Option | Outcome |
+|---|---|
+| A table of seats, filled by the consumer in a transaction (*reasoned*) | The same SQL for both databases, but it binds only this program, and a consumer that freezes in the middle holds its locks. |
+| A table of seats, filled by a trigger | **Chosen.** A sale is still one statement, and any program's insert is refused. The trigger is written twice. |
+
+A refused sale could stay in the outbox, but it would be tried ten times a second for ever, and enough of them would delay the rest. So it goes to a table of its own, the log and the page.
+The customer has been told "sold" by then: the database can only report the clash, and a person must settle it.
 
 ## What the tests showed
 

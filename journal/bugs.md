@@ -101,3 +101,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Open: a wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The likely cause, not proved: the root's wait for a replacement (`bequests`) is only in its leader's memory, and that leader changed in the same second.
 - **Open: `resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node can refuse a script that would otherwise fit.
 - **Best available said "sold out" beside a free seat, and gave a reused order another fan's seats** (an independent review, at 19f91e9). It believed a map and a receipt that any plain command could make stale. See [best-available](best-available.md#the-second-design-share-searches-and-cache-nothing). `seating.TestBestAvailable`, and `TestAReusedOrderBuysOnlyWhatItHolds` for each example.
+- **The box office sold more than the fan agreed to, and its database took a seat in two orders** (an independent review, at 19f91e9). A payment named only the order, to which another tab could add. See [box-office](box-office.md). `TestAPaymentBuysOnlyWhatWasShown` and `TestTheDatabaseRefusesASeatInTwoOrders` in `examples/boxoffice`.

@@ -196,6 +196,13 @@ func (w *world) audit() int {
 			bought[order.ID] = order
 			sale := order.sale(name)
 			count += len(sale.Seats)
+			listPrice := 0
+			for _, hold := range order.Holds {
+				listPrice += hold.Count * hall[hold.Block].Price
+			}
+			if sale.Price != listPrice {
+				t.Errorf("order %s cost £%d, not £%d", order.ID, sale.Price, listPrice)
+			}
 			for _, seat := range sale.Seats {
 				if seats[seat] != sold+order.ID {
 					t.Errorf("%s bought %s in order %s, but the seat says %q", name, seat, order.ID, seats[seat])
@@ -224,6 +231,13 @@ func (w *world) audit() int {
 		if isSold && string(encode(order.Holds)) != string(encode(told.order.Holds)) {
 			t.Errorf("a customer paid for %v, and got %v", told.order.Holds, order.Holds)
 		}
+		if isSold && order.Price != told.order.Price {
+			t.Errorf("a customer paid £%d, and was charged £%d", told.order.Price, order.Price)
+		}
+	}
+	_, refused, err := countOrders(t.Context(), w.db)
+	if refused > 0 || err != nil {
+		t.Errorf("the database has refused %d orders: %v", refused, err)
 	}
 	return len(bought)
 }

@@ -49,7 +49,7 @@ func (c Crowd) visit(ctx context.Context, name string) {
 	switch luck := rand.N(10); {
 	case luck < 7:
 		for sleep(ctx, c.Think/10) { // whoever has tried to pay asks until the answer is known
-			account, err := c.post(ctx, name, "/pay", Request{Order: order.ID})
+			account, err := c.post(ctx, name, "/pay", Request{Quote: order.quote()})
 			if err != nil {
 				continue
 			}

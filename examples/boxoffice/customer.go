@@ -19,6 +19,29 @@ type Order struct {
 	State State
 	Ends  time.Time // when the timer of its first hold runs out
 	Holds []Hold
+	// Price grows as each hold is added, and is never worked out again, since prices may change meanwhile.
+	Price int
+}
+
+// Quote is an order as its customer was shown it. An order's id is not enough to pay with, because
+// another tab may have added seats since.
+type Quote struct {
+	Order string
+	Holds []string // their ids
+	Price int
+}
+
+func (o Order) quote() Quote {
+	quote := Quote{Order: o.ID, Price: o.Price}
+	for _, hold := range o.Holds {
+		quote.Holds = append(quote.Holds, hold.ID)
+	}
+	return quote
+}
+
+// matches reports whether the order has exactly the seats and the price that were shown.
+func (o Order) matches(shown Quote) bool {
+	return o.ID == shown.Order && o.Price == shown.Price && slices.Equal(o.quote().Holds, shown.Holds)
 }
 
 // State says what must happen to an order next. It only moves down this list.
@@ -79,10 +102,9 @@ type Sale struct {
 }
 
 func (o Order) sale(customer string) Sale {
-	sale := Sale{Order: o.ID, Customer: customer}
+	sale := Sale{Order: o.ID, Customer: customer, Price: o.Price}
 	for _, hold := range o.Holds {
 		sale.Seats = append(sale.Seats, hold.keys()...)
-		sale.Price += hold.Count * hall[hold.Block].Price
 	}
 	return sale
 }

@@ -84,5 +84,6 @@ var (
 	errTaken   = Refusal("Somebody else has that seat.")
 	errSoldOut = Refusal("That block does not have so many seats together.")
 	errBusy    = Refusal("Your last order is still being completed.")
+	errChanged = Refusal("Your order has changed since you saw it, so this payment bought nothing. Please look at it again.")
 	errEnded   = Refusal("That order has ended, and its seats are on sale again.")
 )

@@ -82,6 +82,15 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer db.Close()
+	if *addrs == "" {
+		recorded, _, err := countOrders(ctx, db)
+		if err != nil {
+			return err
+		}
+		if recorded > 0 {
+			return fmt.Errorf("the database has %d orders, whose seats a new cluster would sell again; name their cluster with -addr, or use an empty database", recorded)
+		}
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	if *only != "consumer" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -54,6 +55,7 @@ func (o *Office) Hold(ctx context.Context, name string, hold Hold) error {
 			c.Order = &Order{ID: rand.Text(), State: choosing, Ends: ends}
 		}
 		c.Order.Holds = append(c.Order.Holds, hold)
+		c.Order.Price += hold.Count * hall[hold.Block].Price
 		return nil
 	})
 	if errors.As(err, new(Refusal)) {
@@ -62,28 +64,35 @@ func (o *Office) Hold(ctx context.Context, name string, hold Hold) error {
 	return err
 }
 
-// Pay buys all the seats of an order, or none. It is safe to repeat.
-func (o *Office) Pay(ctx context.Context, name, orderID string) error {
-	customer, err := o.close(ctx, name, orderID, paying)
-	if err == nil && !customer.hasBought(orderID) {
-		return errEnded
+// Pay buys all the seats of an order at the price that was shown, or none. It is safe to repeat.
+func (o *Office) Pay(ctx context.Context, name string, shown Quote) error {
+	asShown := func(order Order) bool { return order.matches(shown) }
+	customer, err := o.close(ctx, name, asShown, paying)
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(customer.Bought, asShown):
+		return nil
+	case slices.ContainsFunc(customer.orders(), func(order Order) bool { return order.ID == shown.Order }):
+		return errChanged
 	}
-	return err
+	return errEnded
 }
 
 // Cancel frees the seats of an order, unless it is too late. It is safe to repeat.
 func (o *Office) Cancel(ctx context.Context, name, orderID string) error {
-	customer, err := o.close(ctx, name, orderID, cancelled)
+	customer, err := o.close(ctx, name, func(order Order) bool { return order.ID == orderID }, cancelled)
 	if err == nil && customer.hasBought(orderID) {
 		return Refusal("That order has been paid for.")
 	}
 	return err
 }
 
-// close ends the choosing of seats, and sees the order through.
-func (o *Office) close(ctx context.Context, name, orderID string, next State) (Customer, error) {
+// close ends the choosing of seats, if the open order is the one meant, and sees it through. The test
+// and the change are one compare-and-set, so no hold can be added between them.
+func (o *Office) close(ctx context.Context, name string, isMeant func(Order) bool, next State) (Customer, error) {
 	err := o.update(ctx, name, func(c *Customer) error {
-		if c.Order != nil && c.Order.ID == orderID && c.Order.State == choosing {
+		if c.Order != nil && c.Order.State == choosing && isMeant(*c.Order) {
 			c.Order.State = next
 		}
 		return nil

@@ -7,11 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
-
-	_ "github.com/jackc/pgx/v5/stdlib"
-	_ "modernc.org/sqlite"
 
 	"github.com/brightgate/tutti/client"
 )
@@ -43,12 +39,7 @@ func (c Consumer) deliver(ctx context.Context, entry client.Change) error {
 	if err := json.Unmarshal(entry.Value, &sale); err != nil {
 		return fmt.Errorf("%s is not a sale: %w", entry.Key, err)
 	}
-	err := c.step("insert the sale", func() error {
-		_, err := c.db.ExecContext(ctx,
-			`INSERT INTO orders (id, customer, seats, price) VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO NOTHING`,
-			sale.Order, sale.Customer, strings.Join(sale.Seats, " "), sale.Price)
-		return err
-	})
+	err := c.step("insert the sale", func() error { return record(ctx, c.db, sale) })
 	if err != nil {
 		return fmt.Errorf("inserting order %s: %w", sale.Order, err)
 	}
@@ -59,29 +50,4 @@ func (c Consumer) deliver(ctx context.Context, entry client.Change) error {
 		return nil // the mirror will show whether it is still there
 	}
 	return err
-}
-
-// openDatabase connects to PostgreSQL, or if none is named opens an SQLite file.
-func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
-	driver, source, connections := "pgx", postgres, workers
-	if postgres == "" {
-		driver, source, connections = "sqlite", file+"?_pragma=busy_timeout(5000)", 1
-	}
-	db, err := sql.Open(driver, source)
-	if err != nil {
-		return nil, err
-	}
-	db.SetMaxOpenConns(connections)
-	db.SetMaxIdleConns(connections)
-	const schema = `CREATE TABLE IF NOT EXISTS orders (
-		id TEXT PRIMARY KEY, customer TEXT NOT NULL, seats TEXT NOT NULL, price INTEGER NOT NULL)`
-	_, err = db.ExecContext(ctx, schema)
-	if err != nil { // PostgreSQL refuses one of two processes that create a table at the same moment
-		_, err = db.ExecContext(ctx, schema)
-	}
-	if err != nil {
-		db.Close()
-		return nil, fmt.Errorf("opening the database of orders: %w", err)
-	}
-	return db, nil
 }

@@ -117,7 +117,7 @@ func (j *journey) run(w *world, faulty store) error {
 			return err
 		}
 	}
-	err = office.Pay(ctx, j.name(), order.ID)
+	err = office.Pay(ctx, j.name(), order.quote())
 	if err == nil || err == errEnded {
 		w.tell(order, err == nil)
 	}
@@ -139,7 +139,7 @@ func buyBlock(w *world, name string, block int) {
 		_ = office.Hold(ctx, name, Hold{Block: block, Row: row + 1, First: 1, Count: 2})
 	}
 	customer, _, _ := office.load(ctx, name)
-	if customer.Order != nil && office.Pay(ctx, name, customer.Order.ID) == nil {
+	if customer.Order != nil && office.Pay(ctx, name, customer.Order.quote()) == nil {
 		w.tell(*customer.Order, true)
 	}
 }
@@ -259,7 +259,7 @@ func TestTheLimitHoldsWhenACustomerRacesHerself(t *testing.T) {
 			return 0
 		}
 		for range tabs {
-			requests.Go(func() { w.tell(*customer.Order, office.Pay(ctx, "ann", customer.Order.ID) == nil) })
+			requests.Go(func() { w.tell(*customer.Order, office.Pay(ctx, "ann", customer.Order.quote()) == nil) })
 		}
 		requests.Wait()
 		return granted.Load()

@@ -33,8 +33,8 @@ type Web struct {
 	office *Office
 	db     *sql.DB
 
-	frame    atomic.Pointer[string] // the latest Frame, encoded
-	recorded atomic.Int64
+	frame             atomic.Pointer[string] // the latest Frame, encoded
+	recorded, refused atomic.Int64
 }
 
 // Frame is the whole hall. A browser that is slow, or has reconnected, needs only the latest.
@@ -42,11 +42,13 @@ type Frame struct {
 	Seats    string // a letter for each seat, block by block and row by row: see letter
 	Stale    bool   // some of the seats have not been heard of for a second
 	Recorded int64  // orders in the database
+	Refused  int64  // orders that it has refused, because another has one of their seats
 }
 
-// Request is the body of a POST: a Hold for /hold, and an Order's id for /pay and /cancel.
+// Request is the body of a POST: a Hold for /hold, a Quote for /pay, and an Order's id for /cancel.
 type Request struct {
 	Hold  Hold
+	Quote Quote
 	Order string
 }
 
@@ -68,14 +70,14 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	mux.Handle("POST /account", w.action(func(context.Context, string, Request) error { return nil }))
 	mux.Handle("POST /hold", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Hold(ctx, name, r.Hold) }))
-	mux.Handle("POST /pay", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Pay(ctx, name, r.Order) }))
+	mux.Handle("POST /pay", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Pay(ctx, name, r.Quote) }))
 	mux.Handle("POST /cancel", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Cancel(ctx, name, r.Order) }))
 	server := http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: patience}
 
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { server.Close() })
 	group.Go(func() error { return server.Serve(listener) })
-	group.Go(func() error { return w.countOrders(ctx) })
+	group.Go(func() error { return w.followOrders(ctx) })
 	group.Go(func() error {
 		seats := Mirror{Prefix: seatPrefix}
 		return seats.Follow(ctx, w.office.tutti, frameInterval, w.draw)
@@ -135,7 +137,7 @@ func (w *Web) draw(seats map[string]client.Change, asOf time.Time) {
 			}
 		}
 	}
-	frame := string(encode(Frame{Seats: string(letters), Stale: time.Since(asOf) > time.Second, Recorded: w.recorded.Load()}))
+	frame := string(encode(Frame{Seats: string(letters), Stale: time.Since(asOf) > time.Second, Recorded: w.recorded.Load(), Refused: w.refused.Load()}))
 	w.frame.Store(&frame)
 }
 
@@ -174,12 +176,13 @@ func (w *Web) sendFrames(out http.ResponseWriter, in *http.Request) {
 	}
 }
 
-// countOrders is only for show. Selling goes on while the database is down.
-func (w *Web) countOrders(ctx context.Context) error {
+// followOrders is only for show. Selling goes on while the database is down.
+func (w *Web) followOrders(ctx context.Context) error {
 	for sleep(ctx, 500*time.Millisecond) {
-		var count int64
-		if w.db.QueryRowContext(ctx, `SELECT count(*) FROM orders`).Scan(&count) == nil {
-			w.recorded.Store(count)
+		recorded, refused, err := countOrders(ctx, w.db)
+		if err == nil {
+			w.recorded.Store(recorded)
+			w.refused.Store(refused)
 		}
 	}
 	return nil

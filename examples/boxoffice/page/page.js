@@ -36,7 +36,6 @@ for (let count = 1; count <= hall.Limit; count++) {
 }
 $('limit').textContent = hall.Limit;
 $('best').onclick = () => ask('hold', {Hold: {Block: Number($('block').value), Count: Number($('count').value)}});
-$('pay').onclick = () => ask('pay', {Order: account.Order.ID});
 $('cancel').onclick = () => ask('cancel', {Order: account.Order.ID});
 
 function describe({Block, Row, First, Count}) {
@@ -75,7 +74,10 @@ function drawAccount() {
   $('tickets').replaceChildren(...tickets.map(item));
   $('order').hidden = holds.length === 0;
   $('bought').hidden = tickets.length === 0;
-  $('pay').textContent = `Pay £${holds.reduce((sum, hold) => sum + hold.Count * hall.Blocks[hold.Block].Price, 0)}`;
+  // The button pays for what is drawn here, whatever has happened to the order since.
+  const quote = {Order: account.Order?.ID, Holds: holds.map(hold => hold.ID), Price: account.Order?.Price};
+  $('pay').textContent = `Pay £${quote.Price}`;
+  $('pay').onclick = () => ask('pay', {Quote: quote});
   endsAt = performance.now() + Date.parse(account.Order?.Ends) - Date.parse(account.Now);
   seats.forEach(seat => seat.classList.remove('mine'));
   for (const hold of [...holds, ...tickets]) {
@@ -107,6 +109,8 @@ function drawFrame(frame) {
     $(id).textContent = [...letters].filter(letter => letter === id[0]).length.toLocaleString('en');
   }
   $('recorded').textContent = frame.Recorded.toLocaleString('en');
+  $('refused').textContent = frame.Refused.toLocaleString('en');
+  $('refusals').hidden = frame.Refused === 0;
   drawStatus(frame.Stale ? 'Out of date' : 'Live');
 }
 

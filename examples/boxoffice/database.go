@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"log"
+	"strings"
+
+	_ "github.com/jackc/pgx/v5/stdlib"
+	_ "modernc.org/sqlite"
+)
+
+// Tutti sells no seat twice, but a database can outlive a cluster, or be shared with another by
+// mistake. So a trigger gives each seat of a new order a row in tickets, whose key is the seat, and the
+// database itself refuses an order that has another's seat. Such an order is kept in refused_orders.
+const tables = `
+	CREATE TABLE IF NOT EXISTS orders (id TEXT PRIMARY KEY, customer TEXT NOT NULL, seats TEXT NOT NULL, price INTEGER NOT NULL);
+	CREATE TABLE refused_orders (
+		id TEXT PRIMARY KEY, customer TEXT NOT NULL, seats TEXT NOT NULL, price INTEGER NOT NULL, reason TEXT NOT NULL);
+	CREATE TABLE tickets (seat TEXT PRIMARY KEY, order_id TEXT NOT NULL);`
+
+// Each of these also issues the tickets of any orders that are there already.
+const (
+	postgresTrigger = `
+	CREATE FUNCTION issue_tickets() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO tickets SELECT unnest(string_to_array(NEW.seats, ' ')), NEW.id;
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER issue_tickets AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION issue_tickets();
+	INSERT INTO tickets SELECT unnest(string_to_array(seats, ' ')), id FROM orders;`
+
+	sqliteTrigger = `
+	CREATE TRIGGER issue_tickets AFTER INSERT ON orders BEGIN
+		INSERT INTO tickets SELECT value, NEW.id FROM json_each('["' || replace(NEW.seats, ' ', '","') || '"]');
+	END;
+	INSERT INTO tickets SELECT value, orders.id FROM orders, json_each('["' || replace(seats, ' ', '","') || '"]');`
+)
+
+// openDatabase connects to PostgreSQL, or if none is named opens an SQLite file.
+func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
+	driver, source, connections, trigger := "pgx", postgres, workers, postgresTrigger
+	if postgres == "" {
+		driver, source, connections, trigger = "sqlite", file+"?_pragma=busy_timeout(5000)", 1, sqliteTrigger
+	}
+	db, err := sql.Open(driver, source)
+	if err != nil {
+		return nil, err
+	}
+	db.SetMaxOpenConns(connections)
+	db.SetMaxIdleConns(connections)
+	if hasSchema(ctx, db) {
+		return db, nil
+	}
+	err = createSchema(ctx, db, tables+trigger)
+	if err != nil && !hasSchema(ctx, db) { // another process may have been quicker
+		db.Close()
+		return nil, fmt.Errorf("opening the database of orders: %w", err)
+	}
+	return db, nil
+}
+
+func hasSchema(ctx context.Context, db *sql.DB) bool {
+	_, err := db.ExecContext(ctx, `SELECT seat FROM tickets LIMIT 0`)
+	return err == nil
+}
+
+func createSchema(ctx context.Context, db *sql.DB, schema string) error {
+	tx, err := db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, schema); err != nil {
+		return errors.Join(err, tx.Rollback())
+	}
+	return tx.Commit()
+}
+
+// record puts a sale in orders, or else in refused_orders. It is safe to repeat.
+func record(ctx context.Context, db *sql.DB, sale Sale) error {
+	row := []any{sale.Order, sale.Customer, strings.Join(sale.Seats, " "), sale.Price}
+	_, err := db.ExecContext(ctx, `INSERT INTO orders (id, customer, seats, price) VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO NOTHING`, row...)
+	if err == nil {
+		return nil
+	}
+	clash := findClash(ctx, db, sale)
+	if clash == "" {
+		return err // It may pass, so the sale stays in the outbox.
+	}
+	log.Printf("SEAT SOLD TWICE: the database refuses order %s of customer %s, since %s. "+
+		"The order goes to the table refused_orders, and a person must settle it. Does this database belong to another cluster?",
+		sale.Order, sale.Customer, clash)
+	_, err = db.ExecContext(ctx,
+		`INSERT INTO refused_orders (id, customer, seats, price, reason) VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id) DO NOTHING`,
+		append(row, clash)...)
+	return err
+}
+
+// findClash describes a seat of the sale that is in another order. It returns "" if it can find none.
+func findClash(ctx context.Context, db *sql.DB, sale Sale) string {
+	for _, seat := range sale.Seats {
+		var other string
+		err := db.QueryRowContext(ctx, `SELECT order_id FROM tickets WHERE seat = $1 AND order_id <> $2`, seat, sale.Order).Scan(&other)
+		if err == nil {
+			return fmt.Sprintf("seat %s is in order %s", seat, other)
+		}
+		if !errors.Is(err, sql.ErrNoRows) {
+			break
+		}
+	}
+	return ""
+}
+
+// countOrders returns how many orders the database has accepted, and how many it has refused.
+func countOrders(ctx context.Context, db *sql.DB) (recorded, refused int64, err error) {
+	err = db.QueryRowContext(ctx, `SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM refused_orders)`).Scan(&recorded, &refused)
+	return recorded, refused, err
+}

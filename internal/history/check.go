@@ -238,8 +238,8 @@ func withOpenTimeouts(group []*Op) []*Op {
 // keyByKey turns each operation into independent ones, one for each key.
 func keyByKey(group []*Op) (parts []*Op) {
 	for _, op := range group {
-		if op.Keys[0].Then == Take {
-			parts = append(parts, op) // It means nothing without its source.
+		if op.Keys[0].hasSources() {
+			parts = append(parts, op) // It means nothing without them.
 			continue
 		}
 		for _, a := range op.Keys {

@@ -262,6 +262,18 @@ func (r rules) change(s state, c *cell, a *Access, op *Op) bool {
 		if c.timer.key != "" {
 			c.timer.key = a.Key
 		}
+	case Combine:
+		var sources []string
+		for _, key := range a.Combination.Sources {
+			sources = append(sources, s[r.index[key]].value)
+		}
+		*c = cell{value: a.Combination.apply(sources), version: c.version}
+		if op.Outcome == Done && int64(len(c.value)) != a.Combination.Reply {
+			return false
+		}
+		if c.value == "" {
+			return true
+		}
 	case Delete:
 		*c = cell{version: c.version}
 		return true

@@ -78,6 +78,8 @@ type Access struct {
 	From string `json:"from,omitempty"`
 	// Edit works on part of the value. It is the change if Then is Rewrite, and otherwise only reads.
 	Edit *Edit `json:"edit,omitempty"`
+	// Combination is what Combine writes. Its destination must come first in the Op.
+	Combination *Combination `json:"combination,omitempty"`
 
 	// Saw is what the answer showed of the key as it was before the change.
 	Saw Sight `json:"saw,omitzero"`
@@ -100,7 +102,8 @@ const (
 type Change uint8
 
 // Replace is Set with KEEPTTL, and Add is INCRBY. Expire leaves an absent key alone. Take is what
-// RENAME and COPY do to their destination. Rewrite keeps the timer, as Replace does.
+// RENAME and COPY do to their destination. Rewrite keeps the timer, as Replace does. Combine clears
+// the timer, and deletes the key if its result is empty.
 const (
 	Nothing Change = iota
 	Set
@@ -110,6 +113,7 @@ const (
 	Expire
 	Take
 	Rewrite
+	Combine
 )
 
 // Sight is an observation of one key. Any but the zero Sight tells whether it was Present.
@@ -171,7 +175,10 @@ func (a *Access) timer(op *Op) (soonest, latest time.Duration) {
 func (a *Access) sets() bool { return a.Then == Set || a.Then == Replace }
 
 // computes reports whether the access writes a value that the request does not spell out.
-func (a *Access) computes() bool { return a.Then == Add || a.Then == Take || a.Then == Rewrite }
+func (a *Access) computes() bool { return a.Then == Add || a.Then == Rewrite || a.hasSources() }
+
+// hasSources reports whether the access writes a value that comes from keys of its Op.
+func (a *Access) hasSources() bool { return a.Then == Take || a.Then == Combine }
 
 // claims reports whether the access takes the key only if it is free.
 func (a *Access) claims() bool {
@@ -201,7 +208,7 @@ func (a Access) String() string {
 	}[a.If] + [...]string{
 		Nothing: "", Set: " := " + a.Value, Replace: " := " + a.Value + " keeping its timer",
 		Add: fmt.Sprint(" += ", a.Delta, " giving ", a.Value), Delete: " delete", Expire: " reset timer",
-		Take: " := the value and timer of " + a.From, Rewrite: "",
+		Take: " := the value and timer of " + a.From, Rewrite: "", Combine: fmt.Sprintf(" := %+v", a.Combination),
 	}[a.Then]
 	if a.Edit != nil {
 		s += fmt.Sprintf(" %+v", *a.Edit)

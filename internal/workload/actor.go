@@ -130,9 +130,30 @@ func persisted(op *history.Op, reply any) bool {
 	return reply == int64(0) || reply == int64(1)
 }
 
-// actAsStockClient has a plain connection to each node, and sends each key where it was last
-// redirected, until that fails.
 func (a *actor) actAsStockClient() {
+	a.routeAsStockClient(func(via router) {
+		transact := func() {
+			r := a.others.pick(a.random)
+			via(r.counter, func(conn *Conn) *history.Op { return conn.transact(a.party(r), r.counter) })
+		}
+		setTimers := func() {
+			r, send := a.others.pick(a.random), (*Conn).holdInTransaction
+			if a.random.IntN(2) == 0 {
+				send = (*Conn).extendInTransaction
+			}
+			via(r.counter, func(conn *Conn) *history.Op { return send(conn, a.party(r), a.ttl()) })
+		}
+		steps := []func(){a.shop, a.tinker, transact, setTimers}
+		steps[a.random.IntN(len(steps))]()
+	})
+}
+
+// A router calls send with the connection for a key, and learns from the request that send returns.
+type router func(key string, send func(*Conn) *history.Op) *history.Op
+
+// routeAsStockClient repeats a step until the load ends. It has a plain connection to each node, and
+// sends each key where it was last redirected, until that fails.
+func (a *actor) routeAsStockClient(step func(router)) {
 	const patience = 2 * time.Second
 	conns, routes := make(map[string]*Conn), make(map[string]string)
 	via := func(key string, send func(*Conn) *history.Op) *history.Op {
@@ -162,19 +183,8 @@ func (a *actor) actAsStockClient() {
 	a.do = func(c Command) *history.Op {
 		return via(c.keys[0].Key, func(conn *Conn) *history.Op { return conn.Do(c) })
 	}
-	transact := func() {
-		r := a.others.pick(a.random)
-		via(r.counter, func(conn *Conn) *history.Op { return conn.transact(a.party(r), r.counter) })
-	}
-	setTimers := func() {
-		r, send := a.others.pick(a.random), (*Conn).holdInTransaction
-		if a.random.IntN(2) == 0 {
-			send = (*Conn).extendInTransaction
-		}
-		via(r.counter, func(conn *Conn) *history.Op { return send(conn, a.party(r), a.ttl()) })
-	}
-	for steps := []func(){a.shop, a.tinker, transact, setTimers}; a.sleep(a.think()); {
-		steps[a.random.IntN(len(steps))]()
+	for a.sleep(a.think()) {
+		step(via)
 	}
 	for _, conn := range conns {
 		conn.Close()

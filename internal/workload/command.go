@@ -10,6 +10,8 @@ import (
 
 // Command is a request, with what it means to the checker. It is used once.
 type Command struct {
+	// name is what the history calls it, if not its first word.
+	name string
 	args []string
 	keys []history.Access
 	// read fills in op from a reply that is not an error, and reports whether it had the right shape.

@@ -146,6 +146,11 @@ func readReply(in *bufio.Reader) (any, error) {
 // transact is the optimistic transaction of a stock client: it watches and reads the keys, then
 // sets them all and counts that, unless any has changed. It returns the last request that it recorded.
 func (c *Conn) transact(keys []string, counter string) *history.Op {
+	return c.transactAs("EXEC", func(plain Command) Command { return plain }, keys, counter)
+}
+
+// transactAs is transact with each queued command put in another form.
+func (c *Conn) transactAs(name string, form func(Command) Command, keys []string, counter string) *history.Op {
 	watching := c.call(append([]string{"WATCH"}, keys...)...) == nil
 	read := c.Do(Read(keys...))
 	if !watching || !read.Answered() || c.call("MULTI") != nil {
@@ -154,6 +159,7 @@ func (c *Conn) transact(keys []string, counter string) *history.Op {
 	}
 	value, count := c.recorder.Unique("tx"), add(counter, 1)
 	exec := Command{
+		name: name,
 		args: []string{"EXEC"},
 		keys: append(Swap(value, 0, Seats(read)...).keys, count.keys...),
 		read: func(op *history.Op, reply any) bool {
@@ -168,8 +174,8 @@ func (c *Conn) transact(keys []string, counter string) *history.Op {
 	}
 	// A command that cannot be queued makes EXEC fail, which is recorded.
 	for _, key := range keys {
-		_ = c.call("SET", key, value)
+		_ = c.call(form(set(history.Access{Key: key, Value: value})).args...)
 	}
-	_ = c.call(count.args...)
+	_ = c.call(form(count).args...)
 	return c.Do(exec)
 }

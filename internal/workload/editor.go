@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"crypto/sha1"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -17,13 +19,20 @@ func (l *Load) startScriptersAndEditors(run string) {
 		who := firstScripter + i
 		a := &actor{Load: l, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who)))}
 		plain := func(c Command) *history.Op { return l.do(who, c) }
-		scripted := func(c Command) *history.Op { return l.do(who, inScript(c)) }
+		// A script that is sent in full is cached, for those that are sent by their digest.
+		eitherWay := func(c Command) *history.Op {
+			if a.random.IntN(2) == 0 {
+				c = byDigest(c)
+			}
+			return l.do(who, c)
+		}
+		scripted := func(c Command) *history.Op { return eitherWay(inScript(c)) }
 		switch i {
 		case 0:
 			a.do = scripted
 			l.repeat(a.think, func() { []func(){a.shop, a.tinker}[a.random.IntN(2)]() })
 		case 1:
-			a.do = plain
+			a.do = eitherWay
 			l.repeat(a.think, a.decideInScript)
 		case 2:
 			a.do = scripted
@@ -41,9 +50,27 @@ func inScript(c Command) Command {
 	return c
 }
 
+// byDigest turns an EVAL into an EVALSHA, which a node that lacks the script must refuse.
+func byDigest(c Command) Command {
+	c.args = append([]string{"EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(c.args[1])))}, c.args[2:]...)
+	expected := map[string]history.Outcome{"NOSCRIPT": history.NotApplied}
+	maps.Copy(expected, c.expected)
+	c.expected = expected
+	return c
+}
+
 func eval(source string, keys []string, args ...string) []string {
 	return slices.Concat([]string{"EVAL", source, strconv.Itoa(len(keys))}, keys, args)
 }
+
+const (
+	countScript = `local n = (redis.call('GET', KEYS[1]) or 0) + 1
+		redis.call('SET', KEYS[1], n, 'KEEPTTL')
+		return n`
+	regretScript = `for _, key in ipairs(KEYS) do redis.call('SET', key, ARGV[1]) end
+		return redis.error_reply('` + regretError + `')`
+	regretError = "ERR on second thoughts"
+)
 
 // decideInScript sends a script that reads keys one by one before it writes, while tinkerers write the
 // same keys. It is right only if all its steps are one.
@@ -52,9 +79,7 @@ func (a *actor) decideInScript() {
 	keys, value, ttl := a.party(r), a.Unique("lua"), a.ttl()
 
 	count := add(r.counter, 1)
-	count.args = eval(`local n = (redis.call('GET', KEYS[1]) or 0) + 1
-		redis.call('SET', KEYS[1], n, 'KEEPTTL')
-		return n`, []string{r.counter})
+	count.args = eval(countScript, []string{r.counter})
 
 	claim := setAll(keys, value, history.Absent, ttl)
 	claim.args = eval(`for _, key in ipairs(KEYS) do if redis.call('EXISTS', key) == 1 then return 0 end end
@@ -69,10 +94,9 @@ func (a *actor) decideInScript() {
 
 	// A script that fails has changed nothing, so any reply but its error is wrong.
 	regret := setAll(keys, value, history.Always, 0)
-	regret.args = eval(`for _, key in ipairs(KEYS) do redis.call('SET', key, ARGV[1]) end
-		return redis.error_reply('ERR on second thoughts')`, keys, value)
+	regret.args = eval(regretScript, keys, value)
 	regret.read = func(*history.Op, any) bool { return false }
-	regret.expected = map[string]history.Outcome{"ERR on second thoughts": history.NotApplied}
+	regret.expected = map[string]history.Outcome{regretError: history.NotApplied}
 
 	a.do([]Command{count, claim, look, regret}[a.random.IntN(4)])
 }
@@ -106,13 +130,17 @@ func (a *actor) edit() {
 		single(look, seeing(sawTimer), "PEXPIRETIME", key),
 		single(look, seeing(sawPresence), "TOUCH", key),
 		addFloat(r.counter),
+		findBit(key, bit, a.random.IntN(8), 0),
+		findBit(key, bit, a.random.IntN(8), 1+a.random.IntN(4)),
+		combine([]string{"AND", "OR", "XOR"}[a.random.IntN(3)], key, a.party(r)...),
+		combine("NOT", key, other),
 	}
 	a.do(commands[a.random.IntN(len(commands))])
 }
 
 func editing(key string, edit history.Edit, args ...string) Command {
 	access := history.Access{Key: key, Then: history.Rewrite, Edit: &edit}
-	if edit.Kind == history.GetBit || edit.Kind == history.CountBits {
+	if slices.Contains([]history.EditKind{history.GetBit, history.CountBits, history.FindBit}, edit.Kind) {
 		access.Then = history.Nothing
 	}
 	return single(access, func(_ *history.Op, reply any) (ok bool) {
@@ -122,6 +150,34 @@ func editing(key string, edit history.Edit, args ...string) Command {
 		edit.Reply, ok = reply.(int64)
 		return ok
 	}, append([]string{string(edit.Kind), key}, args...)...)
+}
+
+// findBit is BITPOS in some bytes of a value, or if that number is zero, in all the rest.
+func findBit(key string, bit byte, offset, bytes int) Command {
+	args := []string{fmt.Sprint(bit), strconv.Itoa(offset)}
+	if bytes > 0 {
+		args = append(args, strconv.Itoa(offset+bytes-1))
+	}
+	return editing(key, history.Edit{Kind: history.FindBit, Number: bit, Offset: offset, Bytes: bytes}, args...)
+}
+
+// combine is BITOP.
+func combine(operator, destination string, sources ...string) Command {
+	combination := &history.Combination{Operator: operator, Sources: sources}
+	c := Command{
+		args: append([]string{"BITOP", operator, destination}, sources...),
+		keys: []history.Access{{Key: destination, Then: history.Combine, Combination: combination}},
+		read: func(_ *history.Op, reply any) (ok bool) {
+			combination.Reply, ok = reply.(int64)
+			return ok
+		},
+	}
+	for _, source := range sources {
+		if source != destination {
+			c.keys = append(c.keys, history.Access{Key: source})
+		}
+	}
+	return c
 }
 
 // take is a command whose first arguments are a source and a destination.

@@ -45,7 +45,7 @@ func (c *Conn) holdInTransaction(keys []string, ttl time.Duration) *history.Op {
 	for _, key := range keys {
 		commands = append(commands, set(history.Access{Key: key, Then: history.Set, Value: value, TTL: ttl}))
 	}
-	return c.atomically(commands)
+	return c.atomically("EXEC", commands)
 }
 
 // extendInTransaction gives whichever of the keys are present one new timer.
@@ -55,22 +55,24 @@ func (c *Conn) extendInTransaction(keys []string, ttl time.Duration) *history.Op
 		extend := history.Access{Key: key, Then: history.Expire, TTL: ttl}
 		commands = append(commands, single(extend, seeing(sawPresence), "PEXPIRE", key, milliseconds(ttl)))
 	}
-	return c.atomically(commands)
+	return c.atomically("EXEC", commands)
 }
 
-// atomically runs unconditional commands, each on one key of its own, as one transaction.
-func (c *Conn) atomically(commands []Command) *history.Op {
+// atomically runs unconditional commands, no two of which answer for the same key, as one transaction.
+func (c *Conn) atomically(name string, commands []Command) *history.Op {
 	if c.call("MULTI") != nil {
 		c.Close()
 		return &history.Op{Outcome: history.Abandoned}
 	}
-	exec := Command{args: []string{"EXEC"}, read: func(op *history.Op, reply any) bool {
+	exec := Command{name: name, args: []string{"EXEC"}, read: func(op *history.Op, reply any) bool {
 		replies, _ := reply.([]any)
 		if len(replies) != len(commands) {
 			return false
 		}
+		keys := op.Keys
 		for i, command := range commands {
-			part := history.Op{Keys: op.Keys[i : i+1]}
+			part := history.Op{Keys: keys[:len(command.keys)]}
+			keys = keys[len(command.keys):]
 			if !command.read(&part, replies[i]) || part.Outcome != history.Done {
 				return false
 			}

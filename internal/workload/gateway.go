@@ -28,7 +28,7 @@ func (l *Load) startGatewayCallers() {
 			patience = 200 * time.Millisecond
 		}
 		a := &actor{Load: l, dial: new(net.Dialer).DialContext, random: random}
-		l.clients.Go(func() { a.callGateways(patience) })
+		l.clients.Go(func() { a.callGateways(patience, a.callGateway) })
 	}
 }
 
@@ -40,23 +40,28 @@ func (r *Recorder) connectGateway(addr string) (*Conn, error) {
 	return conn, err
 }
 
-// callGateways keeps to one gateway until its connection fails, and then picks another.
-func (a *actor) callGateways(patience time.Duration) {
+// callGateway does one thing that a stock client might.
+func (a *actor) callGateway(conn *Conn) {
+	transact := func() {
+		r := a.others.pick(a.random)
+		conn.transact(a.party(r), r.counter)
+	}
+	pipeline := func() { a.pipeline(conn) }
+	steps := []func(){a.shop, a.tinker, transact, pipeline, pipeline}
+	steps[a.random.IntN(len(steps))]()
+}
+
+// callGateways repeats a step on one gateway until its connection fails, and then picks another.
+func (a *actor) callGateways(patience time.Duration, step func(*Conn)) {
 	for a.sleep(10 * time.Millisecond) {
 		conn, err := a.connectGateway(a.cfg.Gateways[a.random.IntN(len(a.cfg.Gateways))])
 		if err != nil {
 			continue
 		}
 		a.do = conn.Do
-		transact := func() {
-			r := a.others.pick(a.random)
-			conn.transact(a.party(r), r.counter)
-		}
-		pipeline := func() { a.pipeline(conn) }
-		steps := []func(){a.shop, a.tinker, transact, pipeline, pipeline}
 		for conn.brokeAt == 0 && a.sleep(2*a.think()) {
 			_ = conn.SetDeadline(time.Now().Add(patience))
-			steps[a.random.IntN(len(steps))]()
+			step(conn)
 		}
 		conn.Close()
 		// These reads must be final, even if the gateway is frozen now and wakes later.

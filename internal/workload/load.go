@@ -53,8 +53,9 @@ const (
 //   - tinkerers, who send every other command to a few keys;
 //   - stock clients, who do both over plain connections, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
-//   - scripters, who do as fans and tinkerers do, but from Lua;
-//   - editors, who change parts of values, and rename and copy keys;
+//   - scripters, who do as fans and tinkerers do, but from Lua, by EVAL and EVALSHA;
+//   - transactors, who put scripts between MULTI and EXEC;
+//   - editors, who change parts of values, and combine, rename and copy keys;
 //   - remote clients of those three kinds, if asked for, whose links can be made to fail;
 //   - callers of gateways, if asked for, who do as stock clients do and also send pipelines;
 //   - lockers, with gateways only, who take, extend and release locks as the usual libraries do;
@@ -107,6 +108,7 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	l.probes = l.startProbes("probe"+run, maxProbes, l.client, 0)
 	l.startReaders()
 	l.startScriptersAndEditors(run)
+	l.startTransactors()
 	if len(cfg.Gateways) > 0 {
 		l.startGatewayCallers()
 		l.startLockers(run)

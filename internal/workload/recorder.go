@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func (r *Recorder) Insist(ctx context.Context, next func() Command) (op *history
 }
 
 func (r *Recorder) begin(who int, c Command) *history.Op {
-	return &history.Op{Client: who, Command: c.args[0], Keys: c.keys, Start: r.Now()}
+	return &history.Op{Client: who, Command: cmp.Or(c.name, c.args[0]), Keys: c.keys, Start: r.Now()}
 }
 
 func (r *Recorder) finish(op *history.Op, c Command, reply any, err error) *history.Op {

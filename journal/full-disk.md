@@ -26,7 +26,7 @@ table itself, so a want of room is an ordinary error: remove the file, and try l
 
 - **Free space.** Growth stops at 256 MiB or a quarter of the data. A fixed reserve would do for safety, but each compaction rewrites all the
   data to win back at most the reserve, so overwrites would get slower the larger the disk. That is reasoning, not a measurement.
-- **Ballast**, of 96 MiB and the size of the checkpoints not yet compacted, for when another program takes the rest. **The logs** are allocated ahead.
+- **Ballast**, of 160 MiB (96 at first) and the size of the checkpoints not yet compacted, for when another program takes the rest. **The logs** are allocated ahead.
   Both are in proportion to a small store: about 4 MiB in all for an empty one.
 - **A start needs nothing.** Pebble is opened for reading, and the logs are laid over it in memory.
 
@@ -66,5 +66,32 @@ These are single runs, from before the last two fixes. "At once" means that the 
 that at the first refusal; a little more fits after the next compaction. On the smallest ext4 disks, whose syncs were slow, 40 to 70% of the
 overwrites were refused; on the larger ones, none. The review's own script filled disks of 1,500 MiB with 1.2 GB of keys, and no node died.
 
-**What remains.** While another program takes every byte that comes free, deletes cannot free anything, and the log lasts only so long. Leaderships move
+## The ballast was given away
+
+`TestAnotherProgramFillsEveryDisk` later timed out on one of 14 fresh two-core machines, with a node full and stalled for good. Three copies at once on two cores of a shared machine
+failed 6 times of 12, and 5 of 55 with the store logging its figures. Each failure had a node with no room at all; in the one that we traced, it had 13 MiB of ballast one second and no free byte the next.
+
+**The cause.** At the first write that found no room, the store deleted its whole ballast. The other program was still writing, and took it all before it noticed that the disk was full.
+With nothing free, deletes cannot be checkpointed, so they free nothing, although that program has stopped. A restart and a change of the ballast's size gave it all up for a moment too.
+
+| Option | Outcome |
+|---|---|
+| Write tables into the ballast's own blocks (only reasoned about) | The only way that no other program can interfere with. But every file that Pebble deletes would have to be recycled as well. |
+| One file, cut by what each write needs | Built, and dropped before it ran. The file needs a length, so every copy of a data directory would carry its zeroes, and the fault injector would damage it instead of real data. |
+| **Pieces of up to 2 MiB, given up as each write needs them, and kept through a restart** | Chosen. If the write still fails, somebody has taken the space, and the pause before the next piece doubles. |
+
+**Two wrong guesses.** We first left the ballast at 12 units, a unit being one log's usual checkpoint. The new test then failed once, under a deliberate bug that could not have caused it, with exactly 3 units free:
+the largest checkpoint takes 9, and the space for its first try had been taken. The ballast now covers it twice, and the test aims at that moment.
+
+We also stopped replacing an overgrown log while only the ballast was free, since the new file's space could be taken too. `TestTwoDisksOfFiveFill` then failed 2 times of 25, against none of 17 before.
+The trace showed a follower that still had "plenty" of room with a whole log awaiting its checkpoint. It took a backlog as large again, and its log kept 14 spare units while the compaction ran out of room.
+Now a log is cut in place, which needs no free space, and what the logs are about to write counts against the room to grow.
+
+With all of that, three copies at once on two cores passed `TestAnotherProgramFillsEveryDisk` 105 times of 105, and `TestTwoDisksOfFiveFill` 30 of 30; two copies of the whole package passed 12 of 12.
+To repeat it, start `taskset -c 0,1 go test ./e2e/fulldisk -run FillsEveryDisk -count 35` three times. A compaction that cannot finish still uses up what room there is: the margins keep it from starting so late, and nothing else does.
+
+Two tests of the store were wrong, and showed it under load. The new test of the last burst made its own checkpoints without letting the store decide to compact, and so failed 2 times of 15 in a state that a node cannot reach.
+`TestTheBallastOutlastsAnotherProgram` failed once in 75, waiting for growth to be refused while the store rightly had 11 MB free: the ballast can exceed the reserve. It now grows until it is refused.
+
+**What remains.** While another program takes every byte that comes free, deletes cannot free anything, and the log and the ballast last only so long. Leaderships move
 about while nodes hover at the threshold. A full follower may be unable to catch up on one very large ensemble whose values have all changed, until it is given room.

@@ -59,6 +59,7 @@ func (s *Store) checkpoint() error {
 	if s.other.empty() {
 		s.mu.Lock()
 		s.current, s.other = s.other, s.current
+		s.space.otherUsed.Store(int64(s.other.used))
 		s.publishLog()
 		s.mu.Unlock()
 		s.announceProgress()
@@ -74,38 +75,29 @@ func (s *Store) checkpoint() error {
 		return err
 	}
 	s.other.rewind()
+	s.measureFree()
+	s.space.otherUsed.Store(0)
 	return s.shrinkOtherLog()
 }
 
 // shrinkOtherLog gives back what a log took while its checkpoint was late, or for one huge batch.
+// The file is cut and not replaced, since another program could take the space of a new one.
 func (s *Store) shrinkOtherLog() error {
 	largest := (maxLogUnits + 1) * s.space.unit
 	if s.Room() > room.Plenty {
 		largest = (reservedLogUnits + 1) * s.space.unit
 	}
-	old := s.other
-	// On a disk with next to no room, another program would take the space of the new file.
-	if int64(old.size) <= largest || s.space.free.Load() < recoveredUnits*s.space.unit {
+	if int64(s.other.size) <= largest {
 		return nil
 	}
-	if err := errors.Join(old.file.Close(), s.fs.Remove(old.path)); err != nil {
-		return err
-	}
-	s.persist(func() (err error) {
-		s.other, err = openLog(s.fs, old.path, s.salt)
-		return err
-	})
-	bypassCache(s.other.file)
-	s.other.reserve(int(reservedLogUnits * s.space.unit))
-	s.persist(func() error { return syncDir(s.fs, s.dir) })
-	return nil
+	return s.other.cut(int(reservedLogUnits * s.space.unit))
 }
 
 // ingestChanges makes an image durable in Pebble. It ends with the given commit.
 func (s *Store) ingestChanges(image []byte, commits uint64) error {
 	var ranges []sorted
 	var sets, deletes int64
-	size, err := s.writeTable(func(w *sstable.Writer) (err error) {
+	size, err := s.writeTable(int64(len(image)), func(w *sstable.Writer) (err error) {
 		var points []sorted
 		if points, ranges, err = index(image, &s.pacer); err != nil {
 			return err
@@ -147,10 +139,11 @@ func storedKey(key []byte) []byte { return append([]byte{dataPrefix}, key...) }
 func (s *Store) tablePath() string { return s.fs.PathJoin(s.dir, tableName) }
 
 // writeTable leaves a synced table at tablePath, and returns its size. If it fails it leaves nothing.
-func (s *Store) writeTable(fill func(*sstable.Writer) error) (size int64, err error) {
+// The keys and values take about the given number of bytes.
+func (s *Store) writeTable(about int64, fill func(*sstable.Writer) error) (size int64, err error) {
 	options := s.tuning()
 	options.EnsureDefaults()
-	err = s.withRoom(func() error {
+	err = s.withRoom(about+s.space.unit/2, func() error {
 		// A crash may have left this name linked to a table that is in use.
 		if err := s.fs.Remove(s.tablePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -119,7 +119,7 @@ func (s *Store) compactStep() error {
 		span.End = c.bounds[tablesPerStep-1]
 	}
 	var keys int64
-	_, err := s.writeTable(func(w *sstable.Writer) (err error) {
+	_, err := s.writeTable(s.space.unit, func(w *sstable.Writer) (err error) {
 		keys, span.End, err = s.copyLiveKeys(w, span)
 		return err
 	})

@@ -209,6 +209,20 @@ func (l *logFile) reserve(bytes int) {
 	}
 }
 
+// cut shortens a file that has been rewound, if it can be, as one on a real disk can.
+func (l *logFile) cut(size int) error {
+	file, ok := l.file.(interface{ Truncate(size int64) error })
+	if !ok {
+		return nil
+	}
+	if err := file.Truncate(int64(size)); err != nil {
+		return err
+	}
+	l.size = size
+	l.reserved = size
+	return nil
+}
+
 // rewind starts the file again. Its commits must be in a checkpoint.
 func (l *logFile) rewind() {
 	l.changes = l.changes[:0]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,7 +16,7 @@ import (
 // A store needs free space even to delete: for the log, for the checkpoint, and for the
 // compaction that gives the space back. So it asks its caller to stop growing while that much
 // is still free. In case another program takes it, the store also holds some in advance: the logs
-// are allocated ahead, and a ballast file is given up when a write finds no room.
+// are allocated ahead, and a write that finds no room is given some from the ballast.
 //
 // All of these are measured in units. A unit is how full a log gets before its checkpoint, and
 // how much one step of a compaction writes.
@@ -29,7 +28,9 @@ const (
 
 	// reserveUnits is the least that must be free for the data to grow.
 	reserveUnits = 32
-	ballastUnits = 12
+	// ballastUnits is enough for the largest checkpoint twice, since another program may take what is
+	// given up for the first try, and then for a step of a compaction.
+	ballastUnits = 2*(maxLogUnits+1) + 2
 	// recoveredUnits is how much must be free before a store that ran out takes all writes again.
 	recoveredUnits = 4
 
@@ -39,8 +40,6 @@ const (
 	maxLogUnits      = 8
 	// aheadLogUnits is how far the allocation of a late log stays ahead of its commits.
 	aheadLogUnits = 2
-
-	ballastName = "BALLAST"
 )
 
 // space is what the store knows of its disk. Any goroutine may read it.
@@ -54,6 +53,8 @@ type space struct {
 	tables, fresh atomic.Int64
 	// logUsed and logReserved describe the current log.
 	logUsed, logReserved atomic.Int64
+	// otherUsed is the length of the log that awaits its checkpoint, or zero.
+	otherUsed atomic.Int64
 	// starved is set when a write has found no room, even without the ballast.
 	starved atomic.Bool
 }
@@ -64,7 +65,10 @@ func (s *space) needed() int64 { return max(reserveUnits*s.unit, (s.tables.Load(
 
 func (s *space) reserve() int64 { return max(s.needed(), s.keepFree) }
 
-func (s *space) overfull() bool { return s.free.Load()-s.logUsed.Load() < s.needed()*3/4 }
+// unclaimed returns what will be free once both logs have had their checkpoints.
+func (s *space) unclaimed() int64 { return s.free.Load() - s.logUsed.Load() - s.otherUsed.Load() }
+
+func (s *space) overfull() bool { return s.unclaimed() < s.needed()*3/4 }
 
 // logLimit returns the length of the log at which commits wait. When room is short, the log stays
 // within what is allocated to it, and leaves the rest for its own checkpoint.
@@ -82,7 +86,7 @@ func (s *space) level() room.Level {
 		logLimit = min(logLimit, s.logReserved.Load())
 	}
 	switch {
-	case !starved && s.free.Load() >= s.reserve():
+	case !starved && s.unclaimed() >= s.reserve():
 		return room.Plenty
 	case logUsed > logLimit*7/8:
 		return room.None // The rest of the log is for elections, without which there are no reads.
@@ -153,7 +157,7 @@ func (s *Store) holdRoom(leave int64) {
 	// Until a compaction ends, what it has copied from the checkpoints is on the disk twice.
 	wanted := min(2*inProportion, ballastUnits*space.unit) + space.fresh.Load()
 	if s.ballast.bytes.Load() > wanted+space.unit {
-		s.ballast.release()
+		s.ballast.shrink(wanted)
 	}
 	s.ballast.grow(min(wanted, space.free.Load()-leave))
 }
@@ -167,38 +171,6 @@ func (s *Store) allocateAhead(l *logFile) {
 	}
 }
 
-// ballast is an empty file with blocks allocated to it.
-type ballast struct {
-	fs    vfs.FS
-	path  string
-	mu    sync.Mutex
-	bytes atomic.Int64
-}
-
-// grow does its best: a store works without ballast.
-func (b *ballast) grow(bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if bytes <= b.bytes.Load() {
-		return
-	}
-	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return
-	}
-	if errors.Join(file.Preallocate(0, bytes), file.Close()) == nil {
-		b.bytes.Store(bytes)
-	}
-}
-
-// release reports whether there was any ballast.
-func (b *ballast) release() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.bytes.Store(0)
-	return b.fs.Remove(b.path) == nil
-}
-
 func isNoRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
@@ -210,13 +182,17 @@ func unlessNoRoom(err error) error {
 	return err
 }
 
-// withRoom tries a write, and once more without the ballast if there was no room. The write must
-// start from scratch each time, because a failed sync may have dropped what came before it.
-func (s *Store) withRoom(write func() error) error {
+// withRoom tries a write of at most the given size. If there was no room, it gives up that much
+// ballast and tries once more. The write must start from scratch each time, because a failed sync may
+// have dropped what came before it.
+func (s *Store) withRoom(bytes int64, write func() error) error {
 	err := write()
 	if isNoRoom(err) {
-		s.ballast.release()
+		spent := s.ballast.spend(bytes)
 		err = write()
+		if spent {
+			s.ballast.noteOutcome(isNoRoom(err))
+		}
 		s.measureFree()
 	}
 	if isNoRoom(err) && !s.space.starved.Swap(true) {
@@ -228,11 +204,11 @@ func (s *Store) withRoom(write func() error) error {
 // persist makes a write whose failure Pebble must never hear of. It waits for room, except while
 // the store opens or closes.
 func (s *Store) persist(write func() error) {
-	err := s.withRoom(write)
+	err := s.withRoom(s.space.unit, write)
 	for isNoRoom(err) && s.opened.Load() {
 		select {
 		case <-time.After(100 * time.Millisecond):
-			err = s.withRoom(write)
+			err = s.withRoom(s.space.unit, write)
 		case <-s.closing:
 			s.fuse.halt(errors.Join(fs.ErrClosed, err))
 		}

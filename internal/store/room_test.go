@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,9 @@ type smallDisk struct {
 	// greedy stands for another program, which takes every byte as soon as it is free.
 	greedy bool
 	taken  int64
+	// overlap is how many more of the store's writes will find no room before a greedy program stops.
+	// Zero means that it does not stop.
+	overlap int
 }
 
 func newSmallDisk(total int64) *smallDisk {
@@ -56,6 +61,30 @@ func (d *smallDisk) fill(greedy bool) {
 	d.greedy = greedy
 }
 
+// fillSlowly has another program fill the disk, and not notice that it is full until the store has
+// failed at some writes. Meanwhile it takes whatever the store gives up.
+func (d *smallDisk) fillSlowly(failedWrites int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.greedy = true
+	d.overlap = failedWrites
+}
+
+func (d *smallDisk) isFilling() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.greedy
+}
+
+func (d *smallDisk) noteFailedWrite() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.overlap == 1 {
+		d.greedy = false
+	}
+	d.overlap = max(d.overlap-1, 0)
+}
+
 func (d *smallDisk) unfill() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -82,7 +111,7 @@ func (d *smallDisk) OpenReadWrite(path string, category vfs.DiskWriteCategory, _
 		d.files[path] = new(int64)
 	}
 	file, err := d.FS.OpenReadWrite(path, category)
-	return &smallFile{File: file, disk: d, allocated: d.files[path]}, err
+	return &smallFile{File: file, disk: d, path: path, allocated: d.files[path]}, err
 }
 
 func (d *smallDisk) Remove(path string) error {
@@ -110,6 +139,7 @@ func (d *smallDisk) Rename(from, to string) error {
 type smallFile struct {
 	vfs.File
 	disk      *smallDisk
+	path      string
 	allocated *int64
 	offset    int64
 }
@@ -131,6 +161,27 @@ func (f *smallFile) Preallocate(at, length int64) error {
 	return nil
 }
 
+// Truncate copies the start of the file, since one in memory cannot be cut.
+func (f *smallFile) Truncate(size int64) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	kept := make([]byte, size)
+	if _, err := f.File.ReadAt(kept, 0); err != nil {
+		return err
+	}
+	if err := errors.Join(f.File.Close(), f.disk.FS.Remove(f.path)); err != nil {
+		return err
+	}
+	file, err := f.disk.FS.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f.File = file
+	*f.allocated = size
+	_, err = file.WriteAt(kept, 0)
+	return err
+}
+
 func (f *smallFile) Write(b []byte) (int, error) {
 	n, err := f.WriteAt(b, f.offset)
 	f.offset += int64(n)
@@ -146,6 +197,7 @@ func (f *smallFile) WriteAt(b []byte, at int64) (int, error) {
 		}
 	}
 	if fits < len(b) {
+		f.disk.noteFailedWrite()
 		return fits, errDiskFull
 	}
 	return fits, nil
@@ -250,12 +302,83 @@ func TestTheBallastOutlastsAnotherProgram(t *testing.T) {
 	}
 	n.await("ballast", func() bool { return n.ballast.bytes.Load() >= ballastUnits*n.space.unit })
 	disk.fill(false)
-	n.await("refusal of growth", func() bool { return n.Room() > room.Plenty })
+	// While a compaction lags, the ballast alone can be more than the reserve. Then growth must go
+	// on, and be refused before any write finds no room.
+	for n.Room() == room.Plenty {
+		n.set(len(n.want))
+	}
 	n.overwrite()
 	n.restart()
 	n.deleteAll()
 	n.awaitPlenty()
 	n.restart()
+}
+
+// The other program is still writing when the store first finds no room, and never gives anything back.
+func TestTheBallastOutlastsAProgramThatIsStillWriting(t *testing.T) {
+	for name, fill := range map[string]func(*tenant, *smallDisk){
+		"running": func(_ *tenant, disk *smallDisk) { disk.fillSlowly(2) },
+		"restarting": func(n *tenant, disk *smallDisk) {
+			disk.fillSlowly(2)
+			before := n.ballast.bytes.Load()
+			n.restart()
+			if after := n.ballast.bytes.Load(); after < before/2 {
+				n.t.Errorf("a restart left %d bytes of ballast, of %d", after, before)
+			}
+		},
+		"at the largest checkpoint": func(n *tenant, disk *smallDisk) {
+			n.work.Lock()
+			defer n.work.Unlock()
+			for i := 0; n.space.logUsed.Load() < maxLogUnits*n.space.unit; i++ {
+				n.set(i)
+			}
+			disk.fillSlowly(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := newSmallDisk(32 << 20)
+			n := newTenant(t, disk)
+			for i := range 3000 {
+				n.set(i)
+			}
+			must(t, checkpointNow(n.Store))
+			// With no garbage left, the ballast is at its smallest, and is all that the store has.
+			must(t, compactNow(n.Store, 1000))
+			must(t, compactNow(n.Store, 1000))
+			n.db.TestOnlyWaitForCleaning()
+			n.await("ballast", func() bool {
+				spare := n.ballast.bytes.Load()/n.space.unit - ballastUnits
+				return spare == 0 || spare == 1
+			})
+			fill(n, disk)
+			for i := 0; disk.isFilling(); i++ {
+				n.await("room to overwrite", func() bool { return n.Room() < room.Exhausted || !disk.isFilling() })
+				if disk.isFilling() {
+					n.set(i)
+				}
+			}
+			n.restart()
+			n.deleteAll()
+			n.awaitPlenty()
+			n.restart()
+		})
+	}
+}
+
+func TestBallastThatIsTakenAtOnceIsSpentEverMoreSlowly(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{fs: disk, log: slog.New(slog.DiscardHandler), ballast: ballast{fs: disk, pieceBytes: 1 << 20}}
+		s.ballast.grow(24 << 20)
+		disk.fill(true)
+		for range time.Hour / time.Second {
+			_ = s.withRoom(1<<20, func() error { return errDiskFull })
+			time.Sleep(time.Second)
+		}
+		if left := s.ballast.bytes.Load(); left < 8<<20 {
+			t.Errorf("after an hour, %d MiB of 24 are left", left>>20)
+		}
+	})
 }
 
 func TestAStoreWithNoRoomAtAllStartsAndRecovers(t *testing.T) {
@@ -302,13 +425,75 @@ func TestALateLogKeepsRoomForElections(t *testing.T) {
 				n.set(i)
 			}
 			disk.fill(true)
-			n.ballast.release()
+			n.ballast.shrink(0)
 			n.work.Unlock()
 			for range 3 {
 				n.restart()
 				n.set(0)
 			}
 		})
+	}
+}
+
+// A log that has grown too long may have the only room that a full disk can get back.
+func TestALongLogIsCutButKeepsItsAllocation(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	n := newTenant(t, disk)
+	n.work.Lock()
+	defer n.work.Unlock()
+	must(t, n.other.write(frame{}, nil, make([]byte, 2*maxLogUnits*n.space.unit)))
+	disk.fill(true)
+	n.ballast.shrink(0)
+	n.measureFree()
+	must(t, n.shrinkOtherLog())
+	if allocated := *disk.files[n.other.path]; allocated != reservedLogUnits*n.space.unit {
+		t.Errorf("the log has %d bytes allocated", allocated)
+	}
+}
+
+// A follower takes all that it may while its checkpoints are late: a whole log, and then its backlog.
+func TestTheLastBurstOfGrowthLeavesRoomToDelete(t *testing.T) {
+	n := newTenant(t, newSmallDisk(16<<20))
+	// The store decides after each checkpoint whether to compact, and must get to do so after these too.
+	settle := func() {
+		must(t, checkpointNow(n.Store))
+		for worked := true; worked; {
+			var err error
+			worked, err = n.workOnce()
+			must(t, err)
+		}
+		n.db.TestOnlyWaitForCleaning()
+		n.measureFree()
+	}
+	for settle(); n.space.free.Load() > n.space.reserve()+2*n.space.unit; settle() {
+		for range n.space.unit / 4000 {
+			n.set(len(n.want))
+		}
+	}
+	n.work.Lock()
+	for n.Room() == room.Plenty && n.space.logUsed.Load() < (maxLogUnits-1)*n.space.unit {
+		n.set(len(n.want))
+	}
+	backlog := n.NewBatch()
+	for backlog.Len() < n.BacklogBytes() {
+		key, value := fmt.Sprint("k", len(n.want)), n.value()
+		backlog.Set([]byte(key), []byte(value))
+		n.want[key] = value
+	}
+	must(t, n.Commit(backlog))
+	n.work.Unlock()
+	n.deleteAll()
+	n.awaitPlenty()
+	n.restart()
+}
+
+func TestLogsCountAgainstTheRoomToGrow(t *testing.T) {
+	s := space{unit: minUnitBytes}
+	s.free.Store((reserveUnits + 3) * s.unit)
+	s.logUsed.Store(2 * s.unit)
+	s.otherUsed.Store(2 * s.unit)
+	if s.level() == room.Plenty {
+		t.Error("growth goes on, although the checkpoints to come will use up the reserve")
 	}
 }
 

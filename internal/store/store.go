@@ -97,7 +97,6 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{dir: dir, fs: o.FS, log: o.Log, fuse: newFuse(o.Log),
 		wake: make(chan struct{}, 1), progress: make(chan struct{}, 1), closing: make(chan struct{})}
-	s.ballast = ballast{fs: o.FS, path: o.FS.PathJoin(dir, ballastName)}
 	s.maxOpenFiles = o.MaxOpenFiles
 	s.pacer.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
@@ -113,6 +112,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s.space.unit = unitFor(s.fs, dir)
 	s.stepBytes = s.space.unit
+	s.ballast = ballast{fs: o.FS, dir: dir, pieceBytes: min(s.space.unit, maxPieceBytes)}
 	s.space.keepFree = o.KeepFree
 	if err := s.fuse.run(s.load); err != nil {
 		return nil, errors.Join(s.unreadable(err), s.lock.Close())
@@ -128,9 +128,10 @@ func (s *Store) takeStock() {
 	s.space.fresh.Store(max(s.space.tables.Load()-compacted, 0))
 	s.garbage.checkpoints = int(s.db.Metrics().Levels[0].TablesCount)
 	s.publishLog()
-	// A table that was never finished is of no use, and the ballast's size is not recorded.
+	s.space.otherUsed.Store(int64(s.other.used))
+	// A table that was never finished is of no use.
 	_ = s.fs.Remove(s.tablePath())
-	s.ballast.release()
+	s.ballast.load()
 	s.measureFree()
 	s.holdRoom(0)
 	s.space.starved.Store(s.space.free.Load() < s.space.unit)
@@ -314,7 +315,7 @@ func (s *Store) commit(b *Batch) error {
 	defer s.mu.Unlock()
 	l := s.current
 	sizeBefore := l.size
-	err := s.withRoom(func() error { return l.append(s.commits+1, b.bytes) })
+	err := s.withRoom(int64(b.Len())+maxGrowth+2*blockBytes, func() error { return l.append(s.commits+1, b.bytes) })
 	if isNoRoom(err) {
 		l.removesSince = time.Now().Add(-removalDelay) // A checkpoint would free a log.
 		return fmt.Errorf("%w: %v", ErrNoRoom, err)

@@ -48,7 +48,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	for _, pkg := range append([]string{"core"}, unsimulated...) {
+	for _, pkg := range append([]string{"core", "workload"}, unsimulated...) {
 		if failure, err := try(mutant{}, suiteFor(pkg)); err != nil || failure != "" {
 			return errors.Join(errors.New("the tests must pass without a bug first; "+failure), err)
 		}
@@ -58,7 +58,7 @@ func run() error {
 		if !wanted.MatchString(m.name) {
 			continue
 		}
-		failure, err := try(m, suiteFor(m.edits[0].pkg))
+		failure, err := try(m, suiteFor(m.judge()))
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
 		}
@@ -83,8 +83,21 @@ var (
 // unsimulated is the packages whose bugs their own tests must catch.
 var unsimulated = []string{"node", "resp", "resp/command", "store"}
 
+// judge returns the package whose tests must catch a bug. Those named history-… are there to show that
+// the check of a real cluster's history can fail, so no other test may catch them.
+func (m mutant) judge() string {
+	if strings.HasPrefix(m.name, "history-") {
+		return "workload"
+	}
+	return m.edits[0].pkg
+}
+
 // suiteFor returns the arguments of go test for a bug in a package.
 func suiteFor(pkg string) []string {
+	if pkg == "workload" {
+		// The bug is in the nodes that this test builds, where Go's cache of results cannot see it.
+		return []string{"./internal/workload", "-count=1"}
+	}
 	if slices.Contains(unsimulated, pkg) {
 		return []string{"./internal/" + pkg}
 	}
@@ -108,6 +121,8 @@ func try(m mutant, suite []string) (string, error) {
 	}
 	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", fmt.Sprint("-timeout=", 3*time.Minute+time.Duration(*seeds)*50*time.Millisecond), "-run", *tests}, suite...)...)
 	cmd.Dir = root
+	// A test that builds the binary must build the bug into that too.
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
 	out, err := cmd.CombinedOutput()
 	if err == nil {
 		return "", nil

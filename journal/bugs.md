@@ -91,7 +91,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Unexplained: seed 37476 once reported no progress,** on a commit that was not recorded. It passes at 83eb0a9, 11a64a9, df87ad4, dd0b53c, d73bb9c, 487cd8c, a14ada5 and a243896, so there is no trace to read.
 - **Unexplained: `TestARollingRestartFailsNoRequest` failed once, when one node took 7 s to start.** The message was lost. A slow start alone does not do it: with two nodes kept down for 7 s each, on a busy machine, both tests of that name passed 3 times of 3. We guess that whatever held up that node, such as a stall of the shared disk, held up the others too.
 - **Five nodes on two cores never elected anybody** (an independent audit, at 13fb280). Thousands of elections timed out in each other's queues, and were all tried again. See [election-storms](election-storms.md). `sim.TestANodeWhoseElectionsAreSlowStartsFewAtATime`.
-- **Open: under the race detector, a cut-off Go client can still go unserved for about 5 s** (`chaos.TestSlice/lasting`: 5.4 s once before the changes to races for a path, and 4.9 s after them, in `go test -race -short ./internal/chaos` on two cores of a busy machine). No answer was wrong, and the other clients were served in time. Neither run kept its history, so the cause is not known. Without the race detector, on two cores, the package passed. At 19f91e9 we tried 44 more runs under the detector on two cores, and this did not come back. The 26 beside another cluster or three busy loops all passed. Of 18 with up to three clusters at once, two failed in another way: *every* client waited 4.1 and 6.6 s during `small-mtu`, while the median write took up to 1 s. In the second, an ensemble had no leader from when its leader was set aside until after the fault ended. That is open too, and we do not know whether starvation alone explains it.
+- **Open: under the race detector, a cut-off Go client can still go unserved for about 5 s** (`chaos.TestSlice/lasting`: 5.4 s once before the changes to races for a path, and 4.9 s after them, in `go test -race -short ./internal/chaos` on two cores of a busy machine). No answer was wrong, and the other clients were served in time. Neither run kept its history, so the cause is not known. Without the race detector, on two cores, the package passed. At 19f91e9 we tried 44 more runs under the detector on two cores, and this did not come back. The 26 beside another cluster or three busy loops all passed. Of 18 with up to three clusters at once, two failed in another way: *every* client waited 4.1 and 6.6 s during `small-mtu`, while the median write took up to 1 s. In the second, an ensemble had no leader from when its leader was set aside until after the fault ended. A script gives the same result, and so the likely cause: drop a leader's large packets, give it a large write, and make the other four take a lease or more over each sync. A candidate does without the set-aside node's promise for only about a lease. It then takes that promise, which has the highest mark, cannot fetch its state, and starts again, for as long as both faults last. With syncs of 0.9 leases there is a new leader in 1.5 s. This is not yet mended: it waits for the redesign of the rules of leadership.
 - **Not a bug in the system: `e2e.TestFailoverWhileTheRootIsDown` failed once** (at 63cc5a7). It noted the leader, killed three of the root's peers one by one, and later required the metadata to name the same leader. The logs show that the leadership was handed to its preferred peer while those kills were under way. It now notes the leader once the root is down.
 - **A leader handed over again and again to an heir that could not win** (simulator, seed 1121687 at b665070, the only failure of 160,000). The leader had itself once failed as an heir, and that old record kept the new failure from being noted. `sim.TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir`.
 - **Once all five peers had stood in vain, two that could not win took every turn again** (an independent review, at b665070). Standing last now wears off as the others have their turns. `sim.TestSoundPeersGetATurnAfterAllHaveStoodInVain`.

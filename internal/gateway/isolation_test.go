@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
 )
 
@@ -24,6 +25,26 @@ func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
 	_, _, c := setUp(t)
 	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
 	c.expect("OK", "ERR the transaction is too large", "OK", "QUEUED", "nil", "nil")
+}
+
+func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
+	n, _, c := setUp(t)
+	transaction := func(watch, refusal string) {
+		t.Helper()
+		c.send(watch, "MULTI", "SET k 1", "EXEC")
+		c.expect(refusal, "OK", "QUEUED", "nil")
+		n.inTurn()
+		c.script("GET k => nil")
+	}
+	transaction("WATCH", "ERR wrong number...")
+	transaction("WATCH k other", "CROSSSLOT...")
+	transaction("WATCH {k}"+strings.Repeat("x", kv.MaxKeyBytes), "ERR a key may hold...")
+	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
+	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
+	c.script("WATCH k => OK")
+	transaction("WATCH other", "CROSSSLOT...")
+	n.always(kv.NoQuorum)
+	transaction("WATCH k", "CLUSTERDOWN...")
 }
 
 // A node would answer this by closing the connection, which carries other callers' large writes.

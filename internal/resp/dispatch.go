@@ -121,6 +121,10 @@ func lookup(name []byte) *handler {
 // handle answers one request, or submits it.
 func (c *conn) handle(args command.Args) {
 	c.startBy = 0
+	if isWatch(args) {
+		// This comes before every check, so that no way of failing can leave EXEC unguarded.
+		c.transaction().failedWatches++
+	}
 	caching := c.caching
 	c.answer(args)
 	if caching && !c.inMulti() {

@@ -168,7 +168,7 @@ func TestTransactions(t *testing.T) {
 		WATCH b => CROSSSLOT ...
 		MULTI => OK
 		GET a => QUEUED
-		EXEC => [x]`)
+		EXEC => nil`)
 
 	for _, interference := range []string{"SET a x => OK", "SET {a}new 1 => OK\nDEL {a}new => 1"} {
 		c.script("WATCH a {a}new => OK")

@@ -26,15 +26,17 @@ type transaction struct {
 	// guarded is set if it depends on a watch. Then it must never get an error that invites a
 	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
 	guarded bool
-	// unwatched is set if there was no room for a WATCH, or a gateway could not carry it out. EXEC then replies null.
-	unwatched bool
-	split     bool // a command was queued for another slot; as in Redis, EXEC says so
-	writes    bool
-	scripted  bool // it has a script
-	cost      int
-	keys      int // watched and queued; a call without keys counts as one
-	loan      loan
-	reviews   int // for which it has held a loan
+	// failedWatches counts the WATCH requests that have arrived and not succeeded. The client may have
+	// sent EXEC behind one without waiting for its reply, so EXEC replies null unless this is zero.
+	failedWatches int
+
+	split    bool // a command was queued for another slot; as in Redis, EXEC says so
+	writes   bool
+	scripted bool // it has a script
+	cost     int
+	keys     int // watched and queued; a call without keys counts as one
+	loan     loan
+	reviews  int // for which it has held a loan
 }
 
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
@@ -88,6 +90,16 @@ func (c *conn) makeRoom() *wire.Error {
 	return nil
 }
 
+// isWatch reports whether a request is meant as a WATCH, however malformed it is.
+func isWatch(args command.Args) bool {
+	const by, watch = "tutti.by", "watch"
+	for len(args) > 3 && len(args[0]) == len(by) && wire.Is(args[0], by) {
+		args = args[3:]
+	}
+	return len(args[0]) == len(watch) && wire.Is(args[0], watch)
+}
+
+// watch serves WATCH, which handle has counted as failed. Only its last step takes that back.
 func (c *conn) watch(args command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "WATCH inside MULTI is not allowed")
@@ -99,13 +111,12 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	t := c.multi
 	costBefore, keysBefore := t.cost, t.keys
 	if err := c.makeRoom(); err != nil {
-		// The client may have sent EXEC already, which needs less room.
-		t.unwatched = true
 		return err
 	}
 	w := command.NewWatch(args[1:])
-	watching, _ := c.try(at, w, false)
-	if !watching {
+	done, err := c.try(at, w, false)
+	watching := done && err == nil
+	if !done {
 		// What the next requests mean depends on how this one ends.
 		s := c.newSubmitted()
 		s.op.body, s.succeeded = w, &watching
@@ -113,17 +124,16 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		c.settle()
 	}
 	if !watching {
-		// The client may have sent EXEC already, and through a gateway that would not share this fate.
-		t.unwatched = t.unwatched || c.upstream != nil
 		t.cost, t.keys = costBefore, keysBefore
 		c.server.budget.cover(&t.loan, t.cost)
-		return nil
+		return err
 	}
 	t.guarded = true
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)
 	}
+	t.failedWatches--
 	return nil
 }
 
@@ -209,7 +219,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 		return errExpired
 	case t.failed:
 		return errAborted
-	case t.unwatched:
+	case t.failedWatches > 0:
 		c.out.NullArray()
 		return nil
 	}

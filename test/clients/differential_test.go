@@ -155,7 +155,8 @@ WATCH K,WATCH K K,UNWATCH,MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD`, ",")
 
 type generator struct {
 	*rand.Rand
-	keys []string
+	keys    []string
+	inMulti bool
 }
 
 func newGenerator(seed int) *generator {
@@ -192,9 +193,26 @@ func (g *generator) pipeline() (commands [][]string) {
 		case 4, 5, 6, 7, 8, 9:
 			words = g.inScript(words)
 		}
-		commands = append(commands, words)
+		if !g.isFailingWatch(words) {
+			commands = append(commands, words)
+		}
 	}
 	return commands
+}
+
+// isFailingWatch must be shown every command. After a WATCH that fails, Redis applies the transaction
+// unguarded, and Tutti differs on purpose.
+func (g *generator) isFailingWatch(words []string) bool {
+	switch name := strings.ToUpper(words[0]); {
+	case name == "WATCH":
+		return g.inMulti || len(words) == 1
+	case len(words) > 1:
+	case name == "MULTI":
+		g.inMulti = true
+	case name == "EXEC" || name == "DISCARD":
+		g.inMulti = false
+	}
+	return false
 }
 
 // inScript has a script call a command. The script fails only if the command does, since Redis

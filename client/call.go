@@ -41,6 +41,8 @@ type Call struct {
 	Reply   any     // of Do
 	// Replies has one for each command of a Relay, as it was encoded. They last until Done returns.
 	Replies [][]byte
+	// Cost is the time that nodes have said they spent on a costly Relay. It is valid whatever Err is.
+	Cost time.Duration
 
 	kind    kind
 	write   bool
@@ -190,6 +192,7 @@ func (c *Call) addNumber(n int64) {
 
 func (c *Call) begin(deadline instant) {
 	c.Err, c.Version, c.Reply = nil, 0, nil
+	c.Cost = 0
 	c.attempt = attempt{deadline: deadline}
 	if c.kind == 0 || c.slot < 0 {
 		c.invalid = errNoKeys

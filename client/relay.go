@@ -22,16 +22,20 @@ type Relay struct {
 	RESP3 bool
 	// ReplyLimit bounds each reply. A command that would exceed it changes nothing, and gets TOOBIG.
 	ReplyLimit int
-	// Bulky keeps large commands off the connections that ordinary ones share.
-	Bulky bool
-	// BriefScripts is for commands with scripts. Unless they are Bulky they have connections of their own.
-	// A script that would take long, or have to wait, changes nothing and gets "TOOBIG slow".
-	BriefScripts bool
-	// SlowScripts is for all other commands with scripts. They hold up only each other.
-	SlowScripts bool
+	// Costly is for scripts, and for whatever else a node will not run on the connections that ordinary
+	// commands share: there it changes nothing, and gets TOOBIG. A costly call has a connection to itself,
+	// as long as no more than MaxCostly are under way to one node.
+	Costly bool
+	// Survey is for questions about whole ensembles, which share a connection with nothing else.
+	Survey bool
 	// Sender, unless nil, is asked before each attempt to write.
 	Sender Sender
 }
+
+func (r *Relay) mayWait() bool { return r.Costly || r.Survey }
+
+// MaxCostly is how many connections to a node there may be for costly calls.
+const MaxCostly = 256
 
 // Sender is whoever waits for the replies to a Relay.
 type Sender interface {
@@ -50,8 +54,8 @@ func (c *Call) Relay(r Relay) {
 	if r.RESP3 {
 		protocol = "3"
 	}
-	if r.BriefScripts {
-		protocol += "b"
+	if r.mayWait() {
+		protocol += "w"
 	}
 	addArg(c, protocol)
 	c.addNumber(int64(r.ReplyLimit))
@@ -81,18 +85,12 @@ func prefetchSender(calls []*Call, i int) {
 // the request as such, or turned down the first command and every write for a reason that may pass.
 func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
 	c.Replies = c.Replies[:0]
-	if c.relay.Commands == 1 {
+	if c.relay.Commands == 1 && !c.relay.mayWait() {
 		c.Replies = append(c.Replies, reply)
 	} else if reply[0] == '-' {
 		return replyError(reply)
 	} else {
-		p := parser{rest: reply}
-		p.array(c.relay.Commands)
-		for len(p.rest) > 0 {
-			element := p.rest
-			p.skip(1)
-			c.Replies = append(c.Replies, element[:len(element)-len(p.rest)])
-		}
+		c.splitArray(reply)
 	}
 	if len(c.Replies) != c.relay.Commands {
 		return "", false
@@ -110,6 +108,22 @@ func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
 	return replyError(c.Replies[0])
 }
 
+func (c *Call) splitArray(reply []byte) {
+	p, elements := parser{rest: reply}, c.relay.Commands
+	if c.relay.mayWait() {
+		elements++
+	}
+	p.array(elements)
+	for len(p.rest) > 0 && len(c.Replies) < c.relay.Commands {
+		element := p.rest
+		p.skip(1)
+		c.Replies = append(c.Replies, element[:len(element)-len(p.rest)])
+	}
+	if c.relay.mayWait() {
+		c.Cost += time.Duration(p.number(':')) * time.Microsecond
+	}
+}
+
 // DecodeReply returns an encoded RESP2 reply in the form that [Client.Do] gives, or nil if it is malformed.
 func DecodeReply(reply []byte) any {
 	check := parser{rest: reply}
@@ -123,6 +137,9 @@ func DecodeReply(reply []byte) any {
 
 // Ensembles returns how many ensembles share the slots.
 func (c *Client) Ensembles() int { return len(*c.routes.Load()) }
+
+// SlotLeader is [Client.Leader] for a slot.
+func (c *Client) SlotLeader(slot int) string { return c.routes.Load().of(slot).node.addr }
 
 // Addrs returns the addresses of all the nodes that the client has heard of.
 func (c *Client) Addrs() []string {

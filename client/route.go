@@ -33,9 +33,8 @@ const (
 	laneRetriedRead
 	laneRetriedWrite
 	lanePoll
-	laneBulky
-	laneScript
-	laneSlowScript
+	laneSurvey
+	laneCostly
 	lanes
 )
 
@@ -43,14 +42,11 @@ func (c *Call) lane() lane {
 	if c.kind == kindPoll {
 		return lanePoll
 	}
-	if c.relay.SlowScripts {
-		return laneSlowScript
+	if c.relay.Survey {
+		return laneSurvey
 	}
-	if c.relay.Bulky {
-		return laneBulky
-	}
-	if c.relay.BriefScripts {
-		return laneScript
+	if c.relay.Costly {
+		return laneCostly
 	}
 	l := laneRead
 	if c.write {
@@ -126,7 +122,9 @@ func (c *Client) conn(n *node, l lane) *conn {
 		}
 	}
 	limit := c.options.Connections
-	if l > laneWrite {
+	if l == laneCostly {
+		limit = MaxCostly
+	} else if l > laneWrite {
 		limit = 1
 	}
 	if len(p.conns) >= limit {

@@ -2,18 +2,17 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
-
-// maxSlowScripts bounds the slow scripts that one caller has under way.
-const maxSlowScripts = 2
 
 // caller is one connection to the gateway. It implements resp.Upstream.
 type caller struct {
@@ -25,8 +24,10 @@ type caller struct {
 	opened []*line
 	calls  []*client.Call
 
-	// slowPlaces has a token for each slow script that the caller has under way.
-	slowPlaces chan struct{}
+	// charged is what pays for the caller's use of the gateway.
+	charged *fair.Account
+	// lately is the time.Duration that its runs have lately cost, or zero before the first.
+	lately atomic.Int64
 
 	mu sync.Mutex
 	// lines has an entry for each slot in which the caller has a command under way.
@@ -59,7 +60,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// may be answered, but this goroutine is the only one that could change the account.
 	cluster, now := c.account.client.Load(), time.Now()
 	for _, l := range c.opened {
-		if cluster != nil && !l.lacksSlowPlace() && l.prepare(now) {
+		if cluster != nil && l.findPlace(cluster) && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp"
 )
@@ -58,11 +59,10 @@ type Gateway struct {
 	http      *http.Server
 	accounts  *accounts
 	pauses    *pauseWatch
-	mirrors   mirrors
-	// surveys has a token for each SCAN and DBSIZE that is under way.
-	surveys chan struct{}
-	// largeWaits has a token for each CAS.WAIT that is reading large values.
-	largeWaits chan struct{}
+	mirrors   *mirrors
+	places    places
+	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
+	surveys, largeWaits *fair.Queue
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -78,13 +78,15 @@ func Start(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), surveys: make(chan struct{}, maxSurveys)}
-	g.largeWaits = make(chan struct{}, maxLargeWaits)
+	ledger := fair.NewLedger()
+	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
+	g.surveys = ledger.NewQueue(fair.Capacity{Window: maxSurveys * placeCost})
+	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: maxLargeWaits * placeCost})
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err
 	}
-	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections})
+	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
 
 	ctx, cancel := context.WithCancel(context.Background())
 	g.stopBackground = cancel
@@ -132,8 +134,8 @@ func (g *Gateway) Stop() error {
 type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
-func (d door) Open(sender *kv.Sender) resp.Upstream {
-	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, slowPlaces: make(chan struct{}, maxSlowScripts)}
+func (d door) Open(sender *kv.Sender, charged *fair.Account) resp.Upstream {
+	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, charged: charged}
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
 )
@@ -13,12 +15,63 @@ import (
 // The test's node never lets a script read, so each keeps its connection busy for a second.
 func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
 	n, g, c := setUp(t)
-	large := strings.Repeat("x", 2*bulkyBytes)
+	large := strings.Repeat("x", 128<<10)
 	c.script("SET large " + large + " => OK")
 	before := n.seen()
 	call(t, g).send("EVAL_RO return(1) 1 a", "EVAL_RO return(1) 1 b", "EVAL_RO return(1) 1 c")
 	await(t, "a script is running", func() bool { return n.seen() > before })
 	c.script("GET large => " + large)
+}
+
+// Each of these runs keeps its connection to the node busy for a second, and there are more than places.
+func TestAPipelineOfSlowScriptsLeavesPlacesForOthers(t *testing.T) {
+	n, g, c := setUp(t)
+	large := strings.Repeat("x", 2*costlyBytes)
+	c.script("SET large " + large + " => OK")
+	var scripts []string
+	for i := range 4 * placesPerNode {
+		scripts = append(scripts, fmt.Sprint("EVAL_RO return(1) 1 ", i))
+	}
+	before := n.seen()
+	call(t, g).send(scripts...)
+	await(t, "a script is running", func() bool { return n.seen() > before })
+	c.script("SET large " + large + " => OK")
+}
+
+func TestCostlyCommandsKeepTheirPlaceAmongOrdinaryOnes(t *testing.T) {
+	_, _, c := setUp(t)
+	c.send("SETRANGE k 100000 x", "INCR {k}n", "APPEND k y", "INCR {k}n", "SETBIT k 0 1", "STRLEN k", "GETBIT k 0")
+	c.expect("100001", "1", "100002", "2", "0", "100002", "1")
+}
+
+func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
+	const mirrorsThatFit = 8
+	_, g, polite := setUp(t)
+	g.mirrors.memory = g.places.ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
+	greedy := call(t, g)
+	// The test's node cannot watch keys, so a mirror has nothing but its progress to report.
+	reply := func(c *testCaller) string {
+		for {
+			if got := c.reply(); !strings.HasPrefix(got, "[message") {
+				return got
+			}
+		}
+	}
+	subscribed := 0
+	for ; subscribed <= 2*mirrorsThatFit; subscribed++ {
+		greedy.send(fmt.Sprint("SUBSCRIBE watch:", subscribed))
+		if strings.HasPrefix(reply(greedy), "TRYAGAIN") {
+			break
+		}
+	}
+	if subscribed != mirrorsThatFit {
+		t.Fatalf("there was room for %d mirrors", subscribed)
+	}
+	polite.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
+	if got := reply(greedy); !strings.HasPrefix(got, "TRYAGAIN memory is short") {
+		t.Errorf("the greedy caller got %q", got)
+	}
+	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
 }
 
 func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
@@ -60,9 +113,7 @@ func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
 	large := strings.Repeat("x", 2*smallWait)
 	c.script("SET large " + large + " => OK\nSET small x => OK")
 	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
-	for range maxLargeWaits {
-		g.largeWaits <- struct{}{}
-	}
+	g.largeWaits.TryEnter(g.places.ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
 	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => TRYAGAIN...")
 }
 

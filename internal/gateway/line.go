@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -17,8 +18,8 @@ const (
 	// maxRun and maxRunBytes bound a run.
 	maxRun      = 256
 	maxRunBytes = 32 << 10
-	// bulkyBytes is the largest request or reply that travels with everybody else's.
-	bulkyBytes = 64 << 10
+	// costlyBytes is the length of a command that no node would take for an ordinary one.
+	costlyBytes = 8 << 10
 	// keptBytes and keptCommands bound the buffers of a line that is reused.
 	keptBytes, keptCommands = 2 << 10, 32
 	// retryAfter is the wait of a line that the Go client cannot take at the moment.
@@ -51,10 +52,9 @@ type line struct {
 	answered time.Time
 	// obstacle is why the last run was not applied, or nil.
 	obstacle error
-	// slow is set when a node has said that the first command's script is not brief.
-	slow bool
-	// hasSlowPlace is set while the line has one of the caller's slowPlaces.
-	hasSlowPlace bool
+	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
+	costly bool
+	place  place
 
 	call    client.Call
 	encoded []byte
@@ -89,7 +89,7 @@ func (l *line) free() {
 	l.caller = nil
 	l.answered = time.Time{}
 	l.obstacle = nil
-	l.slow = false
+	l.costly = false
 	spareLines.Put(l)
 }
 
@@ -120,15 +120,15 @@ func (l *line) advance() {
 		}
 		l.failOverdue(now)
 		if cluster == nil || len(l.waiting) == 0 {
-			l.leaveSlowPlace()
+			l.caller.leave(&l.place, 0)
 		}
 		switch {
 		case len(l.waiting) == 0:
 			continue
 		case cluster == nil:
 			time.AfterFunc(retryAfter, l.advance)
-		case l.lacksSlowPlace():
-			go l.awaitSlowPlace()
+		case !l.findPlace(cluster):
+			go l.awaitPlace(cluster)
 		default:
 			l.prepare(now)
 			cluster.Start(&l.call)
@@ -138,34 +138,31 @@ func (l *line) advance() {
 	l.free()
 }
 
-// startsSlowly reports whether the first command must go where scripts may take their time. All callers
-// share one such connection to a node, which serves it in order. So a command travels there alone, and a
-// caller has only a few under way, or one pipeline could keep everybody else waiting for seconds.
-func (l *line) startsSlowly() bool {
-	first := l.waiting[0]
-	return first.Scripted && (l.slow || isBulky(first))
+// isCostly only saves a trip. It is the node that decides what is ordinary.
+func isCostly(f *resp.Forwarded) bool { return f.Scripted || len(f.Encoded) > costlyBytes }
+
+// findPlace reports whether the next run has a place, or needs none.
+func (l *line) findPlace(cluster *client.Client) bool {
+	l.costly = l.costly || isCostly(l.waiting[0])
+	if l.costly && !l.place.taken() {
+		wanted := l.caller.placeFor(cluster, l.slot)
+		if wanted.queue.TryEnter(l.caller.charged, wanted.expected) {
+			l.place = wanted
+		}
+	}
+	return !l.costly || l.place.taken()
 }
 
-// isBulky goes by the limit on the reply, which includes the request's own size.
-func isBulky(f *resp.Forwarded) bool { return f.ReplyLimit > bulkyBytes }
-
-func (l *line) lacksSlowPlace() bool { return l.startsSlowly() && !l.hasSlowPlace }
-
-func (l *line) awaitSlowPlace() {
-	select {
-	case l.caller.slowPlaces <- struct{}{}:
-		l.hasSlowPlace = true
-	case <-time.After(time.Until(l.deadline(l.waiting[0]))):
+func (l *line) awaitPlace(cluster *client.Client) {
+	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
+	defer cancel()
+	wanted := l.caller.placeFor(cluster, l.slot)
+	if wanted.queue.Enter(ctx, l.caller.charged, wanted.expected) {
+		l.place = wanted
+	} else {
 		l.obstacle = client.ErrBusy
 	}
 	l.advance()
-}
-
-func (l *line) leaveSlowPlace() {
-	if l.hasSlowPlace {
-		l.hasSlowPlace = false
-		<-l.caller.slowPlaces
-	}
 }
 
 // failOverdue ends the commands whose time is up. They are the first, since deadlines rise along a line.
@@ -198,18 +195,10 @@ func (l *line) prepare(now time.Time) bool {
 		return false
 	}
 	relay := client.Relay{Slot: l.slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Bulky = isBulky(first)
-	relay.SlowScripts = l.startsSlowly()
-	candidates := l.waiting
-	if relay.SlowScripts {
-		candidates = candidates[:1]
-	}
-	l.length, l.writes = runAtHead(candidates)
+	relay.Costly = l.costly
+	l.length, l.writes = runAtHead(l.waiting)
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
-		if f.Scripted && !relay.SlowScripts {
-			relay.BriefScripts = true
-		}
 	}
 	if l.length > 1 {
 		l.encoded = l.encoded[:0]
@@ -255,7 +244,14 @@ func (l *line) Prefetch() {
 
 // ended acts on the result of a run.
 func (l *line) ended() {
-	l.leaveSlowPlace()
+	if l.place.taken() {
+		cost := l.call.Cost
+		if cost == 0 && l.call.Err != nil {
+			cost = l.place.expected // No node has said.
+		}
+		l.caller.noteCost(cost)
+		l.caller.leave(&l.place, cost)
+	}
 	switch err := l.call.Err; {
 	case err == nil:
 		l.gotReplies(l.call.Replies)
@@ -301,16 +297,13 @@ func (l *line) gotReplies(replies [][]byte) {
 		return
 	}
 	refusal := wire.ParseError(replies[settled])
-	switch {
-	case *refusal == *resp.ErrNotBrief:
-		l.slow = true
-		l.advance()
-	case refusal.Code == wire.TooBig:
+	if refusal.Code == wire.TooBig {
+		l.costly = true
 		l.makeRoom(refusal)
-	default:
-		l.obstacle = client.ServerError(refusal.String())
-		l.advance()
+		return
 	}
+	l.obstacle = client.ServerError(refusal.String())
+	l.advance()
 }
 
 // settledCommands returns how many commands at the start of a run are not to be sent again. The
@@ -367,5 +360,4 @@ func (l *line) notSent(err error) {
 
 func (l *line) dropFirst(n int) {
 	l.waiting = slices.Delete(l.waiting, 0, n)
-	l.slow = l.slow && n == 0
 }

@@ -6,38 +6,46 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
 )
 
 const (
-	// maxMirrors bounds the prefixes that are watched at once. Each has its own connections to the nodes.
-	maxMirrors = 1024
-	// maxMirroredBytes bounds the memory of all mirrors together, counting keyOverhead for each key.
+	// maxMirroredBytes bounds all mirrors together. A mirror's subscribers are charged equal parts of it.
 	maxMirroredBytes = 1 << 30
-	keyOverhead      = 96
-	// keepMirrorFor is how long a mirror outlasts its last subscriber, who may be about to reconnect.
-	keepMirrorFor = 5 * time.Second
+	// A mirror is charged for its keys, and for each node and ensemble that it watches. Those take
+	// processor time for as long as it lasts, here and on the nodes, which is why they are dear.
+	keyOverhead, nodeOverhead, ensembleOverhead = 96, 512 << 10, 2 << 10
+	// subscriptionOverhead is a subscription's goroutine, and the memory that it may use without borrowing.
+	subscriptionOverhead = 24 << 10
+	// perEnsembleOpened paces new mirrors, each of which has the nodes take a snapshot of every ensemble.
+	perEnsembleOpened = 20 * time.Microsecond
 	// progressEvery is how often subscribers are told how fresh they are.
 	progressEvery = 250 * time.Millisecond
 )
 
 var (
-	errManyMirrors = wire.Errorf(wire.TryAgain, "this gateway is watching %d prefixes already", maxMirrors)
+	errManyMirrors = wire.Errorf(wire.TryAgain, "this gateway has no room for another watch, and this client has the most")
 	errMirrorSize  = errors.New("the watched keys do not fit in this gateway's memory: watch a longer prefix, or use more gateways")
 )
 
 // mirrors holds the gateway's watches. Callers share one if they have the same prefix and the same
 // credentials, so that the nodes still decide who may see what.
 type mirrors struct {
-	bytes atomic.Int64
+	memory  *fair.Pool
+	opening *fair.Queue
 
 	mu    sync.Mutex // taken before a mirror's
 	known map[mirrorID]*mirror
+}
+
+func newMirrors(ledger *fair.Ledger) *mirrors {
+	return &mirrors{memory: ledger.NewPool(maxMirroredBytes, 0), opening: ledger.NewQueue(fair.Capacity{Rate: 1}), known: make(map[mirrorID]*mirror)}
 }
 
 type mirrorID struct {
@@ -51,13 +59,15 @@ type mirror struct {
 	all     *mirrors
 	id      mirrorID
 	started time.Time
+	stop    context.CancelFunc
 
 	mu sync.Mutex
-	// total is how many ensembles are watched, or zero until that is known.
+	// total is how many ensembles are watched.
 	total       int
 	ensembles   map[int]*mirrored
 	subscribers map[*subscription]struct{}
-	lastUsed    time.Time
+	// bytes is what its subscribers are charged together.
+	bytes int
 }
 
 // mirrored is the watched keys of one ensemble, after its write version.
@@ -75,72 +85,94 @@ func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) (resp.Sub
 	if err != nil {
 		return nil, err
 	}
-	return c.gateway.mirrors.subscribe(mirrorID{cluster, prefix}, borrow)
+	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
+	if !all.has(id) && !all.opening.Enter(ctx, c.charged, time.Duration(id.ensembles())*perEnsembleOpened) {
+		return nil, errBusy
+	}
+	return all.subscribe(id, c.charged, borrow)
 }
 
-func (all *mirrors) subscribe(id mirrorID, borrow func(int) bool) (resp.Subscription, *wire.Error) {
+// ensembles returns how many can hold keys with the prefix.
+func (id mirrorID) ensembles() int {
+	if _, tagged := slot.OfTagged(id.prefix); tagged != "" {
+		return 1
+	}
+	return id.cluster.Ensembles()
+}
+
+func (all *mirrors) has(id mirrorID) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.known[id] != nil
+}
+
+func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(int) bool) (resp.Subscription, *wire.Error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	now := time.Now()
-	m := all.known[id]
-	if m == nil {
-		if len(all.known) >= maxMirrors {
-			return nil, errManyMirrors
-		}
-		if all.known == nil {
-			all.known = make(map[mirrorID]*mirror)
-		}
-		m = &mirror{all: all, id: id, started: now, lastUsed: now, ensembles: make(map[int]*mirrored), subscribers: make(map[*subscription]struct{})}
-		all.known[id] = m
-		go m.run()
+	m, known := all.known[id]
+	if !known {
+		m = &mirror{all: all, id: id, started: now, total: id.ensembles(), ensembles: make(map[int]*mirrored), subscribers: make(map[*subscription]struct{})}
+		m.bytes = min(m.total, len(id.cluster.Addrs()))*nodeOverhead + m.total*ensembleOverhead
 	}
-	s := newSubscription(m, now, borrow)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	s := newSubscription(m, now, charged, borrow)
+	if !s.payFor(m.bytes / (len(m.subscribers) + 1)) {
+		return nil, errManyMirrors
+	}
 	m.subscribers[s] = struct{}{}
+	if !known {
+		all.known[id] = m
+		ctx, stop := context.WithCancel(context.Background())
+		m.stop = stop
+		go m.run(ctx)
+	}
 	return s, nil
 }
 
-// run follows the cluster until nobody has subscribed for a while, or the client is closed.
-func (m *mirror) run() {
-	for event, err := range m.id.cluster.Watch(context.Background(), m.id.prefix) {
-		if err == nil {
-			m.apply(event)
-		}
-		if event.Kind == client.Progress && m.retire(nil) {
-			return
-		}
-		if len(event.Items) > 0 && m.all.bytes.Load() > maxMirroredBytes {
-			err = errMirrorSize
-		}
+// run follows the cluster until the last subscriber has left, or the client is closed.
+func (m *mirror) run(ctx context.Context) {
+	for event, err := range m.id.cluster.Watch(ctx, m.id.prefix) {
 		if err != nil {
-			m.retire(err)
+			m.fail(err)
 			return
 		}
+		m.apply(event)
 	}
 }
 
-// retire ends the mirror if there is an error or it is unused, and reports whether it did.
-func (m *mirror) retire(err error) bool {
+func (m *mirror) fail(err error) {
 	m.all.mu.Lock()
 	defer m.all.mu.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.subscribers) > 0 {
-		m.lastUsed = time.Now()
-	}
-	if err == nil && time.Since(m.lastUsed) < keepMirrorFor {
-		return false
-	}
-	delete(m.all.known, m.id)
-	for _, e := range m.ensembles {
-		m.all.bytes.Add(-int64(e.bytes))
-	}
-	m.ensembles = nil
+	m.retire()
 	for s := range m.subscribers {
 		s.fail(err)
 	}
-	return true
+}
+
+// remove ends a subscription. A mirror ends with its last, since nobody would be left to pay for it.
+func (m *mirror) remove(s *subscription) {
+	m.all.mu.Lock()
+	defer m.all.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.subscribers, s)
+	s.borrow(0)
+	m.all.memory.Cover(s.charged, &s.share, 0)
+	if len(m.subscribers) == 0 {
+		m.retire()
+	}
+}
+
+// retire is called with both locks held, perhaps more than once.
+func (m *mirror) retire() {
+	m.stop()
+	if m.all.known[m.id] == m {
+		delete(m.all.known, m.id)
+	}
 }
 
 func (m *mirror) apply(event client.Event) {
@@ -150,7 +182,6 @@ func (m *mirror) apply(event client.Event) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.total = event.Ensembles
 	switch event.Kind {
 	case client.Snapshot:
 		m.store(event, items)
@@ -165,6 +196,9 @@ func (m *mirror) apply(event client.Event) {
 		}
 	case client.Progress:
 		for s := range m.subscribers {
+			if !s.over && !s.payFor(m.bytes/len(m.subscribers)) {
+				s.fail(errMirrorSize)
+			}
 			s.noteProgress(event)
 		}
 	}
@@ -192,7 +226,7 @@ func (m *mirror) store(event client.Event, items [][]byte) {
 			e.bytes += len(item.Key) + cap(items[i]) + keyOverhead
 		}
 	}
-	m.all.bytes.Add(int64(e.bytes - before))
+	m.bytes += e.bytes - before
 }
 
 func (m *mirror) snapshotMessage(ensemble int) []byte {

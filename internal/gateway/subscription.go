@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -28,9 +29,13 @@ type subscription struct {
 	began  time.Time
 	borrow func(bytes int) bool
 	work   chan struct{}
+	// charged pays for its share of the mirror.
+	charged *fair.Account
+	share   fair.Loan
 
-	// stages has every ensemble whose copy has been found fresh enough.
-	stages map[int]stage
+	// stages is indexed by ensemble, and fresh counts those that are not tooOld.
+	stages []stage
+	fresh  int
 	// due lists those that are owed a snapshot. It is made only when the caller is ready for it.
 	due []int
 
@@ -52,8 +57,16 @@ const (
 	following
 )
 
-func newSubscription(m *mirror, began time.Time, borrow func(int) bool) *subscription {
-	return &subscription{mirror: m, began: began, borrow: borrow, work: make(chan struct{}, 1), stages: make(map[int]stage)}
+func newSubscription(m *mirror, began time.Time, charged *fair.Account, borrow func(int) bool) *subscription {
+	return &subscription{mirror: m, began: began, charged: charged, borrow: borrow, work: make(chan struct{}, 1), stages: make([]stage, m.id.cluster.Ensembles())}
+}
+
+// payFor makes the subscription's share of its mirror so many bytes, and reports whether it could.
+func (s *subscription) payFor(bytes int) bool {
+	// Rounding spares the ledger most calls.
+	const step = 4 << 10
+	bytes += subscriptionOverhead + len(s.stages)
+	return s.mirror.all.memory.Cover(s.charged, &s.share, bytes/step*step)
 }
 
 func (s *subscription) wake() {
@@ -90,6 +103,9 @@ func (s *subscription) greet() {
 
 func (s *subscription) owe(ensemble int) {
 	s.greet()
+	if s.stages[ensemble] == tooOld {
+		s.fresh++
+	}
 	s.stages[ensemble] = owedSnapshot
 	s.due = append(s.due, ensemble)
 	s.wake()
@@ -115,8 +131,11 @@ func (s *subscription) noteChanges(ensemble int, message []byte) {
 }
 
 func (s *subscription) noteProgress(event client.Event) {
+	if s.over {
+		return
+	}
 	s.greet()
-	if len(s.stages) < event.Ensembles {
+	if s.fresh < event.Ensembles {
 		for ensemble, mirrored := range s.mirror.ensembles {
 			if s.stages[ensemble] != tooOld {
 				continue
@@ -129,7 +148,7 @@ func (s *subscription) noteProgress(event client.Event) {
 			}
 		}
 	}
-	hasAll := len(s.stages) == event.Ensembles && len(s.due) == 0
+	hasAll := s.fresh == event.Ensembles && len(s.due) == 0
 	firstComplete := hasAll && s.asOf.IsZero() && !event.AsOf.IsZero()
 	if !firstComplete && time.Since(s.progressAt) < progressEvery {
 		return
@@ -150,7 +169,7 @@ func (s *subscription) fail(err error) {
 
 // Run implements resp.Subscription.
 func (s *subscription) Run(ctx context.Context, send func(messages [][]byte) bool) bool {
-	defer s.leave()
+	defer s.mirror.remove(s)
 	for {
 		select {
 		case <-s.work:
@@ -191,11 +210,4 @@ func (s *subscription) makeSnapshots() {
 		s.stages[ensemble] = following
 		made += len(message)
 	}
-}
-
-func (s *subscription) leave() {
-	s.mirror.mu.Lock()
-	defer s.mirror.mu.Unlock()
-	delete(s.mirror.subscribers, s)
-	s.borrow(0)
 }

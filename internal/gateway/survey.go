@@ -37,13 +37,9 @@ func (c *caller) survey(arrived time.Time, ask func(*client.Client, time.Time) *
 		}
 		time.Sleep(retryAfter)
 	}
-	select {
-	case c.gateway.surveys <- struct{}{}:
-		defer func() { <-c.gateway.surveys }()
-		return ask(c.account.client.Load(), deadline)
-	case <-ctx.Done():
-		return errBusy
-	}
+	err := errBusy
+	c.inTurn(ctx, c.gateway.surveys, func() { err = ask(c.account.client.Load(), deadline) })
+	return err
 }
 
 // question returns a call that sends a command to the leader of an ensemble, and then gives done the
@@ -55,7 +51,7 @@ func question(cluster *client.Client, deadline time.Time, ensemble int, args com
 	}
 	first, _ := slot.Range(ensemble, cluster.Ensembles())
 	call := &client.Call{Timeout: max(time.Until(deadline), 1)}
-	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, ReplyLimit: maxScanReply, Bulky: true})
+	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, ReplyLimit: maxScanReply, Survey: true})
 	call.Done = func(*client.Call) {
 		switch {
 		case call.Err == nil:

@@ -25,7 +25,7 @@ var errTooBig = errors.New("the reply is longer than its limit")
 
 // readForWait is the Go client's MGet, except that large values neither hold up other callers' reads
 // nor arrive for many callers at once.
-func (g *Gateway) readForWait(ctx context.Context, cluster *client.Client, keys []string) ([]client.Item, error) {
+func (c *caller) readForWait(ctx context.Context, cluster *client.Client, keys []string) ([]client.Item, error) {
 	relay := client.Relay{Slot: slot.Of(keys[0]), Args: 2 + len(keys), Commands: 1, ReplyLimit: smallWait}
 	relay.Encoded = wire.AppendBulk(wire.AppendBulkInt(nil, 1+len(keys)), "CAS.GET")
 	for _, key := range keys {
@@ -37,15 +37,12 @@ func (g *Gateway) readForWait(ctx context.Context, cluster *client.Client, keys 
 			return items, err
 		}
 	}
-	select {
-	case g.largeWaits <- struct{}{}:
-		defer func() { <-g.largeWaits }()
-	case <-ctx.Done():
-		return nil, client.ErrBusy
-	}
 	relay.ReplyLimit = math.MaxInt32 // The node has a limit of its own.
-	relay.Bulky = true
-	return readItems(ctx, cluster, relay, keys)
+	relay.Costly = true
+	var items []client.Item
+	var err error = client.ErrBusy
+	c.inTurn(ctx, c.gateway.largeWaits, func() { items, err = readItems(ctx, cluster, relay, keys) })
+	return items, err
 }
 
 // readItems relays a CAS.GET of the keys.
@@ -108,7 +105,7 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 		items[i] = client.Item{Key: s.Key, Version: client.Version(s.Version)}
 	}
 	read := func(ctx context.Context, keys ...string) ([]client.Item, error) {
-		return c.gateway.readForWait(ctx, cluster, keys)
+		return c.readForWait(ctx, cluster, keys)
 	}
 	items, err := cluster.WaitReading(ctx, time.Until(end), read, items...)
 	if lasting := lastingError(err); lasting != nil {

@@ -30,6 +30,16 @@ func (tx *Txn) Snapshot() Snapshot {
 	return s
 }
 
+// Freeze returns a basis for reading the keys as they are now, later and without a lock. What is read
+// from it may be shown once this transaction's result may.
+func (tx *Txn) Freeze() Basis {
+	s, b := tx.Snapshot(), &tx.basis
+	keys := *b.Keys
+	keys.pages = s.pages
+	return Basis{Keys: &keys, Settled: true, Next: b.Next, Now: b.Now, SteadySince: b.SteadySince, Inherited: b.Inherited,
+		Horizon: s.horizon, CommittedHorizon: s.horizon}
+}
+
 // readEverything makes the result wait for every write so far, and returns the horizon that goes
 // with the keys. It advances the horizon if the time of any key may be up.
 func (tx *Txn) readEverything() *Horizon {

@@ -71,6 +71,8 @@ type Txn struct {
 	advances   bool
 	bytesSet   int
 	work       int
+	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
+	workWithheld int
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 }
@@ -207,17 +209,20 @@ func (tx *Txn) Delete(key []byte) bool {
 }
 
 // Spend counts bytes that are about to be copied or searched, and reports whether the transaction is
-// still within MaxWorkBytes.
+// still within its limit, which is at most MaxWorkBytes.
 func (tx *Txn) Spend(bytes int) bool {
 	tx.work += bytes
 	return !tx.Overspent()
 }
 
+// LimitWork lowers the limit of Spend until the next Begin.
+func (tx *Txn) LimitWork(bytes int) { tx.workWithheld = max(MaxWorkBytes-bytes, 0) }
+
 // Work returns the bytes of values that have been set, or paid for with Spend.
 func (tx *Txn) Work() int { return tx.work + tx.bytesSet }
 
 // Overspent reports whether Spend has refused.
-func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes }
+func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes-tx.workWithheld }
 
 // Discard drops the transaction's write. Its result must then show nothing that it read.
 func (tx *Txn) Discard() {

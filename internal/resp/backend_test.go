@@ -218,6 +218,10 @@ func (f *fixture) dial() *testClient {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	return f.newClient(socket)
+}
+
+func (f *fixture) newClient(socket net.Conn) *testClient {
 	socket.SetDeadline(time.Now().Add(2 * patienceOfTest))
 	f.t.Cleanup(func() { socket.Close() })
 	return &testClient{socket, f.t, bufio.NewReader(socket)}

@@ -1,35 +1,237 @@
 package resp
 
-import "sync/atomic"
+import (
+	"context"
+	"runtime"
+	"time"
 
-// allowance is what a connection may hold without borrowing, for each of four purposes: its
-// input, its backlog of replies, its transaction, and any one reply. Ordinary requests fit in it,
-// so they are served however much other clients hoard.
-const allowance = 16 << 10
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/resp/wire"
+)
 
-// budget is the memory that connections borrow beyond their allowances.
-type budget struct {
-	limit int64
-	lent  atomic.Int64
+// This file says what a server's clients share, and what things cost. Package fair has the rule by
+// which they share it. An ordinary request costs nothing here, so it never waits, is never refused,
+// and touches nothing that other connections touch.
+
+const (
+	// allowance is the memory that a connection may hold without borrowing, for each of four purposes:
+	// its input, its backlog of replies, its transaction, and any one reply.
+	allowance = 16 << 10
+	// burst is the input buffer for one value of the largest size.
+	burst = 2 * kv.MaxValueBytes
+
+	// processorShare is the part of the processors that scripts, snapshots and the like may take.
+	processorShare = 0.25
+	// costlyPatience is how long a request may wait for time before it is refused.
+	costlyPatience = time.Second
+)
+
+var (
+	errNoBuffer = wire.Errorf(wire.TryAgain, "memory is short, and this client is using the most")
+	errNoTime   = wire.Errorf(wire.TryAgain, "too many scripts or large requests are waiting, and this client has lately had the most time")
+)
+
+// resources is what all of a server's connections share.
+type resources struct {
+	ledger          *fair.Ledger
+	memory, tunnels *fair.Pool
+	// processors is for work that holds no lock, and is measured as it runs.
+	processors *fair.Queue
+	// store is for work under the node's locks and on the disks, which goes by the prices below.
+	store *fair.Queue
 }
 
-// scarce reports whether so much is lent that idle borrowers must give it back at once.
-func (b *budget) scarce() bool { return b.lent.Load() > b.limit/2 }
+func newResources(c Config) *resources {
+	l := c.Ledger
+	return &resources{
+		ledger:     l,
+		memory:     l.NewPool(int(c.BufferBytes), burst),
+		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
+		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
+		store:      l.NewQueue(fair.Capacity{Rate: 1}),
+	}
+}
 
-// loan is what has been borrowed for one purpose. The zero loan owes nothing.
-type loan int64
+// budget is one connection's use of the resources. Its methods may be called on any goroutine.
+type budget struct {
+	*resources
+	account *fair.Account
+	// life ends when the connection is evicted, or has ended.
+	life context.Context
+	end  context.CancelFunc
+}
 
-// cover makes l just enough to hold size bytes, and reports whether the budget allowed it.
-// Shrinking always succeeds.
-func (b *budget) cover(l *loan, size int) bool {
-	more := int64(max(size-allowance, 0)) - int64(*l)
-	if more == 0 {
+func (b *budget) evicted() bool { return b.life.Err() != nil }
+
+// cover makes a loan just enough to hold size bytes, and reports whether it could. Shrinking always succeeds.
+func (b *budget) cover(l *fair.Loan, size int) bool {
+	return b.memory.Cover(b.account, l, max(size-allowance, 0))
+}
+
+// borrower returns a function that keeps one loan at the size that it is given.
+func (b *budget) borrower() func(bytes int) bool {
+	// Rounding up spares the ledger most calls.
+	const step = 4 << 10
+	borrowed := new(fair.Loan)
+	return func(bytes int) bool { return b.cover(borrowed, (bytes+step-1)/step*step) }
+}
+
+// enterWithin waits for a place in a queue, and reports whether it got one in time.
+func (b *budget) enterWithin(patience time.Duration, q *fair.Queue, cost time.Duration) bool {
+	ctx, cancel := context.WithTimeout(b.life, patience)
+	defer cancel()
+	return ctx.Err() == nil && q.Enter(ctx, b.account, cost)
+}
+
+// paceInput returns when an input buffer may grow to the given size, or stop reports true. When memory
+// is scarce, a large request is read no faster than the store could take it. Otherwise a crowd that
+// uploads, is evicted and reconnects would keep the process busy with requests that never run.
+func (b *budget) paceInput(size int, stop func() bool) {
+	if size <= busyInput || !b.memory.Scarce() {
+		return
+	}
+	for !stop() && !b.enterWithin(costlyPatience, b.store, priceOf(size/2, 0, perWrittenByte)) {
+	}
+}
+
+// payUntil returns a way to pay for work that no request is waiting for. It fails only when ctx ends.
+func (b *budget) payUntil(ctx context.Context) func(*fair.Queue, time.Duration) *wire.Error {
+	return func(q *fair.Queue, cost time.Duration) *wire.Error {
+		if q.Enter(ctx, b.account, cost) {
+			return nil
+		}
+		return errNoTime
+	}
+}
+
+// pay returns once the request in hand may do work of the given cost. Earlier requests are not kept waiting.
+func (c *conn) pay(q *fair.Queue, cost time.Duration) *wire.Error {
+	if cost == 0 || q.TryEnter(c.budget.account, cost) {
+		return nil
+	}
+	c.breakBatch()
+	if !c.budget.enterWithin(costlyPatience, q, cost) {
+		return errNoTime
+	}
+	return nil
+}
+
+// The store's prices are several times what the work takes under a lock, so that costly requests leave
+// the locks and the disks mostly free. Up to the free amounts, a request is an ordinary one.
+const (
+	freeArgs, perArg                 = 128, 2 * time.Microsecond
+	freeChanges, perChange           = 64, 8 * time.Microsecond
+	freeWrittenBytes, perWrittenByte = 2 << 10, 20 * time.Nanosecond
+	freeReadBytes, perReadByte       = 16 << 10, 2 * time.Nanosecond
+)
+
+func priceOf(amount, free int, each time.Duration) time.Duration {
+	return time.Duration(max(amount-free, 0)) * each
+}
+
+func priceOfArgs(args int) time.Duration  { return priceOf(args, freeArgs, perArg) }
+func priceOfRead(bytes int) time.Duration { return priceOf(bytes, freeReadBytes, perReadByte) }
+
+func priceOfWrite(changes, bytes int) time.Duration {
+	return priceOf(changes, freeChanges, perChange) + priceOf(bytes, freeWrittenBytes, perWrittenByte)
+}
+
+// toll keeps an operation within what has been paid for it. Its cost cannot be told from the request,
+// since SETBIT copies a value of any length. So it is run, stopped as soon as it goes beyond its means,
+// and run again when more has been paid. The zero toll lets everything pass.
+type toll struct {
+	levied bool
+	args   int
+	// due is the cost of the last run, as far as that got.
+	paid, due time.Duration
+}
+
+func (t *toll) short() bool { return t.due > t.paid }
+
+// begin comes before a run, and reports whether it may take place.
+func (t *toll) begin(tx *kv.Txn, writes bool) bool {
+	if !t.levied {
 		return true
 	}
-	if b.lent.Add(more) > b.limit && more > 0 {
-		b.lent.Add(-more)
-		return false
+	t.due = priceOfArgs(t.args)
+	if writes {
+		tx.LimitWork(freeWrittenBytes + int(t.paid/perWrittenByte))
+	} else {
+		tx.LimitWork(freeReadBytes + int(t.paid/perReadByte))
 	}
-	*l += loan(more)
-	return true
+	return !t.short()
+}
+
+// end follows a run that made a reply of the given length.
+func (t *toll) end(tx *kv.Txn, writes bool, reply int) {
+	switch {
+	case !t.levied:
+	case writes:
+		bytes := tx.Work()
+		for _, change := range tx.Changes() {
+			bytes += len(change.Key)
+		}
+		t.due += priceOfWrite(len(tx.Changes()), bytes) + priceOfRead(reply)
+	default:
+		t.due += priceOfRead(tx.Work() + reply)
+	}
+}
+
+// meter charges one goroutine's work to the processors, a little ahead of doing it.
+type meter struct {
+	budget *budget
+	// credit has been paid for and not used. It is negative after work that took longer than expected.
+	credit time.Duration
+	// paid is all that has ever been added to credit.
+	paid time.Duration
+	// since is when the work last went on, or zero while it is suspended.
+	since time.Duration
+}
+
+// longestStretch is the most that is charged at once. A longer time is the fault of a busy machine.
+const longestStretch = 20 * time.Millisecond
+
+// used returns the cost of the work so far, if it is suspended.
+func (m *meter) used() time.Duration { return m.paid - m.credit }
+
+func (m *meter) resume() { m.since = m.budget.ledger.Now() }
+
+func (m *meter) suspend() {
+	if m.since != 0 {
+		m.credit -= min(m.budget.ledger.Now()-m.since, longestStretch)
+		m.since = 0
+	}
+}
+
+// prepay suspends the work, and raises the credit to the given time by means of pay.
+func (m *meter) prepay(ahead time.Duration, pay func(*fair.Queue, time.Duration) *wire.Error) *wire.Error {
+	m.suspend()
+	if m.credit >= ahead {
+		return nil
+	}
+	err := pay(m.budget.processors, ahead-m.credit)
+	if err == nil {
+		m.paid += ahead - m.credit
+		m.credit = ahead
+	}
+	return err
+}
+
+// nextSlice returns when the work may go on for another script.Slice.
+func (m *meter) nextSlice(pay func(*fair.Queue, time.Duration) *wire.Error) *wire.Error {
+	err := m.prepay(script.Slice, pay)
+	m.resume()
+	return err
+}
+
+// settle ends the work, and makes the charge what it really took.
+func (m *meter) settle() {
+	m.suspend()
+	if m.credit != 0 {
+		m.budget.processors.Adjust(m.budget.account, -m.credit)
+		m.paid -= m.credit
+		m.credit = 0
+	}
 }

@@ -1,15 +1,18 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -33,15 +36,17 @@ var (
 	memberLimits   = wire.Limits{Args: 1 << 15, Bytes: kv.MaxWriteBytes + 1<<20}
 	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
 
-	errNoBuffer = wire.Errorf(wire.TryAgain, "too many large requests are under way")
-	errGoodbye  = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
+	errEvicted = wire.Errorf(wire.Goodbye, "memory or connections are short, and this client had the most, so nothing more will be run from this connection")
+	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from replies, counters, sender, outstanding and overdue, it belongs to the goroutine in serve.
+// conn is one client. Apart from budget, replies, counters, sender, outstanding and overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
 	id       uint64
+	address  netip.Addr
+	budget   budget
 	replies  replies
 	counters counters
 	sender   kv.Sender
@@ -55,7 +60,7 @@ type conn struct {
 	overdue     atomic.Bool
 
 	input     []byte // read and not yet parsed; its capacity is the buffer
-	inputLoan loan
+	inputLoan fair.Loan
 	parser    wire.Parser
 	filled    bool // the last read filled the buffer
 	activity  activity
@@ -65,7 +70,8 @@ type conn struct {
 	wrongPasswords int
 
 	// far is the other end of the tunnel that this client has opened, if it has.
-	far net.Conn
+	far        net.Conn
+	tunnelLoan fair.Loan
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
@@ -87,14 +93,13 @@ type conn struct {
 	call    command.Call
 	op      operation
 	tx      kv.Txn
-	turn    turn
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
 	incarnation quorum.Boot
 	terms       terms
 	kind        Kind
-	replyLoan   loan // for a large reply that was made on the spot
-	queued      bool // it was submitted, and will be counted when it finishes
+	replyLoan   fair.Loan // for a large reply that was made on the spot
+	queued      bool      // it was submitted, and will be counted when it finishes
 
 	session
 }
@@ -113,10 +118,14 @@ type session struct {
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
 	c.sender.HungUp = tcp.HangUpProbe(socket)
+	c.address = auth.Source(socket.RemoteAddr().String())
+	c.budget.resources = s.resources
+	c.budget.life, c.budget.end = context.WithCancel(context.Background())
+	c.budget.account = s.Ledger.Open(fair.ClientID{Address: c.address}, c.recall)
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
-		c.upstream = s.Gateway.Open(&c.sender)
+		c.upstream = s.Gateway.Open(&c.sender, c.budget.account)
 	}
 	return c
 }
@@ -148,10 +157,24 @@ func (c *conn) cutOff() {
 	tcp.Underlying(c.socket).Close()
 }
 
+// evict ends the connection as a shutdown would: whatever has started gets its true reply, if the client
+// takes that promptly, and nothing more is run. It may be called on any goroutine.
+func (c *conn) evict() {
+	c.counters.dropped.Store(true)
+	c.budget.end()
+	c.socket.SetReadDeadline(time.Now())
+	c.socket.SetWriteDeadline(time.Now().Add(linger))
+}
+
+// ending reports whether the connection must read nothing more.
+func (c *conn) ending() bool { return c.server.closing.Load() || c.budget.evicted() }
+
 func (c *conn) serve() {
+	defer c.budget.account.Close()
+	defer c.budget.end()
 	c.setDeadline()
 	var fatal *wire.Error
-	for fatal == nil && !c.quitting && !c.server.closing.Load() {
+	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {
 			fatal = c.runBatch()
 		}
@@ -163,6 +186,13 @@ func (c *conn) serve() {
 	}
 	c.closeStream()
 	c.endSubscriptions()
+	if fatal == nil && c.far == nil && c.budget.evicted() {
+		// Only the Go client understands GOODBYE. Any other takes this for the reply to its next request.
+		fatal = errNoBuffer
+		if c.hasClock {
+			fatal = errEvicted
+		}
+	}
 	if fatal != nil {
 		c.counters.dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
@@ -182,7 +212,7 @@ func (c *conn) serve() {
 	}
 	c.endTransaction()
 	c.input = nil
-	c.server.budget.cover(&c.inputLoan, 0)
+	c.budget.cover(&c.inputLoan, 0)
 	if c.far != nil {
 		c.splice()
 	}
@@ -201,23 +231,27 @@ func (c *conn) hangUp() {
 
 // read waits for more input. It returns an error only if the client is to be dropped.
 func (c *conn) read() *wire.Error {
+	if c.budget.account.Recalled() {
+		c.giveBack()
+	}
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
-		if !c.resize(min(2*size, memberLimits.Bytes+idleInput)) && full {
-			return errNoBuffer
+		size = min(2*size, memberLimits.Bytes+idleInput)
+		c.budget.paceInput(size, c.ending)
+		if !c.resize(size) && full {
+			c.evict()
 		}
 	}
 	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
 		c.setDeadline()
 	}
-	// Shutdown sets its flag and then a deadline, so one of the two is noticed.
-	if c.server.closing.Load() {
+	// Shutdown and evict set a flag and then a deadline, so one of the two is noticed.
+	if c.ending() {
 		return nil
 	}
 	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
 	c.input = c.input[:len(c.input)+n]
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
-	c.activity.received = c.activity.received || n > 0
 	c.activity.longestInput = max(c.activity.longestInput, len(c.input))
 	if c.visit != nil {
 		c.visit.bytes += n
@@ -230,7 +264,7 @@ func (c *conn) read() *wire.Error {
 		// TLS can say that it has finished without closing the socket.
 		c.sender.Leave()
 		c.quitting = true
-	case c.server.closing.Load():
+	case c.ending():
 		c.quitting = true
 	case c.role == auth.None:
 		return errSilent
@@ -242,7 +276,7 @@ func (c *conn) read() *wire.Error {
 
 // resize replaces the input buffer, if the budget allows.
 func (c *conn) resize(size int) bool {
-	if !c.server.budget.cover(&c.inputLoan, size) {
+	if !c.budget.cover(&c.inputLoan, size) {
 		return false
 	}
 	c.input = append(make([]byte, 0, size), c.input...)
@@ -296,7 +330,7 @@ func (c *conn) runBatch() *wire.Error {
 func (c *conn) afterReply() {
 	if c.replyLoan > 0 {
 		c.settle()
-		c.server.budget.cover(&c.replyLoan, 0)
+		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()
 	}
@@ -331,7 +365,7 @@ func (c *conn) endBatch() {
 		}
 	}
 	c.answered = [Kinds]int{}
-	if !c.replies.publish(c.out) {
+	if !c.replies.publish(c.out) || c.budget.evicted() {
 		c.quitting = true
 	}
 	c.out, c.op.out = nil, nil

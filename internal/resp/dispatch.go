@@ -136,7 +136,7 @@ func (c *conn) handle(args command.Args) {
 func (c *conn) answer(args command.Args) {
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
-		if invitesResend(err) || err == ErrNotBrief {
+		if invitesResend(err) || err == errCostly {
 			c.terms.refuse()
 		}
 		c.fail(err)

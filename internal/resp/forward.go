@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/prefetch"
@@ -25,7 +26,7 @@ import (
 // Gateway stands in for the Backend.
 type Gateway interface {
 	// Open returns the way to the cluster for a new connection.
-	Open(sender *kv.Sender) Upstream
+	Open(sender *kv.Sender, charged *fair.Account) Upstream
 	// ChecksPasswords reports whether the cluster does, so that callers must log in.
 	ChecksPasswords() bool
 	// Address returns where a cluster client on this socket should connect.
@@ -63,7 +64,7 @@ type Forwarded struct {
 	Slot   int
 	Writes bool
 	RESP3  bool
-	// Scripted is set if it has a script, and so may keep a node's connection busy for long.
+	// Scripted is set if it has a script, which is never an ordinary command.
 	Scripted bool
 	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
 	Encoded []byte
@@ -165,7 +166,7 @@ func (f *Forwarded) Reserve(size int, done func(*wire.Error)) {
 		return
 	}
 	f.onTurn = func() {
-		if !s.conn.server.budget.cover(&s.replyLoan, size) {
+		if !s.conn.budget.cover(&s.replyLoan, size) {
 			done(errNoBuffer)
 			return
 		}
@@ -307,14 +308,7 @@ func (c *conn) scanUpstream(cursor uint64, count int, options command.Args) *wir
 		c.overdue.Store(true)
 		return err
 	}
-	start := c.out.Mark()
-	writeScan(c.out, next, keys)
-	copied, shared := c.out.Since(start)
-	if !c.server.budget.cover(&c.replyLoan, copied+shared) {
-		c.out.Rewind(start)
-		return errNoBuffer
-	}
-	return nil
+	return c.writeScan(next, keys)
 }
 
 // gatewayID is the name of the one node that a gateway shows. Gateways are interchangeable, so they

@@ -34,18 +34,19 @@ func TestHTTPIsNotRun(t *testing.T) {
 	f.dial().script("GET a => nil")
 }
 
-func TestHalfSentRequestsShareABudget(t *testing.T) {
-	const limit = 1 << 20
+func TestARequestThatWouldHoldTheMostIsRefused(t *testing.T) {
+	const limit = 4 << 20
 	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
-	request := encode("SET", "a", strings.Repeat("v", 900_000))
-	hoarder, late := f.dial(), f.dial()
-	hoarder.Write(request[:800_000])
-	f.await("the budget is spent", func() bool { return f.Stats().BufferBytes > limit*3/4 })
-	go late.Write(request)
-	late.expect("TRYAGAIN ...", "closed")
+	value := strings.Repeat("v", 900_000)
+	request := encode("SET", "a", value)
+	modest, greedy := f.dial(), f.dial()
+	modest.Write(request[:800_000])
+	f.awaitBorrowed(900_000)
+	go greedy.Write(encode("MSET", "a", value, "{a}2", value, "{a}3", value))
+	greedy.expect("TRYAGAIN ...", "closed")
 	f.dial().script("SET b " + strings.Repeat("v", 8000) + " => OK")
-	hoarder.Write(request[800_000:])
-	hoarder.expect("OK")
+	modest.Write(request[800_000:])
+	modest.expect("OK")
 }
 
 func TestSlowClientsAreDropped(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -24,13 +25,17 @@ type terms struct {
 	// run. A refusal comes before the next one's turn, unless the command had run and changed nothing.
 	firstRefused *atomic.Int32
 	position     int32
-	// briefOnly is set on a connection that many callers' scripts share. One that would keep them waiting
-	// gets ErrNotBrief.
-	briefOnly bool
+	// shared is set if other callers' commands may be waiting behind these. A command that is not an
+	// ordinary one then gets errCostly.
+	shared bool
 }
 
-// ErrNotBrief tells a gateway to send a script again, on a connection where it may take its time.
-var ErrNotBrief = wire.Errorf(wire.TooBig, "slow")
+// errCostly tells a gateway to send a command again, on a connection where it may wait for its turn.
+var errCostly = wire.Errorf(wire.TooBig, "0")
+
+// relayFor is how long a connection that is not shared goes on starting the commands of one request.
+// The rest are turned down, so that the gateway can give the connection to another caller.
+const relayFor = 50 * time.Millisecond
 
 var (
 	errRelayed      = wire.Errorf(wire.Err, "a gateway's command is malformed, or holds one that cannot be relayed")
@@ -67,7 +72,8 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 
 // relay serves TUTTI.RELAY protocol limit n argument... [n argument...]. It runs commands one
 // after another, each as a step of its own. Several commands get an array of replies. The protocol is
-// 2 or 3, followed by b if only brief scripts may run.
+// 2 or 3, followed by w if the connection is the caller's alone for now, so that commands may wait.
+// Then the reply is always an array, which ends with what the commands have cost, in microseconds.
 func (c *conn) relay(args command.Args) *wire.Error {
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[3:], one[:0])
@@ -75,11 +81,20 @@ func (c *conn) relay(args command.Args) *wire.Error {
 	if !wellFormed || !isNumber || limit < 1 || c.multi != nil {
 		return errRelayed
 	}
-	protocol, briefOnly := bytes.CutSuffix(args[1], []byte("b"))
-	c.terms = terms{replyLimit: int(min(limit, maxReply)), briefOnly: briefOnly}
+	protocol, mayWait := bytes.CutSuffix(args[1], []byte("w"))
+	c.terms = terms{replyLimit: int(min(limit, maxReply)), shared: !mayWait}
+	var began time.Time
+	if mayWait {
+		began = time.Now()
+		c.budget.account.Renew()
+	}
 	if len(commands) > 1 {
 		c.terms.firstRefused = new(atomic.Int32)
 		c.terms.firstRefused.Store(math.MaxInt32)
+	}
+	if mayWait {
+		c.out.Array(len(commands) + 1)
+	} else if len(commands) > 1 {
 		c.out.Array(len(commands))
 	}
 	ownProtocol := c.resp3
@@ -87,7 +102,13 @@ func (c *conn) relay(args command.Args) *wire.Error {
 	for _, relayed := range commands {
 		c.answer(relayed)
 		c.afterReply()
+		if mayWait && time.Since(began) > relayFor {
+			c.terms.refuse()
+		}
 		c.terms.position++
+	}
+	if mayWait {
+		c.out.Int(c.budget.account.Spent().Microseconds())
 	}
 	c.setProtocol(ownProtocol)
 	c.terms = terms{}
@@ -181,10 +202,10 @@ func (c *conn) countEnsemble(args command.Args) *wire.Error {
 	}
 	var census kv.Census
 	err := c.surveyOne(number, func(tx *kv.Txn) { census = tx.Census() })
-	if err == nil {
-		c.out.Int(int64(census.Count()))
+	if err != nil {
+		return err
 	}
-	return err
+	return c.writeCount(census)
 }
 
 // scanEnsemble serves TUTTI.SCAN, which is SCAN up to the end of the cursor's ensemble. Its cursor
@@ -194,14 +215,17 @@ func (c *conn) scanEnsemble(args command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
+	if err := c.pay(c.budget.store, o.price()); err != nil {
+		return err
+	}
 	var keys [][]byte
 	var next int
 	err = c.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
 		keys = keys[:0]
 		next, _ = tx.Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
 	})
-	if err == nil {
-		writeScan(c.out, advanceCursor(cursor, next), o.filter(keys))
+	if err != nil {
+		return err
 	}
-	return err
+	return c.writeMatching(advanceCursor(cursor, next), keys, o)
 }

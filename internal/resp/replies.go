@@ -5,9 +5,9 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/prefetch"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
@@ -41,13 +41,11 @@ type replies struct {
 	ready       *wire.Output
 	first, last *submitted
 	backlog     int // the cost of all the above, and of what is being sent
-	loan        loan
+	loan        fair.Loan
 	sending     bool // some goroutine has the job of sending
 	broken      bool // the socket has failed, and replies are discarded
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
-	// writeEdges counts the starts and the ends of writes to the socket.
-	writeEdges atomic.Uint64
 }
 
 func (r *replies) init(c *conn) {
@@ -68,6 +66,13 @@ func (r *replies) awaitsMore() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.first != r.last
+}
+
+// awaitsCluster reports whether it is the cluster, and not the client, that keeps the backlog from shrinking.
+func (r *replies) awaitsCluster() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.loan > 0 && r.first != nil && !r.first.done
 }
 
 // enqueue reserves the next place for s, after moving the replies in out into line. It
@@ -145,12 +150,17 @@ func (r *replies) add(out *wire.Output) {
 	out.Rewind(wire.Mark{})
 }
 
-// hasRoom borrows in steps, so that a deep pipeline seldom touches the shared budget.
+// hasRoom borrows in steps, so that a deep pipeline seldom touches the ledger.
 func (r *replies) hasRoom() bool {
-	if r.backlog <= allowance+int(r.loan) {
+	switch {
+	case r.backlog <= allowance:
+		return true
+	case r.conn.budget.account.Recalled():
+		return false
+	case r.backlog <= allowance+int(r.loan):
 		return true
 	}
-	return r.backlog <= maxBacklog && r.conn.server.budget.cover(&r.loan, min(2*r.backlog, maxBacklog))
+	return r.backlog <= maxBacklog && r.conn.budget.cover(&r.loan, min(2*r.backlog, maxBacklog))
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.
@@ -164,7 +174,7 @@ func (r *replies) send() {
 			out = newOutput()
 		}
 		cost := out.Len()
-		var borrowed loan
+		var borrowed fair.Loan
 		now := time.Now()
 		for finished != nil {
 			s := finished
@@ -178,12 +188,12 @@ func (r *replies) send() {
 		r.allowTime(now)
 		broken = broken || out.Send(r) != nil
 		freeOutput(out)
-		r.conn.server.budget.cover(&borrowed, 0)
+		r.conn.budget.cover(&borrowed, 0)
 
 		r.mu.Lock()
 		r.broken = broken
 		if r.backlog -= cost; r.backlog <= allowance {
-			r.conn.server.budget.cover(&r.loan, 0)
+			r.conn.budget.cover(&r.loan, 0)
 		}
 		r.drained.Broadcast()
 	}
@@ -212,21 +222,14 @@ func (r *replies) allowTime(now time.Time) {
 		r.deadlineSet = now
 		r.conn.socket.SetWriteDeadline(now.Add(patience))
 	}
-}
-
-// writeUnderWay returns a number that is different for each write, or zero between writes.
-func (r *replies) writeUnderWay() uint64 {
-	if edges := r.writeEdges.Load(); edges%2 == 1 {
-		return edges
+	if r.conn.budget.evicted() {
+		r.conn.socket.SetWriteDeadline(now.Add(linger))
 	}
-	return 0
 }
 
 // Write sends to the client, and hangs up on one that has stopped reading.
 func (r *replies) Write(b []byte) (int, error) {
 	c := r.conn
-	r.writeEdges.Add(1)
-	defer r.writeEdges.Add(1)
 	n, err := c.socket.Write(b)
 	if err != nil {
 		if errors.Is(err, os.ErrDeadlineExceeded) {

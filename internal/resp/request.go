@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -20,8 +21,9 @@ type operation struct {
 	start  wire.Mark
 	// A large reply borrows from the budget. Whoever sends it pays the loan back.
 	budget *budget
-	loan   *loan
+	loan   *fair.Loan
 	terms  terms
+	toll   toll
 
 	err     *wire.Error
 	changed bool
@@ -41,17 +43,20 @@ const maxReply = 32 << 20
 
 var errLongReply = wire.Errorf(wire.Err, "the reply would exceed %d bytes, so nothing was done; ask for fewer keys at once", maxReply)
 
-// exec runs the body, and reports whether there is room for its reply. If not, the result is an
-// error, and the body's changes must be dropped.
+// exec runs the body, and reports whether it was paid for and there is room for its reply. If not, the
+// result is an error, and the body's changes must be dropped.
 func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
 	if o.terms.wouldOvertake() {
 		o.err = errEarlierFirst
 		return false
 	}
-	o.err = o.body.Exec(tx, o.out)
+	if o.toll.begin(tx, o.writes) {
+		o.err = o.body.Exec(tx, o.out)
+	}
 	copied, shared := o.out.Since(o.start)
-	// The first value is free, so that any one key can be read however scarce the budget is.
+	o.toll.end(tx, o.writes, copied+shared)
+	// The first value is free, so that any one key can be read however short memory is.
 	weight := copied + max(shared-kv.MaxValueBytes, 0)
 	if _, isScripted := o.body.(*attempt); isScripted {
 		weight = copied + shared // A script's reply shares nothing with the stored keys.
@@ -62,6 +67,11 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	case o.terms.replyLimit > 0 && copied+shared > o.terms.replyLimit:
 		o.err = wire.Errorf(wire.TooBig, "%d", copied+shared)
 		o.terms.refuse()
+	case o.toll.short():
+		o.err = errCostly
+		if o.terms.shared {
+			o.terms.refuse()
+		}
 	case !o.budget.cover(o.loan, weight):
 		o.err = errNoBuffer
 		o.terms.refuse()
@@ -84,30 +94,87 @@ func (o *operation) kind() Kind {
 	return Refusal
 }
 
-// try runs a body on the spot, which works for all that neither changes nor awaits anything.
+// try runs a body on the spot, which works for all that neither changes nor awaits anything. Whether or
+// not it does, the body has then been paid for, unless the connection is one that must not wait.
 func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
 	if c.upstream != nil && slot != command.NoSlot {
 		return false, nil
 	}
-	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.server.budget, loan: &c.replyLoan, terms: c.terms}
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.budget, loan: &c.replyLoan, terms: c.terms}
 	if slot == command.NoSlot {
 		c.op.exec(nil)
 		return true, c.op.err
 	}
-	// It must not overtake a request for the same keys.
-	if slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot }) {
-		return false, nil
+	c.op.toll = c.tollFor(body)
+	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
+	behind := slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot })
+	if behind {
+		if c.terms.shared || isPlainWrite(body) {
+			return false, nil
+		}
+		c.op.terms = terms{}
 	}
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
 	c.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
-	if !c.server.Backend.Read(slot, &c.tx, &c.op) {
+	done = c.server.Backend.Read(slot, &c.tx, &c.op)
+	if c.op.toll.short() && !c.terms.shared {
+		done, err = c.tryPaying(slot)
+		if err != nil {
+			return true, err
+		}
+	}
+	if !done || behind {
 		c.out.Rewind(c.op.start)
-		c.server.budget.cover(&c.replyLoan, 0)
+		c.budget.cover(&c.replyLoan, 0)
 		return false, nil
 	}
 	c.kind = c.op.kind()
 	return true, c.op.err
+}
+
+// tryPaying runs the operation in hand again and again, until what has been paid for it is enough.
+func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
+	t := &c.op.toll
+	for t.short() && err == nil {
+		// Paying for more than is known to be due keeps the runs few. What is left over is given back.
+		more := 2*t.due + t.due/4 - t.paid
+		err = c.pay(c.budget.store, more)
+		if err == nil {
+			t.paid += more
+			c.op.out = c.out
+			c.op.start = c.out.Mark()
+			done = c.server.Backend.Read(slot, &c.tx, &c.op)
+		}
+	}
+	c.budget.store.Adjust(c.budget.account, min(t.due-t.paid, 0))
+	// It may make a value long, and the next request's cost must be reckoned with that.
+	c.unsentCost += submitBatchCost
+	return done, err
+}
+
+// tollFor returns the toll of the request in hand.
+func (c *conn) tollFor(body command.Body) toll {
+	switch body := body.(type) {
+	case *attempt:
+		return toll{} // A script pays as it goes.
+	case *transaction:
+		return toll{levied: true, args: 2 * body.keys}
+	}
+	return toll{levied: true, args: len(c.call.Args)}
+}
+
+// isPlainWrite reports whether a body is known to be ordinary without being run.
+func isPlainWrite(body command.Body) bool {
+	call, isCall := body.(*command.Call)
+	if !isCall {
+		return false
+	}
+	switch call.Spec.Name {
+	case "cas.set", "cas.del", "set":
+		return len(call.Args) <= freeArgs && call.Bytes() <= freeWrittenBytes
+	}
+	return false
 }
 
 // runCall answers or submits the command in hand.
@@ -143,8 +210,11 @@ func (c *conn) lineUp(slot int, s *submitted) bool {
 	if s.op.writes && s.StartBy == 0 {
 		s.Sender = &c.sender
 	}
-	s.op.budget, s.op.loan = &c.server.budget, &s.replyLoan
+	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
 	s.op.terms = c.terms
+	if c.terms.shared {
+		s.op.toll = c.tollFor(s.op.body)
+	}
 	if c.upstream != nil {
 		c.encode(s)
 	}
@@ -172,10 +242,11 @@ func (c *conn) submitUnsent() {
 		c.forwardUnsent()
 	}
 	if len(c.unsent) == 0 {
+		c.unsentCost = 0
 		c.releaseHeldBack()
 		return
 	}
-	if c.server.scheduler.closedGates.Load() > 0 {
+	if c.server.turnstiles.closedGates.Load() > 0 {
 		c.releaseHeldBack()
 		c.unsent = slices.DeleteFunc(c.unsent, c.refusedAtGate)
 	}
@@ -197,11 +268,11 @@ func (c *conn) submitUnsent() {
 // deadline shares its connection with other callers' writes to other ensembles, and its sender knows to
 // try again. So that one is soon refused, and then the result is true.
 func (c *conn) refusedAtGate(req *kv.Request) bool {
-	scheduler, ensemble := &c.server.scheduler, c.server.ensembleOf(req.Slot)
+	turnstile := c.server.turnstileOf(req.Slot)
 	if req.Sender != nil {
-		scheduler.awaitGate(ensemble)
+		turnstile.awaitGate()
 	}
-	if req.StartBy == 0 || scheduler.gateOpensSoon(ensemble) {
+	if req.StartBy == 0 || turnstile.gateOpensSoon() {
 		return false
 	}
 	req.Finish(kv.Overloaded, 0)
@@ -231,7 +302,7 @@ type submitted struct {
 	call      command.Call
 	arguments []byte
 	reply     wire.Output
-	replyLoan loan
+	replyLoan fair.Loan
 	forwarded *Forwarded // in a gateway, where it contains this
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool

@@ -8,13 +8,9 @@ import (
 
 // What a connection has borrowed is reviewed at intervals, so that one which does nothing cannot
 // keep it. Time is counted in reviews, so a pause of this node is not held against its clients.
-const (
-	// reviewsInPatience is how many reviews make up Config.Patience.
-	reviewsInPatience = 30
-	// reviewsWhenScarce is all the patience there is for a client that makes no progress at all
-	// while the budget is scarce.
-	reviewsWhenScarce = 2
-)
+//
+// reviewsInPatience is how many reviews make up Config.Patience.
+const reviewsInPatience = 30
 
 var errSlow = wire.Errorf(wire.Err, "the request took too long to arrive")
 
@@ -25,10 +21,10 @@ type activity struct {
 	// scheduled is set while the read deadline is that of the next review.
 	scheduled bool
 	// These describe the time since the last review.
-	received, completed bool
-	longestInput        int
-	// These count the reviews since a byte last arrived, and since a request was last complete.
-	silentReviews, unfinishedReviews int
+	completed    bool
+	longestInput int
+	// unfinishedReviews counts the reviews since a request was last complete.
+	unfinishedReviews int
 }
 
 // holdsMemory reports whether the connection needs reviews. Others may idle for ever.
@@ -54,67 +50,60 @@ func (c *conn) setDeadline() {
 func (c *conn) review() *wire.Error {
 	past := c.activity
 	c.activity = activity{}
-	if !past.received {
-		c.activity.silentReviews = past.silentReviews + 1
-	}
 	if !past.completed && len(c.input) >= idleInput {
 		c.activity.unfinishedReviews = past.unfinishedReviews + 1
 	}
-	inTheWay := c.activity.silentReviews >= reviewsWhenScarce && c.server.budget.scarce()
-
 	if t := c.multi; t != nil && t.loan > 0 {
 		t.reviews++
-		if t.reviews >= reviewsInPatience || inTheWay {
-			t.expired = true
-			c.failTransaction()
+		if t.reviews >= reviewsInPatience {
+			c.expireTransaction()
 		}
 	}
 	if max(past.longestInput, len(c.input)) <= cap(c.input)/4 {
-		c.resize(len(c.input) + idleInput - len(c.input)%idleInput)
+		c.shrinkInput()
 	}
-	hoarding := inTheWay && c.inputLoan > 0
-	if hoarding || c.activity.unfinishedReviews >= reviewsInPatience {
+	if c.activity.unfinishedReviews >= reviewsInPatience {
 		return errSlow
 	}
 	c.setDeadline()
 	return nil
 }
 
-// reviewReaders drops the clients that have stopped reading their replies, whenever the budget is
-// scarce, until stop is closed. They cannot review themselves, since they are stuck in a write.
-func (s *Server) reviewReaders(stop <-chan struct{}) {
-	type stall struct {
-		write   uint64
-		reviews int
-	}
-	var stalls map[*conn]stall
+func (c *conn) expireTransaction() {
+	c.multi.expired = true
+	c.failTransaction()
+}
+
+func (c *conn) shrinkInput() {
+	c.resize(min(len(c.input)+idleInput-len(c.input)%idleInput, cap(c.input)))
+}
+
+// recall makes the connection pay for a shortage, and runs on a goroutine of its own. A pipeline pays
+// by slowing down, and a transaction by failing. Whatever is not given back promptly costs the connection.
+func (c *conn) recall(repaid <-chan struct{}) {
+	c.socket.SetReadDeadline(time.Now())
 	for {
 		select {
-		case <-stop:
+		case <-repaid:
 			return
-		case <-time.After(s.reviewInterval()):
+		case <-time.After(linger):
 		}
-		earlier := stalls
-		stalls = nil
-		if !s.budget.scarce() {
-			continue
+		if !c.replies.awaitsCluster() {
+			c.evict()
+			return
 		}
-		stalls = make(map[*conn]stall)
-		s.mu.Lock()
-		for c := range s.conns {
-			if write := c.replies.writeUnderWay(); write != 0 {
-				stalls[c] = stall{write: write}
-			}
-		}
-		s.mu.Unlock()
-		for c, current := range stalls {
-			if earlier[c].write == current.write {
-				current.reviews = earlier[c].reviews + 1
-				stalls[c] = current
-			}
-			if current.reviews >= reviewsWhenScarce {
-				c.cutOff()
-			}
-		}
+	}
+}
+
+// giveBack is the part of recall that falls to the connection's own goroutine.
+func (c *conn) giveBack() {
+	if c.multi != nil && c.multi.loan > 0 {
+		c.expireTransaction()
+	}
+	if c.inputLoan > 0 {
+		c.shrinkInput()
+	}
+	if c.inputLoan > 0 {
+		c.evict()
 	}
 }

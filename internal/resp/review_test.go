@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -37,33 +36,6 @@ func TestAFailedTransactionHoldsNothing(t *testing.T) {
 	f.dial().script("MULTI => OK\n" + queue + "NOPE => ERR ...\n" + queue)
 	if held := f.Stats().BufferBytes; held != 0 {
 		t.Errorf("%d bytes are borrowed", held)
-	}
-}
-
-func TestIdleBorrowersGiveWaySoonWhenTheBudgetIsScarce(t *testing.T) {
-	const limit, patience = 1 << 20, 9 * time.Second
-	value := strings.Repeat("v", 100_000)
-	for name, hoard := range map[string]func(*testClient){
-		"a transaction":       func(c *testClient) { c.Write(append(encode("MULTI"), repeated("MGET", "a", 4000)...)) },
-		"a half-sent request": func(c *testClient) { c.Write(encode("SET", "b", strings.Repeat("v", 900_000))[:800_000]) },
-		"unread replies":      func(c *testClient) { c.Write(bytes.Repeat(repeated("MGET", "a", 17), 100)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := start(t, Config{BufferBytes: limit, Patience: patience})
-			c := f.dial()
-			c.Write(encode("SET", "a", value))
-			c.expect("OK")
-			f.await("the whole budget is there for the hoarder", func() bool { return f.Stats().BufferBytes == 0 })
-			began := time.Now()
-			go hoard(f.dial())
-			f.await("the budget is scarce", f.budget.scarce)
-			time.Sleep(f.reviewInterval())
-			f.await("it is no longer", func() bool { return f.Stats().BufferBytes == 0 })
-			if took := time.Since(began); took > patience*7/8 {
-				t.Errorf("that took %v, as long as when there is plenty", took)
-			}
-		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -77,11 +78,24 @@ func (c *conn) dbsize(command.Args) *wire.Error {
 			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
 		}
 	}
+	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perArg)); err != nil {
+		return err
+	}
 	if _, err := c.survey(len(leaders), surveys...); err != nil {
 		return err
 	}
+	return c.writeCount(censuses...)
+}
+
+// writeCount is charged for its time, since a census may have any number of keys to look at.
+func (c *conn) writeCount(censuses ...kv.Census) *wire.Error {
+	m := meter{budget: &c.budget}
+	defer m.settle()
 	keys := 0
 	for _, census := range censuses {
+		if err := m.nextSlice(c.pay); err != nil {
+			return err
+		}
 		keys += census.Count()
 	}
 	c.out.Int(int64(keys))
@@ -129,8 +143,29 @@ func parseScan(args command.Args) (uint64, scanOptions, *wire.Error) {
 	return cursor, o, err
 }
 
-func (o scanOptions) filter(keys [][]byte) [][]byte {
-	return slices.DeleteFunc(keys, func(key []byte) bool { return o.none || !matches(o.pattern, key) })
+// price is that of finding the keys.
+func (o scanOptions) price() time.Duration { return priceOfArgs(o.count) }
+
+// writeMatching writes a SCAN's reply, with the keys that match. It is charged for its time.
+func (c *conn) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire.Error {
+	// stepsPerSlice is how many pairs of bytes can be compared in about a script.Slice.
+	const stepsPerSlice = 64 << 10
+	m := meter{budget: &c.budget}
+	defer m.settle()
+	matching, steps := keys[:0], 0
+	for _, key := range keys {
+		steps += len(key) * len(o.pattern)
+		if steps > stepsPerSlice {
+			steps = 0
+			if err := m.nextSlice(c.pay); err != nil {
+				return err
+			}
+		}
+		if !o.none && matches(o.pattern, key) {
+			matching = append(matching, key)
+		}
+	}
+	return c.writeScan(cursor, matching)
 }
 
 // ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
@@ -146,13 +181,20 @@ func advanceCursor(cursor uint64, next int) uint64 {
 	return start + uint64(next)
 }
 
-func writeScan(out *wire.Output, cursor uint64, keys [][]byte) {
+func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {
+	out, start := c.out, c.out.Mark()
 	out.Array(2)
 	out.Text(strconv.FormatUint(cursor, 10))
 	out.Array(len(keys))
 	for _, key := range keys {
 		out.Value(key)
 	}
+	copied, shared := out.Since(start)
+	if !c.budget.cover(&c.replyLoan, copied+shared) {
+		out.Rewind(start)
+		return errNoBuffer
+	}
+	return nil
 }
 
 func (c *conn) scan(args command.Args) *wire.Error {
@@ -163,6 +205,9 @@ func (c *conn) scan(args command.Args) *wire.Error {
 	c.settle()
 	if c.upstream != nil {
 		return c.scanUpstream(cursor, o.count, args[2:])
+	}
+	if err := c.pay(c.budget.store, o.price()); err != nil {
+		return err
 	}
 	routes := c.server.Backend.Routes()
 	end := uint64(len(routes.Leaders)) * ScanPlaces
@@ -186,8 +231,7 @@ func (c *conn) scan(args command.Args) *wire.Error {
 	if cursor >= end {
 		cursor = 0
 	}
-	writeScan(c.out, cursor, o.filter(keys))
-	return nil
+	return c.writeMatching(cursor, keys, o)
 }
 
 // matches reports whether s fits one of Redis's glob patterns. Only the latest star is ever

@@ -1,10 +1,12 @@
 package resp
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -16,156 +18,390 @@ import (
 // and then submits an attempt: an ordinary op that checks the draft and makes its write. If the
 // draft no longer holds, the script is run again. The connection goes on to its next request once
 // an attempt has been accepted, without waiting for the commit.
+//
+// A script that changed nothing is run again on a frozen copy of its ensemble. That needs no check, so
+// it gets through on the busiest key without holding up any write.
 
-// scripted is a request that has Lua in it.
-type scripted struct {
-	slot   int
-	writes bool
-	// It is either one script or a transaction.
-	only        *command.Call
-	transaction *transaction
-}
+const (
+	// gatedRuns is how many times in a row a script may run with its ensemble's gate closed. One is enough
+	// unless a write had just passed the gate, or a key that the script reads has ended.
+	gatedRuns = 3
+	// readingTurn is how long a script may keep its turn without having changed anything.
+	readingTurn = 2 * time.Millisecond
 
-// briefKeys and briefBytes bound a draft that is checked and written as quickly as a usual command.
-const briefKeys, briefBytes = 64, 16 << 10
-
-// gatedRuns is how many times in a row a script may run with its ensemble's gate closed. One is enough
-// unless a write had just passed the gate, or a key that the script reads has ended.
-const gatedRuns = 3
+	// keyCost is the memory that a draft needs for a key, besides its name.
+	keyCost = 128
+	// compiledGrowth is how much more memory than its text a script may take once it is compiled.
+	compiledGrowth = 64
+	// perGarbageByte is what it takes to collect the memory that a script has used.
+	perGarbageByte = 2 * time.Nanosecond
+	// Freezing an ensemble makes later writes copy parts of its table.
+	freezePrice, frozenBytesPerNanosecond = 100 * time.Microsecond, 8
+)
 
 var errConflict = wire.Errorf(wire.TryAgain, "the script's keys changed before its write could start")
 
-// runScripted answers or submits a request.
-func (c *conn) runScripted(request scripted) *wire.Error {
-	// Earlier requests take effect first.
-	if len(c.unsent) > 0 || c.heldBack >= submitBatch {
-		c.submitUnsent()
+// scripted is a request that has Lua in it. It belongs to the connection's goroutine, which must not
+// wait for its client while it has a turn. Its times are the ledger's.
+type scripted struct {
+	conn   *conn
+	slot   int
+	writes bool
+	// transaction is nil if the request is the call in hand.
+	transaction *transaction
+	// programs has an element for each call.
+	programs []program
+	began    time.Duration
+
+	meter meter
+	// loan covers compiledBytes, and the run under way.
+	loan          fair.Loan
+	compiledBytes int
+	// garbage is how much of what the run has allocated has been paid for.
+	garbage int
+	// paidToStore carries over from one run to the next.
+	paidToStore time.Duration
+
+	// turnstile is nil unless the request may write.
+	turnstile *turnstile
+	hasTurn   bool
+	turnSince time.Duration
+	// attempt is the run under way, or else the last.
+	attempt *attempt
+	// spoiled counts the runs whose write did not hold, and lastRun is the time that the last run took.
+	spoiled int
+	lastRun time.Duration
+	// frozen, unless nil, is what the next run reads.
+	frozen *kv.Basis
+}
+
+// program is a call's script, or why there is none.
+type program struct {
+	*script.Script
+	err *wire.Error
+}
+
+func newScripted(c *conn, slot int, writes bool, t *transaction) *scripted {
+	return &scripted{conn: c, slot: slot, writes: writes, transaction: t, began: c.budget.ledger.Now(), meter: meter{budget: &c.budget}}
+}
+
+func (s *Server) turnstileOf(at int) *turnstile {
+	return s.turnstiles.of(slot.Ensemble(at, s.Backend.Meta().Cluster.Ensembles))
+}
+
+// deniesRun reports whether an error is for want of time or memory, and so ends the whole request.
+func deniesRun(err *wire.Error) bool { return err == errNoTime || err == errNoBuffer }
+
+// serve answers or submits the request.
+func (s *scripted) serve() *wire.Error {
+	c := s.conn
+	switch {
+	case c.terms.shared:
+		return errCostly
+	case len(c.unsent) > 0 || c.heldBack >= submitBatch:
+		c.submitUnsent() // Earlier requests take effect first.
 	}
 	if c.terms.wouldOvertake() {
 		return errEarlierFirst
 	}
-	ensemble := noEnsemble
-	if request.slot != command.NoSlot {
-		ensemble = c.server.ensembleOf(request.slot)
+	room, err := true, s.findPrograms()
+	if err == nil {
+		room, err = s.runUntilAccepted()
 	}
-	if err := c.turn.take(c, ensemble); err != nil {
-		return err
-	}
-	room, err := c.runUntilAccepted(request)
-	c.turn.end()
-	if !room || c.turn.wasLong {
+	s.end()
+	if !room || s.lastRun > script.Slice {
 		c.breakBatch()
 	}
 	return err
 }
 
-func (s *Server) ensembleOf(at int) int { return slot.Ensemble(at, s.Backend.Meta().Cluster.Ensembles) }
+func (s *scripted) end() {
+	s.endTurn()
+	s.meter.settle()
+	s.conn.budget.cover(&s.loan, 0)
+}
+
+func (s *scripted) elapsed() time.Duration { return s.conn.budget.ledger.Now() - s.began }
+
+// pay is conn.pay, with one patience for the whole request. Whoever has to wait gives up its turn.
+func (s *scripted) pay(q *fair.Queue, cost time.Duration) *wire.Error {
+	b := &s.conn.budget
+	if cost <= 0 || q.TryEnter(b.account, cost) {
+		return nil
+	}
+	s.endTurn()
+	s.conn.breakBatch()
+	if !b.enterWithin(costlyPatience-s.elapsed(), q, cost) {
+		return errNoTime
+	}
+	return nil
+}
+
+// pause is called between the slices of a run, or of compiling.
+func (s *scripted) pause() *wire.Error {
+	b, allocated := &s.conn.budget, 0
+	if a := s.attempt; a != nil {
+		allocated = a.session.Allocated()
+		onlyReads := s.spoiled == 0 && len(a.draft.Changes()) == 0
+		if onlyReads && b.ledger.Now()-s.turnSince > readingTurn {
+			s.endTurn()
+		}
+	}
+	if !b.cover(&s.loan, s.compiledBytes+allocated) || b.evicted() {
+		return errNoBuffer
+	}
+	if s.elapsed() > costlyPatience {
+		return errNoTime
+	}
+	s.meter.credit -= priceOf(allocated, s.garbage, perGarbageByte)
+	s.garbage = allocated
+	s.meter.suspend()
+	s.conn.releaseHeldBack()
+	runtime.Gosched()
+	return s.meter.nextSlice(s.pay)
+}
+
+func (s *scripted) takeTurn() *wire.Error {
+	if s.hasTurn {
+		return nil
+	}
+	if err := s.pay(s.turnstile.turn, turnCost); err != nil {
+		return err
+	}
+	s.hasTurn = true
+	s.turnSince = s.conn.budget.ledger.Now()
+	return nil
+}
+
+func (s *scripted) endTurn() {
+	if s.hasTurn {
+		s.hasTurn = false
+		s.turnstile.openGate()
+		s.turnstile.turn.Leave(s.conn.budget.account, turnCost, turnCost)
+	}
+}
+
+// findPrograms compiles whatever is not cached, before any turn is taken. An error in a script is kept
+// for its run: a client must be sent to the leader before it is told NOSCRIPT.
+func (s *scripted) findPrograms() *wire.Error {
+	c := s.conn
+	calls := []command.Call{c.call}
+	if s.transaction != nil {
+		calls = s.transaction.Calls
+	}
+	s.programs = make([]program, len(calls))
+	for i := range calls {
+		call, p := &calls[i], &s.programs[i]
+		if !isScript(call) {
+			continue
+		}
+		*p = s.findProgram(call)
+		if deniesRun(p.err) {
+			return p.err
+		}
+	}
+	if s.writes && s.slot != command.NoSlot && c.role >= auth.Write {
+		s.turnstile = c.server.turnstileOf(s.slot)
+	}
+	return nil
+}
+
+func (s *scripted) findProgram(call *command.Call) (p program) {
+	cache := &s.conn.server.scripts
+	if bySHA(call) {
+		p.Script = cache.BySHA(call.Args[1])
+		if p.Script == nil {
+			p.err = errNoScript
+		}
+		return p
+	}
+	p.Script = cache.BySource(call.Args[1])
+	if p.Script != nil {
+		return p
+	}
+	p.Script, p.err = s.compile(call.Args[1])
+	if p.err == nil {
+		cache.Add(p.Script, false)
+	}
+	return p
+}
+
+func (s *scripted) compile(source []byte) (*script.Script, *wire.Error) {
+	s.compiledBytes += compiledGrowth * min(len(source), script.MaxSource)
+	if err := s.pause(); err != nil {
+		return nil, err
+	}
+	return script.Compile(source, s.pause)
+}
 
 // runUntilAccepted also reports whether the connection has room for more requests.
-func (c *conn) runUntilAccepted(request scripted) (room bool, err *wire.Error) {
-	t := &c.turn
-	for run := 0; t.timeLeft() > 0; run++ {
-		if c.startBy != 0 && request.writes && c.server.Backend.Now() >= c.startBy {
+func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
+	c := s.conn
+	for first := true; first || s.elapsed() < costlyPatience; first = false {
+		if c.startBy != 0 && s.writes && c.server.Backend.Now() >= c.startBy {
 			return true, failures[kv.Late]
 		}
-		if err := t.start(); err != nil {
+		if err := s.run(); err != nil {
 			return true, err
 		}
-		if run%(gatedRuns+1) == 0 {
-			t.openGate()
-		} else {
-			t.closeGate()
-		}
-		a, err := c.prepare(request)
-		if err != nil {
+		a := s.attempt
+		changes := len(a.draft.Changes()) > 0
+		if !changes && s.frozen != nil && a.draft.Valid() {
+			a.unchecked = true
+			a.watches = nil
+			_, err := c.try(command.NoSlot, a, s.writes)
+			c.kind = c.op.kind()
 			return true, err
 		}
-		if len(a.draft.Changes()) == 0 {
-			done, err := c.try(request.slot, a, request.writes)
+		s.frozen = nil
+		if !changes {
+			s.endTurn()
+			done, err := c.try(s.slot, a, s.writes)
 			if done && !a.outdated {
 				return true, err
 			}
 		}
-		room = c.submitAttempt(request, a)
-		if a.verdict.Load() != runAgain {
-			return room, nil
+		if !a.outdated {
+			room = s.submit(a)
+			if a.verdict.Load() != runAgain {
+				return room, nil
+			}
+			c.queued = false
 		}
-		c.queued = false
+		if changes {
+			s.spoiled++
+		} else if a.ran {
+			if err := s.freeze(); err != nil {
+				return true, err
+			}
+		}
 	}
 	return true, errConflict
 }
 
-// prepare runs a request on a draft.
-func (c *conn) prepare(request scripted) (*attempt, *wire.Error) {
-	a := &attempt{keyless: request.slot == command.NoSlot, terms: c.terms}
-	a.reply.RESP3 = c.resp3
-	session := &a.session
-	*session = script.Session{Slot: request.slot, MayWrite: c.role >= auth.Write, Pause: c.turn.pause}
-	if !a.keyless {
-		session.Draft = &a.draft
-		peek := func(op kv.Op) {
-			c.tx.MayPass = false
-			c.server.Backend.Read(request.slot, &c.tx, op)
-		}
-		leads := a.draft.Start(peek)
-		if !leads && c.terms.briefOnly {
-			return nil, ErrNotBrief
-		}
-		if !leads {
-			// Submitting the attempt finds out where the leader is, or waits until it is here.
-			return a, nil
-		}
-	}
-	if request.only != nil {
-		a.err = c.runScript(session, request.only, &a.reply)
-	} else {
-		a.watches = request.transaction.Watches
-		a.err = c.runQueued(session, request.transaction, &a.reply)
-	}
-	if deniesRun(a.err) {
-		return nil, a.err
-	}
-	keys, bytes := a.draft.Size()
-	a.cost = bytes + keys*keyCost + min(a.reply.Len(), allowance) // A longer reply has a loan of its own.
-	if keys > briefKeys || bytes > briefBytes {
-		if err := c.turn.pause(); err != nil {
-			return nil, err
-		}
-	}
-	if c.turn.running == withPermit {
-		// It keeps the permit while it submits, so that few such writes ever wait for the node's lock.
-		c.turn.owed += restFor(session.Allocated(), keys, bytes)
-	} else {
-		c.turn.stopRunning()
-	}
-	return a, nil
-}
-
-// keyCost is the memory that a draft needs for a key, besides its name.
-const keyCost = 128
-
-func (c *conn) runScript(session *script.Session, call *command.Call, out *wire.Output) *wire.Error {
-	compiled, err := c.findScript(call)
-	if err != nil {
+// freeze takes the copy for the next run. If a watched key has changed there is none, and the next
+// attempt finds that out for itself.
+func (s *scripted) freeze() *wire.Error {
+	c := s.conn
+	if err := s.pay(c.budget.store, freezePrice); err != nil {
 		return err
 	}
+	var frozen *kv.Basis
+	err := c.readNow(s.slot, func(tx *kv.Txn) {
+		basis := tx.Freeze()
+		frozen = &basis
+		if !command.Intact(s.attempt.watches, tx) {
+			frozen = nil
+		}
+	})
+	if err == nil && frozen != nil {
+		s.frozen = frozen
+		c.budget.store.Adjust(c.budget.account, time.Duration(frozen.Keys.Bytes()/frozenBytesPerNanosecond))
+	}
+	return err
+}
+
+// begin waits until a run may start.
+func (s *scripted) begin() *wire.Error {
+	gated := s.spoiled%(gatedRuns+1) != 0 && s.frozen == nil
+	ahead := script.Slice
+	if gated {
+		// A run that had to wait half-way would open the gate, and be spoiled again.
+		ahead += s.lastRun + s.lastRun/2
+	} else {
+		s.endTurn()
+	}
+	if err := s.meter.prepay(ahead, s.pay); err != nil {
+		return err
+	}
+	if s.turnstile == nil || s.frozen != nil {
+		return nil
+	}
+	err := s.takeTurn()
+	if err == nil && gated {
+		s.turnstile.closeGate()
+	}
+	return err
+}
+
+// run runs the request on a draft, and leaves an attempt that has been paid for.
+func (s *scripted) run() *wire.Error {
+	if err := s.begin(); err != nil {
+		return err
+	}
+	c := s.conn
+	a := &attempt{unchecked: s.slot == command.NoSlot, terms: c.terms}
+	a.reply.RESP3 = c.resp3
+	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Pause: s.pause}
+	s.attempt = a
+	s.garbage = 0
+	if s.slot != command.NoSlot {
+		a.session.Draft = &a.draft
+		if !a.draft.Start(s.peek) {
+			// Submitting the attempt finds out where the leader is, or waits until it is here.
+			return nil
+		}
+	}
+	usedBefore := s.meter.used()
+	s.meter.resume()
+	if s.transaction == nil {
+		a.err = s.programs[0].run(&a.session, &c.call, &a.reply)
+	} else {
+		a.watches = s.transaction.Watches
+		a.err = s.runQueued(&a.session, &a.reply)
+	}
+	s.meter.suspend()
+	s.lastRun = s.meter.used() - usedBefore
+	if deniesRun(a.err) {
+		return a.err
+	}
+	a.ran = true
+	keys, bytes := a.draft.Size()
+	a.cost = bytes + keys*keyCost + min(a.reply.Len(), allowance) // A longer reply has a loan of its own.
+	price := priceOfArgs(keys) + priceOfRead(a.reply.Len())
+	if len(a.draft.Changes()) > 0 {
+		price += priceOfWrite(len(a.draft.Changes()), bytes)
+	}
+	err := s.pay(c.budget.store, price-s.paidToStore)
+	s.paidToStore = max(s.paidToStore, price)
+	return err
+}
+
+// peek is how a draft reads.
+func (s *scripted) peek(op kv.Op) {
+	tx := &s.conn.tx
+	if s.frozen != nil {
+		tx.Begin(*s.frozen)
+		op.Run(tx)
+		return
+	}
+	tx.MayPass = false
+	s.conn.server.Backend.Read(s.slot, tx, op)
+}
+
+func (p program) run(session *script.Session, call *command.Call, out *wire.Output) *wire.Error {
+	if p.err != nil {
+		return p.err
+	}
 	arguments, keys := call.Args[scriptKeys.First:], call.KeyCount()
-	return session.Run(script.Invocation{Script: compiled, Keys: arguments[:keys], Argv: arguments[keys:], ReadOnly: !call.Spec.Writes}, out)
+	return session.Run(script.Invocation{Script: p.Script, Keys: arguments[:keys], Argv: arguments[keys:], ReadOnly: !call.Spec.Writes}, out)
 }
 
 // runQueued is command.Transaction.Exec for a transaction with scripts. A script that fails takes
 // back its own changes, and does not stop the other calls.
-func (c *conn) runQueued(session *script.Session, t *transaction, out *wire.Output) *wire.Error {
-	out.Array(len(t.Calls))
-	for i := range t.Calls {
-		if i%briefKeys == briefKeys-1 {
-			if err := c.turn.pause(); err != nil {
+func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Error {
+	const callsPerSlice = 64
+	calls := s.transaction.Calls
+	out.Array(len(calls))
+	for i := range calls {
+		if i%callsPerSlice == callsPerSlice-1 {
+			if err := s.pause(); err != nil {
 				return err
 			}
 		}
 		var err *wire.Error
-		if call := &t.Calls[i]; isScript(call) {
-			err = c.runScript(session, call, out)
+		if call := &calls[i]; isScript(call) {
+			err = s.programs[i].run(session, call, out)
 		} else {
 			err = session.Exec(call, out)
 		}
@@ -183,31 +419,38 @@ func (c *conn) runQueued(session *script.Session, t *transaction, out *wire.Outp
 	return err
 }
 
-// submitAttempt returns once the attempt has a verdict, and reports whether there is room for more requests.
-func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
+// submit returns once the attempt has a verdict, and reports whether there is room for more requests.
+func (s *scripted) submit(a *attempt) (room bool) {
 	// A request is answered within a quarter of a second more than the backend's own patience.
 	const freeWait = 250 * time.Millisecond
 	// senderRecheck is well within the time for which the backend trusts what a sender has said.
 	const senderRecheck = 500 * time.Microsecond
+	c := s.conn
+	if s.turnstile != nil && !s.hasTurn && len(a.draft.Changes()) > 0 {
+		c.releaseHeldBack()
+		s.turnstile.awaitGate()
+	}
 	a.decided = make(chan struct{})
-	s := c.newSubmitted()
-	s.op.body = a
-	s.op.writes = request.writes
-	s.cost = a.cost
-	s.guarded = request.transaction != nil && request.transaction.guarded
-	s.Waited = max(c.turn.elapsed()-freeWait, 0)
+	request := c.newSubmitted()
+	request.op.body = a
+	request.op.writes = s.writes
+	request.cost = a.cost
+	request.guarded = s.transaction != nil && s.transaction.guarded
+	request.Waited = max(s.elapsed()-freeWait, 0)
 	// Scripts are submitted one by one, but those of a pipeline can still share packets and a sync.
-	s.More = true
+	request.More = true
 	c.heldBack++
-	room = c.lineUp(request.slot, s)
+	room = c.lineUp(s.slot, request)
 	// The scripts of a pipeline arrive together, so they can share a question to their sender.
-	s.Arrived = c.tx.Arrived
-	if now := c.server.Backend.Now(); s.Sender != nil && !c.sender.SeenAfter(max(s.Arrived, now.Add(-senderRecheck))) {
+	request.Arrived = c.tx.Arrived
+	now := c.server.Backend.Now()
+	if request.Sender != nil && !c.sender.SeenAfter(max(request.Arrived, now.Add(-senderRecheck))) {
 		c.sender.Connected(now)
 	}
 	c.handOver()
 	if a.verdict.Load() == undecided {
-		c.turn.standAside()
+		s.endTurn()
+		c.releaseHeldBack()
 		<-a.decided
 	}
 	return room
@@ -217,7 +460,10 @@ func (c *conn) submitAttempt(request scripted, a *attempt) (room bool) {
 type attempt struct {
 	draft   kv.Draft
 	session script.Session
-	keyless bool
+	// unchecked is set if the draft has no keys, or only read them from a frozen copy.
+	unchecked bool
+	// ran is false if there was no leader here to read from.
+	ran     bool
 	watches []*command.Watch
 	reply   wire.Output
 	err     *wire.Error
@@ -253,7 +499,7 @@ func (a *attempt) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 		out.NullArray()
 		return nil
 	}
-	if !a.keyless && !a.draft.ApplyTo(tx) {
+	if !a.unchecked && !a.draft.ApplyTo(tx) {
 		// The transaction is empty, so the backend finishes the request here and now.
 		if a.decided == nil {
 			a.outdated = true

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"slices"
-	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/redis/script"
@@ -10,7 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
-// This file has the commands for scripts. scripted.go runs them, and turns.go says when.
+// This file has the commands for scripts. scripted.go runs them, and turns.go keeps them apart.
 
 var scriptKeys = command.Keys{First: 3, Last: 3, Step: 1, Counted: true}
 
@@ -28,9 +27,6 @@ var (
 	errNegativeKeys = wire.Errorf(wire.Err, "Number of keys can't be negative")
 	errMissingKeys  = wire.Errorf(wire.Err, "Number of keys can't be greater than number of args")
 )
-
-// noEnsemble stands for an ensemble in the turns of scripts that have no keys, and of SCRIPT LOAD.
-const noEnsemble = -1
 
 func isScript(call *command.Call) bool { return slices.Contains(scriptSpecs, call.Spec) }
 
@@ -55,7 +51,7 @@ func scriptSlot(call *command.Call) (int, *wire.Error) {
 // eval serves the script in hand.
 func (c *conn) eval(slot int) *wire.Error {
 	if c.upstream == nil || slot == command.NoSlot {
-		return c.runScripted(scripted{slot: slot, only: &c.call, writes: c.call.Spec.Writes})
+		return newScripted(c, slot, c.call.Spec.Writes, nil).serve()
 	}
 	if err := c.spellOut(); err != nil {
 		return err
@@ -85,46 +81,23 @@ func (c *conn) spellOut() *wire.Error {
 	return nil
 }
 
-// findScript returns the script that a call names or holds.
-func (c *conn) findScript(call *command.Call) (*script.Script, *wire.Error) {
-	cache := &c.server.scripts
-	if bySHA(call) {
-		if known := cache.BySHA(call.Args[1]); known != nil {
-			return known, nil
-		}
-		return nil, errNoScript
-	}
-	if known := cache.BySource(call.Args[1]); known != nil {
-		return known, nil
-	}
-	return c.compile(call.Args[1], false)
-}
-
-// compile compiles a script and caches it. The connection must have a turn, and be running.
-func (c *conn) compile(source []byte, loaded bool) (*script.Script, *wire.Error) {
-	compiled, err := script.Compile(source, c.turn.pause)
-	if err == nil {
-		c.server.scripts.Add(compiled, loaded)
-	}
-	return compiled, err
-}
-
-// load makes sure that a script is cached, for a connection that has no turn.
+// load makes sure that a script is cached. Loaded says that the client has asked for that.
 func (c *conn) load(source []byte, loaded bool) (*script.Script, *wire.Error) {
-	if known := c.server.scripts.BySource(source); known != nil {
-		if loaded {
-			c.server.scripts.Add(known, loaded)
+	compiled := c.server.scripts.BySource(source)
+	if compiled != nil && !loaded {
+		return compiled, nil
+	}
+	if compiled == nil {
+		s := newScripted(c, command.NoSlot, false, nil)
+		defer s.end()
+		var err *wire.Error
+		compiled, err = s.compile(source)
+		if err != nil {
+			return nil, err
 		}
-		return known, nil
 	}
-	if err := c.turn.take(c, noEnsemble); err != nil {
-		return nil, err
-	}
-	defer c.turn.end()
-	if err := c.turn.start(); err != nil {
-		return nil, err
-	}
-	return c.compile(source, loaded)
+	c.server.scripts.Add(compiled, loaded)
+	return compiled, nil
 }
 
 // script serves SCRIPT, which concerns only the node or the gateway that receives it.
@@ -180,16 +153,4 @@ func (c *conn) flushScripts(options command.Args) *wire.Error {
 	c.server.scripts.Flush()
 	c.out.OK()
 	return nil
-}
-
-// restFor returns how long a permit rests after a run, for the work that the run leaves to others:
-// collecting its garbage, checking its keys under the node's lock, and copying its write to five disks.
-func restFor(allocated, keys, bytes int) time.Duration {
-	const perAllocated, perKey, perByte = 8 * time.Nanosecond, 500 * time.Nanosecond, 200 * time.Nanosecond
-	// Up to these amounts, a script leaves no more than other requests would in its time.
-	const freeAllocation, freeBytes = 1 << 20, 64 << 10
-	rest := perKey * time.Duration(keys)
-	rest += perAllocated * time.Duration(max(allocated-freeAllocation, 0))
-	rest += perByte * time.Duration(max(bytes-freeBytes, 0))
-	return rest
 }

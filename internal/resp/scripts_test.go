@@ -146,10 +146,9 @@ func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 // The Go client and gateways send the writes of all ensembles down one connection.
 func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	f := start(t, Config{})
-	scheduler := &f.scheduler
-	slow := turn{scheduler: scheduler, queue: scheduler.queue(f.ensembleOf(slot.Of("a")))}
-	slow.closeGate()
-	defer slow.openGate()
+	turnstile := f.turnstileOf(slot.Of("a"))
+	turnstile.closeGate()
+	defer turnstile.openGate()
 	const by = "TUTTI.BY abcdef0123456789 2000 "
 	c := f.dial()
 	c.send(by+"TUTTI.RELAY 2 100 3 SET a 1 3 SET a 2", by+"SET b 1", "GET a")

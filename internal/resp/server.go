@@ -3,7 +3,7 @@
 // A connection has one goroutine, which reads a batch of requests, answers on the spot all
 // that need no waiting, submits the rest, and sends the replies in one write. When a submitted
 // request finishes, a short-lived goroutine sends its reply and those that waited behind it.
-// Each connection has a small allowance of memory, and borrows the rest from one budget.
+// Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
 package resp
 
 import (
@@ -14,11 +14,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
@@ -65,6 +67,8 @@ type Config struct {
 	// BufferBytes is the memory that all connections share for large requests, transactions
 	// and deep pipelines. It defaults to 128 MiB.
 	BufferBytes int64
+	// Ledger is given by a gateway, which charges its callers for more.
+	Ledger *fair.Ledger
 	// Patience is how long a client may take to authenticate, to finish sending a large
 	// request or transaction, or to accept a reply. It defaults to 15 s.
 	Patience time.Duration
@@ -75,15 +79,13 @@ type Server struct {
 	Config
 	started    time.Time
 	clockID    string // the backend's incarnation, as clients see it
-	budget     budget
+	resources  *resources
 	scripts    script.Cache
-	scheduler  scheduler
+	turnstiles turnstiles
 	topology   atomic.Pointer[topology]
 	closing    atomic.Bool
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
-	// snapshotTurns has a token for each stream that is taking or encoding snapshots.
-	snapshotTurns chan struct{}
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc
@@ -92,6 +94,7 @@ type Server struct {
 	listeners   []net.Listener
 	conns       map[*conn]struct{}
 	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
+	byAddress   map[netip.Addr]int // counts conns
 	strangers   strangers
 	tunnels     int   // open or being opened
 	past        Stats // of everything but the open connections
@@ -105,18 +108,21 @@ func NewServer(c Config) *Server {
 	if c.Guesses == nil {
 		c.Guesses = auth.NewGuessLimiter(c.Log)
 	}
+	if c.Ledger == nil {
+		c.Ledger = fair.NewLedger()
+	}
 	c.Version = cmp.Or(c.Version, "unknown")
 	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{}), evicted: make(map[*conn]struct{})}
+	s.byAddress = make(map[netip.Addr]int)
 	s.life, s.endLife = context.WithCancel(context.Background())
 	if c.Backend != nil {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	}
-	s.budget.limit = c.BufferBytes
-	s.snapshotTurns = newSnapshotTurns()
-	s.scheduler.init()
+	s.resources = newResources(c)
+	s.turnstiles.ledger = c.Ledger
 	return s
 }
 
@@ -143,9 +149,6 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.closing.Load() {
 		l.Close()
 	}
-	stopReviews := make(chan struct{})
-	defer close(stopReviews)
-	go s.reviewReaders(stopReviews)
 	for failing := false; ; {
 		socket, err := l.Accept()
 		switch {
@@ -175,6 +178,10 @@ func (s *Server) admit(socket net.Conn) {
 		if full || s.strangers.count >= maxStrangers {
 			stranger = s.strangers.firstToGo()
 		}
+		var hoarded *conn
+		if full && stranger == nil {
+			hoarded = s.hoardedPlace(auth.Source(socket.RemoteAddr().String()))
+		}
 		switch {
 		case s.closing.Load():
 			s.mu.Unlock()
@@ -188,6 +195,10 @@ func (s *Server) admit(socket net.Conn) {
 			s.evicted[stranger.conn] = struct{}{}
 			s.mu.Unlock()
 			stranger.conn.cutOff()
+		case hoarded != nil:
+			s.evicted[hoarded] = struct{}{}
+			s.mu.Unlock()
+			hoarded.evict()
 		case full:
 			s.past.Rejected++
 			s.mu.Unlock()
@@ -201,6 +212,22 @@ func (s *Server) admit(socket net.Conn) {
 	}
 }
 
+// hoardedPlace returns a connection of another address that has most of the places, or nil. A newcomer
+// has shown no password yet, so here a client is just an address. It is called with mu held.
+func (s *Server) hoardedPlace(newcomer netip.Addr) *conn {
+	for address, places := range s.byAddress {
+		if address == newcomer || places <= max(s.MaxConnections/2, 1) {
+			continue
+		}
+		for c := range s.conns {
+			if _, gone := s.evicted[c]; c.address == address && !gone {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
 // placesTaken counts what MaxConnections bounds. It is called with mu held.
 func (s *Server) placesTaken() int { return len(s.conns) - len(s.evicted) + s.tunnels }
 
@@ -209,6 +236,7 @@ func (s *Server) start(socket net.Conn) {
 	s.past.Accepted++
 	c := newConn(s, socket, s.past.Accepted)
 	s.conns[c] = struct{}{}
+	s.byAddress[c.address]++
 	if c.role == auth.None {
 		c.visit = s.strangers.add(c)
 	}
@@ -221,6 +249,10 @@ func (s *Server) start(socket net.Conn) {
 		}
 		delete(s.evicted, c)
 		delete(s.conns, c)
+		s.byAddress[c.address]--
+		if s.byAddress[c.address] == 0 {
+			delete(s.byAddress, c.address)
+		}
 		c.counters.addTo(&s.past)
 	})
 }

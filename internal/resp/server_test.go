@@ -394,7 +394,7 @@ func FuzzServer(f *testing.F) {
 			theirs.Close()
 		}()
 		newConn(s, ours, 1).serve()
-		if lent := s.budget.lent.Load(); lent != 0 {
+		if lent := s.resources.memory.Lent(); lent != 0 {
 			t.Errorf("%d bytes are still lent", lent)
 		}
 	})

@@ -86,7 +86,7 @@ func (s *Server) recentStats() Stats {
 
 func (s *Server) sumStats() Stats {
 	stats := s.past
-	stats.Connections, stats.BufferBytes = len(s.conns), s.budget.lent.Load()
+	stats.Connections, stats.BufferBytes = len(s.conns), int64(s.resources.memory.Lent())
 	stats.Tunnels = s.tunnels
 	for c := range s.conns {
 		c.counters.addTo(&stats)

@@ -2,11 +2,13 @@ package resp
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -49,7 +51,7 @@ type strangers struct {
 }
 
 func (s *strangers) add(c *conn) *visit {
-	v := &visit{conn: c, source: auth.Source(c.socket.RemoteAddr().String()), began: time.Now()}
+	v := &visit{conn: c, source: c.address, began: time.Now()}
 	v.time, v.cancel = context.WithTimeout(context.Background(), c.server.Patience)
 	if s.bySource == nil {
 		s.bySource = make(map[netip.Addr][]*visit)
@@ -142,6 +144,7 @@ func (c *conn) login(user, password string) *wire.Error {
 		}
 		return refusal
 	}
+	c.budget.account.Move(fair.ClientID{Address: c.address, Password: sha256.Sum256([]byte(password))})
 	c.setRole(role)
 	return nil
 }

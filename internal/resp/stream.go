@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +33,8 @@ const (
 	snapshotWindow = 64
 	// pushGap is the least time between two packets of changes. It lets a busy stream's writes share them.
 	pushGap = 25 * time.Millisecond
+	// perPacket is about what it takes to send to a subscriber. That cannot be measured, since it may wait.
+	perPacket = 20 * time.Microsecond
 )
 
 var (
@@ -43,9 +44,6 @@ var (
 	errPrefix    = wire.Errorf(wire.Err, "a prefix may hold at most %d bytes", kv.MaxKeyBytes)
 	errGone      = errors.New("the client has gone")
 )
-
-// newSnapshotTurns leaves most cores to requests when all subscribers want snapshots at once.
-func newSnapshotTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)) }
 
 // stream is the state of a connection after TUTTI.STREAM.
 type stream struct {
@@ -72,14 +70,6 @@ func (s signal) send() {
 	}
 }
 
-// borrower returns a function that keeps one loan at the size that it is given.
-func (s *Server) borrower() func(bytes int) bool {
-	// Rounding up spares the shared budget most calls.
-	const step = 4 << 10
-	borrowed := new(loan)
-	return func(bytes int) bool { return s.budget.cover(borrowed, (bytes+step-1)/step*step) }
-}
-
 // openStream serves TUTTI.STREAM prefix.
 func (c *conn) openStream(args command.Args) *wire.Error {
 	backend, ok := c.server.Backend.(Watchable)
@@ -96,7 +86,7 @@ func (c *conn) openStream(args command.Args) *wire.Error {
 	c.out.OK()
 	c.settle()
 	s := &stream{backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1)}
-	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.server.borrower())
+	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.borrower())
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stop = cancel
 	s.pushing.Go(func() { c.push(ctx, s) })
@@ -117,23 +107,14 @@ func (c *conn) push(ctx context.Context, s *stream) {
 	var buffer []byte
 	// unanswered counts the watches that have been started, and whose snapshots have not been sent.
 	unanswered := 0
-	// A stream takes a turn to encode snapshots, and never keeps it while it waits for its client.
-	takeTurn := func() {
-		if unanswered > 0 {
-			c.server.snapshotTurns <- struct{}{}
-		}
-	}
-	endTurn := func() {
-		if unanswered > 0 {
-			<-c.server.snapshotTurns
-		}
-	}
+	m := meter{budget: &c.budget}
+	pay := c.budget.payUntil(ctx)
 	write := func(chunk []byte) error {
 		out := newOutput()
 		out.Bulk(chunk)
-		endTurn()
-		defer takeTurn()
-		if !c.replies.publish(out) {
+		m.suspend()
+		m.credit -= perPacket
+		if !c.replies.publish(out) || m.nextSlice(pay) != nil {
 			return errGone
 		}
 		return nil
@@ -144,17 +125,21 @@ func (c *conn) push(ctx context.Context, s *stream) {
 		case <-ctx.Done():
 			return
 		}
-		takeTurn()
+		if m.nextSlice(pay) != nil {
+			return
+		}
 		answered, err := s.subscriber.Drain(&buffer, write)
-		endTurn()
+		if err == nil {
+			unanswered -= answered
+			unanswered += s.startWatches(snapshotWindow - unanswered)
+		}
+		m.settle()
 		if err != nil {
 			if ctx.Err() == nil {
 				c.cutOff()
 			}
 			return
 		}
-		unanswered -= answered
-		unanswered += c.startWatches(s, snapshotWindow-unanswered)
 		if unanswered == 0 {
 			wait.For(ctx, pushGap)
 		}
@@ -162,19 +147,14 @@ func (c *conn) push(ctx context.Context, s *stream) {
 }
 
 // startWatches starts up to so many of the wanted watches, and returns how many.
-func (c *conn) startWatches(s *stream, most int) int {
+func (s *stream) startWatches(most int) int {
 	s.mu.Lock()
 	ensembles := slices.Clone(s.wanted[:min(most, len(s.wanted))])
 	s.wanted = s.wanted[len(ensembles):]
 	s.mu.Unlock()
-	if len(ensembles) == 0 {
-		return 0
-	}
-	c.server.snapshotTurns <- struct{}{}
 	for _, id := range ensembles {
 		s.backend.Watch(s.subscriber.Watch(id, s.prefix))
 	}
-	<-c.server.snapshotTurns
 	return len(ensembles)
 }
 
@@ -205,6 +185,9 @@ func (c *conn) await(args command.Args) *wire.Error {
 	}
 	seen, err := parseSeen(args)
 	if err != nil {
+		return err
+	}
+	if err := c.pay(c.budget.store, priceOfArgs(len(args))); err != nil {
 		return err
 	}
 	s := c.stream

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -25,6 +26,8 @@ const (
 	channelPrefix = "watch:"
 	// maxChannels bounds the subscriptions of one connection.
 	maxChannels = 256
+	// sentBytesPerNanosecond is about how fast messages are sent.
+	sentBytesPerNanosecond = 2
 )
 
 var (
@@ -49,10 +52,13 @@ func (c *conn) subscribe(args command.Args) *wire.Error {
 	for _, arg := range args[1:] {
 		channel := string(arg)
 		c.endSubscription(channel)
+		if c.quitting {
+			return nil
+		}
 		if len(c.channels) >= maxChannels {
 			return errManyChannels
 		}
-		subscription, err := c.upstream.Subscribe(channel[len(channelPrefix):], c.server.borrower())
+		subscription, err := c.upstream.Subscribe(channel[len(channelPrefix):], c.budget.borrower())
 		if err != nil {
 			return err
 		}
@@ -65,6 +71,8 @@ func (c *conn) subscribe(args command.Args) *wire.Error {
 
 func (c *conn) startSubscription(channel string, subscription Subscription) {
 	resp3 := c.resp3
+	ctx, cancel := context.WithCancel(context.Background())
+	pay := c.budget.payUntil(ctx)
 	send := func(messages [][]byte) bool {
 		out := newOutput()
 		out.RESP3 = resp3
@@ -74,9 +82,12 @@ func (c *conn) startSubscription(channel string, subscription Subscription) {
 			out.Text(channel)
 			out.Value(message)
 		}
+		if pay(c.budget.processors, perPacket+time.Duration(out.Len()/sentBytesPerNanosecond)) != nil {
+			freeOutput(out)
+			return false
+		}
 		return c.replies.publish(out)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

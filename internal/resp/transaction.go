@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
@@ -12,7 +13,7 @@ const maxTransaction = 16 << 20
 var (
 	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
 	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
-	errExpired = wire.Errorf(wire.ExecAbort, "Transaction discarded because it was large and took too long.")
+	errExpired = wire.Errorf(wire.ExecAbort, "Transaction discarded because it was large, and took too long or memory was short.")
 	errNoRoom  = wire.Errorf(wire.Err, "the node has no room for the transaction; start again from WATCH")
 )
 
@@ -22,7 +23,7 @@ type transaction struct {
 	slot    int
 	open    bool // MULTI has been sent
 	failed  bool // EXEC will not run it, so it keeps no watches or calls
-	expired bool // it failed by holding borrowed memory for too long
+	expired bool // it failed by holding borrowed memory for too long, or in a shortage
 	// guarded is set if it depends on a watch. Then it must never get an error that invites a
 	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
 	guarded bool
@@ -35,7 +36,7 @@ type transaction struct {
 	scripted bool // it has a script
 	cost     int
 	keys     int // watched and queued; a call without keys counts as one
-	loan     loan
+	loan     fair.Loan
 	reviews  int // for which it has held a loan
 }
 
@@ -50,7 +51,7 @@ func (c *conn) transaction() *transaction {
 
 func (c *conn) endTransaction() {
 	if c.multi != nil {
-		c.server.budget.cover(&c.multi.loan, 0)
+		c.budget.cover(&c.multi.loan, 0)
 		c.multi = nil
 	}
 }
@@ -61,7 +62,7 @@ func (c *conn) failTransaction() {
 	t.failed = true
 	t.Transaction = command.Transaction{}
 	t.cost, t.keys = 0, 0
-	c.server.budget.cover(&t.loan, 0)
+	c.budget.cover(&t.loan, 0)
 }
 
 func invitesResend(err *wire.Error) bool {
@@ -83,7 +84,7 @@ func (c *conn) makeRoom() *wire.Error {
 	if cost > maxTransaction || keys > command.MaxKeys {
 		return errTooLong
 	}
-	if !c.server.budget.cover(&t.loan, cost) {
+	if !c.budget.cover(&t.loan, cost) {
 		return errNoBuffer
 	}
 	t.cost, t.keys = cost, keys
@@ -125,7 +126,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	}
 	if !watching {
 		t.cost, t.keys = costBefore, keysBefore
-		c.server.budget.cover(&t.loan, t.cost)
+		c.budget.cover(&t.loan, t.cost)
 		return err
 	}
 	t.guarded = true
@@ -228,7 +229,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	runsHere := c.upstream == nil || t.slot == command.NoSlot
 	if t.scripted && runsHere {
 		done = true
-		err = c.runScripted(scripted{slot: t.slot, transaction: t, writes: t.writes})
+		err = newScripted(c, t.slot, t.writes, t).serve()
 	} else {
 		done, err = c.try(t.slot, t, t.writes)
 	}

@@ -42,12 +42,12 @@ func (c *conn) openTunnel(args command.Args) *wire.Error {
 		return errTunnelPipelined
 	case !s.isFellow(addr):
 		return errTunnelStranger
-	case !s.reserveTunnel():
+	case !s.reserveTunnel(c):
 		return errTunnelsFull
 	}
 	far, err := s.dialFellow(addr)
 	if err != nil {
-		s.releaseTunnel()
+		s.releaseTunnel(c)
 		return wire.Errorf(wire.TryAgain, "this node cannot reach %s either: %v", addr, err)
 	}
 	c.far = far
@@ -75,17 +75,18 @@ func (s *Server) isFellow(addr string) bool {
 }
 
 // reserveTunnel takes a place among the connections, since the far end needs a descriptor too.
-func (s *Server) reserveTunnel() bool {
+func (s *Server) reserveTunnel(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tunnels >= min(maxTunnels, s.MaxConnections/4) || s.placesTaken() >= s.MaxConnections {
+	if s.placesTaken() >= s.MaxConnections || !s.resources.tunnels.Cover(c.budget.account, &c.tunnelLoan, 1) {
 		return false
 	}
 	s.tunnels++
 	return true
 }
 
-func (s *Server) releaseTunnel() {
+func (s *Server) releaseTunnel(c *conn) {
+	s.resources.tunnels.Cover(c.budget.account, &c.tunnelLoan, 0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tunnels--
@@ -133,9 +134,11 @@ func announceTunnel(far net.Conn) error {
 // splice copies bytes both ways until either end hangs up, or the server shuts down. It adds none of
 // its own: only the far node can say by GOODBYE which requests will never run.
 func (c *conn) splice() {
-	defer c.server.releaseTunnel()
+	defer c.server.releaseTunnel(c)
 	c.socket.SetReadDeadline(time.Time{})
-	defer context.AfterFunc(c.server.life, func() { c.socket.SetReadDeadline(time.Now()) })()
+	stopReading := func() { c.socket.SetReadDeadline(time.Now()) }
+	defer context.AfterFunc(c.server.life, stopReading)()
+	defer context.AfterFunc(c.budget.life, stopReading)()
 	requestsEnded := make(chan struct{})
 	go func() {
 		defer close(requestsEnded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -23,6 +24,8 @@ const (
 	hangUpEvery = 5 * time.Second
 	// rereadAfter paces a wait that keeps being woken for nothing.
 	rereadAfter = 5 * time.Millisecond
+	// waitCopies is how many times a wait's keys are held: here, and on the way to whatever wakes it.
+	waitCopies = 2
 )
 
 var (
@@ -57,6 +60,11 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
+	var loan fair.Loan
+	defer c.budget.cover(&loan, 0)
+	if !c.budget.cover(&loan, waitCopies*c.call.Cost()) {
+		return errNoBuffer
+	}
 	c.settle()
 	end := time.Now().Add(time.Duration(ms) * time.Millisecond)
 	ctx, stop := c.whileConnected()
@@ -79,9 +87,10 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	return c.writeEntries(entries)
 }
 
-// whileConnected returns a context that ends when the server shuts down, and soon after the client hangs up.
+// whileConnected returns a context that ends at a shutdown or an eviction, and soon after the client hangs up.
 func (c *conn) whileConnected() (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(c.server.life)
+	ignoreEviction := context.AfterFunc(c.budget.life, cancel)
 	// The timer is armed only once the variable that it uses is set.
 	var timer *time.Timer
 	timer = time.AfterFunc(longestWait, func() {
@@ -94,6 +103,7 @@ func (c *conn) whileConnected() (context.Context, context.CancelFunc) {
 	timer.Reset(hangUpEvery)
 	return ctx, func() {
 		cancel()
+		ignoreEviction()
 		timer.Stop()
 	}
 }
@@ -103,6 +113,15 @@ func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
 	if entries == nil {
 		c.out.NullArray()
 		return nil
+	}
+	size := 0
+	for _, e := range entries {
+		size += len(e.Value)
+	}
+	if size <= maxReply && c.upstream == nil {
+		if err := c.pay(c.budget.store, priceOfRead(size)); err != nil {
+			return err
+		}
 	}
 	start := c.out.Mark()
 	c.out.Array(len(entries))
@@ -123,7 +142,7 @@ func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
 	var err *wire.Error
 	if copied+shared > maxReply {
 		err = errLongReply
-	} else if !c.server.budget.cover(&c.replyLoan, weight) {
+	} else if !c.budget.cover(&c.replyLoan, weight) {
 		err = errNoBuffer
 	}
 	if err != nil {
@@ -153,7 +172,7 @@ func (c *conn) waitHere(ctx context.Context, end time.Time, seen []watch.Seen) (
 			time.Sleep(rereadAfter)
 		}
 		woken := make(signal, 1)
-		subscriber := backend.Hub().NewSubscriber(woken.send, c.server.borrower())
+		subscriber := backend.Hub().NewSubscriber(woken.send, c.budget.borrower())
 		backend.Watch(subscriber.Wait(quorum.EnsembleID(slot.Ensemble(at, ensembles)), 0, seen))
 		select {
 		case <-woken:
@@ -167,12 +186,29 @@ func (c *conn) waitHere(ctx context.Context, end time.Time, seen []watch.Seen) (
 
 // readIfChanged reads the keys as a request like any other, and returns nil if all are as they were seen.
 func (c *conn) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	if err := c.pay(c.budget.store, priceOfArgs(2*len(seen))); err != nil {
+		return nil, err
+	}
 	entries := make([]kv.Entry, len(seen))
-	op := &survey{read: func(tx *kv.Txn) {
+	err := c.readNow(at, func(tx *kv.Txn) {
 		for i := range seen {
 			entries[i], _ = tx.Get([]byte(seen[i].Key))
 		}
-	}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range seen {
+		if entries[i].Version != seen[i].Version {
+			return entries, nil
+		}
+	}
+	return nil, nil
+}
+
+// readNow runs a read as a request like any other, and returns when its result may be shown.
+func (c *conn) readNow(at int, read func(*kv.Txn)) *wire.Error {
+	op := &survey{read: read}
 	backend := c.server.Backend
 	c.tx.MayPass = false
 	if !backend.Read(at, &c.tx, op) {
@@ -185,19 +221,11 @@ func (c *conn) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error
 		<-finished
 	}
 	switch op.outcome {
-	case kv.Done:
 	case kv.Moved:
-		return nil, c.server.redirect(backend.Meta(), at, op.leader)
+		return c.server.redirect(backend.Meta(), at, op.leader)
 	case kv.Unknown:
-		// All that the read can have written is an advance of the horizon, so it may be repeated.
-		return nil, failures[kv.Electing]
-	default:
-		return nil, failures[op.outcome]
+		// All that the read can have written is the end of keys whose time is up, so it may be repeated.
+		return failures[kv.Electing]
 	}
-	for i := range seen {
-		if entries[i].Version != seen[i].Version {
-			return entries, nil
-		}
-	}
-	return nil, nil
+	return failures[op.outcome]
 }

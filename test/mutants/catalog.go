@@ -438,11 +438,27 @@ var catalog = []mutant{
 
 	// Scripts.
 	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
-		[]edit{{"resp", "if !a.keyless && !a.draft.ApplyTo(tx) {", "if !a.keyless && !a.draft.ApplyTo(tx) && false {"}}},
+		[]edit{{"resp", "if !a.unchecked && !a.draft.ApplyTo(tx) {", "if !a.unchecked && !a.draft.ApplyTo(tx) && false {"}}},
 	{"script-overtakes-pipeline", "a script runs before the writes that were sent ahead of it",
-		[]edit{{"resp", "if len(c.unsent) > 0 || c.heldBack >= submitBatch { c.submitUnsent() }", "later := c.unsent; c.unsent = nil; defer func() { c.unsent = append(c.unsent, later...) }()"}}},
+		[]edit{{"resp", "case len(c.unsent) > 0 || c.heldBack >= submitBatch: c.submitUnsent()", "default: later := c.unsent; c.unsent = nil; defer func() { c.unsent = append(c.unsent, later...) }()"}}},
 	{"script-ignores-role", "read-only credentials can write through a script",
 		[]edit{{"resp", "MayWrite: c.role >= auth.Write", "MayWrite: c.role >= auth.Read"}}},
 	{"script-ignores-watch", "a transaction with a script runs although a watched key has changed",
-		[]edit{{"resp", "a.watches = request.transaction.Watches", ""}}},
+		[]edit{{"resp", "a.watches = s.transaction.Watches", ""}}},
+	{"frozen-script-writes-unchecked", "a script that read a frozen copy is answered although its write was never made",
+		[]edit{{"resp", "if !changes && s.frozen != nil && a.draft.Valid() {", "if s.frozen != nil && a.draft.Valid() {"}}},
+	{"frozen-script-reads-live-keys", "a script goes unchecked although it did not read the frozen copy",
+		[]edit{{"resp", "if s.frozen != nil { tx.Begin(*s.frozen)", "if false { tx.Begin(*s.frozen)"}}},
+	{"frozen-script-ignores-watch", "a transaction reads a frozen copy in which a watched key has changed",
+		[]edit{{"resp", "if !command.Intact(s.attempt.watches, tx) {", "if false {"}}},
+	{"failed-watch-forgotten", "EXEC applies although a WATCH before it failed",
+		[]edit{{"resp", "case t.failedWatches > 0:", "case false:"}}},
+
+	// Sharing among clients.
+	{"unpaid-write-overtaken", "a gateway's later commands run although a costly one was turned down",
+		[]edit{{"resp", "if o.terms.shared { o.terms.refuse() }", ""}}},
+	{"unpaid-write-applies", "a write that is refused for its cost is applied all the same",
+		[]edit{{"resp", "if !o.exec(tx) { tx.Discard() }", "if !o.exec(tx) && o.err != errCostly { tx.Discard() }"}}},
+	{"costly-read-overtakes", "a request that is run to learn its cost is answered ahead of an earlier write",
+		[]edit{{"resp", "if !done || behind {", "if !done {"}}},
 }

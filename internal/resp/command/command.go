@@ -234,7 +234,7 @@ func (c *Call) Exec(tx *kv.Txn, out *wire.Output) *wire.Error { return c.Spec.ex
 // CopyFrom makes c a copy of a call whose arguments are about to be overwritten. It reuses
 // c's list of arguments, and returns the buffer that now holds their bytes.
 func (c *Call) CopyFrom(from *Call, buffer []byte) []byte {
-	buffer = slices.Grow(buffer[:0], from.bytes())
+	buffer = slices.Grow(buffer[:0], from.Bytes())
 	c.Spec, c.Args = from.Spec, slices.Grow(c.Args[:0], len(from.Args))
 	for _, arg := range from.Args {
 		buffer = append(buffer, arg...)
@@ -246,10 +246,11 @@ func (c *Call) CopyFrom(from *Call, buffer []byte) []byte {
 // Cost bounds the memory that a copy of the call and its reply take.
 func (c *Call) Cost() int {
 	const perArg = 64 + wire.MaxCopy
-	return c.bytes() + perArg*len(c.Args)
+	return c.Bytes() + perArg*len(c.Args)
 }
 
-func (c *Call) bytes() (n int) {
+// Bytes returns the length of all the arguments.
+func (c *Call) Bytes() (n int) {
 	for _, arg := range c.Args {
 		n += len(arg)
 	}

@@ -1,0 +1,162 @@
+package fair
+
+import "time"
+
+// Pool is a limited amount that accounts borrow from. When it runs short, the largest account of the
+// largest client pays: if that is the one asking it is refused, and otherwise its loans are recalled.
+type Pool struct {
+	ledger       *Ledger
+	limit, burst int
+
+	// lent leaves out leaving, which is what has been recalled and not yet given back.
+	lent, leaving int
+	holdings      map[*Account]*holding
+	byClient      map[*client]int
+}
+
+// holding is all that one account has borrowed from a pool. It exists only while that is something.
+type holding struct {
+	account *Account
+	client  *client
+	size    int
+	// repaid is nil until the holding is recalled.
+	repaid chan struct{}
+	// since is the average time at which the parts of size were borrowed.
+	since time.Duration
+}
+
+func (h *holding) recalled() bool { return h.repaid != nil }
+
+func (h *holding) age(now time.Duration) time.Duration { return min(now-h.since, settleAfter) }
+
+// scale returns x times a fraction.
+func scale[T ~int | ~int64, F ~int | ~int64](x T, numerator, denominator F) T {
+	return T(int64(x) * int64(numerator) / int64(denominator))
+}
+
+// settleAfter is how long it takes until what has been borrowed counts in full.
+const settleAfter = time.Second
+
+// NewPool returns a pool of the given size. Up to burst, what an account has only just borrowed counts
+// for little against it. So memory that is in use, such as that of one large request or of a subscriber that
+// keeps up, is safe from hoards that are smaller.
+func (l *Ledger) NewPool(limit, burst int) *Pool {
+	return &Pool{ledger: l, limit: limit, burst: burst, holdings: make(map[*Account]*holding), byClient: make(map[*client]int)}
+}
+
+// Lent returns how much has been borrowed and not given back.
+func (p *Pool) Lent() int {
+	p.ledger.mu.Lock()
+	defer p.ledger.mu.Unlock()
+	return p.lent + p.leaving
+}
+
+// Scarce reports whether over half of the pool is in use.
+func (p *Pool) Scarce() bool { return p.Lent() > p.limit/2 }
+
+// Loan is what has been borrowed for one purpose. The zero Loan owes nothing.
+type Loan int
+
+// Cover makes one of an account's loans the given size, and reports whether it could. Shrinking always
+// succeeds. It never waits, and takes no lock if the size is unchanged.
+func (p *Pool) Cover(a *Account, loan *Loan, size int) bool {
+	return size == int(*loan) || p.change(a, loan, size)
+}
+
+func (p *Pool) change(a *Account, loan *Loan, size int) bool {
+	p.ledger.mu.Lock()
+	defer p.ledger.mu.Unlock()
+	now, more := p.ledger.Now(), size-int(*loan)
+	h := p.holdings[a]
+	if h == nil {
+		h = &holding{account: a, client: a.client}
+	}
+	if more > 0 && (h.recalled() || h.size+more > p.limit) {
+		return false
+	}
+	since := h.since
+	p.resize(h, more, now)
+	for p.lent > p.limit {
+		payer := p.largest(h, now)
+		if payer == h {
+			p.resize(h, -more, now)
+			h.since = since // Asking in vain must not make a hoard look new.
+			return false
+		}
+		p.recall(payer)
+	}
+	*loan = Loan(size)
+	return true
+}
+
+func (p *Pool) resize(h *holding, more int, now time.Duration) {
+	if more > 0 {
+		h.since = now - scale(h.age(now), h.size, h.size+more)
+	}
+	h.size += more
+	if h.recalled() {
+		p.leaving += more
+	} else {
+		p.count(h.client, more)
+	}
+	if h.size > 0 {
+		p.holdings[h.account] = h
+		return
+	}
+	delete(p.holdings, h.account)
+	if h.recalled() {
+		h.account.recalls.Add(-1)
+		close(h.repaid)
+	}
+}
+
+func (p *Pool) count(c *client, more int) {
+	p.lent += more
+	p.byClient[c] += more
+	if p.byClient[c] == 0 {
+		delete(p.byClient, c)
+	}
+}
+
+// recall lends out again at once what a holding is about to give back, so that nobody waits for it.
+func (p *Pool) recall(h *holding) {
+	h.repaid = make(chan struct{})
+	h.account.recalls.Add(1)
+	p.count(h.client, -h.size)
+	p.leaving += h.size
+	go h.account.recall(h.repaid)
+}
+
+// largest returns the holding that must pay. The asker loses ties, so that equals do not keep
+// pushing each other out.
+func (p *Pool) largest(asker *holding, now time.Duration) *holding {
+	client := asker.client
+	for other, size := range p.byClient {
+		if size > p.byClient[client] {
+			client = other
+		}
+	}
+	var payer *holding
+	most := -1
+	if client == asker.client {
+		payer = asker
+		most = p.weight(asker, now)
+	}
+	for _, h := range p.holdings {
+		if h.client != client || h.recalled() {
+			continue
+		}
+		if weight := p.weight(h, now); weight > most {
+			payer = h
+			most = weight
+		}
+	}
+	return payer
+}
+
+// weight is a holding's size, with its burst counted in proportion to its age.
+func (p *Pool) weight(h *holding, now time.Duration) int {
+	const leastAge = time.Millisecond
+	young := min(h.size, p.burst)
+	return h.size - young + scale(young, max(h.age(now), leastAge), settleAfter)
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
+)
+
+// A node serves a connection in order, and cannot tell a gateway's callers apart. So a run that is not
+// ordinary gets a connection to itself, where the node can make it wait. There are only so many places
+// for such runs, and the gateway shares them among its callers by what the nodes say that they cost.
+const (
+	// placeCost is the most that a run is expected to cost if it needs one place. The runs of a caller
+	// whose last ones cost more take more places, so few of those are under way, and one soon ends.
+	placeCost = time.Millisecond
+	// Neither of these divides placesPerNode, so their runs leave some places for cheap ones.
+	mostPlacesOfARun, placesOfAFirstRun = 30, 3
+	// placesPerNode leaves spare connections for runs that have been given up and are still being served.
+	placesPerNode = client.MaxCostly / 2
+	// allPlaces keeps the connections to a large cluster within the descriptors that are set aside.
+	allPlaces = 4096
+)
+
+// places has a queue for each node, so that one which is frozen holds up no run for another.
+type places struct {
+	ledger *fair.Ledger
+	byNode sync.Map // of *fair.Queue, by address
+}
+
+func (p *places) of(cluster *client.Client, slot int) *fair.Queue {
+	addr := cluster.SlotLeader(slot)
+	q, known := p.byNode.Load(addr)
+	if !known {
+		count := min(allPlaces/len(cluster.Addrs()), placesPerNode)
+		q, _ = p.byNode.LoadOrStore(addr, p.ledger.NewQueue(fair.Capacity{Window: time.Duration(count) * placeCost}))
+	}
+	return q.(*fair.Queue)
+}
+
+// place is a run's stay in a node's queue. The zero place is none.
+type place struct {
+	queue    *fair.Queue
+	expected time.Duration
+}
+
+func (p place) taken() bool { return p.queue != nil }
+
+// placeFor returns the place that a caller's next run would take.
+func (c *caller) placeFor(cluster *client.Client, slot int) place {
+	expected := placesOfAFirstRun * placeCost
+	if lately := time.Duration(c.lately.Load()); lately > 0 {
+		expected = min(max(lately, placeCost), mostPlacesOfARun*placeCost)
+	}
+	return place{c.gateway.places.of(cluster, slot), expected}
+}
+
+// leave gives up a place, if it is one, after a run of the given cost.
+func (c *caller) leave(p *place, cost time.Duration) {
+	if p.taken() {
+		p.queue.Leave(c.charged, p.expected, cost)
+		*p = place{}
+	}
+}
+
+// noteCost keeps a moving average, since a busy machine can make any one run seem costly.
+func (c *caller) noteCost(cost time.Duration) {
+	lately := cmp.Or(c.lately.Load(), int64(cost))
+	c.lately.Store(max((3*lately+int64(cost))/4, 1))
+}
+
+// inTurn runs ask once one of the gateway's other queues has room, unless ctx ends first.
+// The caller is charged for as long as ask takes.
+func (c *caller) inTurn(ctx context.Context, q *fair.Queue, ask func()) {
+	if !q.Enter(ctx, c.charged, placeCost) {
+		return
+	}
+	began := time.Now()
+	ask()
+	q.Leave(c.charged, placeCost, time.Since(began))
+}

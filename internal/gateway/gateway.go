@@ -80,8 +80,8 @@ func Start(cfg Config) (*Gateway, error) {
 	}
 	ledger := fair.NewLedger()
 	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
-	g.surveys = ledger.NewQueue(fair.Capacity{Window: maxSurveys * placeCost})
-	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: maxLargeWaits * placeCost})
+	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
+	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err

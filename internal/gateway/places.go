@@ -17,8 +17,8 @@ const (
 	// placeCost is the most that a run is expected to cost if it needs one place. The runs of a caller
 	// whose last ones cost more take more places, so few of those are under way, and one soon ends.
 	placeCost = time.Millisecond
-	// Neither of these divides placesPerNode, so their runs leave some places for cheap ones.
-	mostPlacesOfARun, placesOfAFirstRun = 30, 3
+	// A first run is taken to be a little costly, so that a crowd of newcomers cannot fill every place.
+	mostPlacesOfARun, placesOfAFirstRun = 25, 3
 	// placesPerNode leaves spare connections for runs that have been given up and are still being served.
 	placesPerNode = client.MaxCostly / 2
 	// allPlaces keeps the connections to a large cluster within the descriptors that are set aside.

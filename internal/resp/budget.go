@@ -121,7 +121,7 @@ func (c *conn) pay(q *fair.Queue, cost time.Duration) *wire.Error {
 // The store's prices are several times what the work takes under a lock, so that costly requests leave
 // the locks and the disks mostly free. Up to the free amounts, a request is an ordinary one.
 const (
-	freeArgs, perArg                 = 128, 2 * time.Microsecond
+	freeArgs, perArg                 = 128, 500 * time.Nanosecond
 	freeChanges, perChange           = 64, 8 * time.Microsecond
 	freeWrittenBytes, perWrittenByte = 2 << 10, 20 * time.Nanosecond
 	freeReadBytes, perReadByte       = 16 << 10, 2 * time.Nanosecond
@@ -210,6 +210,10 @@ func (m *meter) prepay(ahead time.Duration, pay func(*fair.Queue, time.Duration)
 	m.suspend()
 	if m.credit >= ahead {
 		return nil
+	}
+	if m.credit < 0 {
+		// The time is gone already, and more work must not be let in as if it were not.
+		m.settle()
 	}
 	err := pay(m.budget.processors, ahead-m.credit)
 	if err == nil {

@@ -201,7 +201,9 @@ func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 func TestAWatchedKeyThatChangesBeforeTheFreezeStopsTheTransaction(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
-	c.script("WATCH {a}watched => OK\nMULTI => OK\nEVAL_RO return(redis.call('get',KEYS[1])) 1 a => QUEUED")
+	c.script("WATCH {a}watched => OK\nMULTI => OK")
+	c.do("EVAL_RO", "return redis.call('get', KEYS[1])", "1", "a")
+	c.expect("QUEUED")
 	// The script reads twice, and its check is the third read.
 	f.node.with(func() {
 		reads, table := 0, &f.node.tables[slot.Ensemble(slot.Of("a"), fakeEnsembles)]

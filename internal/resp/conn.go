@@ -166,6 +166,18 @@ func (c *conn) evict() {
 	c.socket.SetWriteDeadline(time.Now().Add(linger))
 }
 
+// evictionNotice returns the last reply. Only the Go client understands GOODBYE. Any other takes this
+// for the reply to its next request, which may be a guarded EXEC.
+func (c *conn) evictionNotice() *wire.Error {
+	switch {
+	case c.multi != nil && c.multi.guarded:
+		return errNoRoom
+	case c.hasClock:
+		return errEvicted
+	}
+	return errNoBuffer
+}
+
 // ending reports whether the connection must read nothing more.
 func (c *conn) ending() bool { return c.server.closing.Load() || c.budget.evicted() }
 
@@ -187,11 +199,7 @@ func (c *conn) serve() {
 	c.closeStream()
 	c.endSubscriptions()
 	if fatal == nil && c.far == nil && c.budget.evicted() {
-		// Only the Go client understands GOODBYE. Any other takes this for the reply to its next request.
-		fatal = errNoBuffer
-		if c.hasClock {
-			fatal = errEvicted
-		}
+		fatal = c.evictionNotice()
 	}
 	if fatal != nil {
 		c.counters.dropped.Store(true)

@@ -160,7 +160,8 @@ func (r *replies) hasRoom() bool {
 	case r.backlog <= allowance+int(r.loan):
 		return true
 	}
-	return r.backlog <= maxBacklog && r.conn.budget.cover(&r.loan, min(2*r.backlog, maxBacklog))
+	b := &r.conn.budget
+	return r.backlog <= maxBacklog && b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.

@@ -139,7 +139,11 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 	for t.short() && err == nil {
 		// Paying for more than is known to be due keeps the runs few. What is left over is given back.
 		more := 2*t.due + t.due/4 - t.paid
-		err = c.pay(c.budget.store, more)
+		if c.op.writes && c.tooLate() {
+			err = failures[kv.Late]
+		} else {
+			err = c.pay(c.budget.store, more)
+		}
 		if err == nil {
 			t.paid += more
 			c.op.out = c.out
@@ -152,6 +156,9 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 	c.unsentCost += submitBatchCost
 	return done, err
 }
+
+// tooLate reports whether the request in hand can no longer start a write, so that paying for one is futile.
+func (c *conn) tooLate() bool { return c.startBy != 0 && c.server.Backend.Now() >= c.startBy }
 
 // tollFor returns the toll of the request in hand.
 func (c *conn) tollFor(body command.Body) toll {

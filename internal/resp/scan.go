@@ -21,6 +21,9 @@ const maxScanCount = 1000
 // the product of their lengths.
 const maxScanMatching = 32 * maxScanCount
 
+// perSurvey is the price of asking one ensemble.
+const perSurvey = 2 * time.Microsecond
+
 // survey is a read of a whole ensemble. It is a request like any other, so that SCAN and DBSIZE
 // agree with other commands on which keys have ended.
 type survey struct {
@@ -78,7 +81,7 @@ func (c *conn) dbsize(command.Args) *wire.Error {
 			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
 		}
 	}
-	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perArg)); err != nil {
+	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perSurvey)); err != nil {
 		return err
 	}
 	if _, err := c.survey(len(leaders), surveys...); err != nil {

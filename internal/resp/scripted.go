@@ -33,6 +33,8 @@ const (
 	keyCost = 128
 	// compiledGrowth is how much more memory than its text a script may take once it is compiled.
 	compiledGrowth = 64
+	// perCompiledByte is paid ahead, since a compiler may not pause often. What is left over is given back.
+	perCompiledByte = 500 * time.Nanosecond
 	// perGarbageByte is what it takes to collect the memory that a script has used.
 	perGarbageByte = 2 * time.Nanosecond
 	// Freezing an ensemble makes later writes copy parts of its table.
@@ -227,7 +229,11 @@ func (s *scripted) findProgram(call *command.Call) (p program) {
 }
 
 func (s *scripted) compile(source []byte) (*script.Script, *wire.Error) {
-	s.compiledBytes += compiledGrowth * min(len(source), script.MaxSource)
+	size := min(len(source), script.MaxSource)
+	if err := s.meter.prepay(priceOf(size, 0, perCompiledByte), s.pay); err != nil {
+		return nil, err
+	}
+	s.compiledBytes += compiledGrowth * size
 	if err := s.pause(); err != nil {
 		return nil, err
 	}
@@ -238,7 +244,7 @@ func (s *scripted) compile(source []byte) (*script.Script, *wire.Error) {
 func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 	c := s.conn
 	for first := true; first || s.elapsed() < costlyPatience; first = false {
-		if c.startBy != 0 && s.writes && c.server.Backend.Now() >= c.startBy {
+		if s.writes && c.tooLate() {
 			return true, failures[kv.Late]
 		}
 		if err := s.run(); err != nil {

@@ -60,6 +60,9 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
+	if err := c.pay(c.budget.store, priceOf(waitCopies*c.call.Bytes(), freeReadBytes, perWrittenByte)); err != nil {
+		return err
+	}
 	var loan fair.Loan
 	defer c.budget.cover(&loan, 0)
 	if !c.budget.cover(&loan, waitCopies*c.call.Cost()) {

@@ -93,7 +93,7 @@ func TestWithinAClientTheLargestConnectionPays(t *testing.T) {
 			h.hold(0)
 			h.account.Close()
 		}
-		if p.Lent() != 0 || large.account.Recalled() || len(p.holdings)+len(p.byClient)+len(p.ledger.clients) > 0 {
+		if p.Lent() != 0 || large.account.Recalled() || len(p.holdings)+len(p.byClient)+len(p.owed)+len(p.ledger.clients) > 0 {
 			t.Errorf("something is left behind: %+v", p)
 		}
 	})
@@ -130,6 +130,24 @@ func TestAQueueThatKeepsMovingOutranksSmallerOnesThatAreStuck(t *testing.T) {
 		}
 		if moving.recalled.Load() || recalls(stuck) == 0 {
 			t.Errorf("%d stuck ones paid, and the moving one: %t", recalls(stuck), moving.recalled.Load())
+		}
+	})
+}
+
+func TestAClientThatDoesNotRepayCannotKeepBorrowingFromItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewLedger().NewPool(100_000, 2000)
+		for range 1000 {
+			h := newHolder(p, ann)
+			p.Stretch(h.account, &h.loan, 1000)
+			newHolder(p, ann).hold(3000)
+			time.Sleep(time.Millisecond)
+		}
+		if p.Lent() > 130_000 {
+			t.Errorf("%d is lent", p.Lent())
+		}
+		if !newHolder(p, ann).hold(2000) || !newHolder(p, bob).hold(30_000) {
+			t.Error("its debts were held against a modest request, or another client")
 		}
 	})
 }
@@ -233,6 +251,8 @@ func TestOneConnectionsPipelineDoesNotGoAheadOfAnotherConnection(t *testing.T) {
 		l := NewLedger()
 		q := l.NewQueue(Capacity{Window: cost})
 		greedy, polite := l.Open(ann, nil), l.Open(ann, nil)
+		q.TryEnter(polite, cost)
+		q.Leave(polite, cost, cost)
 		q.TryEnter(greedy, cost)
 		var order []*Account
 		for _, a := range append(slices.Repeat([]*Account{greedy}, 20), polite) {

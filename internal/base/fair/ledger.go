@@ -55,8 +55,8 @@ type Account struct {
 
 	client *client
 	used   usage
-	// started is set once used has been given its first value.
-	started bool
+	// known is set once some work of its own has begun. Until then it has its client's level for a past.
+	known bool
 	// spent is the cost of all its work since it was opened or renewed, whether or not anybody waited.
 	spent time.Duration
 	// queued is the cost of all that it is waiting to do.
@@ -96,7 +96,8 @@ func (a *Account) Close() {
 func (a *Account) Renew() {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
-	a.started = false
+	a.known = false
+	a.used = usage{}
 	a.spent = 0
 }
 
@@ -125,9 +126,8 @@ func (a *Account) leave() {
 
 // recent returns the time that the account has lately used.
 func (a *Account) recent(now time.Duration) time.Duration {
-	if !a.started {
-		a.started = true
-		a.used = a.client.level
+	if !a.known {
+		return a.client.level.at(now)
 	}
 	return a.used.at(now)
 }

@@ -11,7 +11,8 @@ type Pool struct {
 	// lent leaves out leaving, which is what has been recalled and not yet given back.
 	lent, leaving int
 	holdings      map[*Account]*holding
-	byClient      map[*client]int
+	// byClient divides up lent, and owed leaving.
+	byClient, owed map[*client]int
 }
 
 // holding is all that one account has borrowed from a pool. It exists only while that is something.
@@ -41,7 +42,8 @@ const settleAfter = time.Second
 // for little against it. So memory that is in use, such as that of one large request or of a subscriber that
 // keeps up, is safe from hoards that are smaller.
 func (l *Ledger) NewPool(limit, burst int) *Pool {
-	return &Pool{ledger: l, limit: limit, burst: burst, holdings: make(map[*Account]*holding), byClient: make(map[*client]int)}
+	return &Pool{ledger: l, limit: limit, burst: burst, holdings: make(map[*Account]*holding),
+		byClient: make(map[*client]int), owed: make(map[*client]int)}
 }
 
 // Lent returns how much has been borrowed and not given back.
@@ -60,10 +62,17 @@ type Loan int
 // Cover makes one of an account's loans the given size, and reports whether it could. Shrinking always
 // succeeds. It never waits, and takes no lock if the size is unchanged.
 func (p *Pool) Cover(a *Account, loan *Loan, size int) bool {
-	return size == int(*loan) || p.change(a, loan, size)
+	return size == int(*loan) || p.change(a, loan, size, p.burst)
 }
 
-func (p *Pool) change(a *Account, loan *Loan, size int) bool {
+// Stretch is Cover for what the account can do without, such as room for a deeper pipeline.
+func (p *Pool) Stretch(a *Account, loan *Loan, size int) bool {
+	return size == int(*loan) || p.change(a, loan, size, 0)
+}
+
+// change may recall loans, which take a while to come back. That would be without bound if a client could
+// keep borrowing from itself. So one that owes much gets no more that way, beyond what an account needs.
+func (p *Pool) change(a *Account, loan *Loan, size, needed int) bool {
 	p.ledger.mu.Lock()
 	defer p.ledger.mu.Unlock()
 	now, more := p.ledger.Now(), size-int(*loan)
@@ -71,7 +80,9 @@ func (p *Pool) change(a *Account, loan *Loan, size int) bool {
 	if h == nil {
 		h = &holding{account: a, client: a.client}
 	}
-	if more > 0 && (h.recalled() || h.size+more > p.limit) {
+	overdrawn := p.lent+more > p.limit && p.owed[h.client] > p.limit/4 && h.size+more > needed
+	barred := h.recalled() || h.size+more > p.limit || overdrawn
+	if more > 0 && barred {
 		return false
 	}
 	since := h.since
@@ -95,9 +106,9 @@ func (p *Pool) resize(h *holding, more int, now time.Duration) {
 	}
 	h.size += more
 	if h.recalled() {
-		p.leaving += more
+		count(&p.leaving, p.owed, h.client, more)
 	} else {
-		p.count(h.client, more)
+		count(&p.lent, p.byClient, h.client, more)
 	}
 	if h.size > 0 {
 		p.holdings[h.account] = h
@@ -110,11 +121,11 @@ func (p *Pool) resize(h *holding, more int, now time.Duration) {
 	}
 }
 
-func (p *Pool) count(c *client, more int) {
-	p.lent += more
-	p.byClient[c] += more
-	if p.byClient[c] == 0 {
-		delete(p.byClient, c)
+func count(total *int, byClient map[*client]int, c *client, more int) {
+	*total += more
+	byClient[c] += more
+	if byClient[c] == 0 {
+		delete(byClient, c)
 	}
 }
 
@@ -122,8 +133,8 @@ func (p *Pool) count(c *client, more int) {
 func (p *Pool) recall(h *holding) {
 	h.repaid = make(chan struct{})
 	h.account.recalls.Add(1)
-	p.count(h.client, -h.size)
-	p.leaving += h.size
+	count(&p.lent, p.byClient, h.client, -h.size)
+	count(&p.leaving, p.owed, h.client, h.size)
 	go h.account.recall(h.repaid)
 }
 

@@ -27,7 +27,8 @@ type Queue struct {
 type Capacity struct {
 	// Rate is how many seconds of work may begin each second.
 	Rate float64
-	// Window is how much work may be under way at once. One piece always may, whatever its cost.
+	// Window is how much work may be under way at once. Each piece must leave room for another like it,
+	// which keeps some free for cheaper ones. But one piece always may begin, whatever its cost.
 	Window time.Duration
 }
 
@@ -38,11 +39,23 @@ const savedTime = 2 * time.Millisecond
 // of one client. A greedy program can spread its past over many connections, but not one large request.
 const pastDiscount = 8
 
+// newcomerSurcharge puts an account that is known to be modest ahead of a crowd of new ones, whose work may
+// cost far more than expected.
+const newcomerSurcharge = 3
+
+// rank counts the account's past, and all that it is waiting to do.
+func (a *Account) rank(now time.Duration) float64 {
+	asked := a.queued
+	if !a.known {
+		asked *= newcomerSurcharge
+	}
+	return usage{a.recent(now)/pastDiscount + asked, now}.rank()
+}
+
 type waiter struct {
 	account *Account
 	cost    time.Duration
-	// rank counts the account's past, this work, and all that it had waiting already.
-	rank float64
+	rank    float64
 	// index is its place in its heap, or -1 once it has been admitted.
 	index    int
 	admitted chan struct{}
@@ -75,7 +88,7 @@ func (q *Queue) Enter(ctx context.Context, a *Account, cost time.Duration) bool 
 	mu.Lock()
 	now, c := q.ledger.Now(), a.client
 	a.queued += cost
-	w := &waiter{account: a, cost: cost, rank: usage{a.recent(now)/pastDiscount + a.queued, now}.rank(), admitted: make(chan struct{})}
+	w := &waiter{account: a, cost: cost, rank: a.rank(now), admitted: make(chan struct{})}
 	if q.waiting[c] == nil {
 		q.waiting[c] = new(waiters)
 	}
@@ -115,11 +128,12 @@ func (q *Queue) Leave(a *Account, expected, actual time.Duration) {
 }
 
 func (q *Queue) hasRoom(now, cost time.Duration) bool {
-	fits := q.underWay == 0 || q.underWay+cost <= q.capacity.Window
+	fits := q.underWay == 0 || q.underWay+2*cost <= q.capacity.Window
 	return fits && q.paidAt <= now
 }
 
 func (q *Queue) admit(a *Account, now, cost time.Duration) {
+	a.known = true
 	if q.capacity.Window > 0 {
 		q.underWay += cost
 	}

@@ -172,7 +172,7 @@ func toil(ctx context.Context, workers *sync.WaitGroup, q *Queue, id ClientID, c
 			for ctx.Err() == nil && q.Enter(ctx, a, cost) {
 				done.Add(1)
 				if reconnect {
-					a.Renew()
+					a = q.ledger.Open(id, nil)
 				}
 			}
 		})

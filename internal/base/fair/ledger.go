@@ -91,12 +91,12 @@ func (a *Account) Close() {
 	a.leave()
 }
 
-// Renew makes the account start again like a new one, for a connection that has changed hands. Its
-// client is forgiven nothing.
+// Renew forgets the account's past, for a connection that a gateway has handed to another caller. So of a
+// gateway's requests, the one that has had the least goes first. The client is forgiven nothing.
 func (a *Account) Renew() {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
-	a.known = false
+	a.known = true
 	a.used = usage{}
 	a.spent = 0
 }

@@ -134,7 +134,7 @@ func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 }
 
 func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
-	c := start(t, Config{BufferBytes: 100 << 10}).dial()
+	c := start(t, Config{BufferBytes: 450 << 10}).dial()
 	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"
 	c.do("EVAL", source, "1", "k", "500000")
 	c.expect("TRYAGAIN...")

@@ -47,7 +47,9 @@ func TestCostlyCommandsKeepTheirPlaceAmongOrdinaryOnes(t *testing.T) {
 func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	const mirrorsThatFit = 8
 	_, g, polite := setUp(t)
+	g.mirrors.mu.Lock()
 	g.mirrors.memory = g.places.ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
+	g.mirrors.mu.Unlock()
 	greedy := call(t, g)
 	// The test's node cannot watch keys, so a mirror has nothing but its progress to report.
 	reply := func(c *testCaller) string {

@@ -246,8 +246,9 @@ func (l *line) Prefetch() {
 func (l *line) ended() {
 	if l.place.taken() {
 		cost := l.call.Cost
-		if cost == 0 && l.call.Err != nil {
-			cost = l.place.expected // No node has said.
+		if l.call.Err != nil {
+			// A run that was turned down, or never answered, is no sign that its caller's are cheap.
+			cost = max(cost, l.place.expected)
 		}
 		l.caller.noteCost(cost)
 		l.caller.leave(&l.place, cost)

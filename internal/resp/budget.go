@@ -41,6 +41,11 @@ type resources struct {
 	processors *fair.Queue
 	// store is for work under the node's locks and on the disks, which goes by the prices below.
 	store *fair.Queue
+	// hugeWrites spaces out the writes that stall the node for tens of milliseconds. They have a queue of
+	// their own as well, so that the long pause after one keeps no smaller request waiting.
+	hugeWrites *fair.Queue
+	// uploads is for paceInput.
+	uploads *fair.Queue
 }
 
 func newResources(c Config) *resources {
@@ -51,6 +56,8 @@ func newResources(c Config) *resources {
 		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
 		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
 		store:      l.NewQueue(fair.Capacity{Rate: 1}),
+		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
+		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
 	}
 }
 
@@ -92,7 +99,7 @@ func (b *budget) paceInput(size int, stop func() bool) {
 	if size <= busyInput || !b.memory.Scarce() {
 		return
 	}
-	for !stop() && !b.enterWithin(costlyPatience, b.store, priceOf(size/2, 0, perWrittenByte)) {
+	for !stop() && !b.enterWithin(costlyPatience, b.uploads, priceOf(size/2, 0, perWrittenByte)) {
 	}
 }
 
@@ -126,6 +133,10 @@ const (
 	freeWrittenBytes, perWrittenByte = 2 << 10, 20 * time.Nanosecond
 	freeReadBytes, perReadByte       = 16 << 10, 2 * time.Nanosecond
 )
+
+// A write is huge by as much as it costs more than hugePrice, which is that of 2.5 MB. At hugeRate the
+// largest comes about once a second.
+const hugePrice, hugeRate = 50 * time.Millisecond, 0.125
 
 func priceOf(amount, free int, each time.Duration) time.Duration {
 	return time.Duration(max(amount-free, 0)) * each

@@ -151,6 +151,14 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 	}
 }
 
+func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
+	f := start(t, Config{})
+	c, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+	f.exhaust(f.resources.hugeWrites)
+	go c.Write(slices.Concat(encode("MSET", "a", value, "{a}2", value, "{a}3", value), encode("SET", "b", value), encode("EXISTS", "a")))
+	c.expect("TRYAGAIN too many scripts or large requests...", "OK", "0")
+}
+
 func TestNothingCostlyRunsOnAGatewaysSharedConnection(t *testing.T) {
 	c := start(t, Config{}).dial()
 	c.script("SETRANGE a 100000 x => 100001")

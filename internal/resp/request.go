@@ -152,6 +152,14 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 		}
 	}
 	c.budget.store.Adjust(c.budget.account, min(t.due-t.paid, 0))
+	if err == nil && !done && c.op.writes && t.due > hugePrice {
+		// That run does not count, so its reply must not be sent while this waits.
+		c.out.Rewind(c.op.start)
+		c.budget.cover(&c.replyLoan, 0)
+		err = c.pay(c.budget.hugeWrites, t.due-hugePrice)
+		c.op.out = c.out
+		c.op.start = c.out.Mark()
+	}
 	// It may make a value long, and the next request's cost must be reckoned with that.
 	c.unsentCost += submitBatchCost
 	return done, err

@@ -1,18 +1,21 @@
 package gateway
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/command"
 )
 
 // The test's node never lets a script read, so each keeps its connection busy for a second.
 func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
 	n, g, c := setUp(t)
-	large := strings.Repeat("x", 2*bulkyBytes)
+	large := strings.Repeat("x", 128<<10)
 	c.script("SET large " + large + " => OK")
 	before := n.seen()
 	call(t, g).send("EVAL_RO return(1) 1 a", "EVAL_RO return(1) 1 b", "EVAL_RO return(1) 1 c")
@@ -20,10 +23,83 @@ func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
 	c.script("GET large => " + large)
 }
 
+// Each of these runs keeps its connection to the node busy for a second, and there are more than places.
+func TestAPipelineOfSlowScriptsLeavesPlacesForOthers(t *testing.T) {
+	n, g, c := setUp(t)
+	large := strings.Repeat("x", 2*costlyBytes)
+	c.script("SET large " + large + " => OK")
+	var scripts []string
+	for i := range 4 * placesPerNode {
+		scripts = append(scripts, fmt.Sprint("EVAL_RO return(1) 1 ", i))
+	}
+	before := n.seen()
+	call(t, g).send(scripts...)
+	await(t, "a script is running", func() bool { return n.seen() > before })
+	c.script("SET large " + large + " => OK")
+}
+
+func TestCostlyCommandsKeepTheirPlaceAmongOrdinaryOnes(t *testing.T) {
+	_, _, c := setUp(t)
+	c.send("SETRANGE k 100000 x", "INCR {k}n", "APPEND k y", "INCR {k}n", "SETBIT k 0 1", "STRLEN k", "GETBIT k 0")
+	c.expect("100001", "1", "100002", "2", "0", "100002", "1")
+}
+
+func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
+	const mirrorsThatFit = 8
+	_, g, polite := setUp(t)
+	g.mirrors.mu.Lock()
+	g.mirrors.memory = g.places.ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
+	g.mirrors.mu.Unlock()
+	greedy := call(t, g)
+	// The test's node cannot watch keys, so a mirror has nothing but its progress to report.
+	reply := func(c *testCaller) string {
+		for {
+			if got := c.reply(); !strings.HasPrefix(got, "[message") {
+				return got
+			}
+		}
+	}
+	subscribed := 0
+	for ; subscribed <= 2*mirrorsThatFit; subscribed++ {
+		greedy.send(fmt.Sprint("SUBSCRIBE watch:", subscribed))
+		if strings.HasPrefix(reply(greedy), "TRYAGAIN") {
+			break
+		}
+	}
+	if subscribed != mirrorsThatFit {
+		t.Fatalf("there was room for %d mirrors", subscribed)
+	}
+	polite.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
+	if got := reply(greedy); !strings.HasPrefix(got, "TRYAGAIN memory is short") {
+		t.Errorf("the greedy caller got %q", got)
+	}
+	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
+}
+
 func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
 	_, _, c := setUp(t)
 	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
 	c.expect("OK", "ERR the transaction is too large", "OK", "QUEUED", "nil", "nil")
+}
+
+func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
+	n, _, c := setUp(t)
+	transaction := func(watch, refusal string) {
+		t.Helper()
+		c.send(watch, "MULTI", "SET k 1", "EXEC")
+		c.expect(refusal, "OK", "QUEUED", "nil")
+		n.inTurn()
+		c.script("GET k => nil")
+	}
+	transaction("WATCH", "ERR wrong number...")
+	transaction("WATCH k other", "CROSSSLOT...")
+	transaction("WATCH {k}"+strings.Repeat("x", kv.MaxKeyBytes), "ERR a key may hold...")
+	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
+	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
+	c.script("WATCH k => OK")
+	transaction("WATCH other", "CROSSSLOT...")
+	n.always(kv.NoQuorum)
+	transaction("WATCH k", "CLUSTERDOWN...")
 }
 
 // A node would answer this by closing the connection, which carries other callers' large writes.
@@ -39,9 +115,7 @@ func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
 	large := strings.Repeat("x", 2*smallWait)
 	c.script("SET large " + large + " => OK\nSET small x => OK")
 	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
-	for range maxLargeWaits {
-		g.largeWaits <- struct{}{}
-	}
+	g.largeWaits.TryEnter(g.places.ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
 	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => TRYAGAIN...")
 }
 

@@ -121,6 +121,10 @@ func lookup(name []byte) *handler {
 // handle answers one request, or submits it.
 func (c *conn) handle(args command.Args) {
 	c.startBy = 0
+	if isWatch(args) {
+		// This comes before every check, so that no way of failing can leave EXEC unguarded.
+		c.transaction().failedWatches++
+	}
 	caching := c.caching
 	c.answer(args)
 	if caching && !c.inMulti() {
@@ -132,7 +136,7 @@ func (c *conn) handle(args command.Args) {
 func (c *conn) answer(args command.Args) {
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
-		if invitesResend(err) || err == ErrNotBrief {
+		if invitesResend(err) || err == errCostly {
 			c.terms.refuse()
 		}
 		c.fail(err)

@@ -134,7 +134,7 @@ func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 }
 
 func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
-	c := start(t, Config{BufferBytes: 100 << 10}).dial()
+	c := start(t, Config{BufferBytes: 450 << 10}).dial()
 	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"
 	c.do("EVAL", source, "1", "k", "500000")
 	c.expect("TRYAGAIN...")
@@ -146,10 +146,9 @@ func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 // The Go client and gateways send the writes of all ensembles down one connection.
 func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	f := start(t, Config{})
-	scheduler := &f.scheduler
-	slow := turn{scheduler: scheduler, queue: scheduler.queue(f.ensembleOf(slot.Of("a")))}
-	slow.closeGate()
-	defer slow.openGate()
+	turnstile := f.turnstileOf(slot.Of("a"))
+	turnstile.closeGate()
+	defer turnstile.openGate()
 	const by = "TUTTI.BY abcdef0123456789 2000 "
 	c := f.dial()
 	c.send(by+"TUTTI.RELAY 2 100 3 SET a 1 3 SET a 2", by+"SET b 1", "GET a")

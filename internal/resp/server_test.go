@@ -168,7 +168,7 @@ func TestTransactions(t *testing.T) {
 		WATCH b => CROSSSLOT ...
 		MULTI => OK
 		GET a => QUEUED
-		EXEC => [x]`)
+		EXEC => nil`)
 
 	for _, interference := range []string{"SET a x => OK", "SET {a}new 1 => OK\nDEL {a}new => 1"} {
 		c.script("WATCH a {a}new => OK")
@@ -394,7 +394,7 @@ func FuzzServer(f *testing.F) {
 			theirs.Close()
 		}()
 		newConn(s, ours, 1).serve()
-		if lent := s.budget.lent.Load(); lent != 0 {
+		if lent := s.resources.memory.Lent(); lent != 0 {
 			t.Errorf("%d bytes are still lent", lent)
 		}
 	})

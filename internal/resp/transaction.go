@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
@@ -12,7 +13,7 @@ const maxTransaction = 16 << 20
 var (
 	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
 	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
-	errExpired = wire.Errorf(wire.ExecAbort, "Transaction discarded because it was large and took too long.")
+	errExpired = wire.Errorf(wire.ExecAbort, "Transaction discarded because it was large, and took too long or memory was short.")
 	errNoRoom  = wire.Errorf(wire.Err, "the node has no room for the transaction; start again from WATCH")
 )
 
@@ -22,19 +23,21 @@ type transaction struct {
 	slot    int
 	open    bool // MULTI has been sent
 	failed  bool // EXEC will not run it, so it keeps no watches or calls
-	expired bool // it failed by holding borrowed memory for too long
+	expired bool // it failed by holding borrowed memory for too long, or in a shortage
 	// guarded is set if it depends on a watch. Then it must never get an error that invites a
 	// resend: some clients send MULTI to EXEC again without the WATCH, and that applies regardless.
 	guarded bool
-	// unwatched is set if there was no room for a WATCH, or a gateway could not carry it out. EXEC then replies null.
-	unwatched bool
-	split     bool // a command was queued for another slot; as in Redis, EXEC says so
-	writes    bool
-	scripted  bool // it has a script
-	cost      int
-	keys      int // watched and queued; a call without keys counts as one
-	loan      loan
-	reviews   int // for which it has held a loan
+	// failedWatches counts the WATCH requests that have arrived and not succeeded. The client may have
+	// sent EXEC behind one without waiting for its reply, so EXEC replies null unless this is zero.
+	failedWatches int
+
+	split    bool // a command was queued for another slot; as in Redis, EXEC says so
+	writes   bool
+	scripted bool // it has a script
+	cost     int
+	keys     int // watched and queued; a call without keys counts as one
+	loan     fair.Loan
+	reviews  int // for which it has held a loan
 }
 
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
@@ -48,7 +51,7 @@ func (c *conn) transaction() *transaction {
 
 func (c *conn) endTransaction() {
 	if c.multi != nil {
-		c.server.budget.cover(&c.multi.loan, 0)
+		c.budget.cover(&c.multi.loan, 0)
 		c.multi = nil
 	}
 }
@@ -59,7 +62,7 @@ func (c *conn) failTransaction() {
 	t.failed = true
 	t.Transaction = command.Transaction{}
 	t.cost, t.keys = 0, 0
-	c.server.budget.cover(&t.loan, 0)
+	c.budget.cover(&t.loan, 0)
 }
 
 func invitesResend(err *wire.Error) bool {
@@ -81,13 +84,23 @@ func (c *conn) makeRoom() *wire.Error {
 	if cost > maxTransaction || keys > command.MaxKeys {
 		return errTooLong
 	}
-	if !c.server.budget.cover(&t.loan, cost) {
+	if !c.budget.cover(&t.loan, cost) {
 		return errNoBuffer
 	}
 	t.cost, t.keys = cost, keys
 	return nil
 }
 
+// isWatch reports whether a request is meant as a WATCH, however malformed it is.
+func isWatch(args command.Args) bool {
+	const by, watch = "tutti.by", "watch"
+	for len(args) > 3 && len(args[0]) == len(by) && wire.Is(args[0], by) {
+		args = args[3:]
+	}
+	return len(args[0]) == len(watch) && wire.Is(args[0], watch)
+}
+
+// watch serves WATCH, which handle has counted as failed. Only its last step takes that back.
 func (c *conn) watch(args command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "WATCH inside MULTI is not allowed")
@@ -99,13 +112,12 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	t := c.multi
 	costBefore, keysBefore := t.cost, t.keys
 	if err := c.makeRoom(); err != nil {
-		// The client may have sent EXEC already, which needs less room.
-		t.unwatched = true
 		return err
 	}
 	w := command.NewWatch(args[1:])
-	watching, _ := c.try(at, w, false)
-	if !watching {
+	done, err := c.try(at, w, false)
+	watching := done && err == nil
+	if !done {
 		// What the next requests mean depends on how this one ends.
 		s := c.newSubmitted()
 		s.op.body, s.succeeded = w, &watching
@@ -113,17 +125,16 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		c.settle()
 	}
 	if !watching {
-		// The client may have sent EXEC already, and through a gateway that would not share this fate.
-		t.unwatched = t.unwatched || c.upstream != nil
 		t.cost, t.keys = costBefore, keysBefore
-		c.server.budget.cover(&t.loan, t.cost)
-		return nil
+		c.budget.cover(&t.loan, t.cost)
+		return err
 	}
 	t.guarded = true
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)
 	}
+	t.failedWatches--
 	return nil
 }
 
@@ -209,7 +220,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 		return errExpired
 	case t.failed:
 		return errAborted
-	case t.unwatched:
+	case t.failedWatches > 0:
 		c.out.NullArray()
 		return nil
 	}
@@ -218,7 +229,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	runsHere := c.upstream == nil || t.slot == command.NoSlot
 	if t.scripted && runsHere {
 		done = true
-		err = c.runScripted(scripted{slot: t.slot, transaction: t, writes: t.writes})
+		err = newScripted(c, t.slot, t.writes, t).serve()
 	} else {
 		done, err = c.try(t.slot, t, t.writes)
 	}

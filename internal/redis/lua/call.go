@@ -52,6 +52,23 @@ const (
 	callLevels, freeLevels = 4, 48
 )
 
+// setLevels pays for Go's stack, if the run has not been this deep before.
+func (f *Frame) setLevels(levels int) {
+	m := f.m
+	f.levels = levels
+	if f.levels > m.mostLevels {
+		m.Allocate((f.levels - m.mostLevels) * levelBytes)
+		m.mostLevels = f.levels
+	}
+}
+
+// Recurse pays for the depth that the running native function has reached in Go. That adds to the depth
+// of all that it calls, such as the handler of an error, and to the price of catching the error.
+func (f *Frame) Recurse(depth int) {
+	caller := &f.m.frames[f.m.depth-1]
+	f.setLevels(caller.levels + callLevels + depth)
+}
+
 // Count returns how many arguments a native function was given.
 func (f *Frame) Count() int { return f.arguments }
 
@@ -130,11 +147,7 @@ func (m *Machine) callable(at int, callee expression) *function {
 func (f *Frame) run(at, outerLevels int) outcome {
 	m, c := f.m, f.function.code
 	m.Spend(2)
-	f.levels = outerLevels + c.height
-	if f.levels > m.mostLevels {
-		m.Allocate((f.levels - m.mostLevels) * levelBytes)
-		m.mostLevels = f.levels
-	}
+	f.setLevels(outerLevels + c.height)
 	f.base = at + 1
 	if c.isVariadic {
 		f.setAsideVarargs()

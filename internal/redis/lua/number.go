@@ -89,7 +89,8 @@ func readUnsigned(text string, spend func(int)) (n float64, rest string) {
 			numeral += "p0" // which Go requires
 		}
 		spend(len(numeral))
-		n, _ = strconv.ParseFloat(numeral, 64)
+		const bitsPerDigit = 4
+		n, _ = strconv.ParseFloat("0x"+withPointFirst(numeral[2:], "p", bitsPerDigit), 64)
 		return n, rest
 	}
 	rest, hasExponent := skipNumeral(text, isDigit, "e", spend)
@@ -111,11 +112,26 @@ func readDecimal(numeral string, hasExponent bool, spend func(int)) float64 {
 	if !isEasy {
 		spend(2 * len(numeral))
 	}
-	n, _ := strconv.ParseFloat(numeral, 64) // Out of range, it is infinite, as in C.
+	n, _ := strconv.ParseFloat(withPointFirst(numeral, "e", 1), 64) // Out of range, it is infinite, as in C.
 	if !isEasy {
 		spend(10 + int(min(math.Abs(math.Logb(n)), largestExponent)))
 	}
 	return n
+}
+
+// withPointFirst rewrites a long numeral such as 0012.3e4 as 0.123e6. Go would lose count of more than
+// 800 digits before the point, and ignores the end of an exponent that is large enough to make up for many zeros.
+func withPointFirst(numeral, exponentMark string, exponentPerDigit int) string {
+	const safeLength = 800
+	if len(numeral) <= safeLength {
+		return numeral
+	}
+	mantissa, exponentText, _ := strings.Cut(strings.ToLower(numeral), exponentMark)
+	exponent, _ := strconv.ParseInt(exponentText, 10, 32) // It saturates, and is zero if there is none.
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	digits := strings.TrimLeft(whole+fraction, "0")
+	exponent += int64((len(digits) - len(fraction)) * exponentPerDigit)
+	return "0." + digits + exponentMark + strconv.FormatInt(exponent, 10)
 }
 
 // skipNumeral skips digits with a point and an exponent, or nothing if there is no digit.

@@ -148,7 +148,10 @@ func (op arithmeticOperator) apply(a, b float64) float64 {
 }
 
 func (op arithmeticOperator) steps() int {
-	if op == power {
+	switch op {
+	case modulo:
+		return 2
+	case power:
 		return PowerSteps
 	}
 	return 1

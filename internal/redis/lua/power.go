@@ -95,6 +95,11 @@ func expMinusOne(x wide) wide {
 }
 
 func exp(x wide) float64 {
+	// The series would give 1 too, but by way of subnormal numbers, which processors are very slow at.
+	const negligible = 0x1p-60
+	if math.Abs(x.high) < negligible {
+		return 1
+	}
 	twos := math.Round(x.high / math.Ln2)
 	rest := x.plus(ln2.times(wide{-twos, 0}))
 	return math.Ldexp(expMinusOne(rest).plus(wide{1, 0}).high, int(twos))

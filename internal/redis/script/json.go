@@ -40,20 +40,9 @@ func (c call) requireOneArgument() {
 	}
 }
 
-// payForDepth pays for the stack that recursion takes, and for unwinding it after an error.
-func (c call) payForDepth(depth int, deepest *int) {
-	const levelSteps, levelBytes = 8, 512
-	if depth > *deepest {
-		*deepest = depth
-		c.Spend(levelSteps)
-		c.Allocate(min(depth/8, 1) * levelBytes)
-	}
-}
-
 type jsonEncoder struct {
 	call
-	json    builder
-	deepest int
+	json builder
 }
 
 func encodeJSON(c call) int {
@@ -78,7 +67,7 @@ func (e *jsonEncoder) encode(value lua.Value, depth int) {
 		if depth > maxJSONDepth {
 			e.fail("Cannot serialise, excessive nesting (%d)", depth)
 		}
-		e.payForDepth(depth, &e.deepest)
+		e.Recurse(depth)
 		if length := e.arrayLength(value.Table()); length > 0 {
 			e.encodeArray(value.Table(), length, depth)
 		} else {
@@ -155,9 +144,8 @@ func (e *jsonEncoder) encodeObject(table *lua.Table, depth int) {
 
 type jsonDecoder struct {
 	call
-	size    int
-	rest    string
-	deepest int
+	size int
+	rest string
 }
 
 func decodeJSON(c call) int {
@@ -232,7 +220,7 @@ func (d *jsonDecoder) decodeTable(closing string, depth int) lua.Value {
 	if depth > maxJSONDepth {
 		d.fail("Found too many nested data structures (%d) at character %d", depth, d.size-len(d.rest))
 	}
-	d.payForDepth(depth, &d.deepest)
+	d.Recurse(depth)
 	table := d.NewTable(0, 0)
 	if d.take(closing) {
 		return table.Value()

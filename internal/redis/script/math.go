@@ -46,11 +46,22 @@ var mathLibrary = library{
 	},
 }
 
+// operand returns an argument that is to be calculated with. The powers of a tiny one, or of a huge one's
+// inverse, are subnormal numbers, which processors are very slow at.
+func (c call) operand(n int) float64 {
+	const usualExponent, subnormalSteps = 400, 60
+	x := c.number(n)
+	if _, exponent := math.Frexp(x); max(exponent, -exponent) > usualExponent {
+		c.Spend(subnormalSteps)
+	}
+	return x
+}
+
 // unary makes a function of one number, which takes some steps more than most.
 func unary(steps int, f func(float64) float64) func(call) int {
 	return func(c call) int {
 		c.Spend(steps)
-		x := c.number(1)
+		x := c.operand(1)
 		result := f(x)
 		if math.IsNaN(result) {
 			result = lua.NotANumber(x, x)
@@ -63,7 +74,7 @@ func unary(steps int, f func(float64) float64) func(call) int {
 func unsignedOutside(steps int, f func(float64) float64) func(call) int {
 	return func(c call) int {
 		c.Spend(steps)
-		x := c.number(1)
+		x := c.operand(1)
 		if math.IsNaN(x) {
 			return c.results(lua.Number(x))
 		}
@@ -74,7 +85,7 @@ func unsignedOutside(steps int, f func(float64) float64) func(call) int {
 // binaryResult checks the second argument first, as Redis does.
 func (c call) binaryResult(steps int, f func(x, y float64) float64) int {
 	c.Spend(steps)
-	y, x := c.number(2), c.number(1)
+	y, x := c.operand(2), c.operand(1)
 	result := f(x, y)
 	if math.IsNaN(result) {
 		result = lua.NotANumber(x, y)

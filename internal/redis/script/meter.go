@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -55,6 +56,26 @@ func reasonFor(failure any) *wire.Error {
 		return overLimit("%s", failure)
 	}
 	return errorReply(fmt.Sprintf("ERR the Lua interpreter failed, and the script has changed nothing: %.200v", failure))
+}
+
+// onOwnStack does work on a goroutine that ends with it, and whose stack is then freed. The caller's
+// belongs to a connection, which would keep megabytes of stack for as long as it is idle. iter.Pull
+// switches goroutines directly, without a wait in Go's scheduler, and passes a panic on.
+func onOwnStack(work func()) {
+	run, _ := iter.Pull(func(func(struct{}) bool) {
+		growStack(0)
+		work()
+	})
+	run()
+}
+
+// growStack makes a new stack large enough for a usual script. That takes a quarter of the time that it
+// would if the stack doubled bit by bit, with calls on it to be moved.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [12 << 10]byte
+	return room[i]
 }
 
 var epoch = time.Now()

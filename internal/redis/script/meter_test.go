@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +115,8 @@ func TestWorkIsPaidForInProportion(t *testing.T) {
 		{long + "t.y", long + "t[a]"},
 		{"tonumber(('x'):rep(1e5))", "tonumber((' '):rep(1e5))"},
 		{"tonumber('5e-002')", "tonumber('5e-324')"},
+		{"for i = 1, 99 do math.asin(1e-15 / i) end", "for i = 1, 99 do math.asin(1e-155 / i) end"},
+		{"for i = 1, 99 do math.atan2(i, 1e15) end", "for i = 1, 99 do math.atan2(i, 1e155) end"},
 		{fmt.Sprintf(colliding, "0"), fmt.Sprintf(colliding, "1")},
 		{fmt.Sprintf(emptied, "2"), fmt.Sprintf(emptied, "1")},
 		{"redis.call('setbit', KEYS[1], 8e5, 1) redis.call('strlen', KEYS[1])", "redis.call('setbit', KEYS[1], 8e5, 1) redis.call('bitcount', KEYS[1])"},
@@ -166,8 +169,39 @@ func TestAllThatAScriptAllocatesIsCounted(t *testing.T) {
 	}
 }
 
+func TestAConstructorWithManyIntegerKeysFitsTheLimits(t *testing.T) {
+	new(store).expect(t, "local n = 999 local function k() n = n + 1 return n end return #({"+strings.Repeat("[k()] = {1, 2}, ", 400)+"})[1399]", ":2")
+}
+
 func TestDeepEvaluationCountsAsMemory(t *testing.T) {
 	new(store).expect(t, "local function f() return f()"+strings.Repeat("+1", 900)+" end f()", "-ERR the script allocated...")
+}
+
+func TestAScriptLeavesNoStackWithItsCaller(t *testing.T) {
+	const callers, mostBytes = 16, 64 << 10
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would halve the stacks.
+	for _, source := range []string{
+		"local function f() return f()" + strings.Repeat("+1", 900) + " end f()",
+		"cjson.decode(('['):rep(999))",
+		"return " + strings.Repeat("{", 190) + strings.Repeat("}", 190) + " == 1",
+	} {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		for range callers {
+			ran := make(chan struct{})
+			go func() {
+				new(store).eval(source)
+				close(ran)
+				<-t.Context().Done()
+			}()
+			<-ran
+		}
+		runtime.ReadMemStats(&after)
+		if kept := (int(after.StackInuse) - int(before.StackInuse)) / callers; kept > mostBytes {
+			t.Errorf("%.60s\nleft %d bytes of stack with each idle caller", source, kept)
+		}
+	}
 }
 
 func TestAScriptThatRunsAgainDoesTheSame(t *testing.T) {

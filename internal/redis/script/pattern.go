@@ -147,8 +147,9 @@ func (m *matcher) matchAt(at int, pattern string) int {
 }
 
 func (m *matcher) match(at int, pattern string) int {
-	m.pay(2 + m.depth/8) // An error would have to unwind the recursion.
+	m.pay(2 + m.depth/8) // Deep recursion is slower.
 	m.depth++
+	m.Recurse(m.depth)
 	if m.depth > maxBacktracking {
 		m.fail("pattern too complex")
 	}

@@ -122,8 +122,12 @@ func (c call) execute(request *command.Call, out *wire.Output) *wire.Error {
 	}
 	set, work := draft.BytesSet(), draft.Work()
 	err := request.Exec(&draft.Txn, out)
-	c.Allocate(draft.BytesSet() - set)
-	c.Scan(draft.Work() - work)
+	set, work = draft.BytesSet()-set, draft.Work()-work
+	if request.Spec.Writes {
+		// It works on copies, even if it then stores nothing.
+		c.Allocate(max(set, work-set))
+	}
+	c.Scan(work)
 	return err
 }
 

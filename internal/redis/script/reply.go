@@ -99,7 +99,7 @@ func (m *machine) writeTable(out *wire.Output, table *lua.Table, depth int) {
 	}
 	if text, isStatus := stringField(table.Value(), okField); isStatus {
 		m.Spend(min(len(text), maxLine) / 4)
-		m.Allocate(replyCopies * min(len(text), maxLine))
+		m.Allocate((replyCopies + 2) * min(len(text), maxLine)) // Replacing line breaks copies it twice.
 		out.Status(oneLine(text))
 		return
 	}

@@ -63,7 +63,7 @@ func Compile(text []byte, pause func() *wire.Error) (s *Script, refusal *wire.Er
 		return nil, refusal
 	}
 	steps, checkAt := 0, stride
-	program, err := lua.Compile(body, func(more int) {
+	spend := func(more int) {
 		steps += more
 		if steps > maxCompileSteps {
 			stop(errSlowSource)
@@ -72,14 +72,15 @@ func Compile(text []byte, pause func() *wire.Error) (s *Script, refusal *wire.Er
 			checkAt = steps + stride
 			pacer.pace(steps, pause)
 		}
-	})
+	}
+	var err error
+	onOwnStack(func() { s.program, err = lua.Compile(body, spend) })
 	if err != nil {
 		return nil, errorReply("ERR Error compiling script (new function): " + err.Error())
 	}
 	// The Cache has an entry for it, and a copy of the text as a key.
 	const entryBytes = 512
-	s.program = program
-	s.size = entryBytes + program.Size + 3*len(text)
+	s.size = entryBytes + s.program.Size + 3*len(text)
 	return s, nil
 }
 

@@ -33,8 +33,9 @@ type Invocation struct {
 	ReadOnly bool
 }
 
-// Allocated returns about how much memory the session's scripts have allocated.
-func (s *Session) Allocated() int { return s.used.Memory }
+// Allocated returns about how much memory the session's scripts have allocated. What they asked for
+// beyond the limit, which may be gigabytes, they never got.
+func (s *Session) Allocated() int { return min(s.used.Memory, MaxMemory) }
 
 // Run runs a script. It writes one reply, or else returns an error having written and changed nothing.
 func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
@@ -50,7 +51,8 @@ func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
 	if s.Draft != nil {
 		before = s.Draft.Save()
 	}
-	err := m.run(s, call, out)
+	var err *wire.Error
+	onOwnStack(func() { err = m.run(s, call, out) })
 	machines.Put(m)
 	if err != nil {
 		out.Rewind(start)

@@ -454,7 +454,7 @@ var catalog = []mutant{
 	{"lua-library-recursion-free", "the stack of a pattern does not count as memory",
 		[]edit{{"redis/script", "m.Recurse(m.depth)", ""}}},
 	{"lua-stack-stays", "an idle connection keeps the stack of its deepest script",
-		[]edit{{"redis/script", "onOwnStack(func() { err = m.run(s, call, out) })", "err = m.run(s, call, out)"}}},
+		[]edit{{"redis/script", "if call.Script.program.IsFlat {", "if true {"}}},
 	{"lua-refused-memory-counts", "slow scripts wait for the collection of memory that a script never got",
 		[]edit{{"redis/script", "return min(s.used.Memory, MaxMemory)", "return s.used.Memory"}}},
 	{"lua-serials-run-on", "a script that runs again finds its tables in another order",

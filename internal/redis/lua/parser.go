@@ -7,11 +7,15 @@ type Program struct {
 	main function
 	// Size bounds the memory that it takes, with the text.
 	Size int
+	// IsFlat is set if it needs little of Go's stack: its tree is low, it defines no function, and it
+	// names only flat global variables.
+	IsFlat bool
 }
 
 // Compile takes a time in proportion to the length of the text. It calls spend as it goes, in the
-// steps of Machine.Spend, and that may panic to end it.
-func Compile(source string, spend func(steps int)) (program *Program, err error) {
+// steps of Machine.Spend, and that may panic to end it. A flat global variable is one through which
+// no deep recursion can be reached.
+func Compile(source string, spend func(steps int), isFlatGlobal func(name string) bool) (program *Program, err error) {
 	defer func() {
 		failure := recover()
 		if syntax, isSyntax := failure.(syntaxError); isSyntax {
@@ -21,7 +25,7 @@ func Compile(source string, spend func(steps int)) (program *Program, err error)
 		}
 	}()
 	const programBytes = 256
-	p := &parser{lexer: lexer{source: source, line: 1, spend: spend}, visible: map[string]*variable{}}
+	p := &parser{lexer: lexer{source: source, line: 1, spend: spend}, visible: map[string]*variable{}, isFlatGlobal: isFlatGlobal}
 	p.size = programBytes + 2*len(source) // Names refer to the text, and strings are copied from it.
 	main := &code{isVariadic: true}
 	p.scope = &scope{code: main}
@@ -29,7 +33,8 @@ func Compile(source string, spend func(steps int)) (program *Program, err error)
 	main.body = p.statements()
 	main.height = p.height
 	p.expect(endToken)
-	return &Program{function{code: main}, p.size}, nil
+	isFlat := !p.mayRecurse && main.height <= freeLevels
+	return &Program{function{code: main}, p.size, isFlat}, nil
 }
 
 // parser descends through the grammar, with a method for each rule. This file has the rules for
@@ -45,6 +50,9 @@ type parser struct {
 	// that has been made within the innermost.
 	nesting, height int
 	size            int
+
+	isFlatGlobal func(name string) bool
+	mayRecurse   bool
 }
 
 func (p *parser) advance() {
@@ -323,6 +331,7 @@ func (p *parser) protectEarlier(earlier []target, next target) target {
 
 // function parses parameters and a body. Parameters holds those that are implied.
 func (p *parser) function(line int, parameters []string) *code {
+	p.mayRecurse = true
 	c := new(code)
 	p.scope = &scope{outer: p.scope, code: c, line: line}
 	p.expect("(")

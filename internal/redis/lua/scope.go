@@ -71,6 +71,7 @@ func (p *parser) forget(slot int) {
 func (p *parser) resolve(name string) expression {
 	v := p.visible[name]
 	if v == nil {
+		p.mayRecurse = p.mayRecurse || !p.isFlatGlobal(name)
 		return &global{hashString(name, p.spend), p.previous.line}
 	}
 	return p.reach(p.scope, v)

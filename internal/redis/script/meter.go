@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,21 +63,14 @@ func reasonFor(failure any) *wire.Error {
 // belongs to a connection, which would keep megabytes of stack for as long as it is idle. iter.Pull
 // switches goroutines directly, without a wait in Go's scheduler, and passes a panic on.
 func onOwnStack(work func()) {
-	run, _ := iter.Pull(func(func(struct{}) bool) {
-		growStack(0)
-		work()
-	})
+	run, _ := iter.Pull(func(func(struct{}) bool) { work() })
 	run()
 }
 
-// growStack makes a new stack large enough for a usual script. That takes a quarter of the time that it
-// would if the stack doubled bit by bit, with calls on it to be moved.
-//
-//go:noinline
-func growStack(i int) byte {
-	var room [12 << 10]byte
-	return room[i]
-}
+// flatGlobals lead to no function that can recurse, except as far as one pattern does.
+var flatGlobals = strings.Fields("KEYS ARGV redis server string math bit assert error ipairs next pairs select tonumber tostring type unpack")
+
+func isFlatGlobal(name string) bool { return slices.Contains(flatGlobals, name) }
 
 var epoch = time.Now()
 

@@ -178,11 +178,17 @@ func TestDeepEvaluationCountsAsMemory(t *testing.T) {
 }
 
 func TestAScriptLeavesNoStackWithItsCaller(t *testing.T) {
-	const callers, mostBytes = 16, 64 << 10
+	// One pattern may take 64 KiB, and twice that under the race detector.
+	const callers, mostBytes = 16, 160 << 10
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would halve the stacks.
 	for _, source := range []string{
 		"local function f() return f()" + strings.Repeat("+1", 900) + " end f()",
 		"cjson.decode(('['):rep(999))",
+		"_G['cj' .. 'son'].decode(('['):rep(999))",
+		"local t = {} t[t] = table.foreach table.foreach(t, table.foreach)",
+		"xpcall(error, error)",
+		"local x = 1 return x" + strings.Repeat("+1", 900),
+		"return (('a'):rep(999)):find(('a?'):rep(999))",
 		"return " + strings.Repeat("{", 190) + strings.Repeat("}", 190) + " == 1",
 	} {
 		var before, after runtime.MemStats

@@ -74,7 +74,7 @@ func Compile(text []byte, pause func() *wire.Error) (s *Script, refusal *wire.Er
 		}
 	}
 	var err error
-	onOwnStack(func() { s.program, err = lua.Compile(body, spend) })
+	onOwnStack(func() { s.program, err = lua.Compile(body, spend, isFlatGlobal) })
 	if err != nil {
 		return nil, errorReply("ERR Error compiling script (new function): " + err.Error())
 	}

@@ -51,8 +51,7 @@ func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
 	if s.Draft != nil {
 		before = s.Draft.Save()
 	}
-	var err *wire.Error
-	onOwnStack(func() { err = m.run(s, call, out) })
+	err := m.runOnFittingStack(s, call, out)
 	machines.Put(m)
 	if err != nil {
 		out.Rewind(start)
@@ -90,6 +89,16 @@ func (s *Session) CheckWrite() *wire.Error {
 		return errChanges
 	}
 	return nil
+}
+
+// runOnFittingStack spares a flat script the microseconds that a new stack takes. Most brief scripts are flat.
+func (m *machine) runOnFittingStack(s *Session, call Invocation, out *wire.Output) *wire.Error {
+	if call.Script.program.IsFlat {
+		return m.run(s, call, out)
+	}
+	var err *wire.Error
+	onOwnStack(func() { err = m.run(s, call, out) })
+	return err
 }
 
 func (m *machine) run(s *Session, call Invocation, out *wire.Output) (err *wire.Error) {

@@ -107,3 +107,32 @@ and refuses a text that takes more than a script may, which needs something as o
 | The same, one at a time | 1.21, 1.12 | 1.09, 1.11 |
 
 The target for the last two is 2. The script's own cost there was 24 to 26 µs both before and after; it is that of `CAS.DEL` that varies, from 13 to 18 µs.
+
+## An independent review
+
+The reviewer wrote a second generator from the documents alone, before reading the interpreter or our grammar. It is not in the repository. Its programs went to a
+real cluster through a gateway, in both protocols, and some called commands on real keys. Of 800,000, 89% ran to their end, and 244 passed one of our limits and were not compared.
+
+What the documents already listed aside, four things differed: `'nan(1)'` as a number, a fault of C's `%#g`, an empty error, and in one program the sign of a zero. None is worth
+matching, so they are now listed too. About a hundred scripts written by hand found one wrong answer: Go misreads a numeral with over 800 digits before its point, and made 1e-101
+of a long way to write 1. Such numerals are now rewritten first.
+
+The sandbox gave more. The first two need only a read-only password.
+
+| Fault | Before | After | Mended by |
+|---|---|---|---|
+| Memory that a script was refused counted as garbage to wait for. One `MGET` can ask for 4 GB | All other slow scripts got `TRYAGAIN` for 32 s | None did | `Allocated` tells at most the limit |
+| A connection's goroutine kept the stack of its deepest script | 300 idle connections held 1,107 MiB | 63 MiB | A script that can recurse runs on a goroutine of its own, and so does the parser |
+| A pattern's recursion was not counted, and `xpcall`'s handler can pile up a hundred | 8 MiB of stack counted as 1.2 | Stopped at the limit | Patterns and `cjson` add to the same count of levels as calls |
+| `BITFIELD` and `INCRBYFLOAT` work on memory that they need not store | 19 MB counted as 4.8, and 9.7 as 1.3 | Stopped at the limit | A command that writes counts its work as memory |
+| Subnormal numbers within `^`, `math.asin`, `math.atan` and `math.fmod` | 46 to 54 ms | At most 25 ms | A short cut in `exp`, and a price for extreme arguments |
+
+**A goroutine for every script** was the first cure for the stack. It made a release take 8.0 µs instead of 2.1, nearly all of it to grow the new stack, or 3.3 µs if that was grown at once.
+A pool of goroutines would outlive the tests that made them, and was only reasoned about. So the parser notes whether a script is *flat*: it has no function of its own, a low tree, and only
+globals that lead to no recursion. Such a script stays on its caller's stack, which one pattern can still grow to 64 KiB, and a release takes 2.1 µs as before.
+
+With `-benchtime 12x` on a quieter machine, a pipelined release cost 2.2 to 2.3 times a `CAS.DEL` (28 to 30 µs against 12 to 13), before any of these changes. That misses the target of 2.
+With `5x` it was 1.5 and 1.9. The interpreter is under a tenth of that time, so the rest must be looked for elsewhere.
+
+Of the tests, the new hostile scripts asked only for "changed nothing", which a panic of the interpreter says too. Each now names its limit, and its allocations are held against what was counted.
+Nothing got through by way of the packing of values, a reused machine, frozen tables, forged errors or the size of the cache.

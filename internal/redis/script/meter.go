@@ -2,6 +2,8 @@ package script
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,6 +58,19 @@ func reasonFor(failure any) *wire.Error {
 	}
 	return errorReply(fmt.Sprintf("ERR the Lua interpreter failed, and the script has changed nothing: %.200v", failure))
 }
+
+// onOwnStack does work on a goroutine that ends with it, and whose stack is then freed. The caller's
+// belongs to a connection, which would keep megabytes of stack for as long as it is idle. iter.Pull
+// switches goroutines directly, without a wait in Go's scheduler, and passes a panic on.
+func onOwnStack(work func()) {
+	run, _ := iter.Pull(func(func(struct{}) bool) { work() })
+	run()
+}
+
+// flatGlobals lead to no function that can recurse, except as far as one pattern does.
+var flatGlobals = strings.Fields("KEYS ARGV redis server string math bit assert error ipairs next pairs select tonumber tostring type unpack")
+
+func isFlatGlobal(name string) bool { return slices.Contains(flatGlobals, name) }
 
 var epoch = time.Now()
 

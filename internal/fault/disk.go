@@ -209,6 +209,26 @@ func (f *file) WriteAt(b []byte, at int64) (int, error) {
 	return f.shadow.WriteAt(b, at)
 }
 
+// Truncate only shortens a file. Like a write, it is saved by the next sync.
+func (f *file) Truncate(size int64) error {
+	f.disk.ready()
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	info, err := f.shadow.Stat()
+	if err != nil {
+		return err
+	}
+	removed := make([]byte, max(0, info.Size()-size))
+	if _, err := f.shadow.ReadAt(removed, size); err != nil {
+		return err
+	}
+	f.disk.files[f] = append(f.disk.files[f], func() error {
+		_, err := f.shadow.WriteAt(removed, size)
+		return err
+	})
+	return f.shadow.Truncate(size)
+}
+
 func (f *file) Sync() error     { return f.sync(f.File.Sync) }
 func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
 

@@ -89,6 +89,29 @@ func TestPowerCutCanTearAWrite(t *testing.T) {
 	}
 }
 
+// The store leaves a log uncut if its file has no Truncate, and then no power cut would meet a cut log.
+func TestPowerCutUndoesATruncationThatWasNotSynced(t *testing.T) {
+	var s Switch
+	disk, dir := connected(t, &s).Disk(), t.TempDir()
+	for _, name := range []string{"synced", "unsynced"} {
+		f := write(disk, filepath.Join(dir, name), "a long log", "")
+		truncater, ok := f.(interface{ Truncate(size int64) error })
+		if !ok {
+			t.Fatal("the file cannot be truncated")
+		}
+		check(truncater.Truncate(2))
+		must(f.WriteAt([]byte("cut"), 2))
+		if name == "synced" {
+			check(f.Sync())
+		}
+	}
+	check(must(disk.OpenDir(dir)).Sync())
+	check(s.CutPower(0)(t.Context()))
+	if got, want := contents(dir), (map[string]string{"synced": "a cut", "unsynced": "a long log"}); !maps.Equal(got, want) {
+		t.Errorf("after the cut: %q, want %q", got, want)
+	}
+}
+
 func TestBadDisks(t *testing.T) {
 	var s Switch
 	disk, dir := connected(t, &s).Disk(), t.TempDir()

@@ -30,7 +30,8 @@ type ballast struct {
 	mu     sync.Mutex
 	pieces int
 	bytes  atomic.Int64
-	// Nothing is spent before pausedUntil. The pause doubles each time that spending does not help.
+	// Nothing is spent before pausedUntil. The pause doubles each time that spending does not help,
+	// until spending helps or the ballast grows again.
 	pause       time.Duration
 	pausedUntil time.Time
 }
@@ -68,6 +69,9 @@ func (b *ballast) grow(bytes int64) {
 			return
 		}
 		b.setPieces(b.pieces + 1)
+		// There was room for a piece, so nobody is taking every free byte any more.
+		b.pause = 0
+		b.pausedUntil = time.Time{}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -381,6 +382,29 @@ func TestBallastThatIsTakenAtOnceIsSpentEverMoreSlowly(t *testing.T) {
 	})
 }
 
+// The pause that one long shortage has built up must not keep the ballast from the next.
+func TestBallastIsSpentPromptlyAfterAnEarlierShortage(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{fs: disk, log: slog.New(slog.DiscardHandler), ballast: ballast{fs: disk, pieceBytes: 1 << 20}}
+		failFor := func(d time.Duration) {
+			s.ballast.grow(24 << 20)
+			disk.fill(true)
+			for range d / time.Second {
+				_ = s.withRoom(1<<20, func() error { return errDiskFull })
+				time.Sleep(time.Second)
+			}
+		}
+		failFor(time.Hour)
+		disk.unfill()
+		time.Sleep(24 * time.Hour)
+		failFor(time.Second)
+		if !s.ballast.spend(1 << 20) {
+			t.Errorf("one try in vain has paused the ballast for %v", s.ballast.pause)
+		}
+	})
+}
+
 func TestAStoreWithNoRoomAtAllStartsAndRecovers(t *testing.T) {
 	disk := newSmallDisk(32 << 20)
 	n := newTenant(t, disk)
@@ -448,6 +472,42 @@ func TestALongLogIsCutButKeepsItsAllocation(t *testing.T) {
 	must(t, n.shrinkOtherLog())
 	if allocated := *disk.files[n.other.path]; allocated != reservedLogUnits*n.space.unit {
 		t.Errorf("the log has %d bytes allocated", allocated)
+	}
+}
+
+// A file in memory cannot be cut, so this uses real ones.
+func TestACutLogKeepsLaterCommits(t *testing.T) {
+	s, err := Open(t.TempDir(), Options{})
+	must(t, err)
+	value := strings.Repeat("v", int((reservedLogUnits+1)*s.space.unit))
+	want := contents{"a": value, "b": value}
+	huge := s.NewBatch()
+	for key := range want {
+		huge.Set([]byte(key), []byte(value))
+	}
+	must(t, s.Commit(huge))
+	must(t, checkpointNow(s))
+	if size := int64(s.DiskBytes()) - s.space.tables.Load(); size > maxLogUnits*s.space.unit {
+		t.Errorf("the logs still take %d bytes", size)
+	}
+	// The commit goes past the place where the log was cut, and gets no checkpoint.
+	s.work.Lock()
+	if s.current.size < s.other.size {
+		must(t, s.checkpoint()) // which makes the logs change places
+	}
+	want["c"] = value
+	must(t, put(s, "c", value))
+	s.closed.Do(func() { close(s.closing) })
+	s.work.Unlock()
+	must(t, s.Close())
+
+	s, err = Open(s.dir, Options{})
+	must(t, err)
+	defer s.Close()
+	got := contents{}
+	must(t, s.Scan(func(key, value []byte) error { got[string(key)] = string(value); return nil }))
+	if !maps.Equal(got, want) {
+		t.Errorf("a restart finds %d keys, which are not the %d that were written", len(got), len(want))
 	}
 }
 

@@ -36,6 +36,8 @@ var catalog = []mutant{
 		[]edit{{"store", "ballastUnits = 2*(maxLogUnits+1) + 2", "ballastUnits = 12"}}},
 	{"ballast-spent-in-vain", "ballast is spent as fast as another program takes it",
 		[]edit{{"store", "b.pause = max(2*b.pause, firstPause)", "b.pause = firstPause"}}},
+	{"ballast-pause-never-ends", "the pause of one long shortage keeps the ballast from the next",
+		[]edit{{"store", "b.pause = 0\n\t\tb.pausedUntil = time.Time{}", ""}}},
 	{"long-log-stays-long", "a log that has grown is not cut when the disk is nearly full",
 		[]edit{{"store", "if int64(s.other.size) <= largest {", "if int64(s.other.size) <= largest || s.space.free.Load() < recoveredUnits*s.space.unit {"}}},
 	{"growth-ignores-logs", "growth goes on although the checkpoints to come will use up the reserve",

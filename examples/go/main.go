@@ -53,8 +53,8 @@ func (b BoxOffice) HoldBest(ctx context.Context, order string, count int) (Hold,
 
 // Confirm makes a hold permanent, or returns client.ErrRefused if it has ended.
 func (b BoxOffice) Confirm(ctx context.Context, h Hold) error {
-	// With the version in it, this value can come only from a confirm of this very hold.
-	sold := fmt.Sprintf("sold:%s:%d", h.Order, h.Version)
+	// With the version and the count in it, this value can come only from a confirm of this very hold.
+	sold := fmt.Sprintf("sold:%s:%d:%d", h.Order, h.Version, len(h.Seats))
 	_, err := b.swap(ctx, h.Seats, h.Version, sold, 0)
 	return err
 }

@@ -45,4 +45,10 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 	devtest.Must(t, office.Confirm(ctx, single))
 	wantRefused("a confirm of a pair that was released", office.Confirm(ctx, pair))
 	wantRefused("a confirm of an earlier hold of the same seat", office.Confirm(ctx, released))
+
+	// A hold of some of an order's seats cannot be told from a repeat, but only one of the two may be bought.
+	whole := hold("cat", "{stalls}:2:1", "{stalls}:2:2")
+	part := hold("cat", "{stalls}:2:1")
+	devtest.Must(t, office.Confirm(ctx, whole))
+	wantRefused("a confirm of part of a pair that was sold", office.Confirm(ctx, part))
 }

@@ -40,8 +40,8 @@ export class BoxOffice {
 
   /** Makes a hold permanent, or returns false if it has ended. */
   async confirm({ order, seats, version }) {
-    // With the version in it, this value can come only from a confirm of this very hold.
-    return Boolean(await this.#swap(seats, version, `sold:${order}:${version}`));
+    // With the version and the count in it, this value can come only from a confirm of this very hold.
+    return Boolean(await this.#swap(seats, version, `sold:${order}:${version}:${seats.length}`));
   }
 
   /** Frees the seats, unless the hold has ended. */

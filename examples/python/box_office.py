@@ -45,8 +45,8 @@ class BoxOffice:
 
     def confirm(self, hold):
         """Makes a hold permanent, or returns False if it has ended."""
-        # With the version in it, this value can come only from a confirm of this very hold.
-        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}:{hold.version}"))
+        # With the version and the count in it, this value can come only from a confirm of this very hold.
+        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}:{hold.version}:{len(hold.seats)}"))
 
     def release(self, hold):
         """Frees the seats, unless the hold has ended."""

@@ -25,6 +25,8 @@ office.release(released)
 single = office.hold("ann", [one])
 office.hold("bob", [two])
 answers = [office.hold("ann", [one, two]), *map(office.confirm, [single, single, pair, released])]
+more = [office.seat(2, 1), office.seat(2, 2)]
+answers += map(office.confirm, [office.hold("cat", more), office.hold("cat", more[:1])])
 print(*("yes" if answer else "no" for answer in answers))
 try:
     print(office.hold_best("ann", 2))
@@ -43,6 +45,8 @@ const single = await office.hold("ann", [one]);
 await office.hold("bob", [two]);
 const answers = [await office.hold("ann", [one, two])];
 for (const hold of [single, single, pair, released]) answers.push(await office.confirm(hold));
+const more = [office.seat(2, 1), office.seat(2, 2)];
+for (const hold of [await office.hold("cat", more), await office.hold("cat", [more[0]])]) answers.push(await office.confirm(hold));
 console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "));
 console.log(await office.holdBest("ann", 2).catch((error) => error.message.split(" ")[0]));
 office.tutti.disconnect();
@@ -55,7 +59,7 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 		{python, "-c", reusedOrderInPython, gateway},
 		{"node", "--input-type=module", "-e", reusedOrderInJavaScript, gateway},
 	} {
-		if out := run(t, argv...); out != "no yes yes no no\nORDERUSED\n" {
+		if out := run(t, argv...); out != "no yes yes no no yes no\nORDERUSED\n" {
 			t.Errorf("%s printed:\n%s", argv[0], out)
 		}
 	}

@@ -97,6 +97,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Once all five peers had stood in vain, two that could not win took every turn again** (an independent review, at b665070). Standing last now wears off as the others have their turns. `sim.TestSoundPeersGetATurnAfterAllHaveStoodInVain`.
 - **Explained, not yet mended: a node with a thin link passed its own probes, led the root again, and stalled it** (simulator, seed 2133011 at 21efe70, the only failure of 152,000). It was set aside a second time after 1.2 s, which at that seed's lease is 7.1 leases and over the check's limit. No answer was wrong. The trace shows why. A probe for returning has 16 KiB, and is allowed a whole lease on top of the time that a link of 8 Mbit/s would take. This link had 1.75 Mbit/s, and passed in 90 to 170 ms of the 250 allowed. Back in the lead, the node sent writes of up to 48 KiB for another ensemble, and the root's waited behind them. Each late commit started its wait for being called stuck again. The rule for returning is at fault, and is to be redesigned with the other rules of leadership. The seed has told another story since.
 - **Explained, not yet mended: a node with a thin link was handed its leaderships back again and again** (simulator, seed 188997 at 42e389d, the only failure of 100,000: twelve changes of leader in 40 s). Its heartbeats queued behind its data only while it led, so it lost its leases, seemed well at once, and was preferred again four leases later. Nothing counts a lost lease against a preferred leader. No answer was wrong. This too waits for the redesign of the rules of leadership, so as not to add one more.
+- **Two overfull followers filled their disks for good after a restart** (`fulldisk.TestTwoDisksOfFiveFill`, on ten two-core VMs of ten, with the first rule for [proving them](learners.md#the-smaller-stalls-of-the-same-review)). They copied all that they had sat out. `sim.TestAnOverfullFollowerThatIsFarBehindDoesNotFillUpToBeProven`.
 - **Not a bug in the system: `transport.TestASlowFrameIsNotIdleness` failed under the race detector** (at b665070). Preparing its frame took 0.5 to 1.5 s there, and the test allows a connection 0.4 s of idleness, so it was rightly closed before a byte was sent. Keeping the connection in use meanwhile still failed 2 of 12 runs with three on one core. The test now runs on a simulated clock, with the same sizes and limits. An independent check found that this first missed two of six deliberate bugs that the old test caught; it now catches all six.
 - **Not a bug in the system: a frozen node died of SIGHUP in one run of an independent audit** (at 9765b18). The signal came when the shell command that had started the run ended, and a frozen `sleep` dies in the same way. No answer was wrong. See [audit.md](audit.md#repeated-after-the-last-fixes-to-elections).
 - **A wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The root's wait for a replacement was only in its leader's memory, and that leader changed in the same second. A script showed the same result, and a new leader now starts the wait again. `sim.TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader`.

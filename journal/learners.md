@@ -54,7 +54,7 @@ We expected that to show, and it did not. These are four runs each of `tutti sce
 | Stall | Cause | Change |
 |---|---|---|
 | A move onto an overfull node never ended | The root did not know about room | A node reports that it is overfull, its record says so, and moves onto it are called off. An operator's rebalance can still take peers off it. |
-| Two overfull followers restarted, and then one death stopped the ensemble | They sat out every seal until they were needed, and by then no quorum could prove them | An unproven one catches up once the members with room have none to spare |
+| Two overfull followers restarted, and then one death stopped the ensemble | They sat out every seal until they were needed, and by then no quorum could prove them | An unproven one catches up once the members with room have none to spare, if that grows it by at most a sixteenth |
 | After a power cut, a leader whose large packets were lost led for ever | Each repeated request for the same step of a repair counted as progress | Only a new request does, and a leader that fails to seal stands last |
 | A read waited 1.2 s behind a hold, on a node without the time | The hold was parked, and requests start in order | The hold is refused at once, unless the time is only being corrected |
 | A wiped node's replacement got no peers | The root's wait for it was forgotten when the root's leader changed | A new leader starts the wait again |
@@ -64,7 +64,10 @@ left as it was: such a peer stays unproven until there is room. Our second rule 
 an ensemble with three overfull peers. The same review founded an ensemble again on an overfull node, where it never served, and made `status` blame a learner for an outage. It found no way to stop a move beside a dead
 machine, in 2,160 combinations of stage, victims and timing.
 
-One stall remains. A learner whose heartbeats arrive, and whose data does not, keeps its move waiting until an operator drains it too. The ensemble serves meanwhile.
+The third rule filled two real disks for good, on ten machines of ten (`fulldisk.TestTwoDisksOfFiveFill`). It let a peer copy any amount, and the simulator, whose disks have levels but no sizes, could not see that.
+So the growth is now bounded. A peer that is further behind has no room for the data, and counts as absent until it has, as `status` shows. Two such peers and a death still stop an ensemble.
+
+One other stall remains. A learner whose heartbeats arrive, and whose data does not, keeps its move waiting until an operator drains it too. The ensemble serves meanwhile.
 
 ## What the tests showed
 

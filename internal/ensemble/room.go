@@ -104,7 +104,7 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 	}
 	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.
 	// A founding view needs every member.
-	urgent := m.Urgent || p.mustBeProven() || p.View.Founding()
+	urgent := m.Urgent || p.View.Founding()
 	if !urgent {
 		p.urgedSince = 0
 	} else if p.urgedSince == 0 {
@@ -116,12 +116,19 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 		return false
 	}
 	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())
+	if p.mustBeProven() {
+		affordable = max(affordable, p.Keys.Bytes()+max(p.Keys.Bytes()/proofDivisor, leastProofBytes))
+	}
 	if env.Health.Room >= room.Exhausted {
 		// Only a repair that frees much is worth the little room that is left.
 		affordable = p.Keys.Bytes() / 2
 	}
 	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
 }
+
+// A peer may grow by this part of its size, or by leastProofBytes, in order to be proven. That is a third
+// of what an overfull disk has left. One that is further behind would fill the disk, and then could not even delete.
+const proofDivisor, leastProofBytes = 16, 1 << 10
 
 // mustBeProven reports whether this peer is unproven, and cannot wait until a quorum needs it: it takes
 // a quorum to prove it. That is so once the members with room have none to spare, unless there are

@@ -27,7 +27,7 @@ const (
 	// probationTimeout is long enough for a node that was set aside once, and is well again, to return.
 	probationTimeout = 30 * time.Second
 	// hearingTimeout is long enough for gossip to reach every node that is running.
-	hearingTimeout = 20 * time.Second
+	hearingTimeout = 10 * time.Second
 )
 
 // Operator runs commands against one cluster.

@@ -137,3 +137,17 @@ func TestOverfullFollowersGetThemselvesProvenBesideAThirdThatIsOverfull(t *testi
 		s.require(s.served(), "four running peers have no leader")
 	})
 }
+
+func TestAnOverfullFollowerThatIsFarBehindDoesNotFillUpToBeProven(t *testing.T) {
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		cast[3].crash()
+		cast[4].crash()
+		submit(cast[0], bulk{count: 1000}, map[kv.Outcome]int{})
+		s.pass(s.lease)
+		for _, n := range cast[3:] {
+			n.boot()
+			n.core.SetDiskRoom(room.Overfull)
+		}
+		s.never(20, "an overfull peer copies a thousand keys", func() bool { return cast[3].peer(0).Keys.Len() > 1000 })
+	})
+}

@@ -131,3 +131,30 @@ func TestAGuesserDoesNotQueueAheadOfOthers(t *testing.T) {
 		t.Errorf("a second guess waited among the others, and got %v", err)
 	}
 }
+
+func TestAnOrdinaryReadNeedsNoPlace(t *testing.T) {
+	_, g, c := setUp(t)
+	value := strings.Repeat("x", 12<<10)
+	c.script("SET k " + value + " => OK")
+	g.places.byNode.Range(func(_, q any) bool {
+		return q.(*fair.Queue).Enter(t.Context(), g.places.ledger.Open(fair.ClientID{}, nil), placesPerNode*placeCost)
+	})
+	c.script("GET k => " + value)
+}
+
+func TestJoiningAMirrorThatFitsCostsNobodyItsConnection(t *testing.T) {
+	const subscribers = 4
+	_, g, _ := setUp(t)
+	g.mirrors.mu.Lock()
+	g.mirrors.memory = g.places.ledger.NewPool(nodeOverhead+testEnsembles*ensembleOverhead+subscribers*(subscriptionOverhead+testEnsembles), 0)
+	g.mirrors.mu.Unlock()
+	var callers []*testCaller
+	for range subscribers {
+		c := call(t, g)
+		c.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
+		callers = append(callers, c)
+	}
+	for _, c := range callers {
+		c.expect("[message...", "[message...", "[message...", "[message...")
+	}
+}

@@ -18,8 +18,8 @@ const (
 	// maxRun and maxRunBytes bound a run.
 	maxRun      = 256
 	maxRunBytes = 32 << 10
-	// costlyBytes is the length of a command that no node would take for an ordinary one.
-	costlyBytes = 8 << 10
+	// No node would take a command for an ordinary one if it is longer than costlyBytes, or its reply than costlyReply.
+	costlyBytes, costlyReply = 8 << 10, 16 << 10
 	// keptBytes and keptCommands bound the buffers of a line that is reused.
 	keptBytes, keptCommands = 2 << 10, 32
 	// retryAfter is the wait of a line that the Go client cannot take at the moment.
@@ -299,7 +299,6 @@ func (l *line) gotReplies(replies [][]byte) {
 	}
 	refusal := wire.ParseError(replies[settled])
 	if refusal.Code == wire.TooBig {
-		l.costly = true
 		l.makeRoom(refusal)
 		return
 	}
@@ -326,6 +325,8 @@ func settledCommands(replies [][]byte, writes int) int {
 // makeRoom sends the first command again once the caller has room for its reply.
 func (l *line) makeRoom(tooBig *wire.Error) {
 	size, _ := strconv.Atoi(tooBig.Text)
+	// A size of zero is the node's word for a command that is not ordinary.
+	l.costly = l.costly || size == 0 || size > costlyReply
 	// The margin lets a value that keeps growing be read at last.
 	l.waiting[0].Reserve(size+size/8, func(err *wire.Error) {
 		l.answered = time.Now()

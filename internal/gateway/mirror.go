@@ -118,7 +118,12 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := newSubscription(m, now, charged, borrow)
-	if !s.payFor(m.bytes / (len(m.subscribers) + 1)) {
+	// A mirror that exists is paid for already, and the next shareOut gives the newcomer its part.
+	part := 0
+	if !known {
+		part = m.bytes
+	}
+	if !s.payFor(part) {
 		return nil, errManyMirrors
 	}
 	m.subscribers[s] = struct{}{}
@@ -195,11 +200,23 @@ func (m *mirror) apply(event client.Event) {
 			s.noteChanges(event.Ensemble, message)
 		}
 	case client.Progress:
+		m.shareOut()
 		for s := range m.subscribers {
-			if !s.over && !s.payFor(m.bytes/len(m.subscribers)) {
-				s.fail(errMirrorSize)
-			}
 			s.noteProgress(event)
+		}
+	}
+}
+
+// shareOut charges the subscribers equal parts. Parts shrink before any grows, or the mirror would count
+// twice for a moment, and somebody could be made to pay for a shortage that there is not.
+func (m *mirror) shareOut() {
+	part := m.bytes / max(len(m.subscribers), 1)
+	for s := range m.subscribers {
+		s.payFor(min(s.part, part))
+	}
+	for s := range m.subscribers {
+		if !s.over && !s.payFor(part) {
+			s.fail(errMirrorSize)
 		}
 	}
 }

@@ -29,8 +29,9 @@ type subscription struct {
 	began  time.Time
 	borrow func(bytes int) bool
 	work   chan struct{}
-	// charged pays for its share of the mirror.
+	// charged pays for its part of the mirror's bytes, and share is the loan for that.
 	charged *fair.Account
+	part    int
 	share   fair.Loan
 
 	// stages is indexed by ensemble, and fresh counts those that are not tooOld.
@@ -65,8 +66,12 @@ func newSubscription(m *mirror, began time.Time, charged *fair.Account, borrow f
 func (s *subscription) payFor(bytes int) bool {
 	// Rounding spares the ledger most calls.
 	const step = 4 << 10
-	bytes += subscriptionOverhead + len(s.stages)
-	return s.mirror.all.memory.Cover(s.charged, &s.share, bytes/step*step)
+	size := bytes + subscriptionOverhead + len(s.stages)
+	paid := s.mirror.all.memory.Cover(s.charged, &s.share, size/step*step)
+	if paid {
+		s.part = bytes
+	}
+	return paid
 }
 
 func (s *subscription) wake() {

@@ -138,6 +138,11 @@ const (
 // largest comes about once a second.
 const hugePrice, hugeRate = 50 * time.Millisecond, 0.125
 
+// priceOfHuge is what a write of the given price pays among the huge ones.
+func priceOfHuge(price time.Duration) time.Duration {
+	return min(price, kv.MaxWriteBytes*perWrittenByte) - hugePrice
+}
+
 func priceOf(amount, free int, each time.Duration) time.Duration {
 	return time.Duration(max(amount-free, 0)) * each
 }
@@ -175,12 +180,14 @@ func (t *toll) begin(tx *kv.Txn, writes bool) bool {
 	return !t.short()
 }
 
-// end follows a run that made a reply of the given length.
+// end follows a run whose reply, of the given length, is to be sent. What is due stays well below
+// costlyPatience, since everybody else must wait that long once it has been paid.
 func (t *toll) end(tx *kv.Txn, writes bool, reply int) {
 	switch {
 	case !t.levied:
 	case writes:
-		bytes := tx.Work()
+		// Work counts a value each time that it is set, even if nothing is copied, and so has no bound.
+		bytes := min(tx.Work(), kv.MaxWorkBytes)
 		for _, change := range tx.Changes() {
 			bytes += len(change.Key)
 		}

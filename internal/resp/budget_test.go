@@ -246,3 +246,53 @@ func TestAnAddressWithMostOfTheConnectionsMakesRoomForAnother(t *testing.T) {
 	f.newClient(socket).script("PING => PONG")
 	f.await("one connection has made room", func() bool { return f.Stats().Connections == places })
 }
+
+// Each names one large value thousands of times, which takes no time, and was priced at many seconds.
+func TestNoOneRequestIsPricedBeyondThePatienceOfOthers(t *testing.T) {
+	const times = 4000
+	timers := slices.Concat(encode("MULTI"), bytes.Repeat(encode("PEXPIRE", "a", "1000000"), times), encode("EXEC"))
+	for name, c := range map[string]struct {
+		request []byte
+		replies []string
+	}{
+		"a reply that is too long": {repeated("MGET", "a", times), []string{"ERR the reply would exceed..."}},
+		"one key written often":    {timers, slices.Concat([]string{"OK"}, slices.Repeat([]string{"QUEUED"}, times), []string{"[1 1..."})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, Config{})
+			greedy, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+			greedy.do("SET", "a", value)
+			greedy.expect("OK")
+			go greedy.Write(c.request)
+			greedy.expect(c.replies...)
+			polite := f.dial()
+			polite.do("MSET", "b", value, "{b}2", value, "{b}3", value)
+			polite.expect("OK")
+		})
+	}
+}
+
+// A recalled pipeline has few writes under way at a time, so on a slow disk it takes long to get
+// through the input that it has read.
+func TestAPipelineThatTheClusterKeepsWaitingIsNotEvicted(t *testing.T) {
+	const limit, writes = 1 << 20, 5000
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
+	pipeline, polite := f.dial(), f.dial()
+	f.node.stall(true)
+	go pipeline.Write(bytes.Repeat(encode("INCR", strings.Repeat("a", 200)), writes))
+	f.awaitBorrowed(limit / 2)
+	polite.do("ECHO", strings.Repeat("v", 400_000))
+	polite.expect("vvv...")
+	// The node commits once, which repays the backlog but not the input.
+	f.node.with(func() {
+		for _, r := range f.node.waiting {
+			r.Finish(f.node.run(r), other)
+		}
+		f.node.waiting = nil
+	})
+	time.Sleep(3 * linger)
+	f.node.stall(false)
+	for i := range writes {
+		pipeline.expect(fmt.Sprint(i + 1))
+	}
+}

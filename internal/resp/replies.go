@@ -44,6 +44,7 @@ type replies struct {
 	loan        fair.Loan
 	sending     bool // some goroutine has the job of sending
 	broken      bool // the socket has failed, and replies are discarded
+	anyFinished bool // since the last call of pacedByCluster
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
 }
@@ -68,11 +69,15 @@ func (r *replies) awaitsMore() bool {
 	return r.first != r.last
 }
 
-// awaitsCluster reports whether it is the cluster, and not the client, that keeps the backlog from shrinking.
-func (r *replies) awaitsCluster() bool {
+// pacedByCluster reports whether it is the cluster, and not the client, that has kept the pipeline
+// waiting since the last call. It also reports whether the backlog has a loan.
+func (r *replies) pacedByCluster() (paced, borrowing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.loan > 0 && r.first != nil && !r.first.done
+	waiting := r.first != nil && !r.first.done
+	paced = waiting || r.anyFinished
+	r.anyFinished = false
+	return paced, r.loan > 0
 }
 
 // enqueue reserves the next place for s, after moving the replies in out into line. It
@@ -96,6 +101,7 @@ func (r *replies) finished(s *submitted) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s.done = true
+	r.anyFinished = true
 	if s == r.first && !r.sending {
 		r.sending = true
 		go r.sendLater()

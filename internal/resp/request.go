@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -55,7 +56,12 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		o.err = o.body.Exec(tx, o.out)
 	}
 	copied, shared := o.out.Since(o.start)
-	o.toll.end(tx, o.writes, copied+shared)
+	// A reply that is too long is never sent, and its values have not been touched.
+	length := copied + shared
+	if length > cmp.Or(o.terms.replyLimit, maxReply) {
+		length = 0
+	}
+	o.toll.end(tx, o.writes, length)
 	// The first value is free, so that any one key can be read however short memory is.
 	weight := copied + max(shared-kv.MaxValueBytes, 0)
 	if _, isScripted := o.body.(*attempt); isScripted {
@@ -156,7 +162,7 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 		// That run does not count, so its reply must not be sent while this waits.
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
-		err = c.pay(c.budget.hugeWrites, t.due-hugePrice)
+		err = c.pay(c.budget.hugeWrites, priceOfHuge(t.due))
 		c.op.out = c.out
 		c.op.start = c.out.Mark()
 	}

@@ -82,13 +82,16 @@ func (c *conn) shrinkInput() {
 // by slowing down, and a transaction by failing. Whatever is not given back promptly costs the connection.
 func (c *conn) recall(repaid <-chan struct{}) {
 	c.socket.SetReadDeadline(time.Now())
+	c.replies.pacedByCluster()
 	for {
 		select {
 		case <-repaid:
 			return
 		case <-time.After(linger):
 		}
-		if !c.replies.awaitsCluster() {
+		paced, borrowing := c.replies.pacedByCluster()
+		repaying := borrowing || c.mayFinishBatch.Load()
+		if !paced || !repaying {
 			c.evict()
 			return
 		}

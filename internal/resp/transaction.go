@@ -40,6 +40,9 @@ type transaction struct {
 	reviews  int // for which it has held a loan
 }
 
+// followsWatch reports whether the client meant the transaction to be guarded, whether or not it is.
+func (t *transaction) followsWatch() bool { return t.guarded || t.failedWatches > 0 }
+
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
 
 func (c *conn) transaction() *transaction {
@@ -164,10 +167,10 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
-	if t.guarded && invitesResend(err) {
+	if t.followsWatch() && invitesResend(err) {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.guarded && c.upstream == nil {
+	if err == nil && at != command.NoSlot && !t.followsWatch() && c.upstream == nil {
 		// Stock clients expect the redirect here, not from EXEC.
 		routes := c.server.Backend.Routes()
 		if n := len(routes.Leaders); n > 0 {
@@ -213,7 +216,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	switch {
 	case t.split:
 		return command.ErrCrossSlot
-	case t.expired && t.guarded:
+	case t.expired && t.followsWatch():
 		c.out.NullArray() // As when a watched key has changed, the client starts again.
 		return nil
 	case t.expired:

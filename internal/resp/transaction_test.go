@@ -61,3 +61,12 @@ func TestAWatchAtTheWrongMomentStopsItsTransaction(t *testing.T) {
 	c.script("MULTI => OK\nWATCH a => ERR WATCH inside MULTI...\nSET a sold => QUEUED\nEXEC => nil\nGET a => nil")
 	c.script("WATCH a b => CROSSSLOT...\nUNWATCH => OK\nMULTI => OK\nSET a sold => QUEUED\nEXEC => [OK]")
 }
+
+// A cluster client that is redirected sends MULTI to EXEC to the other node, where no WATCH has failed.
+func TestNothingBehindAFailedWatchInvitesAResend(t *testing.T) {
+	f := start(t, Config{BufferBytes: 100 << 10})
+	f.node.giveAway(1)
+	c := f.dial()
+	c.script("WATCH a c => CROSSSLOT...\nMULTI => OK\nSET c sold => QUEUED\nEXEC => nil")
+	c.script("WATCH a c => CROSSSLOT...\nMULTI => OK\nMGET" + strings.Repeat(" a", 2000) + " => ERR the node has no room...\nEXEC => EXECABORT...")
+}

@@ -71,6 +71,7 @@ type Txn struct {
 	advances   bool
 	bytesSet   int
 	work       int
+	forgone    int
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
 	// draft is nil unless this is the Txn of a Draft.
@@ -218,8 +219,12 @@ func (tx *Txn) Spend(bytes int) bool {
 // LimitWork lowers the limit of Spend until the next Begin.
 func (tx *Txn) LimitWork(bytes int) { tx.workWithheld = max(MaxWorkBytes-bytes, 0) }
 
-// Work returns the bytes of values that have been set, or paid for with Spend.
-func (tx *Txn) Work() int { return tx.work + tx.bytesSet }
+// Forgo counts the bytes of a stored value that would have been set, had a condition held. The next run
+// of the same op may find that it does, so this one must not make the op look cheap.
+func (tx *Txn) Forgo(bytes int) { tx.forgone += bytes }
+
+// Work returns the bytes of values that have been set or forgone, or paid for with Spend.
+func (tx *Txn) Work() int { return tx.work + tx.bytesSet + tx.forgone }
 
 // Overspent reports whether Spend has refused.
 func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes-tx.workWithheld }

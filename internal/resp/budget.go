@@ -159,7 +159,9 @@ func priceOfWrite(changes, bytes int) time.Duration {
 // and run again when more has been paid. The zero toll lets everything pass.
 type toll struct {
 	levied bool
-	args   int
+	// sent is the length of the arguments. A write pays for that even if its condition fails, since
+	// the run that counts comes later, and by then the condition may hold.
+	args, sent int
 	// due is the cost of the last run, as far as that got.
 	paid, due time.Duration
 }
@@ -191,7 +193,7 @@ func (t *toll) end(tx *kv.Txn, writes bool, reply int) {
 		for _, change := range tx.Changes() {
 			bytes += len(change.Key)
 		}
-		t.due += priceOfWrite(len(tx.Changes()), bytes) + priceOfRead(reply)
+		t.due += priceOfWrite(len(tx.Changes()), max(bytes, t.sent)) + priceOfRead(reply)
 	default:
 		t.due += priceOfRead(tx.Work() + reply)
 	}

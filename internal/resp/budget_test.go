@@ -296,3 +296,31 @@ func TestAPipelineThatTheClusterKeepsWaitingIsNotEvicted(t *testing.T) {
 		pipeline.expect(fmt.Sprint(i + 1))
 	}
 }
+
+// Run on the keys as they stand, each would be turned down, and so seem to cost nothing.
+func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
+	long := strings.Repeat("v", 3000)
+	for _, pipeline := range [][]string{
+		{"DEL {a}2", "COPY a {a}2"},
+		{"DEL {a}2", "RENAMENX a {a}2"},
+		{"DEL {a}2", "SET {a}2 " + long + " NX"},
+		{"DEL {a}2", "MULTI", "INCR {a}3", "COPY a {a}2", "EXEC"},
+	} {
+		f := start(t, Config{})
+		c := f.dial()
+		// The second request also leaves an input buffer that takes a whole pipeline at once.
+		c.script("SETRANGE a 100000 x => 100001\nSET {a}2 " + long + long + " => OK")
+		f.exhaust(f.resources.store)
+		c.send(pipeline...)
+		// All of them wait at once, since each takes a second.
+		defer func() {
+			var last string
+			for range pipeline {
+				last = c.reply()
+			}
+			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
+				t.Errorf("%.20q: the reply is %q", pipeline, last)
+			}
+		}()
+	}
+}

@@ -180,9 +180,9 @@ func (c *conn) tollFor(body command.Body) toll {
 	case *attempt:
 		return toll{} // A script pays as it goes.
 	case *transaction:
-		return toll{levied: true, args: 2 * body.keys}
+		return toll{levied: true, args: 2 * body.keys, sent: body.bytes}
 	}
-	return toll{levied: true, args: len(c.call.Args)}
+	return toll{levied: true, args: len(c.call.Args), sent: c.call.Bytes()}
 }
 
 // isPlainWrite reports whether a body is known to be ordinary without being run.

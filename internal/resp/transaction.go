@@ -36,6 +36,7 @@ type transaction struct {
 	scripted bool // it has a script
 	cost     int
 	keys     int // watched and queued; a call without keys counts as one
+	bytes    int // of the queued calls' arguments
 	loan     fair.Loan
 	reviews  int // for which it has held a loan
 }
@@ -196,6 +197,7 @@ func (t *transaction) addCall(from *command.Call) {
 	var call command.Call
 	call.CopyFrom(from, nil)
 	t.Calls = append(t.Calls, call)
+	t.bytes += call.Bytes()
 	t.writes = t.writes || call.Spec.Writes
 	t.scripted = t.scripted || isScript(from)
 }

@@ -453,6 +453,8 @@ var catalog = []mutant{
 		[]edit{{"resp", "if !command.Intact(s.attempt.watches, tx) {", "if false {"}}},
 	{"failed-watch-forgotten", "EXEC applies although a WATCH before it failed",
 		[]edit{{"resp", "case t.failedWatches > 0:", "case false:"}}},
+	{"failed-watch-redirected", "a command behind a WATCH that failed is sent to another node, which applies it unguarded",
+		[]edit{{"resp", "return t.guarded || t.failedWatches > 0", "return t.guarded"}}},
 
 	// Sharing among clients.
 	{"unpaid-write-overtaken", "a gateway's later commands run although a costly one was turned down",

@@ -23,6 +23,7 @@ func move(tx *kv.Txn, from, to []byte, c condition) (bool, *wire.Error) {
 		return false, errNoKey
 	}
 	if bytes.Equal(from, to) || !c.holds(tx.Get(to)) {
+		tx.Forgo(len(e.Value))
 		return false, nil
 	}
 	tx.Delete(from)
@@ -72,6 +73,8 @@ func copyKey(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	copies := present && destination.holds(tx.Get(args[2]))
 	if copies {
 		tx.Replace(args[2], e.Value, e)
+	} else {
+		tx.Forgo(len(e.Value))
 	}
 	out.Flag(copies)
 	return nil

@@ -100,6 +100,9 @@ func (tx *Txn) Census() Census {
 	return c
 }
 
+// Known reports whether Count has no keys to look at.
+func (c Census) Known() bool { return len(c.doubtful.pages) == 0 }
+
 // Count may be called on any goroutine, without a lock.
 func (c Census) Count() int {
 	count := c.stored

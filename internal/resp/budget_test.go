@@ -38,7 +38,9 @@ func TestWhoeverHoardsMemoryPaysForAShortage(t *testing.T) {
 			polite.expect("OK")
 			go hoard(hoarder)
 			f.awaitBorrowed(limit * 5 / 8)
-			// The hoarder's replies come and go until its socket is full, so one request may miss them.
+			// The hoarder's replies come and go until its socket is full, and a gap must not pass for paying.
+			time.Sleep(linger)
+			f.awaitBorrowed(limit * 5 / 8)
 			f.await("the hoarder has paid", func() bool {
 				polite.do("SET", "c", strings.Repeat("v", 400_000))
 				polite.expect("OK")
@@ -323,4 +325,11 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 			}
 		}()
 	}
+}
+
+// A gateway asks thousands of ensembles one by one, so each must not queue behind scripts for nothing.
+func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
+	f := start(t, Config{})
+	f.exhaust(f.resources.processors)
+	f.dial().script("SET a x => OK\nDBSIZE => 1")
 }

@@ -96,8 +96,10 @@ func (c *conn) writeCount(censuses ...kv.Census) *wire.Error {
 	defer m.settle()
 	keys := 0
 	for _, census := range censuses {
-		if err := m.nextSlice(c.pay); err != nil {
-			return err
+		if !census.Known() {
+			if err := m.nextSlice(c.pay); err != nil {
+				return err
+			}
 		}
 		keys += census.Count()
 	}

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
 )
 
@@ -141,6 +143,21 @@ func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 	c.do("EVAL", source, "1", "k", "50000")
 	c.do("GET", "k")
 	c.expect(strings.Repeat("x", 50000), "1")
+}
+
+// Above, the running script is refused first. Its reply outlives it, and so needs a loan of its own.
+func TestAScriptsReplyHasALoanOfItsOwn(t *testing.T) {
+	f := start(t, Config{BufferBytes: 100 << 10})
+	b := budget{resources: f.resources, account: f.Ledger.Open(fair.ClientID{}, nil)}
+	for length, fits := range map[int]bool{500_000: false, 50_000: true} {
+		a := &attempt{unchecked: true}
+		a.reply.Value(make([]byte, length))
+		op := operation{body: a, out: new(wire.Output), budget: &b, loan: new(fair.Loan)}
+		if op.exec(nil) != fits || fits != (*op.loan > 0) {
+			t.Errorf("a reply of %d bytes has borrowed %d, with the error %v", length, *op.loan, op.err)
+		}
+		b.cover(op.loan, 0)
+	}
 }
 
 // The Go client and gateways send the writes of all ensembles down one connection.

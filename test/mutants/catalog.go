@@ -462,7 +462,7 @@ var catalog = []mutant{
 	{"unpaid-write-applies", "a write that is refused for its cost is applied all the same",
 		[]edit{{"resp", "if !o.exec(tx) { tx.Discard() }", "if !o.exec(tx) && o.err != errCostly { tx.Discard() }"}}},
 	{"script-reply-is-free", "a script's reply waits for its client without being charged",
-		[]edit{{"resp", "weight = copied + shared", "weight = 0"}}},
+		[]edit{{"resp", "isScripted { weight = copied + shared", "isScripted { weight = 0"}}},
 	{"costly-read-overtakes", "a request that is run to learn its cost is answered ahead of an earlier write",
 		[]edit{{"resp", "if !done || behind {", "if !done {"}}},
 }

@@ -110,3 +110,28 @@ is not slowed either. With 200 pipelines of them, a hold's p99 was 150 to 200 ms
 
 The gateway remembered some failures of `WATCH`, each where it happened, and missed `CROSSSLOT` and everything that is refused before the command runs. Now a `WATCH` counts as failed from the moment it arrives,
 and only its last step takes that back. Nodes do the same. Redis differs: there a `WATCH` inside `MULTI`, or without keys, leaves the transaction to apply. The comparison with Redis no longer sends those.
+
+## What an independent review of this rule found
+
+It read the change for wrong answers, and compared it with 19f91e9 on five nodes with 256 ensembles, on eight cores of a shared machine. Each figure is from one run,
+and each fix has a test that failed before it.
+
+| Finding | Cause | Now |
+|---|---|---|
+| After a failed `WATCH`, a queued command could get `MOVED` or `TRYAGAIN`, which invites a client to send the transaction again unguarded | only a `WATCH` that succeeded suppressed those | any `WATCH` does |
+| One `MGET` that named a 1 MiB key 2,000 times made others' 20 KB `SET`s fail for 4 s. So did 200 `PEXPIRE`s of it in a `MULTI` | the price of work that was never done had no bound, and everybody waits for what has been paid | the `SET` takes 1 ms after the first, and 330 ms after the second |
+| `DEL d` and `COPY big d` in a pipeline were free: 95 polite writes failed in 3 s, and the p99 was 214 ms. `SET NX` likewise wrote 180 MB a second | the trial run found the condition false | a write costs the same either way; none fails, and the p99 is 9 ms |
+| `redis-benchmark -t set -c 100 -P 5000` through a gateway was disconnected | a recalled pipeline had 250 ms to get through the input that it had read, a few writes to a commit | it may finish while the cluster sets the pace; 326,000 a second, against 359,000 at 19f91e9 |
+| Joining a gateway's copy could be refused, or evict a subscriber, although the copy fitted | the newcomer paid its part before the others got theirs back | parts shrink first |
+| A `GET` of 4 to 16 KiB waited for one of a gateway's places | any reply that needed room was taken for costly | it needs none |
+| `DBSIZE` took 35 ms instead of 2 beside slow scripts | it queued once for each ensemble | only for one with keys to look at |
+
+For the free writes we first submitted all earlier commands before the trial. That stopped the pipeline, but a second connection that deleted the key at the right moment still got
+100 MB a second through, and a p99 of 78 ms. So the price no longer depends on the condition.
+
+Two tests had become weaker. That of a script's reply passed without the reply's loan, since the running script was refused first. That of unread replies could pass in a gap between two of them.
+
+A backup of 312 MiB, a whole `SCAN`, and telling 5,000 subscribers of a change took as long as before. Pipelined `SET`s of 3 KB through a gateway fell from 56,000 a second to 40,000, and `MSET`s of 2,000 keys took 1.4 times as long.
+
+**Not mended.** Parsing requests and queueing them in a `MULTI` is charged to nobody. One client that did only that on 12,000 connections made a polite `SET` fail with `CLUSTERDOWN`, on a machine whose load average was 70.
+So a flood of ordinary requests can still cost leases, and the aim that no one client causes an election is not met.

@@ -121,13 +121,15 @@ and each fix has a test that failed before it.
 | After a failed `WATCH`, a queued command could get `MOVED` or `TRYAGAIN`, which invites a client to send the transaction again unguarded | only a `WATCH` that succeeded suppressed those | any `WATCH` does |
 | One `MGET` that named a 1 MiB key 2,000 times made others' 20 KB `SET`s fail for 4 s. So did 200 `PEXPIRE`s of it in a `MULTI` | the price of work that was never done had no bound, and everybody waits for what has been paid | the `SET` takes 1 ms after the first, and 330 ms after the second |
 | `DEL d` and `COPY big d` in a pipeline were free: 95 polite writes failed in 3 s, and the p99 was 214 ms. `SET NX` likewise wrote 180 MB a second | the trial run found the condition false | a write costs the same either way; none fails, and the p99 is 9 ms |
-| `redis-benchmark -t set -c 100 -P 5000` through a gateway was disconnected | a recalled pipeline had 250 ms to get through the input that it had read, a few writes to a commit | it may finish while the cluster sets the pace; 326,000 a second, against 359,000 at 19f91e9 |
+| `redis-benchmark -t set -c 100 -P 5000` through a gateway was disconnected | a recalled pipeline had 250 ms to get through the input that it had read, a few writes to a commit | it may finish while the cluster sets the pace, if it owes no more than that input; 326,000 a second, against 359,000 at 19f91e9 |
 | Joining a gateway's copy could be refused, or evict a subscriber, although the copy fitted | the newcomer paid its part before the others got theirs back | parts shrink first |
 | A `GET` of 4 to 16 KiB waited for one of a gateway's places | any reply that needed room was taken for costly | it needs none |
 | `DBSIZE` took 35 ms instead of 2 beside slow scripts | it queued once for each ensemble | only for one with keys to look at |
 
 For the free writes we first submitted all earlier commands before the trial. That stopped the pipeline, but a second connection that deleted the key at the right moment still got
 100 MB a second through, and a p99 of 78 ms. So the price no longer depends on the condition.
+
+Our first fix for pipelines spared any connection until the end of its batch, which let a hoard hide behind slow commands.
 
 Two tests had become weaker. That of a script's reply passed without the reply's loan, since the running script was refused first. That of unread replies could pass in a gap between two of them.
 

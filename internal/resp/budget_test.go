@@ -333,3 +333,17 @@ func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
 	f.exhaust(f.resources.processors)
 	f.dial().script("SET a x => OK\nDBSIZE => 1")
 }
+
+// The hoarder has a write under way, and does not come to the end of its input.
+func TestAHoardCannotHideBehindASlowPipeline(t *testing.T) {
+	const limit = 1 << 20
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
+	hoarder, polite := f.dial(), f.dial()
+	hoarder.script("WATCH" + strings.Repeat(" a", 4000) + " => OK")
+	f.node.stall(true)
+	hoarder.send("INCR b", "DBSIZE")
+	f.await("the pipeline waits", func() bool { return f.node.pending() > 0 })
+	polite.do("ECHO", strings.Repeat("v", 400_000))
+	polite.expect("vvv...")
+	f.await("the hoarder has paid", func() bool { return f.Stats().Dropped == 1 || f.Stats().BufferBytes < limit/2 })
+}

@@ -40,7 +40,7 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender and the atomic fields, it belongs to the goroutine in serve.
+// conn is one client. Apart from budget, replies, counters, sender, outstanding and overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
@@ -64,9 +64,6 @@ type conn struct {
 	parser    wire.Parser
 	filled    bool // the last read filled the buffer
 	activity  activity
-	// mayFinishBatch is set if a recall must wait for the batch in hand, since the input cannot be given
-	// back before. That holds for a pipeline's usual buffer, if it was filled before the recall.
-	mayFinishBatch atomic.Bool
 
 	// visit is nil exactly while the connection has a role.
 	visit          *visit
@@ -242,8 +239,7 @@ func (c *conn) hangUp() {
 
 // read waits for more input. It returns an error only if the client is to be dropped.
 func (c *conn) read() *wire.Error {
-	recalled := c.budget.account.Recalled()
-	if recalled {
+	if c.budget.account.Recalled() {
 		c.giveBack()
 	}
 	size, full := cap(c.input), len(c.input) == cap(c.input)
@@ -254,7 +250,6 @@ func (c *conn) read() *wire.Error {
 			c.evict()
 		}
 	}
-	c.mayFinishBatch.Store(!recalled && cap(c.input) <= busyInput)
 	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
 		c.setDeadline()
 	}

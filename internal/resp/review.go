@@ -90,7 +90,8 @@ func (c *conn) recall(repaid <-chan struct{}) {
 		case <-time.After(linger):
 		}
 		paced, borrowing := c.replies.pacedByCluster()
-		repaying := borrowing || c.mayFinishBatch.Load()
+		// A pipeline's input cannot be given back before all of it has been run.
+		repaying := borrowing || c.budget.account.Owes() <= busyInput
 		if !paced || !repaying {
 			c.evict()
 			return

@@ -54,7 +54,9 @@ type Account struct {
 	recalls atomic.Int32
 
 	client *client
-	used   usage
+	// owes is how much of what has been recalled it still holds, in all pools.
+	owes int
+	used usage
 	// known is set once some work of its own has begun. Until then it has its client's level for a past.
 	known bool
 	// spent is the cost of all its work since it was opened or renewed, whether or not anybody waited.
@@ -75,6 +77,13 @@ func (l *Ledger) Open(id ClientID, recall func(repaid <-chan struct{})) *Account
 
 // Recalled reports whether some pool is waiting to be repaid. It takes no lock.
 func (a *Account) Recalled() bool { return a.recalls.Load() > 0 }
+
+// Owes returns how much the pools are waiting to be repaid.
+func (a *Account) Owes() int {
+	a.ledger.mu.Lock()
+	defer a.ledger.mu.Unlock()
+	return a.owes
+}
 
 // Move makes the account another client's. What it holds already stays charged to the former one.
 func (a *Account) Move(id ClientID) {

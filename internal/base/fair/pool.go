@@ -107,6 +107,7 @@ func (p *Pool) resize(h *holding, more int, now time.Duration) {
 	h.size += more
 	if h.recalled() {
 		count(&p.leaving, p.owed, h.client, more)
+		h.account.owes += more
 	} else {
 		count(&p.lent, p.byClient, h.client, more)
 	}
@@ -133,6 +134,7 @@ func count(total *int, byClient map[*client]int, c *client, more int) {
 func (p *Pool) recall(h *holding) {
 	h.repaid = make(chan struct{})
 	h.account.recalls.Add(1)
+	h.account.owes += h.size
 	count(&p.lent, p.byClient, h.client, -h.size)
 	count(&p.leaving, p.owed, h.client, h.size)
 	go h.account.recall(h.repaid)

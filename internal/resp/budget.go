@@ -138,6 +138,11 @@ const (
 // largest comes about once a second.
 const hugePrice, hugeRate = 50 * time.Millisecond, 0.125
 
+// priceOfHuge is what a write of the given price pays among the huge ones.
+func priceOfHuge(price time.Duration) time.Duration {
+	return min(price, kv.MaxWriteBytes*perWrittenByte) - hugePrice
+}
+
 func priceOf(amount, free int, each time.Duration) time.Duration {
 	return time.Duration(max(amount-free, 0)) * each
 }
@@ -154,7 +159,9 @@ func priceOfWrite(changes, bytes int) time.Duration {
 // and run again when more has been paid. The zero toll lets everything pass.
 type toll struct {
 	levied bool
-	args   int
+	// sent is the length of the arguments. A write pays for that even if its condition fails, since
+	// the run that counts comes later, and by then the condition may hold.
+	args, sent int
 	// due is the cost of the last run, as far as that got.
 	paid, due time.Duration
 }
@@ -175,16 +182,18 @@ func (t *toll) begin(tx *kv.Txn, writes bool) bool {
 	return !t.short()
 }
 
-// end follows a run that made a reply of the given length.
+// end follows a run whose reply, of the given length, is to be sent. What is due stays well below
+// costlyPatience, since everybody else must wait that long once it has been paid.
 func (t *toll) end(tx *kv.Txn, writes bool, reply int) {
 	switch {
 	case !t.levied:
 	case writes:
-		bytes := tx.Work()
+		// Work counts a value each time that it is set, even if nothing is copied, and so has no bound.
+		bytes := min(tx.Work(), kv.MaxWorkBytes)
 		for _, change := range tx.Changes() {
 			bytes += len(change.Key)
 		}
-		t.due += priceOfWrite(len(tx.Changes()), bytes) + priceOfRead(reply)
+		t.due += priceOfWrite(len(tx.Changes()), max(bytes, t.sent)) + priceOfRead(reply)
 	default:
 		t.due += priceOfRead(tx.Work() + reply)
 	}

@@ -38,7 +38,9 @@ func TestWhoeverHoardsMemoryPaysForAShortage(t *testing.T) {
 			polite.expect("OK")
 			go hoard(hoarder)
 			f.awaitBorrowed(limit * 5 / 8)
-			// The hoarder's replies come and go until its socket is full, so one request may miss them.
+			// The hoarder's replies come and go until its socket is full, and a gap must not pass for paying.
+			time.Sleep(linger)
+			f.awaitBorrowed(limit * 5 / 8)
 			f.await("the hoarder has paid", func() bool {
 				polite.do("SET", "c", strings.Repeat("v", 400_000))
 				polite.expect("OK")
@@ -245,4 +247,103 @@ func TestAnAddressWithMostOfTheConnectionsMakesRoomForAnother(t *testing.T) {
 	}
 	f.newClient(socket).script("PING => PONG")
 	f.await("one connection has made room", func() bool { return f.Stats().Connections == places })
+}
+
+// Each names one large value thousands of times, which takes no time, and was priced at many seconds.
+func TestNoOneRequestIsPricedBeyondThePatienceOfOthers(t *testing.T) {
+	const times = 4000
+	timers := slices.Concat(encode("MULTI"), bytes.Repeat(encode("PEXPIRE", "a", "1000000"), times), encode("EXEC"))
+	for name, c := range map[string]struct {
+		request []byte
+		replies []string
+	}{
+		"a reply that is too long": {repeated("MGET", "a", times), []string{"ERR the reply would exceed..."}},
+		"one key written often":    {timers, slices.Concat([]string{"OK"}, slices.Repeat([]string{"QUEUED"}, times), []string{"[1 1..."})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, Config{})
+			greedy, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+			greedy.do("SET", "a", value)
+			greedy.expect("OK")
+			go greedy.Write(c.request)
+			greedy.expect(c.replies...)
+			polite := f.dial()
+			polite.do("MSET", "b", value, "{b}2", value, "{b}3", value)
+			polite.expect("OK")
+		})
+	}
+}
+
+// A recalled pipeline has few writes under way at a time, so on a slow disk it takes long to get
+// through the input that it has read.
+func TestAPipelineThatTheClusterKeepsWaitingIsNotEvicted(t *testing.T) {
+	const limit, writes = 1 << 20, 5000
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
+	pipeline, polite := f.dial(), f.dial()
+	f.node.stall(true)
+	go pipeline.Write(bytes.Repeat(encode("INCR", strings.Repeat("a", 200)), writes))
+	f.awaitBorrowed(limit / 2)
+	polite.do("ECHO", strings.Repeat("v", 400_000))
+	polite.expect("vvv...")
+	// The node commits once, which repays the backlog but not the input.
+	f.node.with(func() {
+		for _, r := range f.node.waiting {
+			r.Finish(f.node.run(r), other)
+		}
+		f.node.waiting = nil
+	})
+	time.Sleep(3 * linger)
+	f.node.stall(false)
+	for i := range writes {
+		pipeline.expect(fmt.Sprint(i + 1))
+	}
+}
+
+// Run on the keys as they stand, each would be turned down, and so seem to cost nothing.
+func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
+	long := strings.Repeat("v", 3000)
+	for _, pipeline := range [][]string{
+		{"DEL {a}2", "COPY a {a}2"},
+		{"DEL {a}2", "RENAMENX a {a}2"},
+		{"DEL {a}2", "SET {a}2 " + long + " NX"},
+		{"DEL {a}2", "MULTI", "INCR {a}3", "COPY a {a}2", "EXEC"},
+	} {
+		f := start(t, Config{})
+		c := f.dial()
+		// The second request also leaves an input buffer that takes a whole pipeline at once.
+		c.script("SETRANGE a 100000 x => 100001\nSET {a}2 " + long + long + " => OK")
+		f.exhaust(f.resources.store)
+		c.send(pipeline...)
+		// All of them wait at once, since each takes a second.
+		defer func() {
+			var last string
+			for range pipeline {
+				last = c.reply()
+			}
+			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
+				t.Errorf("%.20q: the reply is %q", pipeline, last)
+			}
+		}()
+	}
+}
+
+// A gateway asks thousands of ensembles one by one, so each must not queue behind scripts for nothing.
+func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
+	f := start(t, Config{})
+	f.exhaust(f.resources.processors)
+	f.dial().script("SET a x => OK\nDBSIZE => 1")
+}
+
+// The hoarder has a write under way, and does not come to the end of its input.
+func TestAHoardCannotHideBehindASlowPipeline(t *testing.T) {
+	const limit = 1 << 20
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
+	hoarder, polite := f.dial(), f.dial()
+	hoarder.script("WATCH" + strings.Repeat(" a", 4000) + " => OK")
+	f.node.stall(true)
+	hoarder.send("INCR b", "DBSIZE")
+	f.await("the pipeline waits", func() bool { return f.node.pending() > 0 })
+	polite.do("ECHO", strings.Repeat("v", 400_000))
+	polite.expect("vvv...")
+	f.await("the hoarder has paid", func() bool { return f.Stats().Dropped == 1 || f.Stats().BufferBytes < limit/2 })
 }

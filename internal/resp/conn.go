@@ -170,7 +170,7 @@ func (c *conn) evict() {
 // for the reply to its next request, which may be a guarded EXEC.
 func (c *conn) evictionNotice() *wire.Error {
 	switch {
-	case c.multi != nil && c.multi.guarded:
+	case c.multi != nil && c.multi.followsWatch():
 		return errNoRoom
 	case c.hasClock:
 		return errEvicted

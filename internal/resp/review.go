@@ -82,13 +82,17 @@ func (c *conn) shrinkInput() {
 // by slowing down, and a transaction by failing. Whatever is not given back promptly costs the connection.
 func (c *conn) recall(repaid <-chan struct{}) {
 	c.socket.SetReadDeadline(time.Now())
+	c.replies.pacedByCluster()
 	for {
 		select {
 		case <-repaid:
 			return
 		case <-time.After(linger):
 		}
-		if !c.replies.awaitsCluster() {
+		paced, borrowing := c.replies.pacedByCluster()
+		// A pipeline's input cannot be given back before all of it has been run.
+		repaying := borrowing || c.budget.account.Owes() <= busyInput
+		if !paced || !repaying {
 			c.evict()
 			return
 		}

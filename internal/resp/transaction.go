@@ -36,9 +36,13 @@ type transaction struct {
 	scripted bool // it has a script
 	cost     int
 	keys     int // watched and queued; a call without keys counts as one
+	bytes    int // of the queued calls' arguments
 	loan     fair.Loan
 	reviews  int // for which it has held a loan
 }
+
+// followsWatch reports whether the client meant the transaction to be guarded, whether or not it is.
+func (t *transaction) followsWatch() bool { return t.guarded || t.failedWatches > 0 }
 
 func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
 
@@ -164,10 +168,10 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
-	if t.guarded && invitesResend(err) {
+	if t.followsWatch() && invitesResend(err) {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.guarded && c.upstream == nil {
+	if err == nil && at != command.NoSlot && !t.followsWatch() && c.upstream == nil {
 		// Stock clients expect the redirect here, not from EXEC.
 		routes := c.server.Backend.Routes()
 		if n := len(routes.Leaders); n > 0 {
@@ -193,6 +197,7 @@ func (t *transaction) addCall(from *command.Call) {
 	var call command.Call
 	call.CopyFrom(from, nil)
 	t.Calls = append(t.Calls, call)
+	t.bytes += call.Bytes()
 	t.writes = t.writes || call.Spec.Writes
 	t.scripted = t.scripted || isScript(from)
 }
@@ -213,7 +218,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	switch {
 	case t.split:
 		return command.ErrCrossSlot
-	case t.expired && t.guarded:
+	case t.expired && t.followsWatch():
 		c.out.NullArray() // As when a watched key has changed, the client starts again.
 		return nil
 	case t.expired:

@@ -569,12 +569,16 @@ var catalog = []mutant{
 		[]edit{{"resp", "if !command.Intact(s.attempt.watches, tx) {", "if false {"}}},
 	{"failed-watch-forgotten", "EXEC applies although a WATCH before it failed",
 		[]edit{{"resp", "case t.failedWatches > 0:", "case false:"}}},
+	{"failed-watch-redirected", "a command behind a WATCH that failed is sent to another node, which applies it unguarded",
+		[]edit{{"resp", "return t.guarded || t.failedWatches > 0", "return t.guarded"}}},
 
 	// Sharing among clients.
 	{"unpaid-write-overtaken", "a gateway's later commands run although a costly one was turned down",
 		[]edit{{"resp", "if o.terms.shared { o.terms.refuse() }", ""}}},
 	{"unpaid-write-applies", "a write that is refused for its cost is applied all the same",
 		[]edit{{"resp", "if !o.exec(tx) { tx.Discard() }", "if !o.exec(tx) && o.err != errCostly { tx.Discard() }"}}},
+	{"script-reply-is-free", "a script's reply waits for its client without being charged",
+		[]edit{{"resp", "isScripted { weight = copied + shared", "isScripted { weight = 0"}}},
 	{"costly-read-overtakes", "a request that is run to learn its cost is answered ahead of an earlier write",
 		[]edit{{"resp", "if !done || behind {", "if !done {"}}},
 }

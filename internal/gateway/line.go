@@ -328,8 +328,10 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	// A size of zero is the node's word for a command that is not ordinary.
 	l.costly = l.costly || size == 0 || size > costlyReply
 	// The margin lets a value that keeps growing be read at last.
-	l.waiting[0].Reserve(size+size/8, func(err *wire.Error) {
-		l.answered = time.Now()
+	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
+		if waited {
+			l.answered = time.Now()
+		}
 		if err != nil {
 			l.waiting[0].Fail(err)
 			l.dropFirst(1)

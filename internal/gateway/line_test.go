@@ -113,6 +113,28 @@ func TestAPipelineOnADeadEnsembleTakesOneTimeoutInAll(t *testing.T) {
 	c.script("GET k => nil")
 }
 
+func TestAskingAgainForALargeReplyWinsNoMoreTime(t *testing.T) {
+	n, _, c := setUp(t)
+	c.script("SETRANGE k 100000 x => 100001")
+	began, measured := time.Now(), false
+	n.decide(func(int) kv.Outcome {
+		// Late in the command's time, one try learns the size of the reply. The next that could
+		// succeed is after that time, but within a second allowance counted from the first.
+		switch elapsed := time.Since(began); {
+		case elapsed > answerWithin*3/2:
+			return kv.Done
+		case elapsed > answerWithin*3/4 && !measured:
+			measured = true
+			return kv.Done
+		}
+		return kv.NoQuorum
+	})
+	c.send("GET k")
+	if reply := c.reply(); !strings.HasPrefix(reply, "CLUSTERDOWN") && !strings.HasPrefix(reply, "TRYAGAIN") {
+		t.Errorf("got %.20q after %v", reply, time.Since(began))
+	}
+}
+
 func TestAWriteIsNotSentOnceItsSenderHasGone(t *testing.T) {
 	if runtime.GOOS != "linux" && runtime.GOOS != "darwin" {
 		t.Skip("this system cannot tell")

@@ -198,14 +198,26 @@ func wantFull(err error) error {
 func TestMemoryLimitRefusesGrowthButNotReadsOrDeletes(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 3, ServeArgs: []string{"--memory-limit", "1MiB"}})
 	cl, keys := c.dial(), 0
+	value := strings.Repeat("x", 100<<10)
+	var written []string
 	c.eventually(func() error {
 		keys++
-		_, err := cl.Do(t.Context(), "SET", fmt.Sprint(keys), strings.Repeat("x", 100<<10))
+		_, err := cl.Do(t.Context(), "SET", fmt.Sprint(keys), value)
+		if err == nil {
+			written = append(written, fmt.Sprint(keys))
+		} else {
+			t.Logf("SET %d: %v", keys, err)
+		}
 		return wantFull(err)
 	})
 	c.succeeds("status", "refusing growth")
-	if item, err := cl.Get(devtest.Context(t), "1"); len(item.Value) == 0 {
-		t.Errorf("a read failed: %v", err)
+	if len(written) == 0 {
+		t.Error("no write was acknowledged")
+	}
+	for _, key := range written {
+		if item, err := cl.Get(devtest.Context(t), key); string(item.Value) != value {
+			t.Errorf("the read of %s gave %d bytes: %v", key, len(item.Value), err)
+		}
 	}
 	for key := range keys {
 		_, err := cl.Do(devtest.Context(t), "DEL", fmt.Sprint(key))

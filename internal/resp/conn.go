@@ -258,6 +258,10 @@ func (c *conn) read() *wire.Error {
 		return nil
 	}
 	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
+	if n > 0 && c.ending() {
+		// This input arrived between the flag and the deadline, which is too late to be run.
+		return nil
+	}
 	c.input = c.input[:len(c.input)+n]
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
 	c.activity.longestInput = max(c.activity.longestInput, len(c.input))

@@ -154,7 +154,8 @@ func (f *Forwarded) Fail(err *wire.Error) {
 // Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.
-func (f *Forwarded) Reserve(size int, done func(*wire.Error)) {
+// done is told whether it had to wait for such replies.
+func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 	s := &f.request
 	r := &s.conn.replies
 	r.mu.Lock()
@@ -162,16 +163,17 @@ func (f *Forwarded) Reserve(size int, done func(*wire.Error)) {
 	more := size - f.ReplyLimit
 	if more <= 0 || r.tryCharge(s, more) {
 		f.ReplyLimit = max(f.ReplyLimit, size)
-		go done(nil)
+		go done(false, nil)
 		return
 	}
+	waits := r.sending || r.first != s
 	f.onTurn = func() {
 		if !s.conn.budget.cover(&s.replyLoan, size) {
-			done(errNoBuffer)
+			done(waits, errNoBuffer)
 			return
 		}
 		f.ReplyLimit = size
-		done(nil)
+		done(waits, nil)
 	}
 	if !r.sending {
 		r.offerTurn()

@@ -171,6 +171,19 @@ func TestACrowdBacksOffButFollowsANewLeaderAtOnce(t *testing.T) {
 	}
 }
 
+func TestAWriteToAnEnsembleThatIsDownIsKnownNotToHaveApplied(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{Timeout: time.Second})
+		f.nodes[0].on("CAS.SET", func() string {
+			time.Sleep(30 * ms)
+			return "-CLUSTERDOWN no quorum"
+		})
+		for range 50 {
+			expect(t, hold(t.Context(), c, "seat"), ErrNotApplied)
+		}
+	})
+}
+
 func TestCancelIsNotFinal(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		// The first write must still be able to start when the node wakes.

@@ -170,9 +170,14 @@ func (s *sweeper) pause(call *Call, now instant, down bool) {
 	}
 	longest := max(min(tick<<call.pauses, longestPause), crowded)
 	call.hops, call.pauses = 0, min(call.pauses, 8)+1
+	at := now + rand.N(longest)
+	if down && call.write && call.deadline-at < s.client.options.StartWithin {
+		// The next refusal might come after the deadline, and leave the outcome unknown for nothing.
+		at = never
+	}
 	if others >= s.client.options.MaxPending {
 		call.finish(errBusy)
-	} else if !s.add(waiting{call: call, at: now + rand.N(longest)}) {
+	} else if !s.add(waiting{call: call, at: at}) {
 		call.finish(errClosed)
 	}
 }

@@ -101,8 +101,6 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: `transport.TestASlowFrameIsNotIdleness` failed under the race detector** (at b665070). Preparing its frame took 0.5 to 1.5 s there, and the test allows a connection 0.4 s of idleness, so it was rightly closed before a byte was sent. Keeping the connection in use meanwhile still failed 2 of 12 runs with three on one core. The test now runs on a simulated clock, with the same sizes and limits. An independent check found that this first missed two of six deliberate bugs that the old test caught; it now catches all six.
 - **Not a bug in the system: a frozen node died of SIGHUP in one run of an independent audit** (at 9765b18). The signal came when the shell command that had started the run ended, and a frozen `sleep` dies in the same way. No answer was wrong. See [audit.md](audit.md#repeated-after-the-last-fixes-to-elections).
 - **A wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The root's wait for a replacement was only in its leader's memory, and that leader changed in the same second. A script showed the same result, and a new leader now starts the wait again. `sim.TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader`.
-- **Open: `resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node can refuse a script that would otherwise fit.
-- **Open: a wiped node's replacement was given no peers** (`fleet.TestPowerCutWithOneDiskWipedNeedsNoOperator`, once, at 2146b1d, under the race detector on an overloaded machine). Nothing was lost and every ensemble served, but the lost peers went to the other nodes, so an operator would have had to rebalance. The likely cause, not proved: the root's wait for a replacement (`bequests`) is only in its leader's memory, and that leader changed in the same second.
 - **`resp.TestASlowScriptMakesProgressOnAHotKey` failed once** in the same run. Its script passed the limit of 50 ms, which is wall time, and was stopped having changed nothing. So a starved node could refuse a script that would otherwise fit. That limit is gone, now that [steps bound the time](lua.md#steps-bound-the-time).
 - **Best available said "sold out" beside a free seat, and gave a reused order another fan's seats** (an independent review, at 19f91e9). It believed a map and a receipt that any plain command could make stale. See [best-available](best-available.md#the-second-design-share-searches-and-cache-nothing). `seating.TestBestAvailable`, and `TestAReusedOrderBuysOnlyWhatItHolds` for each example.
 - **The box office sold more than the fan agreed to, and its database took a seat in two orders** (an independent review, at 19f91e9). A payment named only the order, to which another tab could add. See [box-office](box-office.md). `TestAPaymentBuysOnlyWhatWasShown` and `TestTheDatabaseRefusesASeatInTwoOrders` in `examples/boxoffice`.
@@ -112,3 +110,8 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **One long shortage kept the ballast from the next** (an independent review, at 428f2d3). The pause between pieces that are spent in vain was never forgotten. After an hour of it, one such piece a day later paused the rest for 109 minutes. The pause now ends when the ballast grows again. `store.TestBallastIsSpentPromptlyAfterAnEarlierShortage`.
 - **No fault test ever cut a log** (the same review). The fault injector's files had no `Truncate`, so the store silently left their logs long, and no power cut met a cut one. `fault.TestPowerCutUndoesATruncationThatWasNotSynced` and `store.TestACutLogKeepsLaterCommits`.
 - **The examples confirmed one seat to two callers who shared an order id,** if one asked for a part of the other's hold (the same review). The value of a sale now has the number of its seats. `TestAReusedOrderBuysOnlyWhatItHolds` for each example.
+- **A deep pipeline was closed instead of slowed** (`resp.TestADeepPipelinePaysBySlowingDown`, on one of ten two-core VMs). Its memory was recalled while it waited for the cluster, which was then held against it.
+- **A gateway took 2.7 s to answer, against a promise of 1.5** (an independent audit). A command whose reply was too large for its first try got its whole time again for the second. `gateway.TestAskingAgainForALargeReplyWinsNoMoreTime`.
+- **A request that arrived just after a shutdown had begun was still run** (`resp.TestShutdownAnswersWhatIsInFlight`, on one of 20 two-core VMs). It was answered rightly. The shutdown had closed one connection, and had yet to interrupt the read of the other.
+- **The Go client said "unknown" of a write that an ensemble without a majority had only refused** (`e2e.TestRefusalsWithoutAMajority`, on three of 20 two-core VMs). It had sent the write again in the last moments before its deadline. That cause is inferred from the times, and a script gives the same result. It now waits out that time, unless a new leader appears. `client.TestAWriteToAnEnsembleThatIsDownIsKnownNotToHaveApplied`.
+- **Probably not a bug in the system: `operate.TestMemoryLimitRefusesGrowthButNotReadsOrDeletes` found its first key absent** (once, under the race detector). The test went on after a write that failed, did not record that, and then expected the first key. With 24 such clusters on two cores the first write did time out three times, and no acknowledged key was ever missing. The test now reads every key whose write was acknowledged, and compares the whole value.

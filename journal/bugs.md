@@ -115,3 +115,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A request that arrived just after a shutdown had begun was still run** (`resp.TestShutdownAnswersWhatIsInFlight`, on one of 20 two-core VMs). It was answered rightly. The shutdown had closed one connection, and had yet to interrupt the read of the other.
 - **The Go client said "unknown" of a write that an ensemble without a majority had only refused** (`e2e.TestRefusalsWithoutAMajority`, on three of 20 two-core VMs). It had sent the write again in the last moments before its deadline. That cause is inferred from the times, and a script gives the same result. It now waits out that time, unless a new leader appears. `client.TestAWriteToAnEnsembleThatIsDownIsKnownNotToHaveApplied`.
 - **Probably not a bug in the system: `operate.TestMemoryLimitRefusesGrowthButNotReadsOrDeletes` found its first key absent** (once, under the race detector). The test went on after a write that failed, did not record that, and then expected the first key. With 24 such clusters on two cores the first write did time out three times, and no acknowledged key was ever missing. The test now reads every key whose write was acknowledged, and compares the whole value.
+- **`tutti prefer` again returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, on two of 20 two-core VMs). The node's probation ended just as the command's first wait did, so the command found nobody set aside, and did not wait for the handovers that followed. It now looks before that wait too.

@@ -131,8 +131,10 @@ func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
 // followHandovers gives up when they stop, since a preferred leader may be down.
 func (o Operator) followHandovers(ctx context.Context, plan *admin.Plan) (*admin.Plan, error) {
 	left := func(p *admin.Plan) (int, error) { return p.Handovers, nil }
+	// A node that returns during the first wait is not handed its leaderships at once.
+	wasAside := plan.Handovers > 0 && o.mentionNodesSetAside(ctx)
 	plan, err := o.follow(ctx, plan, "handovers", 10*time.Second, left)
-	if err == nil && plan.Handovers > 0 && o.mentionNodesSetAside(ctx) {
+	if err == nil && plan.Handovers > 0 && (wasAside || o.mentionNodesSetAside(ctx)) {
 		plan, err = o.follow(ctx, plan, "handovers", probationTimeout, left)
 	}
 	if err == nil && plan.Handovers > 0 {

@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"io"
+	"math/bits"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -185,6 +187,8 @@ type replyReader struct {
 // read reads once, and returns the replies that this completed, perhaps none. They are valid
 // until the next read, and come even with an error.
 func (r *replyReader) read() ([][]byte, error) {
+	// The read may wait for ever, and the last replies must not keep a buffer that has been replaced.
+	clear(r.replies)
 	r.makeRoom()
 	n, err := r.from.Read(r.buf[len(r.buf):cap(r.buf)])
 	r.buf, r.replies = r.buf[:len(r.buf)+n], r.replies[:0]
@@ -204,17 +208,39 @@ func (r *replyReader) read() ([][]byte, error) {
 }
 
 // makeRoom drops what has been used. The buffer starts small, since a client may have thousands,
-// grows whenever a read fills it, and shrinks again after a large reply.
+// grows whenever a read fills it, and starts small again after a large reply.
 func (r *replyReader) makeRoom() {
 	const smallest = 2 << 10
 	rest, size := r.buf[r.used:], cap(r.buf)
 	switch {
 	case len(r.buf) == size && (size < keptBuffer || len(rest) > size/2):
-		r.buf = make([]byte, 0, max(smallest, 2*size))
+		r.moveTo(max(smallest, 2*size))
 	case size > keptBuffer && len(rest) == 0:
-		r.buf = make([]byte, 0, keptBuffer)
-	case r.used == 0:
-		return
+		r.moveTo(smallest)
+	case r.used > 0:
+		r.buf, r.used = append(r.buf[:0], rest...), 0
 	}
-	r.buf, r.used = append(r.buf[:0], rest...), 0
+}
+
+// spareBuffers has a pool for each power of two. A gateway's large replies are spread over hundreds of
+// connections, and each would otherwise leave several times its size as garbage.
+var spareBuffers [bits.UintSize]sync.Pool
+
+// largestSpare holds one value of the largest size. Longer replies are too rare to keep memory for.
+const largestSpare = 2 << 20
+
+func sparesOf(size int) *sync.Pool { return &spareBuffers[bits.Len(uint(size))] }
+
+// moveTo puts the unused bytes in a buffer of the given size, which is a power of two, and gives up the old one.
+func (r *replyReader) moveTo(size int) {
+	old := r.buf
+	if spare, ok := sparesOf(size).Get().(*[]byte); ok {
+		r.buf = *spare
+	} else {
+		r.buf = make([]byte, 0, size)
+	}
+	r.buf, r.used = append(r.buf[:0], old[r.used:]...), 0
+	if old != nil && cap(old) <= largestSpare {
+		sparesOf(cap(old)).Put(&old)
+	}
 }

@@ -116,3 +116,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The Go client said "unknown" of a write that an ensemble without a majority had only refused** (`e2e.TestRefusalsWithoutAMajority`, on three of 20 two-core VMs). It had sent the write again in the last moments before its deadline. That cause is inferred from the times, and a script gives the same result. It now waits out that time, unless a new leader appears. `client.TestAWriteToAnEnsembleThatIsDownIsKnownNotToHaveApplied`.
 - **Probably not a bug in the system: `operate.TestMemoryLimitRefusesGrowthButNotReadsOrDeletes` found its first key absent** (once, under the race detector). The test went on after a write that failed, did not record that, and then expected the first key. With 24 such clusters on two cores the first write did time out three times, and no acknowledged key was ever missing. The test now reads every key whose write was acknowledged, and compares the whole value.
 - **`tutti prefer` again returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, on two of 20 two-core VMs). The node's probation ended just as the command's first wait did, so the command found nobody set aside, and did not wait for the handovers that followed. It now looks before that wait too.
+- **A gateway held large replies in memory that its budget did not see** (`clients.TestAbuseOfAGateway`, on two of 20 two-core VMs: growth of 1,001 and 1,042 MB, against a limit of 1,000). Heap profiles showed 163 MB in the Go client's read buffers. Each connection for costly requests grew a new buffer for every large reply, and kept it alive while idle. Readers now share their buffers of up to 2 MiB. That alone left peaks of up to 869 MB, since a 31 MiB reply was charged once and held twice. The part beyond 2 MiB is now charged twice until it has been copied, so the budget fits one such reply on its way in, where it fitted three. Long lists of arguments also get their room in one step. On two cores the growth was 923 to 998 MB in three runs, and is 581 to 714 in six. Beside a busy loop it was 932 to 962, and is 630 to 695. A node's is 544 to 631, with or without the loop. About 250 MB is still live, mostly the budget and the 10,000 connections, and the collector doubles that. In three alternating runs, `GET`s 64 deep through a gateway ran at 863,000 to 943,000 a second before, and 938,000 to 943,000 after.

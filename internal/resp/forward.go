@@ -136,6 +136,9 @@ func (f *Forwarded) Reply(reply []byte) {
 		s.reply.OK()
 	case len(reply) > smallReply:
 		s.reply.Encoded(bytes.Clone(reply))
+		if s.replyLoan > 0 {
+			s.conn.budget.cover(&s.replyLoan, len(reply))
+		}
 	default:
 		s.reply.Copy(reply)
 	}
@@ -168,7 +171,8 @@ func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 	}
 	waits := r.sending || r.first != s
 	f.onTurn = func() {
-		if !s.conn.budget.cover(&s.replyLoan, size) {
+		// Until Reply has copied it, a reply is held twice. Up to burst, the Go client reuses its buffers.
+		if !s.conn.budget.cover(&s.replyLoan, size+max(size-burst, 0)) {
 			done(waits, errNoBuffer)
 			return
 		}
@@ -224,6 +228,12 @@ func (c *conn) encode(s *submitted) {
 }
 
 func (f *Forwarded) addCommand(args command.Args) {
+	if len(args) > freeArgs {
+		// Growing step by step would leave several times as much garbage.
+		const usualFraming = len("$99\r\n\r\n")
+		call := command.Call{Args: args}
+		f.Encoded = slices.Grow(f.Encoded, call.Bytes()+usualFraming*len(args))
+	}
 	f.Encoded = wire.AppendBulkInt(f.Encoded, len(args))
 	for _, arg := range args {
 		f.Encoded = wire.AppendBulk(f.Encoded, arg)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -64,6 +65,10 @@ func (p *Parser) Parse(b []byte, limits Limits) (args [][]byte, size int, err *E
 		return nil, 0, errTooLarge
 	}
 	p.checked, p.missing = next, int(max(count, 0))
+	if p.missing > cap(p.args) {
+		// Growing step by step would leave several times as much garbage. A count alone earns no room.
+		p.args = slices.Grow(p.args, min(p.missing, len(b)/len("$0\r\n\r\n")))
+	}
 	if size, err = p.bulks(b, limits, true); size == 0 {
 		return nil, 0, err
 	}

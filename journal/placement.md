@@ -20,8 +20,8 @@ matter. Both must stay true as the fleet grows and shrinks, while a rebalance mo
 | 1,000 | copysets | 16 / 16 | 0.005% | | 37 ms |
 | 1,000 + 40 | rebalanced | 16.9 / 20 | 0.005% | 1.00 | 10 ms |
 
-"Fewest" is the moves that would leave every node within one peer of even, so stopping within the slack can take fewer.
-The price of copysets: a fatal triple at 200 nodes stops about 26 ensembles rather than one.
+"Fewest" is here a lower bound on the moves that would leave every node within one peer of even, so stopping within the slack
+can take fewer. The price of copysets: a fatal triple at 200 nodes stops about 26 ensembles rather than one.
 
 **Keeping it so.** Considered on paper only: a ring with a window (minimal moves make the windows drift apart), and cells
 of about 20 nodes (splitting a cell costs moves that even out nothing). Chosen: no fixed structure. Every move is priced by
@@ -44,6 +44,15 @@ the last takers collected scraps from a dozen copysets. A fourth-power price cha
   copysets, so a failure fell on 4 neighbours. Members of a copyset now take turns.
 - Searching every node for every move took 122 ms for 1,000 + 40 nodes and 16,384 ensembles, under the node's lock. Searching
   neighbours and 48 strangers takes 11 ms. The slowest plan seen since is 5 nodes gaining 995 at that count: 137 ms.
+- The property test once failed with 107 moves "where 78 would do", and both sides were at fault. The bound ignored that a taker
+  may fit in none of a giver's lists: the true fewest was 93. The test now finds that figure by minimum-cost flow, and no longer
+  allows an extra move for zones. Against it the planner broke the promise in 6 of 35,130 histories chosen to be hard (299 moves
+  for 248, 17 for 12): early moves used up the only seats that some taker fitted, and a relay then paid two moves for each peer.
+  A relay is now the cheapest chain of moves, and may redirect or undo earlier ones. The first case takes 93 moves, and none
+  failed in 144,771 hard histories or 64,281 of the test's own. That is evidence, not proof: the planner is still a heuristic.
+- Preferring any chain to a direct move took 9 s when 600 nodes gained 400 in one zone, and gave one node 86 neighbours. Only
+  chains that cost one move now go first. That plan takes 69 ms, where it took 46 without chains; with equal zones the time
+  is about the same as before.
 
 **Limits.** Zones outrank evenness: a zone with most of the nodes still holds only two of five peers. With fewer than three
 zones, zones are ignored. A drain moves only the drained node's peers and may leave others under their share until a rebalance.

@@ -1,5 +1,10 @@
 package placement
 
+import (
+	"math"
+	"slices"
+)
+
 // overshoot is how much more than it lacks a host may be given, so that a seat can move
 // whole. It bounds a rebalance at that multiple of the fewest moves that would even it out.
 const overshoot = 1.15
@@ -36,9 +41,12 @@ func (p *planner) even() {
 	}
 	for moved := true; moved; {
 		p.shed(excess, exactNeed)
+		if p.relay(excess, exactNeed, 1) {
+			continue
+		}
 		p.shed(excess, room)
 		p.gather(stock, need)
-		moved = p.relay(excess, room) || p.relay(stock, need)
+		moved = p.relay(excess, room, math.MaxInt) || p.relay(stock, need, math.MaxInt)
 	}
 }
 
@@ -109,25 +117,84 @@ func (p *planner) cheapest(givers, takers []*host, give, take quota) move {
 	return best.move
 }
 
-// relay moves peers through a third host, for when the zone limit keeps the takers out
-// of all the givers' copysets.
-func (p *planner) relay(give, take quota) bool {
-	givers, takers := p.having(give), p.having(take)
-	if len(givers) == 0 || len(takers) == 0 {
+// chain is a sequence of moves, each from the host that the one before it gave to. It holds
+// the last move, whose count is the most that all of them can carry.
+type chain struct {
+	move
+	before *chain
+	// price is how many more peers end up away from where they began, for each one carried.
+	// Passing on a peer that the plan has already moved is free, and returning one is a gain.
+	price int
+}
+
+// crosses reports whether the chain already involves the copyset or the host.
+func (c *chain) crosses(set *copyset, h *host) bool {
+	return c != nil && (c.set == set || c.to == h || c.before.crosses(set, h))
+}
+
+// relay moves peers along the cheapest chain from a giver to a taker, among those whose price
+// never passes limit. Earlier moves may have used up the only seats in which a taker fits, so a
+// chain may revise them, like an augmenting path in a minimum-cost flow.
+func (p *planner) relay(give, take quota, limit int) bool {
+	queue := p.having(give)
+	if len(queue) == 0 || len(p.having(take)) == 0 {
 		return false
 	}
-	plenty := func(*host) int { return p.setSize }
-	for _, via := range p.open {
-		second := p.cheapest([]*host{via}, takers, plenty, take)
-		if second.count == 0 {
-			continue
-		}
-		first := p.cheapest(givers, []*host{via}, give, func(*host) int { return second.count })
-		if second.count = first.count; first.count > 0 {
-			p.apply(first)
-			p.apply(second)
-			return true
+	chains := make([]*chain, len(p.hosts)) // the cheapest so far to each host
+	for _, h := range queue {
+		chains[h.index] = &chain{move: move{to: h, count: min(give(h), p.setSize)}}
+	}
+	var best *chain
+	// A chain that costs no more than a direct move is good enough.
+	for ; len(queue) > 0 && (best == nil || best.price > 1); queue = queue[1:] {
+		from, c := queue[0], chains[queue[0].index]
+		for _, set := range from.sets {
+			origin, count := p.lastArrivals(set, c.count)
+			if count == 0 {
+				continue
+			}
+			hosts, away := p.open, c.price+origin.holds(from)
+			if away > limit {
+				hosts = origin.members // only a return can bring the price within the limit
+			}
+			for _, to := range hosts {
+				price, old := away-origin.holds(to), chains[to.index]
+				if price > limit || old != nil && old.price <= price || to.Role != Open || !p.fits(set, from, to) || c.crosses(set, to) {
+					continue
+				}
+				chains[to.index], queue = &chain{move{set, from, to, count}, c, price}, append(queue, to)
+				if take(to) > 0 && (best == nil || price < best.price) {
+					best = chains[to.index]
+				}
+			}
 		}
 	}
-	return false
+	if best == nil {
+		return false
+	}
+	count := min(best.count, take(best.to))
+	for c := best; c.before != nil; c = c.before {
+		p.apply(move{c.set, c.from, c.to, count})
+	}
+	return true
+}
+
+// lastArrivals returns the copyset in which the next ensembles to leave set began the plan, and
+// how many in a row began there, up to most.
+func (p *planner) lastArrivals(set *copyset, most int) (origin *copyset, count int) {
+	for _, e := range slices.Backward(set.ensembles) {
+		if count == most || count > 0 && p.origins[e] != origin {
+			break
+		}
+		origin, count = p.origins[e], count+1
+	}
+	return origin, count
+}
+
+// holds is 1 if h is a member, and otherwise 0.
+func (s *copyset) holds(h *host) int {
+	if slices.Contains(s.members, h) {
+		return 1
+	}
+	return 0
 }

@@ -79,8 +79,9 @@ func (w *world) count(lists ...quorum.List) []int {
 	return counts
 }
 
-// fewestMoves is the least that any plan must move to leave all nodes within one peer.
-func (w *world) fewestMoves() int {
+// imbalance is a quick lower bound on fewestMoves. It supposes that any peer can go straight to any
+// node, whereas a taker may be in all of a giver's lists already, or its zone full in them.
+func (w *world) imbalance() int {
 	seats := len(w.lists) * min(w.Peers, len(w.Nodes))
 	lack, excess, vacant := 0, 0, seats
 	for _, load := range w.count(w.lists...) {

@@ -54,15 +54,17 @@ func checkEven(t rapid.TB, what string, counts []int, within float64) {
 // rebalance asserts everything that a rebalance promises.
 func (w *world) rebalance(t rapid.TB, leaders []quorum.NodeID) []quorum.NodeID {
 	t.Helper()
-	const detours = 1
-	fewest, before := w.fewestMoves(), slices.Clone(w.lists)
+	before := *w
+	before.lists = slices.Clone(w.lists)
 	lists := w.Rebalance(w.lists)
-	if !reflect.DeepEqual(before, w.lists) || !reflect.DeepEqual(lists, w.Rebalance(w.lists)) {
+	if !reflect.DeepEqual(before.lists, w.lists) || !reflect.DeepEqual(lists, w.Rebalance(w.lists)) {
 		t.Fatalf("the plan changed its input, or is not deterministic")
 	}
-	// fewest ignores zones, which can force a peer to go by way of a third node.
-	if moves := w.adopt(lists); float64(moves) > 1.2*float64(fewest)+float64(min(w.zones-1, 1)*detours) {
-		t.Fatalf("%d moves where %d would do", moves, fewest)
+	// The exact figure is slow to find, and a plan that is near the lower bound is near it too.
+	if moves := w.adopt(lists); 5*moves > 6*before.imbalance() {
+		if fewest := before.fewestMoves(); 5*moves > 6*fewest {
+			t.Fatalf("%d moves where %d would do", moves, fewest)
+		}
 	}
 	w.checkLists(t)
 	checkEven(t, "peers", w.count(w.lists...), 1)
@@ -88,17 +90,42 @@ func TestAnyFleetStaysEvenAsItGrowsAndShrinks(t *testing.T) {
 		peers := rapid.SampledFrom([]int{5, 5, 3, 1, 7}).Draw(t, "peers")
 		ensembles := rapid.OneOf(rapid.IntRange(1, 300), rapid.Just(4096)).Draw(t, "ensembles")
 		rows := rapid.IntRange(1, 120/zones).Draw(t, "nodes per zone")
-		w := newWorld(zones*rows, zones, peers, ensembles, rapid.Uint64().Draw(t, "seed"))
-		leaders := w.rebalance(t, nil)
-		for _, change := range rapid.SliceOfN(rapid.IntRange(-10, 10), 1, 5).Draw(t, "changes") {
-			if change > 0 {
-				w.join(zones * change)
-			} else if len(w.Nodes)+zones*change >= peers {
-				w.remove(-zones * change)
-			}
-			leaders = w.rebalance(t, leaders)
-		}
+		seed := rapid.Uint64().Draw(t, "seed")
+		changes := rapid.SliceOfN(rapid.IntRange(-10, 10), 1, 5).Draw(t, "changes")
+		history{zones, peers, ensembles, rows, seed, changes}.check(t)
 	})
+}
+
+// history is a fleet with rows nodes in each zone, and how many each zone then gains or loses.
+type history struct {
+	zones, peers, ensembles, rows int
+	seed                          uint64
+	changes                       []int
+}
+
+func (h history) check(t rapid.TB) {
+	w := newWorld(h.zones*h.rows, h.zones, h.peers, h.ensembles, h.seed)
+	leaders := w.rebalance(t, nil)
+	for _, change := range h.changes {
+		if change > 0 {
+			w.join(h.zones * change)
+		} else if len(w.Nodes)+h.zones*change >= h.peers {
+			w.remove(-h.zones * change)
+		}
+		leaders = w.rebalance(t, leaders)
+	}
+}
+
+func TestFewPeersMoveWhenZonesBlockDirectMoves(t *testing.T) {
+	for name, h := range map[string]history{
+		"zones force 93 moves for an imbalance of 78": {3, 5, 4096, 15, math.MaxUint64, []int{-1, -6}},
+		"early moves take the seats that others need": {3, 5, 4096, 7, 872, []int{-1}},
+		"the same with seven peers":                   {3, 7, 184, 7, 761, []int{0, -2}},
+		"the same as a fleet grows":                   {4, 3, 13, 8, 399, []int{1, 1}},
+		"the cheapest chain ends in a return":         {3, 5, 129, 10, 305, []int{3, 8, -3}},
+	} {
+		t.Run(name, func(t *testing.T) { h.check(t) })
+	}
 }
 
 func TestNeighboursStayFewThroughChurn(t *testing.T) {
@@ -243,7 +270,7 @@ func BenchmarkPlacement(b *testing.B) {
 			for b.Loop() {
 				w.Rebalance(w.lists)
 			}
-			fewest := w.fewestMoves()
+			fewest := w.imbalance()
 			b.ReportMetric(float64(w.adopt(w.Rebalance(w.lists)))/float64(fewest), "moves/fewest")
 			report(b, w)
 		})

@@ -51,6 +51,7 @@ type move struct {
 type planner struct {
 	hosts, open      []*host
 	sets             []*copyset // in order of creation; some may have no ensembles left
+	origins          []*copyset // by ensemble: where it was before the plan
 	byMembers        map[copysetKey]*copyset
 	peers, zoneLimit int
 	ensembles, moves int
@@ -75,6 +76,7 @@ func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
 			p.open = append(p.open, h)
 		}
 	}
+	p.origins = make([]*copyset, len(lists))
 	var members []*host
 	for i, list := range lists {
 		members = members[:0]
@@ -82,7 +84,7 @@ func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
 			members = append(members, byID[id])
 		}
 		set := p.copyset(members)
-		set.ensembles = append(set.ensembles, i)
+		set.ensembles, p.origins[i] = append(set.ensembles, i), set
 	}
 	for _, set := range p.sets {
 		set.account(len(set.ensembles))

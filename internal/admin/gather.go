@@ -39,8 +39,8 @@ type report struct {
 	// Aside says why the node is set aside, if it is.
 	Aside     string
 	Probation bool `json:",omitzero"`
-	// AsideNeighbours and SlowNeighbours speak for nodes whose own reports are too large to get through.
-	AsideNeighbours, SlowNeighbours quorum.List `json:",omitzero"`
+	// AsideNeighbours speaks for nodes whose own reports are too large to get through.
+	AsideNeighbours quorum.List `json:",omitzero"`
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
@@ -88,7 +88,7 @@ func (s *Server) report() *report {
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
 		Aside: status.Aside, Probation: status.Probation,
-		AsideNeighbours: status.AsideNeighbours, SlowNeighbours: status.SlowNeighbours,
+		AsideNeighbours: status.AsideNeighbours,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}

@@ -60,7 +60,6 @@ func (m sink) protocol(n *node.Node) {
 	m.counter("data_sent_bytes_total", "Bytes of ensembles' messages sent.", s.DataSentBytes)
 	m.counter("repair_bytes_total", "Bytes of keys and values copied to bring this node's peers up to date.", s.RepairBytes)
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
-	m.gauge("lease_term_seconds", "How long this node waits for a silent leader; it rises after hiccups.", s.LeaseTerm.Seconds())
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
 	m.gauge("key_bytes", "Memory taken by the keys and their values.", float64(s.KeyBytes))
@@ -90,7 +89,6 @@ func (m sink) peers(n *node.Node) {
 	m.gauge("system_clock_error_seconds", "How far the system clock is ahead of that time; zero unless it is certainly wrong.", s.Clock.SystemError.Seconds())
 	m.gauge("full", "Whether growth is refused, for want of memory or of disk space.", truth(s.Full))
 	m.gauge("set_aside", "Whether the node is kept from leading because it is stuck or slow, or lately was.", truth(s.Aside != ""))
-	m.gauge("neighbours_slow", "Neighbours that this node and most other witnesses find slow.", float64(len(s.SlowNeighbours)))
 	m.gauge("disk_stalled", "Whether a sync is overdue.", truth(s.DiskStalled))
 }
 

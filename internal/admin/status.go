@@ -114,7 +114,7 @@ type assessment struct {
 
 	nodes     map[quorum.NodeID]*NodeStatus
 	lost      map[quorum.NodeID]bool
-	aside     map[quorum.NodeID]string // why, by a neighbour's word
+	aside     map[quorum.NodeID]bool // by a neighbour's word
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
@@ -139,7 +139,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 			Confirmed:   true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
-		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]string{},
+		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
 	}
 	for _, r := range reports {
@@ -209,11 +209,8 @@ func (a *assessment) index(r *report) {
 	for _, id := range r.Lost {
 		a.lost[id] = true
 	}
-	for _, id := range r.SlowNeighbours {
-		a.aside[id] = cmp.Or(a.aside[id], "most of its neighbours find it slow; check its network, CPU, memory and disk")
-	}
 	for _, id := range r.AsideNeighbours {
-		a.aside[id] = "its heartbeats arrive, but it could not commit; check its network and MTU"
+		a.aside[id] = true
 	}
 	// Nodes answer at different moments, so two may have led the same ensemble.
 	for _, l := range r.Leads {
@@ -241,9 +238,9 @@ func (a *assessment) addNode(n *meta.Node) {
 		status.State = meta.Lost.String()
 	}
 	r := a.reports[n.ID]
-	if r == nil && a.aside[n.ID] != "" {
+	if r == nil && a.aside[n.ID] {
 		status.SetAside = true
-		status.Warnings = []string{"SET ASIDE: " + a.aside[n.ID]}
+		status.Warnings = []string{"SET ASIDE: its heartbeats arrive, but its report does not; check its network and MTU"}
 	}
 	if r == nil {
 		return

@@ -22,7 +22,6 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/protocol/lag"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -69,12 +68,8 @@ const (
 	// does them in bulk.
 	tickGap = 5 * time.Millisecond
 
-	// busyFor is how long after a sync a node counts as being at work.
-	busyFor = 20 * time.Millisecond
-
 	repairBytesPerSecond = 96 << 20
-	returnsPerSecond     = 1000
-	handoversPerSecond   = 1500
+	choresPerSecond      = 1500
 )
 
 // hosted is one of this node's peers. Its lock is held for every call that changes the peer,
@@ -89,7 +84,7 @@ type hosted struct {
 	markDirty bool
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
-	// listedStuck is set while it is in Core.stuck.
+	// listedStuck is set while it is in monitor.stuck.
 	listedStuck bool
 	reporting
 }
@@ -112,9 +107,9 @@ type Core struct {
 	keyBytes int64
 
 	outbox
-	health
-	aside
+	fitness
 	reporter
+	monitor  monitor
 	term     *term
 	wallNews wallNews
 
@@ -142,11 +137,10 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
-		Leases:    lease.New(cfg.Boot, state.Cluster.Lease, now),
-		Repairs:   ensemble.Throttle{PerSecond: repairBytesPerSecond},
-		Handovers: ensemble.Throttle{PerSecond: handoversPerSecond},
-		Returns:   ensemble.Throttle{PerSecond: returnsPerSecond},
-		Probes:    ensemble.Throttle{PerSecond: probeBytesPerSecond},
+		Leases:  lease.New(cfg.Boot, state.Cluster.Lease, now),
+		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
+		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},
+		Probes:  ensemble.Throttle{PerSecond: probeBytesPerSecond},
 
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
@@ -155,7 +149,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
-	c.judge = lag.New(cfg.Self, state.Cluster.Lease, (*fleet)(c))
+	c.monitor = newMonitor(c, state.Cluster.Lease)
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
@@ -200,10 +194,8 @@ func (c *Core) Tick() {
 		c.regroup = false
 		env.Leases.Want(env.Now, c.neighbours())
 	}
-	c.tickJudge()
-	c.tickAside()
+	c.monitor.tick()
 	changed := c.checkHealth()
-	env.Leases.SetBusy(env.Now < c.syncedAt.Add(busyFor))
 	env.Leases.Tick(env.Now, env.Health, c.sendBeat)
 	if env.Leases.Changed() || changed {
 		c.neighboursChanged()

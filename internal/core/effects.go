@@ -61,11 +61,10 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	case ensemble.Elected, ensemble.Inherited:
 		c.countElection(c.peer(id), event == ensemble.Inherited)
 		c.reportSoon(c.peer(id))
-		c.onElected()
 	case ensemble.ProofChanged:
 		c.noteProof(c.peer(id))
 	case ensemble.Stuck:
-		c.noteStuck(c.peer(id))
+		c.monitor.noteStuck(c.peer(id))
 	case ensemble.Installed:
 		c.reportSoon(c.peer(id))
 	}

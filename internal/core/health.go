@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// health is what decides whether this node is fit to lead.
-type health struct {
+// fitness is what the driver says of whether this node is fit to lead.
+type fitness struct {
 	leaving  bool
 	diskRoom room.Level
 }
@@ -51,11 +51,12 @@ func (c *Core) checkHealth() bool {
 		Stalled: c.cutAt != 0 && env.Now >= max(c.cutAt.Add(2*period), env.WokeUntil),
 		Room:    max(c.diskRoom, c.memoryRoom()),
 	}
-	health.Aside = c.cause.stuck()
+	health.Aside = c.monitor.standing.Aside()
+	health.Resigning = c.monitor.standing.Resigning(env.Now)
 	self := c.Meta().Node(c.cfg.Self)
 	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
-	health.Fit = health.Fit && c.cause == nil
+	health.Fit = health.Fit && !health.Aside
 	if !health.Stalled {
 		env.StalledBytes = 0
 	}

@@ -29,11 +29,15 @@ const (
 	// DataTraffic should arrive in order, or it costs repairs.
 	DataTraffic
 	GossipTraffic
+	// PingTraffic must wait wherever DataTraffic would, since it is there to time that.
+	PingTraffic
 )
 
 // Net sends payloads, which it copies. It may lose, repeat, reorder or join them.
 type Net interface {
 	Send(to quorum.NodeID, class Traffic, payload []byte)
+	// Loss returns what share of the packets for a node, since the last call, had to be sent again.
+	Loss(to quorum.NodeID) float64
 }
 
 // maxBacklogBytes is how much may wait for the disk before the node ignores its leaders.
@@ -83,7 +87,6 @@ func recycle(b []byte) []byte {
 type outbox struct {
 	open, syncing batch
 	cutAt         mono.Time // zero unless a sync is under way
-	syncedAt      mono.Time
 	dirtyMarks    []*hosted
 	stamp         uint64 // of the batch last cut; see Token
 
@@ -114,11 +117,10 @@ func (c *Core) Cut() {
 // Synced says that the batch last cut is on disk.
 func (c *Core) Synced() {
 	c.begin()
-	c.judge.Synced(c.env.Now.Sub(c.cutAt))
+	c.monitor.judge.Synced(c.env.Now.Sub(c.cutAt))
 	b := &c.syncing
 	then := b.then
 	b.saved, b.then, c.cutAt = 0, nil, 0
-	c.syncedAt = c.env.Now
 	c.stats.Syncs++
 	// A disk without this batch is an old one as soon as the first answer has left.
 	c.cfg.Token.synced.Store(c.stamp)
@@ -173,7 +175,7 @@ func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
 		return
 	}
 	switch n := uint64(len(payload)); class {
-	case LeaseTraffic:
+	case LeaseTraffic, PingTraffic:
 		c.stats.LeaseSentBytes += n
 	case DataTraffic:
 		c.stats.DataSentBytes += n

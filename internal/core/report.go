@@ -21,6 +21,8 @@ type reporter struct {
 	repeats  int
 	// mustReach is the revision that the root has named for this boot, or zero.
 	mustReach meta.Revision
+	// askedRootAt is when the root's leader was last asked to check its links.
+	askedRootAt mono.Time
 }
 
 // reporting is one peer's part in that.
@@ -110,5 +112,34 @@ func (c *Core) onConfirm(from quorum.NodeID, boot quorum.Boot, revision meta.Rev
 func (c *Core) checkConfirmed() {
 	if c.mustReach != 0 && c.Meta().Revision >= c.mustReach {
 		c.confirmed.Store(true)
+	}
+}
+
+// relayReport deals with a report that reached this node although it does not lead the root.
+// Reports come here when they go unheeded. Perhaps their sender cannot reach the leader, so they
+// are passed on. Or perhaps the leader receives no data at all. It then has nothing to write, and
+// would never find that it is stuck unless it is asked to check.
+func (c *Core) relayReport(report meta.Report) {
+	leader, now := c.RootLeader(), c.env.Now
+	if !c.env.Leases.Neighbour(leader).Up {
+		return
+	}
+	if len(report.Leads) > 0 {
+		relayed := meta.Report{Leads: report.Leads}
+		c.buf = relayed.Append(c.start(tagRelayedReport))
+		c.transmit(leader, DataTraffic, c.buf)
+	}
+	if now >= c.askedRootAt.Add(c.env.Leases.Period()) {
+		c.askedRootAt = now
+		c.buf = c.start(tagCheckRoot)
+		c.transmit(leader, LeaseTraffic, c.buf)
+	}
+}
+
+func (c *Core) onCheckRoot() {
+	if h := c.peer(quorum.Root); h != nil {
+		h.mu.Lock()
+		h.CheckLinks()
+		c.release(h, c.env.Now)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
@@ -22,9 +21,8 @@ type Status struct {
 	Aside string
 	// Probation is set if it seems well again, and only has to stay so.
 	Probation bool
-	// AsideNeighbours lists the neighbours that say that they could not commit, and SlowNeighbours
-	// those that are set aside for being slow.
-	AsideNeighbours, SlowNeighbours quorum.List
+	// AsideNeighbours lists the neighbours that say that they are set aside.
+	AsideNeighbours quorum.List
 	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
 	Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
@@ -59,8 +57,6 @@ type Stats struct {
 	Keys            int
 	// KeyBytes is what the memory limit applies to.
 	KeyBytes int64
-	// LeaseTerm is how long this node usually goes on supporting a leader that falls silent.
-	LeaseTerm time.Duration
 }
 
 const recentElections = 128
@@ -70,12 +66,10 @@ func (c *Core) Status() Status {
 	env := &c.env
 	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Room > room.Plenty,
 		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
-	s.Aside = c.asideReason()
-	s.Probation = c.onProbation()
-	s.SlowNeighbours = c.slowNeighbours
-	up, silent := env.Leases.Neighbours(env.Now)
-	s.Silent = silent
-	s.AsideNeighbours = slices.DeleteFunc(up, func(id quorum.NodeID) bool { return !env.Leases.Neighbour(id).Aside })
+	s.Aside = c.monitor.reason()
+	s.Probation = s.Aside != "" && !c.monitor.ailing
+	s.AsideNeighbours = c.monitor.asideNeighbours()
+	_, s.Silent = env.Leases.Neighbours(env.Now)
 	c.begin()
 	for _, h := range c.hosted {
 		if h.Members() != nil {
@@ -92,7 +86,6 @@ func (c *Core) Stats() Stats {
 	s := c.stats
 	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.keyBytes
 	up, silent := c.env.Leases.Neighbours(c.env.Now)
-	s.LeaseTerm = c.env.Leases.UsualTerm(c.env.Now)
 	s.Neighbours = len(up) + len(silent)
 	for _, h := range c.hosted {
 		if h.Members() != nil {

@@ -9,8 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/protocol/lag"
+	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -18,7 +17,7 @@ import (
 // A payload is any number of messages, each a tag and a body that delimits itself. The
 // transport's handshake carries the version of all this.
 const (
-	tagBeat byte = iota + 1 // a lease.Beat, the version of the sender's wallclock.Roster, and a lag.Note
+	tagBeat byte = iota + 1 // a lease.Beat, the version of the sender's wallclock.Roster, and a health.Note
 	tagEnsemble
 	tagGossip
 	tagReport    // a meta.Report, and the sender's boot if it wants its metadata confirmed
@@ -29,7 +28,7 @@ const (
 	tagTimeQuestion
 	tagTimeAnswer
 	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
-	tagMarker        // a marker of package lag
+	tagPing          // a health.Stamp
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -72,10 +71,10 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			}
 			c.inbox.forget(len(messages))
 		case tagBeat:
-			if b, roster, note := lease.ReadBeat(&r), r.Uint(), lag.ReadNote(&r); r.Err() == nil {
+			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
-				c.judge.Receive(c.env.Now, from, note)
+				c.monitor.judge.ReceiveNote(c.env.Now, from, note)
 			}
 		case tagTimeQuestion:
 			if q := wallclock.ReadQuestion(&r); r.Err() == nil {
@@ -98,19 +97,19 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 				c.onConfirm(from, boot, revision)
 			}
 		case tagStalls:
-			c.onStalls(from, &r)
+			c.monitor.onStalls(from, &r)
 		case tagObjection:
 			if stall := readStall(&r); r.Err() == nil {
-				c.onObjection(from, stall)
+				c.monitor.onObjection(from, stall)
 			}
 		case tagRelayedReport:
 			// It goes no further, or two peers that each take the other for the leader would loop.
 			if report := meta.ReadReport(&r); r.Err() == nil && c.term != nil {
 				c.onReport(from, report, 0)
 			}
-		case tagMarker:
-			if marker := mono.Time(r.Int()); r.Err() == nil {
-				c.judge.ReceiveMarker(c.env.Now, from, marker)
+		case tagPing:
+			if stamp := health.ReadStamp(&r); r.Err() == nil {
+				c.monitor.judge.ReceivePing(c.env.Now, from, stamp)
 			}
 		case tagCheckRoot:
 			c.onCheckRoot()
@@ -191,8 +190,8 @@ func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
 func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
 	c.buf = codec.AppendUint(b.Append(c.start(tagBeat)), c.wall.RosterVersion())
-	c.buf = c.judge.Note(c.env.Now, to, c.asideState()).Append(c.buf)
-	c.buf = append(c.buf, c.stalls...)
+	c.buf = c.monitor.judge.Note(c.env.Now, to).Append(c.buf)
+	c.buf = append(c.buf, c.monitor.stalls...)
 	c.transmit(to, LeaseTraffic, c.buf)
 }
 

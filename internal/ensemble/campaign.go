@@ -2,7 +2,6 @@ package ensemble
 
 import (
 	"maps"
-	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
@@ -25,9 +24,7 @@ type campaign struct {
 	phase     phase
 	epoch     quorum.Epoch // zero while polling
 	inherited bool
-	// lastResort is set if the node was set aside already when the campaign began.
-	lastResort bool
-	ballots    map[quorum.NodeID]ballot
+	ballots   map[quorum.NodeID]ballot
 
 	// round counts the rounds of confirming. Each covers the promises that had arrived when it began (F1).
 	round uint64
@@ -36,8 +33,6 @@ type campaign struct {
 	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
 	silent     quorum.List
 	progressAt mono.Time
-	// preparedAt is when it first asked for promises.
-	preparedAt mono.Time
 	askAt      mono.Time
 	asked      int // times in this phase
 }
@@ -60,24 +55,8 @@ func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.
 
 func (p *Peer) tickCampaign() mono.Time {
 	c, env := p.campaign, p.env
-	if c.phase == fetching && env.Now >= c.progressAt.Add(env.Leases.Period()) {
-		p.fetchFailed = true
-	}
-	if c.phase != polling && env.Now >= c.preparedAt.Add(env.Leases.Period()/2) {
-		p.standLast()
-	}
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
 		p.concede()
-		return env.Now
-	}
-	if env.Health.Aside && (!c.lastResort || env.Now < p.rumourUntil) {
-		// Either the others have not had their turns, or there is a leader after all. Going on would
-		// keep them from standing, or put this peer first when that leader fails.
-		p.concede()
-		return env.Now
-	}
-	if !p.gaveWay && p.heldUpByOwnDisk() {
-		p.giveWay()
 		return env.Now
 	}
 	if silent := p.silentPromisers(); len(silent) > 0 {
@@ -91,27 +70,14 @@ func (p *Peer) tickCampaign() mono.Time {
 	return c.askAt
 }
 
-// standLast follows an attempt to lead that has held the others' promises for long, and come to nothing.
-func (p *Peer) standLast() { p.stoodInVain = len(p.members) - 1 }
-
-// heldUpByOwnDisk reports whether a quorum of the others promised long ago, while this peer's own
-// promise has yet to reach its disk. Any of them would then be elected sooner.
-func (p *Peer) heldUpByOwnDisk() bool {
-	c, env := p.campaign, p.env
-	_, promised := c.ballots[env.Self]
-	if c.phase != preparing || promised {
-		return false
-	}
-	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool {
-		b, answered := c.ballots[id]
-		return answered && b.proven && env.Now >= b.at.Add(env.Leases.Period()/2)
-	}))
-}
-
-// concede ends a campaign, and lets every other peer have its turn before this one's next.
+// concede ends a campaign. This peer has had its turn, so it stands again only after all the others.
 func (p *Peer) concede() {
-	p.campaign, p.heir, p.courtedUntil = nil, 0, 0
-	p.orphanedAt = p.env.Now.Add(p.env.Leases.Period() + time.Duration(len(p.members))*p.env.turn())
+	if p.campaign.phase != polling {
+		p.giveTurn(p.env.Self, 0)
+	}
+	p.campaign = nil
+	// Those that have promised go on waiting for it.
+	p.orphanedAt = p.env.Now.Add(p.env.Leases.Period())
 }
 
 // ask sends the current phase's request to those who have not answered it.
@@ -162,9 +128,6 @@ func (p *Peer) enter(next phase) {
 
 func (p *Peer) prepare() {
 	c := p.campaign
-	if c.phase == polling {
-		c.preparedAt = p.env.Now
-	}
 	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
 	// Even if its own promise is never given, this boot must not use the number again.
 	p.highest = c.epoch.Number
@@ -260,16 +223,17 @@ func (p *Peer) standOrGiveWay() {
 	p.send(bestID, &Message{Kind: Stand})
 }
 
-// giveWay ends a campaign in favour of a peer that would be quicker.
+// giveWay ends a campaign in favour of a peer that would have less to copy.
 func (p *Peer) giveWay() {
 	p.gaveWay = true
+	p.giveTurn(p.env.Self, 0)
 	p.concede()
 }
 
 // onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.
 func (p *Peer) onStand() {
 	leaderless := p.lead == nil && !p.led()
-	if leaderless && p.campaign == nil && !p.retired() && !p.env.Health.Aside {
+	if leaderless && p.campaign == nil && !p.retired() {
 		p.campaign = &campaign{}
 		p.ask()
 	}
@@ -325,7 +289,7 @@ func (p *Peer) takeHighest() {
 		return
 	}
 	if p.declinesFetch() {
-		p.concede()
+		p.giveWay()
 		return
 	}
 	p.enter(fetching)
@@ -365,8 +329,9 @@ func (p *Peer) onOutbid(m *Message) {
 	switch {
 	case !p.holds(m.Epoch) || !m.Epoch.Less(m.Promised):
 	case p.campaign != nil:
-		p.campaign, p.courtedUntil = nil, 0
-		p.orphanedAt = p.env.Now.Add(p.env.turn())
+		// A poll shows whether that candidate is still at work.
+		p.campaign = &campaign{}
+		p.giveTurn(p.env.Self, 0)
 	case p.leased(p.env.Now):
 		// That candidate failed, but the peer is no use to this epoch any more.
 		p.lead.outbid = true

@@ -88,10 +88,11 @@ type Env struct {
 	Waiting, WaitingBytes int
 	// StalledBytes is what requests have written since the disk stalled, and zero while it works.
 	StalledBytes int
-	// Repairs paces the bytes that peers pull, and Handovers the leaderships given away.
-	Repairs, Handovers Throttle
-	// Returns paces the first seals for followers whose nodes have come back.
-	Returns Throttle
+	// Repairs paces the bytes that peers pull.
+	Repairs Throttle
+	// Chores paces what a node may have to do in all its ensembles at once: handing them over, and
+	// sealing a follower that has come back. Unpaced, those would hold up its clients.
+	Chores Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
@@ -139,13 +140,16 @@ func (e *Env) repairPatience() time.Duration { return 16 * e.Leases.Period() }
 // settling is how long a node must have been fit before it is handed back its leaderships.
 func (e *Env) settling() time.Duration { return min(4*e.Leases.Period(), 5*time.Second) }
 
-// LastResort is how long an ensemble must be without a leader before a node that is set aside stands.
-func (e *Env) LastResort() time.Duration { return 8 * e.Leases.Period() }
+// firstRest is how long a member that has lost the turn is passed over, the first time.
+func (e *Env) firstRest() time.Duration { return 2 * e.settling() }
+
+// lastResort is how long an ensemble must be without a leader before it elects a node that is set aside.
+func (e *Env) lastResort() time.Duration { return 8 * e.Leases.Period() }
 
 // neighbour is Leases.Neighbour, extended to this node.
 func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
 	if id == e.Self {
-		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Room: e.Health.Room, Boot: e.Boot}
+		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Aside: e.Health.Aside, Room: e.Health.Room, Boot: e.Boot}
 	}
 	return e.Leases.Neighbour(id)
 }

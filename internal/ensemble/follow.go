@@ -1,8 +1,13 @@
 package ensemble
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/succession"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -15,7 +20,7 @@ type following struct {
 	boundBy uint64
 	// heir is the peer that the released leader named.
 	heir  quorum.NodeID
-	heirs heirRecord
+	turns succession.Turns
 
 	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
 	// can hear that leader has vouched for it.
@@ -24,25 +29,13 @@ type following struct {
 
 	// orphanedAt is when the succession started counting turns; zero while there is a leader.
 	orphanedAt mono.Time
-	// courtedUntil is how long the candidate that this peer promised is left undisturbed.
-	courtedUntil mono.Time
-	queriedAt    mono.Time
+	queriedAt  mono.Time
 	// highest is the highest epoch number heard of, which a campaign must beat.
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
 	gaveWay bool
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
-	// fetchFailed is set from when a fetch stalls until this peer's mark next changes. Meanwhile it stands
-	// after all the others, or it would be first again each time that another's leadership came to nothing.
-	fetchFailed bool
-	// stoodInVain is how many other candidates go first, after this peer has held the others' promises
-	// for long without coming to lead. It counts down, or once all had failed the first two would again take every turn.
-	stoodInVain int
-	// poller is the last candidate that was turned down because this peer still had a leader, at
-	// polledAt. It is told as soon as that changes, and need not ask again.
-	poller   quorum.NodeID
-	polledAt mono.Time
 }
 
 // onRequest handles whatever a candidate or leader asks of a peer.
@@ -75,35 +68,51 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 func (p *Peer) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
 		Summary: p.summary(), Excuses: p.env.excuses()}
-	courted := p.env.Now < p.courtedUntil && p.Promised.Node != from && p.env.neighbour(p.Promised.Node).Responsive()
-	// If a leader's releases are lost, its own poll is the first that the heir hears of them.
-	heirsTurn := p.heir != 0 && p.heir != from && p.Promised == p.released && p.env.Now < p.orphanedAt.Add(p.env.turn())
-	if p.retired() || p.env.Health.Stalled || courted || heirsTurn || !p.mayPromise(from) {
+	holder, _ := p.candidate()
+	othersTurn := holder != 0 && holder != from
+	if p.retired() || p.env.Health.Stalled || othersTurn || p.passesOver(from) || !p.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
-			p.poller = from
-			p.polledAt = p.env.Now
 		}
 	}
 	p.send(from, answer)
 }
 
-// answerPollAgain follows the loss of a leader. Peers stop supporting it at different moments.
-func (p *Peer) answerPollAgain() {
-	poller := p.poller
-	p.poller = 0
-	if poller != 0 && p.env.Now < p.polledAt.Add(p.env.Leases.Period()/2) {
-		p.onPoll(poller)
+// candidate returns the heir or candidate that must be left to finish, and for how long, or zero.
+func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
+	id, until := p.turns.Holder()
+	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside {
+		return 0, 0
 	}
+	return id, until
+}
+
+// passesOver reports whether a candidate is set aside, and another member may yet be elected instead.
+func (p *Peer) passesOver(candidate quorum.NodeID) bool {
+	env := p.env
+	if !env.neighbour(candidate).Aside {
+		return false
+	}
+	return !p.desperate() && slices.ContainsFunc(p.members, func(id quorum.NodeID) bool {
+		n := env.neighbour(id)
+		return n.Responsive() && !n.Aside
+	})
+}
+
+// desperate reports whether the ensemble has lacked a leader for so long that a poor one is better than none.
+func (p *Peer) desperate() bool {
+	return p.leaderlessSince != 0 && p.env.Now >= p.leaderlessSince.Add(p.env.lastResort())
+}
+
+// giveTurn notes who is trying to lead. Others wait for it for the given time.
+func (p *Peer) giveTurn(id quorum.NodeID, undisturbed time.Duration) {
+	p.turns.Give(id, p.env.Now, p.env.Now.Add(undisturbed), p.env.firstRest())
 }
 
 func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	if !p.mayPromise(from) {
 		return // The candidate asks again.
-	}
-	if from != p.env.Self && m.Epoch != p.Promised && p.stoodInVain > 0 {
-		p.stoodInVain--
 	}
 	p.promise(m.Epoch)
 	p.court()
@@ -144,7 +153,7 @@ func (p *Peer) Bound(now mono.Time) bool {
 
 // court gives the candidate that this peer has promised time to finish.
 func (p *Peer) court() {
-	p.courtedUntil = p.env.Now.Add(p.env.Leases.Period())
+	p.giveTurn(p.Promised.Node, p.env.Leases.Period())
 	if p.campaign != nil && p.campaign.phase == polling {
 		p.campaign = nil
 	}
@@ -217,10 +226,12 @@ func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
 
 func (p *Peer) follow(e quorum.Epoch) {
 	if p.leader != e {
-		p.noteSuccessor(e.Node)
-		p.leader, p.heir, p.courtedUntil, p.orphanedAt, p.campaign = e, 0, 0, 0, nil
+		p.leader = e
+		p.heir = 0
+		p.orphanedAt = 0
+		p.campaign = nil
 		p.gaveWay = false
-		p.stoodInVain = 0
+		p.giveTurn(e.Node, 0)
 	}
 }
 
@@ -240,12 +251,10 @@ func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
 	if heir == 0 || p.heir != 0 || p.Promised != e {
 		return
 	}
-	p.heir, p.orphanedAt = heir, p.env.Now
-	p.heirs.named = heir
-	if heir == p.env.Self && !p.retired() && !p.env.Health.Aside {
+	p.heir = heir
+	p.giveTurn(heir, p.env.turn())
+	if heir == p.env.Self && !p.retired() {
 		p.campaign = &campaign{inherited: true}
-		p.heirs.predecessor = e.Node
-		p.heirs.inheritedAt = p.env.Now
 		p.prepare()
 	}
 }
@@ -266,7 +275,6 @@ func (p *Peer) tickFollow() mono.Time {
 		p.campaign, p.orphanedAt = nil, 0
 		return mono.Never
 	}
-	p.answerPollAgain()
 	if p.campaign != nil {
 		return p.tickCampaign()
 	}
@@ -278,17 +286,12 @@ func (p *Peer) tickFollow() mono.Time {
 		p.orphanedAt = env.Now
 	}
 	_, rank := p.succession()
-	if p.fetchFailed || p.stoodInVain > 0 {
-		// The turns start again after each candidate. Two that can never win would take them all.
-		rank += len(p.members)
+	if holder, until := p.candidate(); holder != 0 {
+		// The others take their turns from when this one ends, or its holder falls silent.
+		p.orphanedAt = 0
+		return until
 	}
 	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
-	if env.Health.Aside {
-		start = start.Add(env.LastResort())
-	}
-	if env.neighbour(p.Promised.Node).Responsive() {
-		start = max(start, p.courtedUntil)
-	}
 	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
 		return turn
 	}
@@ -296,37 +299,36 @@ func (p *Peer) tickFollow() mono.Time {
 	if !granted {
 		return env.Now.Add(env.tokenWait(rank == 0))
 	}
-	p.campaign = &campaign{lastResort: env.Health.Aside}
+	p.campaign = &campaign{}
 	p.paidToken = true
 	return p.tickCampaign()
 }
 
 func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }
 
-// succession returns the peer that should stand first, and how many stand before this one.
-// Peers that would make poor leaders stand last, but they do stand.
+// succession returns the peer that should stand first, and how many stand before this one. Members
+// that would make poor leaders stand late, and those that rest later still, but they do stand.
 func (p *Peer) succession() (first quorum.NodeID, rank int) {
+	env := p.env
 	var good, poor quorum.List
-	preferred := p.preferred
-	if p.heir != 0 {
-		preferred = p.heir
-	}
-	for id := range meta.Succession(p.id, p.members, preferred) {
-		if n := p.env.neighbour(id); n.Fit && (p.stays(id) || id == p.heir) {
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		if n := env.neighbour(id); n.Fit && p.stays(id) {
 			good = append(good, id)
-		} else if n.Responsive() {
+		} else if n.Responsive() && !p.passesOver(id) {
 			poor = append(poor, id)
 		}
 	}
-	for i, id := range append(good, poor...) {
-		if i == 0 {
-			first = id
-		}
-		if id == p.env.Self {
-			rank = i
-		}
+	order := append(good, poor...)
+	if len(order) == 0 {
+		return 0, 0
 	}
-	return first, rank
+	slices.SortStableFunc(order, func(a, b quorum.NodeID) int {
+		return cmp.Compare(p.turns.RestsUntil(a, env.Now), p.turns.RestsUntil(b, env.Now))
+	})
+	if rank = slices.Index(order, env.Self); rank < 0 {
+		rank = len(order)
+	}
+	return order[0], rank
 }
 
 // stays reports whether a member is one however the current change of view ends.
@@ -351,6 +353,7 @@ func (p *Peer) findRoute() meta.Route {
 	env := p.env
 	route := meta.Route{Epoch: max(p.leader.Number, p.rumour.Number)}
 	rumoured := env.neighbour(p.rumour.Node)
+	candidate, _ := p.candidate()
 	// The polls of a node that is set aside may fail for its own fault alone.
 	electable := !p.campaign.hopeless() || env.Health.Aside
 	switch {
@@ -360,8 +363,8 @@ func (p *Peer) findRoute() meta.Route {
 		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
 	case p.led():
 		route = meta.Route{Node: p.leader.Node, Epoch: p.leader.Number}
-	case env.Now < p.courtedUntil && env.neighbour(p.Promised.Node).Responsive():
-		route.Node = p.Promised.Node
+	case candidate != 0:
+		route.Node = candidate
 	case p.rumour.Node != env.Self && p.rumour != p.released && !rumoured.Aside &&
 		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Responsive() && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node

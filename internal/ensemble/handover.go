@@ -13,10 +13,8 @@ import (
 // back, lets those in flight commit, and only then releases its followers and names an heir.
 type handover struct {
 	heir quorum.NodeID // zero unless writes are being held back
-	// until is when to give up on the heir or, without one, when to try again.
+	// until is when to stop although they have not committed.
 	until mono.Time
-	// timeouts counts the attempts that ran out of time.
-	timeouts int
 }
 
 // pace is how well a follower keeps up with the quorum. It is measured against the commit, not
@@ -29,50 +27,7 @@ type pace struct {
 	slowUntil mono.Time
 }
 
-// heirRecord remembers an heir that was named and did not become the leader, or any member that
-// was elected and could not seal a quorum. Every peer keeps one, since any of them may lead next,
-// and would otherwise hand over to that heir again at once.
-type heirRecord struct {
-	// named is the heir of the handover under way, or zero.
-	named    quorum.NodeID
-	failed   quorum.NodeID
-	failures int
-	retryAt  mono.Time
-
-	// predecessor last named this peer its heir, at inheritedAt. It is zero if the metadata has
-	// named another preferred leader since.
-	predecessor quorum.NodeID
-	inheritedAt mono.Time
-}
-
-// maxBackoff is how many times the pause before an heir is tried again may double.
-const maxBackoff = 7
-
-// noteSuccessor compares a new leader with the heir that the last one named.
-func (p *Peer) noteSuccessor(leader quorum.NodeID) {
-	r := &p.heirs
-	switch {
-	case r.named != 0 && r.named != leader:
-		p.doubtHeir(r.named)
-	case leader == r.failed:
-		// It has yet to seal a quorum, so its failures are not forgotten.
-		r.retryAt = min(r.retryAt, p.env.Now)
-	}
-	r.named = 0
-}
-
-// doubtHeir passes over a member that has failed to take the lead, for longer each time.
-func (p *Peer) doubtHeir(id quorum.NodeID) {
-	r, env := &p.heirs, p.env
-	longAgo := env.Now >= r.retryAt.Add(env.settling()<<r.failures)
-	if r.failed != id || longAgo {
-		*r = heirRecord{failed: id}
-	}
-	r.failures = min(r.failures+1, maxBackoff)
-	r.retryAt = env.Now.Add(env.settling() << r.failures)
-}
-
-// timeFollowers notes who trails the commit by more than a handover would wait.
+// timeFollowers notes who trails the commit by so much that it would be slow to take over.
 func (p *Peer) timeFollowers() {
 	l, env := p.lead, p.env
 	for i := range l.followers {
@@ -93,32 +48,21 @@ func (p *Peer) timeFollowers() {
 
 func (p *Peer) tickHandover() mono.Time {
 	l, env := p.lead, p.env
-	if env.Now < l.until {
-		return l.until
-	}
-	if l.heir != 0 && l.outbid {
-		// The writes in flight may need the very peer that refuses this epoch.
-		p.stop(env.Self)
-		return env.Now
-	}
 	if l.heir != 0 {
-		p.giveUpOnHeir()
+		// Writes commit in order, so those that are held back could not have done better.
+		if env.Now >= l.until {
+			p.stop(l.heir)
+		}
 		return l.until
 	}
 	heir, due := p.chooseHeir()
 	if heir == 0 {
 		return due
 	}
-	if !env.Handovers.take(env.Now, p.handoverCost(heir)) {
+	if !env.Chores.take(env.Now, p.handoverCost(heir)) {
 		return env.Now
 	}
-	wait := env.retry()
-	if p.mustLeave() {
-		// Perhaps every disk is slow. Writes then wait longer, but the leader gets away.
-		wait = min(wait<<l.timeouts, env.stall())
-	}
-	l.heir = heir
-	l.until = env.Now.Add(wait)
+	l.handover = handover{heir, env.Now.Add(env.stall())}
 	p.finishHandover()
 	return l.until
 }
@@ -136,17 +80,6 @@ func (p *Peer) handoverCost(heir quorum.NodeID) int {
 	return leisurelyCost
 }
 
-// giveUpOnHeir lets writes go on, and passes the heir over for longer with each attempt.
-func (p *Peer) giveUpOnHeir() {
-	l, env := p.lead, p.env
-	slow := l.follower(l.heir)
-	slow.slowUntil = env.Now.Add(env.settling() << l.timeouts)
-	l.handover = handover{until: env.Now.Add(env.stall()), timeouts: min(l.timeouts+1, maxBackoff)}
-	if p.mustLeave() {
-		l.until = env.Now.Add(env.retry())
-	}
-}
-
 // mustLeave reports whether any heir is better than this leader.
 func (p *Peer) mustLeave() bool { return p.outgoing() || !p.env.Health.Fit }
 
@@ -156,19 +89,15 @@ func (p *Peer) ready(id quorum.NodeID) bool {
 	return f != nil && f.streaming && f.proven && p.env.neighbour(id).Fit
 }
 
-// doubtedUntil returns how long a member is thought to make a slow or a failing heir.
+// doubtedUntil returns how long a member is passed over as an heir, which is until now if it is not.
 func (p *Peer) doubtedUntil(id quorum.NodeID) mono.Time {
-	until := p.lead.follower(id).slowUntil
-	if id == p.heirs.failed {
-		until = max(until, p.heirs.retryAt)
-	}
-	return until
+	return max(p.lead.follower(id).slowUntil, p.turns.RestsUntil(id, p.env.Now))
 }
 
 // chooseHeir returns the peer that should lead instead, or else when to think again.
 func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 	l, env := p.lead, p.env
-	if p.mustLeave() {
+	if p.mustLeave() && env.Now >= l.keepUntil {
 		if heir := p.bestHeir(); heir != 0 {
 			return heir, 0
 		}
@@ -178,15 +107,13 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 	if l.outbid || l.epoch.Less(p.rumour) {
 		return env.Self, 0
 	}
+	if env.Now < l.keepUntil {
+		return 0, l.keepUntil
+	}
 	if p.preferred == env.Self || !p.ready(p.preferred) || !p.stays(p.preferred) {
 		return 0, mono.Never
 	}
 	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), p.doubtedUntil(p.preferred))
-	if r := &p.heirs; p.preferred == r.predecessor && env.Leases.FitSince(p.preferred) < r.inheritedAt {
-		// It was fit, and still handed over, so one of the two has old metadata. Until gossip
-		// settles that, they would pass the leadership back and forth.
-		settled = max(settled, r.inheritedAt.Add(4*env.settling()))
-	}
 	if env.Now < settled {
 		return 0, settled
 	}
@@ -203,7 +130,7 @@ func (p *Peer) bestHeir() quorum.NodeID {
 		if !p.ready(id) {
 			continue
 		}
-		doubt := max(p.doubtedUntil(id), p.env.Now)
+		doubt := p.doubtedUntil(id)
 		if p.stays(id) && doubt < leastDoubt {
 			best = id
 			leastDoubt = doubt
@@ -217,7 +144,7 @@ func (p *Peer) bestHeir() quorum.NodeID {
 
 func (p *Peer) finishHandover() {
 	l := p.lead
-	if l.heir != 0 && l.committed == p.Mark.Seq && l.follower(l.heir).acked.seq == p.Mark.Seq {
+	if l.heir != 0 && l.committed == p.Mark.Seq {
 		p.stop(l.heir)
 		p.reroute()
 	}

@@ -14,14 +14,10 @@ import (
 type leadership struct {
 	epoch     quorum.Epoch
 	inherited bool
-	// tookOver is the mark of the state that the election chose.
-	tookOver Mark
 	// established is set once a quorum is sealed. Nothing is committed before.
 	established bool
-	// failed is set just before it stops for want of that.
-	failed    bool
-	committed kv.Seq
-	installed bool
+	committed   kv.Seq
+	installed   bool
 
 	// round rises whenever the leader needs acknowledgements of something sent from now on.
 	// Those of rounds before viewRound were sent under another view, and never count (F3).
@@ -38,6 +34,8 @@ type leadership struct {
 	// stirred is set when a follower has changed in a way that Tick should look at soon.
 	stirred bool
 	outbid  bool
+	// keepUntil is how long a leader of last resort hands over to nobody.
+	keepUntil mono.Time
 	handover
 
 	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
@@ -81,8 +79,6 @@ type follower struct {
 	served    uint64 // the serial of the last seal that answered a pull
 	askedAt   mono.Time
 	asked     int // times since it last answered
-	// sealedUnder is its node's support for this one when the last seal was sent.
-	sealedUnder *lease.Grant
 
 	pace
 }
@@ -96,7 +92,10 @@ func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round),
 
 func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
-	l.tookOver = c.ballots[c.source].mark
+	if p.env.Health.Aside && p.desperate() {
+		// All the others have just failed, so a handover would only begin the outage again.
+		l.keepUntil = p.env.Now.Add(8 * p.env.lastResort())
+	}
 	l.lastArrival = p.env.Now
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq
@@ -175,7 +174,6 @@ func (p *Peer) sealWith(f *follower, reply repair.Reply) {
 	l := p.lead
 	urgent := p.needsMoreFollowers()
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
-	f.sealedUnder = p.env.neighbour(f.id).Grant
 	f.asked++
 	l.seals++
 	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals,
@@ -373,10 +371,6 @@ func (p *Peer) tickLead() mono.Time {
 	l, env := p.lead, p.env
 	due := mono.Never
 	l.stirred = false
-	if p.mustGiveWay() {
-		p.stop(0)
-		return env.Now
-	}
 	if env.Wall == 0 {
 		l.stamped = p.Mark.Seq
 		l.steadySince = env.Now
@@ -395,10 +389,6 @@ func (p *Peer) tickLead() mono.Time {
 			due = l.worriedAt.Add(env.stall())
 		}
 		if env.Now >= due {
-			l.failed = !l.established
-			if l.failed {
-				p.standLast()
-			}
 			p.stop(0)
 			return env.Now
 		}
@@ -433,13 +423,11 @@ func (p *Peer) chase(f *follower) mono.Time {
 	}
 	// A node that is back is due a seal in every ensemble. All at once, they would hold up its other work.
 	returned := !f.streaming && !f.pulling && f.askedAt == 0
-	if returned && !p.needsMoreFollowers() && !env.Returns.take(env.Now, 1) {
+	if returned && !p.needsMoreFollowers() && !env.Chores.take(env.Now, 1) {
 		return env.Now
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
-	// Support that has resumed is of no use to the lease until the follower has acknowledged under it.
-	resumed := f.streaming && n.Grant != nil && n.Grant != f.grant && n.Grant != f.sealedUnder
-	if env.Now >= again() || resumed {
+	if env.Now >= again() {
 		p.seal(f)
 	}
 	return again()

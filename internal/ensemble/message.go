@@ -64,15 +64,12 @@ const (
 	Release
 	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
 	Stand
-	// Inquire asks a leader which state it started from; TookOver gives that state's mark.
-	Inquire
-	TookOver
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "inquire", "took over"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -108,8 +105,6 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
-	// Failed is set in a Release if the leader gave up waiting for a quorum to be sealed.
-	Failed bool
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -137,7 +132,6 @@ const (
 	fSummary
 	fRequest
 	fReply // Reply, Urgent
-	fFailed
 	fExcuses
 )
 
@@ -158,8 +152,7 @@ var fieldsOf = [kinds]fields{
 	Gap:       fRound,
 	Refuse:    fPromised,
 	Query:     fPromised,
-	Release:   fReleased | fFailed,
-	TookOver:  fMark,
+	Release:   fReleased,
 }
 
 // HasLists reports whether the message carries its view whole.
@@ -192,9 +185,6 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fPromised != 0 {
 		b = m.Leader.Append(m.Promised.Append(b))
-	}
-	if f&fFailed != 0 {
-		b = codec.AppendBool(b, m.Failed)
 	}
 	if f&fExcuses != 0 {
 		b = codec.AppendBool(b, m.Excuses)
@@ -246,9 +236,6 @@ func (m *Message) Read(r *codec.Reader) {
 	}
 	if f&fPromised != 0 {
 		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)
-	}
-	if f&fFailed != 0 {
-		m.Failed = r.Bool()
 	}
 	if f&fExcuses != 0 {
 		m.Excuses = r.Bool()

@@ -56,8 +56,6 @@ type Peer struct {
 	parked []waiter // requests that have not run yet, in order of arrival
 	// backlogged is set while requests are parked only because there was no time to run them.
 	backlogged    bool
-	stranded      []stranded // oldest first
-	inquireAt     mono.Time  // when to ask about them again
 	route         meta.Route
 	reads, writes uint64
 }
@@ -92,7 +90,8 @@ func (p *Peer) Members() quorum.List {
 // Learn takes in the ensemble's record from the metadata.
 func (p *Peer) Learn(rec *meta.Ensemble) {
 	if rec.Preferred != p.preferred {
-		p.heirs.predecessor = 0
+		// An operator or the planner has just made this choice, and is waiting for it.
+		p.turns.Forgive()
 	}
 	p.preferred, p.highest = rec.Preferred, max(p.highest, rec.Leader.Number)
 	p.adopt(rec.View)
@@ -132,16 +131,9 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	case Query:
 		p.onQuery(from, m)
 	case Release:
-		if m.Failed && m.Released == p.leader {
-			p.doubtHeir(from)
-		}
 		p.onRelease(m.Released, m.Heir)
 	case Stand:
 		p.onStand()
-	case Inquire:
-		p.onInquire(from)
-	case TookOver:
-		p.onTookOver(from, m.Mark)
 	}
 	switch {
 	case steady && m.Kind == Write && p.Draft == nil:
@@ -170,7 +162,7 @@ func (p *Peer) Tick() mono.Time {
 	if p.backlogged {
 		due = p.env.Now
 	}
-	return min(due, p.expireRequests(), p.tickStranded(), p.tickWatchdog())
+	return min(due, p.expireRequests(), p.tickWatchdog())
 }
 
 func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
@@ -229,18 +221,17 @@ func (p *Peer) stop(heir quorum.NodeID) {
 	l.closeFeed()
 	for _, f := range l.followers {
 		if f.id != p.env.Self {
-			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir, Failed: l.failed})
+			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir})
 		}
 	}
 	p.onRelease(l.epoch, heir)
 	for _, w := range l.waiters {
-		p.strand(w, l.epoch)
+		p.abandon(w)
 	}
 }
 
 func (p *Peer) setMark(m Mark) {
 	p.Mark = m
-	p.fetchFailed = false
 	p.env.SaveMark(p.id)
 }
 

@@ -71,19 +71,13 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 type sparing struct {
 	// urgedSince is when the seals that it sits out became urgent, or zero.
 	urgedSince mono.Time
-	// Until mustFetchUntil, it does not decline another fetch.
-	mustFetchUntil mono.Time
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
-// nothing. If it comes to that again soon, the others have had their turn and failed.
+// nothing. If it comes to that again, the others have had their turn and failed.
 func (p *Peer) declinesFetch() bool {
 	env := p.env
-	if env.Health.Room < room.Overfull || p.id == quorum.Root || env.Now < p.mustFetchUntil {
-		return false
-	}
-	p.mustFetchUntil = env.Now.Add(8 * env.stall())
-	return true
+	return env.Health.Room >= room.Overfull && p.id != quorum.Root && !p.gaveWay
 }
 
 func (p *Peer) sitsOutWrite(m *Message) bool {

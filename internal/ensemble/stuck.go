@@ -11,7 +11,7 @@ import (
 // is stuck. It cannot tell whether the fault is its own or everybody's, so it only says that it
 // is stuck, beside its heartbeats. Each follower then probes the others (probe.go). One that
 // reaches a quorum without the leader, long before the leader does, objects, and the leader's
-// node sets itself aside (core/aside.go). When everybody is slow the probes are too, and
+// node sets itself aside (core/monitor.go). When everybody is slow the probes are too, and
 // nothing moves.
 //
 // None of this bears on safety: it only decides when a leader stops.
@@ -108,7 +108,7 @@ func (p *Peer) Stuck() (stall Stall, bytes int, stuck bool) {
 func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	env, c := p.env, &p.challenge
 	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
-	if !following || p.retired() || env.Health.Aside {
+	if !following || p.retired() {
 		return false
 	}
 	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
@@ -135,23 +135,16 @@ func (p *Peer) CheckLinks() {
 	}
 }
 
-// mustGiveWay reports whether this leader should stop at once, since a handover needs its writes
-// to commit first.
-func (p *Peer) mustGiveWay() bool {
-	if !p.env.Health.Aside || !p.lead.established {
-		return false
-	}
-	_, _, stuck := p.Stuck()
-	return stuck
-}
-
 // shuns reports whether the candidate should, for now, try to do without a member's promise. A
 // member that cannot send its state may well have the highest mark, by a write that nobody else
 // received. Any quorum has every committed write, so one without that member is as good.
 func (p *Peer) shuns(id quorum.NodeID) bool {
 	c, env := p.campaign, p.env
-	suspect := env.neighbour(id).Aside || c.silent.Has(id)
-	return suspect && id != env.Self && env.Now < c.progressAt.Add(env.Leases.Period()/2)
+	suspect := func(id quorum.NodeID) bool { return id != env.Self && (env.neighbour(id).Aside || c.silent.Has(id)) }
+	if !suspect(id) || env.Now >= c.progressAt.Add(env.Leases.Period()/2) {
+		return false
+	}
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return env.neighbour(id).Responsive() && !suspect(id) }))
 }
 
 // silentPromisers returns the members that are holding up a campaign which could do without

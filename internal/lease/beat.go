@@ -22,9 +22,6 @@ type Beat struct {
 	// support: a leader that can send but not hear must not bind its followers for ever.
 	Hears bool
 
-	// Brisk is set if the sender's next heartbeat follows in half the usual time.
-	Brisk bool
-
 	// Echo is the last request for support that the sender granted.
 	Echo Echo
 }
@@ -45,12 +42,14 @@ type Health struct {
 	Stalled bool
 	// Room says which writes it has room for.
 	Room room.Level
-	// Aside means that a neighbour has shown it to be a poor leader. It then asks for no support.
+	// Aside means that it has been found to be a poor leader.
 	Aside bool
+	// Resigning means that it asks for no support, in order to end whatever it could not hand over.
+	Resigning bool
 }
 
 func (b *Beat) flags() [6]*bool {
-	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Aside, &b.Brisk}
+	return [...]*bool{&b.Wants, &b.Hears, &b.Health.Fit, &b.Health.Stalled, &b.Health.Aside, &b.Health.Resigning}
 }
 
 // Append encodes b.

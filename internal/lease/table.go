@@ -2,7 +2,7 @@
 // leases of all its ensembles rest.
 //
 // A node that receives a heartbeat supports the sender for a term on its own clock: at
-// most one period, and usually half (term.go).
+// most one period, and usually five eighths of it (term.go).
 // The sender counts that support from when it sent the heartbeat, less a margin for drift,
 // so it always stops counting first. Package ensemble ties support to ensembles: a peer
 // promises nobody else while it supports the leader that it last acknowledged.
@@ -56,17 +56,12 @@ type link struct {
 	last    Beat
 	heardAt mono.Time
 
-	// patience lengthens its terms for its hiccups, and distance for its round trips.
-	patience, distance patience
-
 	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
 	askedAt      mono.Time
 	supportUntil mono.Time
 	echo         Echo
+	long         longTerm
 	grants       grants
-
-	// slow and unsupported are as in Distrust.
-	slow, unsupported bool
 
 	belief   Neighbour
 	fitSince mono.Time
@@ -86,14 +81,8 @@ type Table struct {
 	due     mono.Time
 	changed bool
 
-	// brisk is what busy was at the last round of heartbeats.
-	busy, brisk bool
-
-	// now is the time of the last Advance. heardAt is when any neighbour was last heard, and deafAt
-	// when this node last found that it had been hearing nobody.
-	now, heardAt, deafAt mono.Time
-	// patience lengthens every link's terms.
-	patience patience
+	// now is the time of the last Advance, and heardAt when any neighbour was last heard.
+	now, heardAt mono.Time
 }
 
 // New returns the table of a node that has just started.
@@ -118,25 +107,16 @@ func (t *Table) Want(now mono.Time, ids []quorum.NodeID) {
 	}
 }
 
-// Distrust names the neighbours that are not fit whatever they say, and those whose heartbeats win no support.
-func (t *Table) Distrust(slow, unsupported quorum.List) {
-	for _, l := range t.links {
-		l.slow = slow.Has(l.id)
-		l.unsupported = unsupported.Has(l.id)
-	}
-}
-
 // Receive handles a heartbeat.
 func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	l := t.link(now, from)
 	if b.Boot == l.last.Boot && b.Sent <= l.last.Sent {
 		return
 	}
-	// A sender that is late is running out of support, and should not wait for the next round of echoes.
-	late := t.noteLateness(l, b, now)
-	if !t.hears(l, now) || b.Boot != l.last.Boot || late >= t.interval() {
+	if !t.hears(l, now) || b.Boot != l.last.Boot {
 		t.owe(l)
 	}
+	t.timeEcho(l, b, now)
 	l.last = b
 	l.heardAt, t.heardAt = now, now
 
@@ -146,7 +126,7 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 			l.echo.Count = t.count
 			t.owe(l)
 		}
-		l.echo.Term = t.termFor(l, b, now)
+		l.echo.Term = t.termFor(l, b)
 		l.askedAt = now
 		// An earlier, longer term has been promised, and stands.
 		l.supportUntil = max(l.supportUntil, now.Add(l.echo.Term))
@@ -161,12 +141,12 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 }
 
 // deservesSupport reports whether a heartbeat wins support. Withholding it is always safe, and
-// frees this node's peers from the sender's leaders within a period, without the sender's help.
+// frees this node's peers from the sender's leaders within a term.
 func (l *link) deservesSupport(b Beat, now mono.Time) bool {
-	asks := b.Hears && !b.Health.Stalled && !b.Health.Aside
+	asks := b.Hears && !b.Health.Stalled && !b.Health.Resigning
 	// A generation is for one boot. Otherwise a restarted node would keep its old followers bound.
 	otherBootHasIt := b.Boot != l.echo.Boot && now < l.supportUntil
-	return asks && !otherBootHasIt && !l.unsupported
+	return asks && !otherBootHasIt
 }
 
 // Tick sends the heartbeats that are due, and notices silences.
@@ -174,8 +154,7 @@ func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat
 	all := now >= t.beatAt || health != t.health
 	if all {
 		t.health = health
-		t.brisk = t.busy
-		t.beatAt = now.Add(t.intervalAfter(t.brisk))
+		t.beatAt = now.Add(t.interval())
 	}
 	due := t.beatAt
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
@@ -186,7 +165,7 @@ func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat
 		}
 		if (all || l.owed) && (l.wanted || l.last.Wants) {
 			send(l.id, Beat{Boot: t.boot, Sent: now, Health: health,
-				Wants: l.wanted, Hears: t.hears(l, now), Brisk: t.brisk, Echo: l.echo})
+				Wants: l.wanted, Hears: t.hears(l, now), Echo: l.echo})
 		}
 		l.owed = false
 		if l.supportUntil > now {
@@ -294,7 +273,6 @@ func (t *Table) observe(l *link, now mono.Time) {
 	if up {
 		belief.Room = l.last.Health.Room
 	}
-	belief.Fit = belief.Fit && !l.slow
 	if belief == l.belief {
 		return
 	}

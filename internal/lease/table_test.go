@@ -87,7 +87,6 @@ func TestGrantNeverOutlastsSupport(t *testing.T) {
 			"to follower": deliver(leader, follower),
 			"to leader":   deliver(follower, leader),
 			"talk":        func(*rapid.T) { talk(leader, follower, period/4, true, true) },
-			"be busy":     func(t *rapid.T) { leader.SetBusy(rapid.Bool().Draw(t, "busy")) },
 			"wait": func(t *rapid.T) {
 				d := period / 20 * time.Duration(rapid.IntRange(1, 21).Draw(t, "twentieths"))
 				leader.now, follower.now = leader.now.Add(d*9/10), follower.now.Add(d)

@@ -332,6 +332,8 @@ func (o *output) Set(key, value []byte)       { o.batch.Set(key, value) }
 func (o *output) Delete(key []byte)           { o.batch.Delete(key) }
 func (o *output) DeleteRange(from, to []byte) { o.batch.DeleteRange(from, to) }
 
+func (o *output) Loss(to quorum.NodeID) float64 { return o.transport.Loss(to) }
+
 func (o *output) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 	if o.cfg.Faults != nil && o.cfg.Faults.Loses((*Node)(o).nameOf(to), class, payload) {
 		return

@@ -364,7 +364,7 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, c, x := cast[0], cast[1], cast[2], cast[3]
 		// X is being added. It is sealed in epochs that neither C nor the root ever hears of.
-		s.drop(all(reports, from(a, b, x)))
+		unreported := s.drop(all(reports, from(a, b, x)))
 		s.order(moveTo(0, ids(a, b, x)))
 		s.await("X is proven", func() bool { return x.peer(0) != nil && x.peer(0).Status().Proven })
 		hideC := s.drop(all(messages, to(c)))
@@ -390,6 +390,7 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 		// X returns, and the first view that it hears of has it as a member again.
 		s.mend(hideX)
 		s.await("the root hears X", func() bool { return !s.latest.Node(x.id).Down })
+		s.mend(unreported) // Either of the two may be elected.
 		s.move(0, c, x)
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
@@ -52,7 +53,7 @@ const (
 	// whose fault no probe can see is tried again, with pauses that double, at two changes a try.
 	changesPerVictim = 9
 
-	lastKind = ensemble.TookOver
+	lastKind = ensemble.Stand
 )
 
 // lose drops the matching packets between a node and all or some others, one way or both.
@@ -173,7 +174,7 @@ func (w *world) healLastingFault(n *node) {
 	if status.Aside != "" {
 		w.reach("set aside")
 	}
-	if len(status.SlowNeighbours) > 0 {
+	if strings.Contains(status.Aside, "find its answers late") {
 		w.reach("found slow")
 	}
 	if status.Leaving {

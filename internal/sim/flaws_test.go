@@ -81,7 +81,7 @@ func TestF2OldDiskCannotHelpADeposedLeader(t *testing.T) {
 func TestF3AcknowledgementsDoNotOutliveTheirView(t *testing.T) {
 	onStage(t, 6, 3, func(s *story, cast []*node) {
 		a, b, c, d, e, f := cast[0], cast[1], cast[2], cast[3], cast[4], cast[5]
-		installed := s.hold(all(reports, from(a)))
+		installed := s.hold(all(reports, from(cast...)))
 		s.order(moveTo(0, ids(a, b, d, e, f)))
 		s.await("the joint view is installed", func() bool {
 			lead, _ := a.peer(0).Lead()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // lags is the ways in which a machine can limp: everything still works, but late.
@@ -39,6 +40,10 @@ type limp struct {
 	delay, sync time.Duration
 	// resendOdds is the chance that TCP has to send a packet again, which holds up those behind it.
 	resendOdds float64
+	// busy makes that take no time, as it nearly does when the next packet follows at once.
+	busy bool
+	// packets counts those for each node, since its node last asked.
+	packets [maxNodes]struct{ sent, repeated int }
 	// perByte is how long its link takes over each byte. The link is busy until wireFreeAt.
 	perByte, wireFreeAt time.Duration
 	// fair lets heartbeats pass the data that waits for the link.
@@ -51,12 +56,18 @@ type limp struct {
 func (w *world) scaled(d time.Duration) time.Duration { return d * w.lease / (350 * time.Millisecond) }
 
 // holdUp returns how much later than usual a packet from this node arrives, or false if its queue is full.
-func (n *node) holdUp(class core.Traffic, bytes int) (time.Duration, bool) {
+func (n *node) holdUp(to *node, class core.Traffic, bytes int) (time.Duration, bool) {
 	const headerBytes = 66
 	w, l := n.w, &n.limp
 	late := l.delay
+	count := &l.packets[to.id-1]
+	count.sent++
 	if w.chance(l.resendOdds) {
-		late += w.scaled(pick[time.Duration](w.rand, 45, 45, 45, 200) * time.Millisecond)
+		count.sent++
+		count.repeated++
+		if !l.busy {
+			late += w.scaled(pick[time.Duration](w.rand, 45, 45, 45, 200) * time.Millisecond)
+		}
 	}
 	passes := l.fair && class == core.LeaseTraffic
 	if l.perByte == 0 || passes {
@@ -67,6 +78,14 @@ func (n *node) holdUp(class core.Traffic, bytes int) (time.Duration, bool) {
 	}
 	l.wireFreeAt = max(l.wireFreeAt, w.now) + time.Duration(bytes+headerBytes)*l.perByte
 	return late + l.wireFreeAt - w.now, true
+}
+
+// Loss implements core.Net.
+func (n *node) Loss(to quorum.NodeID) float64 {
+	count := &n.limp.packets[to-1]
+	loss := float64(count.repeated) / float64(max(count.sent, 1))
+	count.sent, count.repeated = 0, 0
+	return loss
 }
 
 // stutter pauses a node again and again, for about the given times, until it stops limping.

@@ -116,7 +116,7 @@ func TestASlowLeaderHandsOverWithoutAnElection(t *testing.T) {
 		s.sell(5*time.Second, notYet)
 		s.require(!cast[0].serves(0) && elections() == before, "there were %d elections", elections()-before)
 		reason := cast[0].core.Status().Aside
-		s.require(strings.Contains(reason, "4 of its 4 neighbours") && strings.Contains(reason, "late"), "the reason is %q", reason)
+		s.require(strings.Contains(reason, "of its 4 neighbours") && strings.Contains(reason, "late"), "the reason is %q", reason)
 	})
 }
 
@@ -135,7 +135,7 @@ func TestNeighboursNeedNoHelpFromTheSlowNodeOrTheRoot(t *testing.T) {
 }
 
 func TestNothingMovesWhenEverybodyLags(t *testing.T) {
-	for _, name := range []string{"late sends", "slightly late", "slow syncs", "starved of CPU"} {
+	for _, name := range []string{"late sends", "slightly late", "slow syncs", "starved of CPU", "lost packets", "short pauses", "memory pressure"} {
 		t.Run(name, func(t *testing.T) {
 			onFive(t, func(s *story, cast []*node) {
 				for _, n := range cast {
@@ -187,30 +187,6 @@ func TestANodeThatLagsOnlyWhileItLeadsIsTriedEverMoreSeldom(t *testing.T) {
 		s.require(s.timesSetAside() <= 5, "it was set aside %d times", s.timesSetAside())
 		sick.limp = limp{}
 		s.require(s.sell(6*time.Minute, func() bool { return sick.serves(0) }), "it is never tried again")
-	})
-}
-
-// A node that is stuck as well as slow returns as soon as its writes get through, without a probation.
-func TestAReturnWithoutProbationMakesNoRelapse(t *testing.T) {
-	onFive(t, func(s *story, cast []*node) {
-		sick := cast[0]
-		asideFor := func(reason string) func() bool {
-			return func() bool { return strings.Contains(sick.core.Status().Aside, reason) }
-		}
-		lags["slightly late"](sick)
-		s.sell(800*time.Millisecond, notYet)
-		stuck := s.drop(all(messages, from(sick)))
-		s.require(s.sell(time.Second, asideFor("neighbours")), "the story needs a node that is found slow")
-		s.require(s.sell(2*time.Second, asideFor("could not commit")), "the story needs it to be stuck as well")
-		sick.limp = limp{}
-		s.sell(8*time.Second, notYet)
-		s.mend(stuck)
-		s.require(s.sell(5*time.Second, func() bool { return !sick.isAside() }), "it does not return when its writes get through")
-
-		lags["slightly late"](sick)
-		s.require(s.sell(5*time.Second, sick.isAside), "it is not set aside again")
-		sick.limp = limp{}
-		s.require(s.sell(20*time.Second, func() bool { return !sick.isAside() }), "its first probation is as long as a second")
 	})
 }
 

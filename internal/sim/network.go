@@ -66,7 +66,7 @@ func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 }
 
 func (w *world) post(from, to *node, class core.Traffic, payload []byte) {
-	late, queued := from.holdUp(class, len(payload))
+	late, queued := from.holdUp(to, class, len(payload))
 	if !queued {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 
 // A seed replays a run only because the packages that decide can reach nothing but their arguments.
 func TestDecidingPackagesDoNoIO(t *testing.T) {
-	deciding := strings.Fields("base/room codec core ensemble gossip kv lease meta mono placement prefetch protocol/lag protocol/repair protocol/wallclock protocol/watch protocol/watch/frame quorum root slot")
+	deciding := strings.Fields("base/room codec core ensemble gossip kv lease meta mono placement prefetch protocol/health protocol/repair protocol/succession protocol/wallclock protocol/watch protocol/watch/frame quorum root slot")
 	harmless := strings.Fields(`bytes cmp container/heap context encoding/binary errors fmt iter log/slog maps math math/bits
 		math/rand/v2 slices sort strconv strings sync sync/atomic time unsafe github.com/zeebo/xxh3
 		github.com/dchest/siphash github.com/minio/highwayhash`)

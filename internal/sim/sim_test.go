@@ -30,7 +30,7 @@ const fixedSlice = 1500
 // rare is what the fixed slice must reach besides every fault and task. A simulator that has
 // stopped getting there passes for the wrong reason.
 var rare = []string{
-	"election", "handover", "fetch", "gap", "query", "refuse", "stand", "took over", "repair in several parts", "restart with a draft",
+	"election", "handover", "fetch", "gap", "query", "refuse", "stand", "repair in several parts", "restart with a draft",
 	"commit under a joint view", "view change", "view change aborted", "view change of the root", "view change to a disjoint list",
 	"ambush", "crash drops unsynced writes", "crash keeps the batch being synced", "disk rolled back", "old disk is proven",
 	"still proven after a restart", "disk swapped for one that diverged", "elected without a missing peer",
@@ -94,7 +94,7 @@ func TestSeeds(t *testing.T) {
 // These seeds found bugs. Almost any change to the system or the world sends a seed another way, and
 // these no longer reach theirs. So a bug that a seed finds needs a script, and a deliberate bug that it catches.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{182797, 208478, 287763, 427990, 473425, 758136, 881714, 903350, 921871} {
+	for _, seed := range []uint64{114322, 169288, 182797, 188997, 208478, 287763, 427990, 473425, 758136, 881714, 903350, 921871, 2133011} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

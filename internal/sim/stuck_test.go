@@ -302,6 +302,7 @@ func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
 // Another round of confirming cannot help here, since the state was chosen from the promises in hand.
 func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
+		s.pass(s.leases(8)) // The last leader's rest would change the order.
 		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
 		behind := s.node(order[1])
 		s.drop(all(messages, from(cast[0]), to(behind)))
@@ -320,6 +321,7 @@ func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
 // Two faulty peers once took turns at failing, and the three sound ones never got theirs.
 func TestAPeerThatCannotFetchDoesNotStandFirstAgain(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
+		s.pass(s.leases(8)) // The last leader's rest would change the order.
 		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
 		behind, unlucky := s.node(order[1]), s.node(order[2])
 		s.drop(all(large, to(behind)))
@@ -327,8 +329,10 @@ func TestAPeerThatCannotFetchDoesNotStandFirstAgain(t *testing.T) {
 		s.pass(s.lease / 10)
 		fetches := s.tap(all(kind(ensemble.Fetch), from(behind)))
 		s.drop(all(kind(ensemble.Ack), to(unlucky)))
+		othersWait := s.drop(all(kind(ensemble.Poll), not(from(behind, unlucky))))
 		cast[0].pause(time.Hour)
 		s.await("the next peer is elected", func() bool { return unlucky.peer(0).Mark.Epoch.Node == unlucky.id })
+		s.mend(othersWait)
 		s.require(len(*fetches) > 0, "the story needs a fetch that fails")
 		s.pass(s.lease / 10)
 		prepares := s.tap(kind(ensemble.Prepare))
@@ -440,6 +444,7 @@ func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
 // Each of its requests for a promise would keep the others from standing for another lease.
 func TestACandidateThatIsSetAsideStopsCampaigning(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.pass(s.leases(8)) // Ensemble 1 may yet be handed to its preferred leader.
 		sick := s.leader(1)
 		s.crown(s.anyNode(func(n *node) bool { return n != sick && n != s.root() }))
 		s.drop(func(p *packet, m *ensemble.Message) bool {

@@ -20,6 +20,16 @@ func Stalled(c *net.TCPConn) (is bool) {
 	return is
 }
 
+// Packets returns how many packets of data a connection has sent, and how many of those were repeats.
+func Packets(c *net.TCPConn) (sent, repeated uint32) {
+	control(c, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sent, repeated = info.Data_segs_out, info.Total_retrans
+		}
+	})
+	return sent, repeated
+}
+
 // FailWhenStuck has the kernel end a connection on which nothing moves. It frees a write that
 // waits behind full buffers, which no check before writing can.
 func FailWhenStuck(c *net.TCPConn, after time.Duration) {

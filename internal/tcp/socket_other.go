@@ -10,6 +10,9 @@ import (
 // Stalled asks only Linux: elsewhere, TCP notices a healed network at its own pace.
 func Stalled(*net.TCPConn) bool { return false }
 
+// Packets cannot tell on this system, where lost packets show only as delay.
+func Packets(*net.TCPConn) (sent, repeated uint32) { return 0, 0 }
+
 // FailWhenStuck does nothing here.
 func FailWhenStuck(*net.TCPConn, time.Duration) {}
 

@@ -22,6 +22,8 @@ type conn struct {
 	checked time.Time   // for a stall; guarded by the link's lock
 	used    atomic.Bool // since the last check for idleness
 	closed  atomic.Bool
+	// The kernel's counts of packets, as Transport.Loss last saw them.
+	sent, repeated atomic.Uint32
 }
 
 func newConn(l *link, stream net.Conn, dialled bool) *conn {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // Lane picks one of the connections between two nodes.
@@ -129,6 +130,29 @@ func (t *Transport) Serve(l net.Listener) {
 			c.Close()
 		}
 	})
+}
+
+// Loss returns what share of the packets for a node, since the last call, had to be sent again.
+func (t *Transport) Loss(to quorum.NodeID) float64 {
+	var allSent, allRepeated uint32
+	for _, lane := range []Lane{Control, Data} {
+		l := t.link(route{to, lane})
+		l.mu.Lock()
+		c := l.conn
+		l.mu.Unlock()
+		if c == nil {
+			continue
+		}
+		s, ok := socket(c.stream).(*net.TCPConn)
+		if !ok {
+			continue
+		}
+		if sent, repeated := tcp.Packets(s); sent != 0 {
+			allSent += sent - c.sent.Swap(sent)
+			allRepeated += repeated - c.repeated.Swap(repeated)
+		}
+	}
+	return min(float64(allRepeated)/float64(max(allSent, 1)), 1)
 }
 
 // Stats returns the counters.

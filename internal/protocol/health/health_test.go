@@ -1,0 +1,76 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// The simulator tests whole clusters (sim/lag_test.go). These are the cases that it has no load for.
+
+const ms = time.Millisecond
+
+// conduct is how a neighbour answers: its round trips alternate between two lengths.
+type conduct struct {
+	short, long time.Duration
+	load        uint64
+	loss        float64
+}
+
+// accusesLast reports whether a judge ever accuses the last of four neighbours.
+func accusesLast(others, last conduct) (accused bool) {
+	j := NewJudge(350*ms, func(quorum.NodeID) string { return "" }, func(quorum.NodeID) float64 { return 0 })
+	now := mono.Time(time.Hour)
+	for beat := range 200 {
+		now = now.Add(44 * ms)
+		for i, c := range []conduct{others, others, others, last} {
+			trip := []time.Duration{c.short, c.long}[beat%2]
+			if beat == 0 {
+				trip = ms / 2
+			}
+			id, stamp := quorum.NodeID(i+1), Stamp{Sent: now, Echo: now.Add(-trip)}
+			j.ReceiveNote(now, id, Note{Stamp: stamp, Figures: Figures{Load: c.load}, Loss: c.loss})
+			j.ReceivePing(now, id, stamp)
+		}
+		if j.RoundIsOver(now) {
+			j.EndRound(now, 0, 0)
+		}
+		accused = accused || j.Note(now, 4).Accuses
+	}
+	return accused
+}
+
+func TestLoadIsNotSickness(t *testing.T) {
+	calm, strained := conduct{ms, 2 * ms, 600, 0}, conduct{17 * ms, 45 * ms, 25_000, 0}
+	for _, c := range []struct {
+		name         string
+		others, last conduct
+		accused      bool
+	}{
+		{"10 ms late in a calm fleet", calm, conduct{11 * ms, 12 * ms, 600, 0}, true},
+		{"10 ms late, with more requests than the others but not many", calm, conduct{11 * ms, 12 * ms, 5000, 0}, true},
+		{"a machine half as fast", calm, conduct{2 * ms, 4 * ms, 600, 0}, false},
+		{"the slowest of an overloaded fleet", strained, conduct{70 * ms, 170 * ms, 25_000, 0}, false},
+		{"far slower than even that", strained, conduct{200 * ms, 230 * ms, 25_000, 0}, true},
+		{"swamped by one row", calm, conduct{20 * ms, 80 * ms, 250_000, 0}, false},
+		{"busy with one row, and 100 ms late", calm, conduct{101 * ms, 110 * ms, 250_000, 0}, true},
+		{"no slower than an overloaded fleet, but losing packets", strained, conduct{17 * ms, 45 * ms, 25_000, 0.1}, true},
+		{"losing a few more packets than the others", conduct{ms, 2 * ms, 600, 0.01}, conduct{ms, 2 * ms, 600, 0.03}, false},
+	} {
+		if got := accusesLast(c.others, c.last); got != c.accused {
+			t.Errorf("%s: accused is %t", c.name, got)
+		}
+	}
+}
+
+func TestANoteSurvivesTheWire(t *testing.T) {
+	sent := Note{Stamp: Stamp{1, 2, 3}, Figures: Figures{4, 5}, Loss: 0.125, Accuses: true}
+	r := codec.NewReader(sent.Append(nil))
+	got := ReadNote(&r)
+	if r.Err() != nil || r.More() || got != sent {
+		t.Errorf("read %+v, with the error %v", got, r.Err())
+	}
+}

@@ -1,0 +1,274 @@
+// Package health decides when a node had better not lead.
+//
+// Each node times its round trips to all its neighbours and counts their lost packets. It *accuses*
+// one that keeps doing much worse than the others (Judge). A node that most of its neighbours accuse is *slow*. A node that is
+// slow, or stuck (ensemble/stuck.go), steps *aside* until it has been well for a while (Standing).
+//
+// Nothing here bears on safety.
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+const (
+	// A neighbour's round is bad if its lag or its loss is over normTimes the norm, plus a margin. The
+	// margins do not scale with the lease, since they stand for what a client would not notice.
+	normTimes  = 4
+	lagMargin  = 5 * time.Millisecond
+	lossMargin = 0.03
+	// A neighbour gets lagMargin once more for each marginLoad requests that it serves in a second.
+	// Load that makes one node slow would do the same to whoever took its leaderships over.
+	marginLoad = 20_000
+	// A neighbour is accused while badRounds of the last windowRounds were bad, unless they all lie
+	// within hiccupRounds. One hiccup, however long its waits, is not worth moving for.
+	windowRounds = 16
+	badRounds    = 4
+	hiccupRounds = 5
+	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
+	// the leader's own disk.
+	syncDivisor = 8
+)
+
+// Judge is one node's opinion of its neighbours, and theirs of it.
+type Judge struct {
+	period time.Duration
+	zoneOf func(quorum.NodeID) string
+	lossTo func(quorum.NodeID) float64
+
+	// neighbours has those that have been heard in the last period.
+	neighbours []*neighbour
+	byID       map[quorum.NodeID]*neighbour
+	// distances has the shortest round trip ever seen to each zone. That much is geography, not lag.
+	distances map[string]time.Duration
+
+	roundBegan mono.Time
+	syncs      mean // of this node's own, in the current round
+	requests   uint64
+	// own is what this node says of itself: its figures for the last round.
+	own Figures
+}
+
+type neighbour struct {
+	id      quorum.NodeID
+	heardAt mono.Time
+	last    Note
+
+	// Heartbeats pass the data that waits for a link, so each of the two connections is timed.
+	heartbeats, data stopwatch
+	trips            mean // on both, in the current round
+
+	// lossTo is the share of this node's packets for it that were lost in the last round.
+	lossTo float64
+
+	// lag is its mean round trip in the last round, with a part of its time for a sync. peak is the
+	// worst lag of late, which fades by one part in windowRounds in each round.
+	lag, peak time.Duration
+	// On a busy link lost packets add little to the lag, and yet now and then hold a client up for long.
+	losses  window[float64]
+	bad     window[bool]
+	accused bool
+}
+
+// window has a value for each of the last rounds, the latest first.
+type window[T any] [windowRounds]T
+
+func (w *window[T]) push(latest T) {
+	copy(w[1:], w[:])
+	w[0] = latest
+}
+
+// NewJudge returns the judge of a node that has just started. period is the lease's. lossTo returns
+// the share of packets for a node that have been lost since it was last asked.
+func NewJudge(period time.Duration, zoneOf func(quorum.NodeID) string, lossTo func(quorum.NodeID) float64) *Judge {
+	return &Judge{period: period, zoneOf: zoneOf, lossTo: lossTo,
+		byID: map[quorum.NodeID]*neighbour{}, distances: map[string]time.Duration{}}
+}
+
+// Note returns what goes with a heartbeat that is about to be sent.
+func (j *Judge) Note(now mono.Time, to quorum.NodeID) Note {
+	note := Note{Stamp: Stamp{Sent: now}, Figures: j.own}
+	if n := j.byID[to]; n != nil {
+		note.Stamp = n.heartbeats.stamp(now)
+		note.Loss = n.lossTo
+		note.Accuses = n.accused
+	}
+	return note
+}
+
+// ReceiveNote takes in the note that came with a heartbeat.
+func (j *Judge) ReceiveNote(now mono.Time, from quorum.NodeID, note Note) {
+	n := j.byID[from]
+	if n == nil {
+		n = &neighbour{id: from, data: stopwatch{echoedAt: now}}
+		j.byID[from] = n
+		j.neighbours = append(j.neighbours, n)
+	}
+	n.heardAt = now
+	n.last = note
+	j.time(now, n, &n.heartbeats, note.Stamp)
+}
+
+// Pings yields the stamp that each neighbour must be sent behind the data, once in each round.
+func (j *Judge) Pings(now mono.Time, send func(to quorum.NodeID, s Stamp)) {
+	for _, n := range j.neighbours {
+		send(n.id, n.data.stamp(now))
+	}
+}
+
+// ReceivePing takes in a stamp that came with a neighbour's data.
+func (j *Judge) ReceivePing(now mono.Time, from quorum.NodeID, s Stamp) {
+	if n := j.byID[from]; n != nil {
+		j.time(now, n, &n.data, s)
+	}
+}
+
+// time takes in a stamp, and the round trip that it completes.
+func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp) {
+	trip := connection.receive(now, s)
+	if trip <= 0 {
+		return
+	}
+	zone := j.zoneOf(n.id)
+	distance, known := j.distances[zone]
+	if !known || trip < distance {
+		distance = trip
+		j.distances[zone] = distance
+	}
+	n.trips.add(trip - distance)
+}
+
+// Synced takes in how long a sync of this node's disk took.
+func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
+
+// round is the time over which round trips are averaged. It holds four heartbeats.
+func (j *Judge) round() time.Duration { return j.period / 2 }
+
+// RoundIsOver reports whether EndRound must be called.
+func (j *Judge) RoundIsOver(now mono.Time) bool { return now.Sub(j.roundBegan) >= j.round() }
+
+// EndRound judges the neighbours. syncing is how long the sync that is under way has taken so far,
+// and requests how many this node has served since it started.
+func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) {
+	if syncing > 0 {
+		// Until it ends, it is no sign that the disk has become quicker.
+		syncing = max(syncing, j.own.SyncTime)
+	}
+	j.own.SyncTime = j.syncs.takeOr(syncing)
+	j.own.Load = uint64(float64(requests-j.requests) / now.Sub(j.roundBegan).Seconds())
+	j.requests = requests
+	j.roundBegan = now
+
+	// A node that is silent is the lease's business. If it comes back, it starts with a clean record.
+	j.neighbours = slices.DeleteFunc(j.neighbours, func(n *neighbour) bool {
+		silent := now.Sub(n.heardAt) > j.period
+		if silent {
+			delete(j.byID, n.id)
+		}
+		return silent
+	})
+	for _, n := range j.neighbours {
+		// A ping waits up to a round for the next one back, and that up to a round to be counted.
+		if overdue := now.Sub(n.data.echoedAt) - 3*j.round(); overdue > 0 {
+			n.trips.add(overdue)
+		}
+		n.lag = n.trips.takeOr(0) + n.last.SyncTime/syncDivisor
+		n.peak = max(min(n.lag, j.round()), n.peak-n.peak/windowRounds)
+		n.lossTo = j.lossTo(n.id)
+		n.losses.push(max(n.lossTo, n.last.Loss))
+	}
+	// One node's stalls are compared with the others' worst rounds, not with their ordinary ones.
+	lagNorm := norm(j.neighbours, func(n *neighbour) time.Duration { return n.peak })
+	lossNorm := norm(j.neighbours, (*neighbour).loss)
+	for _, n := range j.neighbours {
+		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
+		lagging := n.lag > normTimes*lagNorm+margin
+		losing := n.losses[0] > 0 && n.loss() > normTimes*lossNorm+lossMargin
+		n.bad.push(lagging || losing)
+		n.accused = persists(n.bad[:])
+	}
+}
+
+// loss returns the share of packets that the link has lost. One round has too few to tell, so this is over the window.
+func (n *neighbour) loss() (share float64) {
+	for _, loss := range n.losses {
+		share += loss / windowRounds
+	}
+	return share
+}
+
+// norm returns the value that half of the neighbours stay within. A node that is itself slow, or in a
+// fleet that is overloaded, has a high norm and accuses nobody.
+func norm[T cmp.Ordered](neighbours []*neighbour, measure func(*neighbour) T) (value T) {
+	if len(neighbours) == 0 {
+		return value
+	}
+	values := make([]T, len(neighbours))
+	for i, n := range neighbours {
+		values[i] = measure(n)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// persists reports whether the bad rounds are more than a hiccup.
+func persists(bad []bool) bool {
+	count, span := 0, 0
+	latest := slices.Index(bad, true)
+	for i, isBad := range bad {
+		if isBad {
+			count++
+			span = i - latest + 1
+		}
+	}
+	return count >= badRounds && span > hiccupRounds
+}
+
+// Verdict is what a node's neighbours say of it.
+type Verdict struct {
+	Accusers, Neighbours int
+	// SyncTime and Loss, the mean over its links and the window, tell an operator where to look.
+	SyncTime time.Duration
+	Loss     float64
+}
+
+// Slow reports whether most of the neighbours accuse the node.
+func (v Verdict) Slow() bool { return 2*v.Accusers > v.Neighbours }
+
+// Verdict returns the one on this node.
+func (j *Judge) Verdict() Verdict {
+	v := Verdict{Neighbours: len(j.neighbours), SyncTime: j.own.SyncTime}
+	for _, n := range j.neighbours {
+		if n.last.Accuses {
+			v.Accusers++
+		}
+		v.Loss += n.loss() / float64(len(j.neighbours))
+	}
+	return v
+}
+
+// mean averages some durations.
+type mean struct {
+	count int
+	total time.Duration
+}
+
+func (m *mean) add(d time.Duration) {
+	m.count++
+	m.total += d
+}
+
+// takeOr returns the mean, or the given value if there is none, and starts afresh.
+func (m *mean) takeOr(none time.Duration) time.Duration {
+	if m.count == 0 {
+		return none
+	}
+	average := m.total / time.Duration(m.count)
+	*m = mean{}
+	return average
+}

@@ -1,0 +1,93 @@
+package health
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/mono"
+)
+
+// Note is what travels with each heartbeat.
+type Note struct {
+	Stamp
+	Figures
+	// Loss is the share of the sender's packets for the receiver that were lost in its last round.
+	Loss float64
+	// Accuses is set if the receiver keeps doing worse than the sender's other neighbours.
+	Accuses bool
+}
+
+// Figures is what a node measures of itself.
+type Figures struct {
+	// SyncTime is how long its syncs have lately taken.
+	SyncTime time.Duration
+	// Load is how many requests a second it has lately served.
+	Load uint64
+}
+
+// Stamp times round trips in both directions, with no message that is only an answer.
+type Stamp struct {
+	Sent mono.Time
+	// Echo is the Sent of one of the receiver's stamps, or zero. The sender had it for Held before sending this.
+	Echo mono.Time
+	Held time.Duration
+}
+
+// stopwatch is one end of the stamps on one connection.
+type stopwatch struct {
+	// unechoed is the Sent of the first stamp since this end's last, which arrived at unechoedAt, or
+	// zero. The first is the one that a pause or a lost packet has held up longest.
+	unechoed, unechoedAt mono.Time
+	// echoedAt is when a stamp of this end's last came back.
+	echoedAt mono.Time
+}
+
+func (w *stopwatch) stamp(now mono.Time) Stamp {
+	s := Stamp{Sent: now}
+	if w.unechoed != 0 {
+		s.Echo = w.unechoed
+		s.Held = now.Sub(w.unechoedAt)
+		w.unechoed = 0
+	}
+	return s
+}
+
+// receive returns the round trip that a stamp completes, or zero.
+func (w *stopwatch) receive(now mono.Time, s Stamp) time.Duration {
+	if w.unechoed == 0 {
+		w.unechoed = s.Sent
+		w.unechoedAt = now
+	}
+	if s.Echo == 0 {
+		return 0
+	}
+	w.echoedAt = now
+	return now.Sub(s.Echo) - s.Held
+}
+
+// Append encodes s.
+func (s Stamp) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, s.Sent), s.Echo), s.Held)
+}
+
+// ReadStamp decodes what Stamp.Append wrote.
+func ReadStamp(r *codec.Reader) Stamp {
+	return Stamp{Sent: mono.Time(r.Int()), Echo: mono.Time(r.Int()), Held: time.Duration(r.Int())}
+}
+
+// lossParts is how finely a loss is encoded.
+const lossParts = 1000
+
+// Append encodes n.
+func (n Note) Append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
+	return codec.AppendBool(codec.AppendUint(b, int(n.Loss*lossParts)), n.Accuses)
+}
+
+// ReadNote decodes what Note.Append wrote.
+func ReadNote(r *codec.Reader) Note {
+	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
+	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
+	n.Accuses = r.Bool()
+	return n
+}

@@ -45,6 +45,8 @@ type monitor struct {
 	// The test for returning is a write of testBytes, in the ensemble of testPeer if that is not nil.
 	testPeer  *hosted
 	testBytes int
+	// failedTests picks the ensemble otherwise, since a test also fails in one that has lost its majority.
+	failedTests int
 }
 
 func newMonitor(c *Core, period time.Duration) monitor {
@@ -87,8 +89,9 @@ func (m *monitor) endRound() {
 	case verdict.Slow() && !aside:
 		m.testPeer = nil
 		m.testBytes = testBytes
-		// It can still commit, so it first has a period to hand over without failing a request.
-		m.stepAside(now.Add(c.env.Leases.Period()), fmt.Sprintf(
+		// It can still commit, so it first has time to hand over without failing a request.
+		handovers := time.Duration(c.Stats().Leading) * time.Second / choresPerSecond
+		m.stepAside(now.Add(handovers+c.env.Leases.Period()), fmt.Sprintf(
 			"%d of its %d neighbours find its answers late; its syncs take %v, and its links lose %.0f%% of their packets; check its network, CPU, memory and disk",
 			verdict.Accusers, verdict.Neighbours, verdict.SyncTime.Round(time.Millisecond), 100*verdict.Loss))
 	case verdict.Slow():
@@ -134,12 +137,12 @@ func (m *monitor) test() {
 	c := m.core
 	h := m.testPeer
 	if h == nil || h.Members() == nil {
-		other := slices.IndexFunc(c.hosted, func(h *hosted) bool { return h.Members() != nil })
-		if other < 0 {
+		live := slices.DeleteFunc(slices.Clone(c.hosted), func(h *hosted) bool { return h.Members() == nil })
+		if len(live) == 0 {
 			m.comeBack()
 			return
 		}
-		h = c.hosted[other]
+		h = live[m.failedTests%len(live)]
 	}
 	h.mu.Lock()
 	passed, done := h.TestSelf(m.testBytes)
@@ -147,6 +150,7 @@ func (m *monitor) test() {
 	if passed {
 		m.comeBack()
 	} else if done {
+		m.failedTests++
 		m.standing.RestartProbation(c.env.Now)
 	}
 }

@@ -62,7 +62,7 @@ func (p *Peer) tickHandover() mono.Time {
 	if !env.Chores.take(env.Now, p.handoverCost(heir)) {
 		return env.Now
 	}
-	l.handover = handover{heir, env.Now.Add(env.stall())}
+	l.handover = handover{heir, env.Now.Add(env.patience())}
 	p.finishHandover()
 	return l.until
 }

@@ -94,7 +94,7 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
 	if p.env.Health.Aside && p.desperate() {
 		// All the others have just failed, so a handover would only begin the outage again.
-		l.keepUntil = p.env.Now.Add(8 * p.env.lastResort())
+		l.keepUntil = p.env.Now.Add(p.env.lastResort())
 	}
 	l.lastArrival = p.env.Now
 	for i := range l.erasures {

@@ -140,7 +140,10 @@ func (p *Peer) CheckLinks() {
 // received. Any quorum has every committed write, so one without that member is as good.
 func (p *Peer) shuns(id quorum.NodeID) bool {
 	c, env := p.campaign, p.env
-	suspect := func(id quorum.NodeID) bool { return id != env.Self && (env.neighbour(id).Aside || c.silent.Has(id)) }
+	// Once it is known who fails to answer, a member that is merely set aside is the better choice.
+	suspect := func(id quorum.NodeID) bool {
+		return id != env.Self && (c.silent.Has(id) || len(c.silent) == 0 && env.neighbour(id).Aside)
+	}
 	if !suspect(id) || env.Now >= c.progressAt.Add(env.Leases.Period()/2) {
 		return false
 	}

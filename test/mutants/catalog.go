@@ -349,7 +349,7 @@ var catalog = []mutant{
 	{"backlog-unseen", "data that queues behind punctual heartbeats goes unnoticed",
 		[]edit{{"core", "c.transmit(to, PingTraffic, c.buf)", "c.transmit(to, LeaseTraffic, c.buf)"}}},
 	{"congested-node-awaited", "neighbours wait for a handover whose messages are in a long queue",
-		[]edit{{"core", "m.stepAside(now.Add(c.env.Leases.Period()),", "m.stepAside(now.Add(8*c.env.Leases.Period()),"}}},
+		[]edit{{"core", "now.Add(handovers+c.env.Leases.Period()),", "now.Add(handovers+8*c.env.Leases.Period()),"}}},
 	{"thin-link-returns", "a slow node is tested with probes that a thin link can carry",
 		[]edit{{"core", "testBytes = 64 << 10", "testBytes = 1"}}},
 	{"return-untested", "a node that is set aside returns although its tests fail",

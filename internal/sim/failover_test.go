@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 const ms = time.Millisecond
@@ -57,6 +58,37 @@ func TestSmallHiccupsAreSoonForgotten(t *testing.T) {
 	})
 }
 
+func TestALongLinkThatHasHealedDoesNotDelayAFailover(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		for s.latency < 100*ms {
+			s.latency += 5 * ms
+			s.pass(s.lease)
+		}
+		s.latency = calm(1, 1).latency
+		s.pass(s.leases(4))
+		s.require(cast[0].serves(0), "the story needs the same leader")
+		cast[0].crash()
+		s.require(s.within(s.failoverTime(), anyServes(cast[1:])), "the terms are still long")
+	})
+}
+
+// While a node asks for no support, the leader's heartbeats keep echoing an old one of its own.
+func TestFollowersThatAskForNoSupportDoNotDelayAFailover(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		sick := cast[3:5]
+		for _, n := range sick {
+			lags["slightly late"](n)
+		}
+		s.await("two followers are set aside", func() bool { return sick[0].isAside() && sick[1].isAside() })
+		for _, n := range sick {
+			n.limp = limp{}
+		}
+		s.pass(s.leases(3))
+		cast[0].crash()
+		s.require(s.within(s.failoverTime(), anyServes(cast[1:])), "there is no new leader yet")
+	})
+}
+
 func TestOneNodesHiccupsDoNotDelayTheFailoverOfAnother(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for range 5 {
@@ -92,6 +124,67 @@ func TestALeaseHoldsOverLongLinks(t *testing.T) {
 	})
 }
 
+// One of the writes has reached the followers and one has not. The old leader cannot tell which.
+func TestAReplacedLeaderSoonAnswersItsWritesAndClaimsNothing(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		old := cast[0]
+		unheard := s.drop(all(kind(ensemble.Ack), to(old)))
+		kept := s.start(old, set, 0)
+		s.pass(2 * ms)
+		unsent := s.drop(all(messages, from(old)))
+		lost := s.start(old, set, 1)
+		s.pass(2 * ms)
+		old.pause(250 * ms)
+		s.successor(old)
+		s.mend(unheard)
+		s.mend(unsent)
+		s.await("the leader wakes", old.awake)
+		s.pass(20 * ms)
+		for _, w := range []*request{kept, lost} {
+			s.require(w.ended != 0, "%v is not answered", w)
+			s.require(w.outcome == kv.Unknown, "%v is %s", w, outcomeNames[w.outcome])
+		}
+	})
+}
+
+// The second successor took over the first one's state, in which another write has the lost one's seq.
+func TestALaterSuccessorSettlesNothing(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		old := cast[0]
+		unsent := s.drop(all(messages, from(old)))
+		lost := s.start(old, set, 0)
+		s.pass(2 * ms)
+		old.pause(time.Hour)
+		first := s.successor(old)
+		s.write(first, 1)
+		second := s.anyNode(func(n *node) bool { return n != old && n != first && s.view().Has(n.id) })
+		s.handOver(second)
+		s.mend(unsent)
+		old.wake()
+		s.await("the write is answered", func() bool { return lost.ended != 0 })
+		s.require(lost.outcome == kv.Unknown, "%v is %s", lost, outcomeNames[lost.outcome])
+	})
+}
+
+// The first successor starts without the write and fails. The second starts with it.
+func TestASuccessorThatIsNotEstablishedSettlesNothing(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		old, witness := cast[0], cast[4]
+		s.drop(all(kind(ensemble.Write, ensemble.Seal), from(old), not(to(witness))))
+		hidden := s.drop(all(messages, from(witness)))
+		s.drop(all(kind(ensemble.Poll), from(witness)))
+		seals := s.drop(kind(ensemble.Seal))
+		w := s.start(old, set, 0)
+		s.pass(2 * ms)
+		old.pause(250 * ms)
+		s.await("the leader wakes", old.awake)
+		s.await("the write is answered", func() bool { return w.ended != 0 })
+		s.require(w.outcome == kv.Unknown, "%v is %s", w, outcomeNames[w.outcome])
+		s.mend(hidden)
+		s.mend(seals)
+	})
+}
+
 func TestAHandoverGoesOnWhenAPromiserExits(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		var first *node
@@ -124,13 +217,16 @@ func TestALatePromiseNeedsARoundOfItsOwn(t *testing.T) {
 
 // The old leader hears nothing but heartbeats, so only the generations keep its lease from coming back (F5).
 func TestAPauseDoesNotReviveSupportThatHasEnded(t *testing.T) {
-	atDefaultLease(t, func(s *story, cast []*node) {
-		s.drop(all(messages, between(cast[0], cast...)))
-		cast[0].pause(270 * ms)
-		s.await("there is a new leader", anyServes(cast[1:]))
-		for _, n := range cast[1:] {
-			n.pause(70 * ms)
-		}
-		s.pass(s.lease)
-	})
+	// Only the longer pause makes a node prolong its support.
+	for _, pause := range []time.Duration{70 * ms, 95 * ms} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			s.drop(all(messages, between(cast[0], cast...)))
+			cast[0].pause(270 * ms)
+			s.await("there is a new leader", anyServes(cast[1:]))
+			for _, n := range cast[1:] {
+				n.pause(pause)
+			}
+			s.pass(s.lease)
+		})
+	}
 }

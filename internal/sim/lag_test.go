@@ -116,7 +116,8 @@ func TestASlowLeaderHandsOverWithoutAnElection(t *testing.T) {
 		s.sell(5*time.Second, notYet)
 		s.require(!cast[0].serves(0) && elections() == before, "there were %d elections", elections()-before)
 		reason := cast[0].core.Status().Aside
-		s.require(strings.Contains(reason, "of its 4 neighbours") && strings.Contains(reason, "late"), "the reason is %q", reason)
+		most := strings.HasPrefix(reason, "3 of its 4 neighbours") || strings.HasPrefix(reason, "4 of its 4 neighbours")
+		s.require(most && strings.Contains(reason, "late"), "the reason is %q", reason)
 	})
 }
 
@@ -161,17 +162,21 @@ func TestOneHiccupOrOneBadLinkSetsNobodyAside(t *testing.T) {
 }
 
 func TestAMajorityIsNeverSetAside(t *testing.T) {
-	onFive(t, func(s *story, cast []*node) {
-		for turn := range 15 {
-			sick := cast[turn%len(cast)]
-			lags["slightly late"](sick)
-			s.sell(3*time.Second, notYet)
-			sick.limp = limp{}
-			aside := s.nodesWhere((*node).isAside)
-			s.require(len(aside) <= 2, "%v are all set aside", aside)
-		}
-		s.sell(2*time.Minute, func() bool { return len(s.nodesWhere((*node).isAside)) == 0 })
-	})
+	// A slight lag that moves from node to node raises the norm, and may go unseen.
+	for name, mustBeFound := range map[string]bool{"slightly late": false, "late sends": true} {
+		onFive(t, func(s *story, cast []*node) {
+			for turn := range 15 {
+				sick := cast[turn%len(cast)]
+				lags[name](sick)
+				s.sell(3*time.Second, notYet)
+				sick.limp = limp{}
+				s.require(sick.isAside() || !mustBeFound, "%v lags, and is not set aside", sick)
+				aside := s.nodesWhere((*node).isAside)
+				s.require(len(aside) <= 2, "%v are all set aside", aside)
+			}
+			s.sell(2*time.Minute, func() bool { return len(s.nodesWhere((*node).isAside)) == 0 })
+		})
+	}
 }
 
 // Without load, this node is as quick as any.

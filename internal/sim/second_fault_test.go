@@ -177,6 +177,10 @@ func TestAStuckLeaderGivesWayWhateverElseIsSetAside(t *testing.T) {
 
 // The node may make only 1,500 handovers a second, so they take longer than a lease.
 func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("thousands of ensembles take long to simulate")
+	}
+	t.Parallel()
 	p := calm(3, 3)
 	p.lease = admin.DefaultLease
 	p.ensembles = 2400

@@ -233,6 +233,22 @@ func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
 	}
 }
 
+// The disk has not been slow for long enough to set its node aside.
+func TestALeaderThatMustLeavePassesOverAFollowerThatTrails(t *testing.T) {
+	for slow := 1; slow < 5; slow++ {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			s.pass(s.leases(8)) // The last leader's rest would keep it from being the heir.
+			cast[slow].syncLag = 200 * time.Millisecond
+			s.writeSteadily(700*time.Millisecond, notYet)
+			s.require(!cast[slow].isAside(), "the story needs a follower that is not set aside")
+			cast[0].step(cast[0].core.Leave)
+			s.require(s.within(50*time.Millisecond, anyServes(cast[1:])), "the handover waits for %v", cast[slow])
+			cast[slow].syncLag = 0
+			cast[0].crash()
+		})
+	}
+}
+
 func TestASlowPreferredNodeHoldsNoWriteBack(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		lateAcks := s.delay(all(kind(ensemble.Ack), from(cast[1])), 200*time.Millisecond)

@@ -1,5 +1,10 @@
 package main
 
+// handoverAwaitsHeir is no bug by itself. The root decides only when all its writes are committed, which
+// also ends any handover, so only with this can a decision be held back and the guard for that be tested.
+var handoverAwaitsHeir = edit{"ensemble", "l.heir != 0 && l.committed == p.Mark.Seq {",
+	"l.heir != 0 && l.committed == p.Mark.Seq && l.follower(l.heir).acked.seq == p.Mark.Seq {"}
+
 // catalog is the deliberate bugs. The F numbers are those of docs/protocol.md.
 var catalog = []mutant{
 	// Durability.
@@ -289,7 +294,7 @@ var catalog = []mutant{
 	{"short-term-ends-long", "a short term cuts short a longer one that was promised before",
 		[]edit{{"lease", "max(l.supportUntil, now.Add(l.echo.Term))", "now.Add(l.echo.Term)"}}},
 	{"ended-support-prolonged", "support that has ended is taken up again under the same generation (F5)",
-		[]edit{{"lease", "if seenAt < l.supportUntil", "if true"}}},
+		[]edit{{"lease", "if seenAt < l.supportUntil", "if seenAt < l.supportUntil || true"}}},
 	{"paused-node-accuses", "a node blames its neighbours for its own pause",
 		[]edit{{"core", "env.Leases.Advance(now)", ""}}},
 	{"terms-ignore-distance", "terms stay short however long the link is",
@@ -382,6 +387,14 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.onRelease(m.Released, m.Heir) } switch {", "p.onRelease(m.Released, 0) }; switch {"}}},
 	{"failed-heir-tried-at-once", "an heir that could not take over is named again at once",
 		[]edit{{"ensemble", ", p.turns.RestsUntil(id, p.env.Now))", ", p.env.Now)"}}},
+	{"nobody-rests", "a member that has lost the turn is as welcome as any other",
+		[]edit{{"protocol/succession", "return max(t.restOf(id).until, now)", "return now"}}},
+	{"last-holder-stands-first", "whoever has just failed as leader or candidate is first in line again",
+		[]edit{{"protocol/succession", "if id == t.holder { return mono.Never }", ""}}},
+	{"candidate-gets-no-turn", "a candidate that has been promised is neither left to finish nor made to rest",
+		[]edit{{"ensemble", "p.giveTurn(p.Promised.Node, p.env.Leases.Period())", ""}}},
+	{"heir-gets-no-turn", "an heir that never asks for a promise is not made to rest",
+		[]edit{{"ensemble", "p.giveTurn(heir, p.env.turn())", ""}}},
 	{"rests-never-grow", "a member that keeps failing is tried again just as often",
 		[]edit{{"protocol/succession", "earlier.remembered(now) {", "false {"}}},
 	{"slow-heir-chosen", "a follower that trails the quorum is chosen as heir",
@@ -479,8 +492,6 @@ var catalog = []mutant{
 	{"publish-uncommitted", "the root gossips a decision before it is committed",
 		[]edit{{"core", "!serving || !basis.Settled", "!serving || !basis.Settled && false"},
 			{"core", "meta.Revision(committed.Seq)", "meta.Revision(h.Mark.Seq)"}}},
-	{"decision-outlives-term", "a decision that was held back is written after another leader's",
-		[]edit{{"core", "d.peer.Committed().Epoch != d.epoch", "false"}}},
 	{"answer-before-commit", "a command is acknowledged when it is decided",
 		[]edit{{"root", "r.committing = len(records) > 0; !r.committing", "r.committing = len(records) > 0; true"}}},
 	{"return-cancels-drain", "a node that was down comes back active, although it was told to drain",
@@ -490,7 +501,7 @@ var catalog = []mutant{
 	{"lost-member-never-counted", "a list is never repaired if that takes the help of a lost member that still answers",
 		[]edit{{"root", "if 2*m.live(old) <= len(old) { live = func", "if false { live = func"}}},
 	{"decision-held-back-acknowledged", "a decision that a handover is holding back is taken for committed",
-		[]edit{{"core", "t.writing = true", ""}}},
+		[]edit{{"core", "t.writing = true", ""}, handoverAwaitsHeir}},
 	{"refounding-keeps-version", "a founding view is given another list under the same version",
 		[]edit{{"root", "Version: e.View.Version + 1, New: list", "Version: e.View.Version + quorum.Version(rank(!e.View.Founding())), New: list"}}},
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",

@@ -20,8 +20,8 @@ type conduct struct {
 	loss        float64
 }
 
-// accusesLast reports whether a judge ever accuses the last of four neighbours.
-func accusesLast(others, last conduct) (accused bool) {
+// accusesLast reports whether a judge ever accuses the last of four neighbours, and whether it does in the end.
+func accusesLast(others, last conduct) (ever, inTheEnd bool) {
 	j := NewJudge(350*ms, func(quorum.NodeID) string { return "" }, func(quorum.NodeID) float64 { return 0 })
 	now := mono.Time(time.Hour)
 	for beat := range 200 {
@@ -38,9 +38,10 @@ func accusesLast(others, last conduct) (accused bool) {
 		if j.RoundIsOver(now) {
 			j.EndRound(now, 0, 0)
 		}
-		accused = accused || j.Note(now, 4).Accuses
+		inTheEnd = j.Note(now, 4).Accuses
+		ever = ever || inTheEnd
 	}
-	return accused
+	return ever, inTheEnd
 }
 
 func TestLoadIsNotSickness(t *testing.T) {
@@ -60,8 +61,8 @@ func TestLoadIsNotSickness(t *testing.T) {
 		{"no slower than an overloaded fleet, but losing packets", strained, conduct{17 * ms, 45 * ms, 25_000, 0.1}, true},
 		{"losing a few more packets than the others", conduct{ms, 2 * ms, 600, 0.01}, conduct{ms, 2 * ms, 600, 0.03}, false},
 	} {
-		if got := accusesLast(c.others, c.last); got != c.accused {
-			t.Errorf("%s: accused is %t", c.name, got)
+		if ever, inTheEnd := accusesLast(c.others, c.last); ever != c.accused || inTheEnd != c.accused {
+			t.Errorf("%s: ever accused is %t, and accused in the end %t", c.name, ever, inTheEnd)
 		}
 	}
 }

@@ -109,7 +109,8 @@ func (p *Peer) TestSelf(bytes int) (passed, done bool) {
 	env, pr := p.env, &p.selfTest
 	// The allowance is for a link of 8 Mbit/s.
 	limit := env.Leases.Period() + time.Duration(bytes*len(p.members))*time.Microsecond
-	if pr.began == 0 {
+	if abandoned := env.Now.Sub(pr.began) > 2*limit; pr.began == 0 || abandoned {
+		*pr = probe{}
 		p.sendProbe(pr, bytes)
 	}
 	passed = pr.passedAt != 0 && pr.passedAt.Sub(pr.began) <= limit

@@ -35,8 +35,8 @@ func (w *world) checkStep(n *node) {
 			w.note(n, "old disk is proven", l.id)
 			known.rolledBack = false
 		}
-		if n.meta.Cluster.ResumeAfter > 0 {
-			known.excusing = p.Promised
+		if n.meta.Cluster.ResumeAfter > 0 && !slices.Contains(known.excusing, p.Promised) {
+			known.excusing = append(known.excusing, p.Promised)
 		}
 		if p.Mark.Epoch.Boot == n.bootID && known.sealing != p.Mark.Epoch {
 			known.sealing = p.Mark.Epoch

@@ -36,8 +36,9 @@ type peerLedger struct {
 	proof      proof
 	// promisedProven is the highest epoch that it has told a candidate it promised while proven.
 	promisedProven quorum.Epoch
-	// excusing is the last epoch that it had promised while its metadata had --resume-after.
-	excusing quorum.Epoch
+	// excusing is the epochs that it has promised while its metadata had --resume-after. An old disk
+	// cannot take back a vote that has been given.
+	excusing []quorum.Epoch
 	// shadow is its keys after each of its uncommitted writes, while it leads.
 	shadow shadow
 	// sealing is the last epoch of its own that it was seen to have a mark in.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/core"
@@ -115,7 +116,7 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
 		if w.most(list, proven) || w.count(list, awaited) == 0 {
 			continue
 		}
-		objects := func(n *node) bool { return absent(n) || n.peers[id+1].excusing.Less(epoch) }
+		objects := func(n *node) bool { return absent(n) || !slices.Contains(n.peers[id+1].excusing, epoch) }
 		excused := len(list) >= 5 && !v.Founding() && w.count(voters(v), objects) == 1
 		w.require(excused, "%v is elected in ensemble %d with neither a proven majority nor all of %d", leader, id, list)
 		w.note(leader, "elected without a missing peer", id)

@@ -346,7 +346,7 @@ var catalog = []mutant{
 	{"majority-set-aside", "any number of nodes may be set aside",
 		[]edit{{"core", "|| m.crowded()", ""}}},
 	{"probation-never-grows", "a node that lags whenever it leads is tried again just as often",
-		[]edit{{"protocol/health", "probationPeriods * s.Period << s.relapses", "probationPeriods * s.Period"}}},
+		[]edit{{"protocol/health", "firstProbation << s.relapses", "firstProbation"}}},
 	{"loss-unseen", "lost packets count only if they show in round trips",
 		[]edit{{"protocol/health", "lagging || losing", "lagging || losing && false"}}},
 	{"distance-is-lag", "a zone that is far away is taken for a slow one",

@@ -204,9 +204,11 @@ func (n *neighbour) loss() (share float64) {
 
 // norm returns the value that half of the neighbours stay within. A node that is itself slow, or in a
 // fleet that is overloaded, has a high norm and accuses nobody. Those that are accused already do not
-// count, or one sick node would hide the next.
+// count, unless all are, or one sick node would hide the next.
 func norm[T cmp.Ordered](neighbours []*neighbour, measure func(*neighbour) T) (value T) {
-	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n *neighbour) bool { return n.accused })
+	if unaccused := slices.DeleteFunc(slices.Clone(neighbours), func(n *neighbour) bool { return n.accused }); len(unaccused) > 0 {
+		neighbours = unaccused
+	}
 	if len(neighbours) == 0 {
 		return value
 	}

@@ -10,10 +10,10 @@ const (
 	// resignPeriods is how long a node asks for no support. That ends its leases even if none of its other
 	// messages arrive. It does not go on, because there may be an ensemble that nobody else can lead.
 	resignPeriods = 3
-	// probationPeriods is how long a node must be well before it is tested. A node that leads nothing
+	// firstProbation is how long a node must be well before it is tested. A node that leads nothing
 	// may only seem well, so the time doubles with each relapse, up to maxRelapses times.
-	probationPeriods = 28
-	maxRelapses      = 4
+	firstProbation = 10 * time.Second
+	maxRelapses    = 4
 )
 
 // Standing is whether a node is set aside. The zero value, with a Period, is a node that is not.
@@ -34,7 +34,7 @@ func (s *Standing) Aside() bool { return s.aside }
 // StepAside begins a probation, and has the node resign at the given time whatever it still leads then.
 func (s *Standing) StepAside(now, resignAt mono.Time) {
 	if !s.aside {
-		relapsed := s.returnedAt != 0 && now.Sub(s.returnedAt) < probationPeriods*s.Period<<maxRelapses
+		relapsed := s.returnedAt != 0 && now.Sub(s.returnedAt) < firstProbation<<maxRelapses
 		if relapsed {
 			s.relapses = min(s.relapses+1, maxRelapses)
 		} else {
@@ -55,7 +55,7 @@ func (s *Standing) Resigning(now mono.Time) bool {
 
 // RestartProbation follows any sign that the node is still not well.
 func (s *Standing) RestartProbation(now mono.Time) {
-	s.testAt = now.Add(probationPeriods * s.Period << s.relapses)
+	s.testAt = now.Add(firstProbation << s.relapses)
 }
 
 // TestAt returns when the probation ends. The node may then return, if it passes a test.

@@ -57,11 +57,11 @@ type link struct {
 	heardAt mono.Time
 
 	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
-	askedAt      mono.Time
-	supportUntil mono.Time
-	echo         Echo
-	long         longTerm
-	grants       grants
+	askedAt                mono.Time
+	supportUntil           mono.Time
+	echo                   Echo
+	forStalls, forDistance longTerm
+	grants                 grants
 
 	belief   Neighbour
 	fitSince mono.Time
@@ -116,7 +116,7 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	if !t.hears(l, now) || b.Boot != l.last.Boot {
 		t.owe(l)
 	}
-	t.timeEcho(l, b, now)
+	t.timeBeat(l, b, now)
 	l.last = b
 	l.heardAt, t.heardAt = now, now
 

@@ -14,37 +14,46 @@ import (
 // and nearly a fourth.
 const usualTermBeats = 5
 
+// stallMemory is for how many periods a stall lengthens the terms of the node that stalled.
+const stallMemory = 32
+
 // interval is the time between two heartbeats.
 func (t *Table) interval() time.Duration { return t.period / beatsPerPeriod }
 
-// longTerm is what a link's slowest round trip of late calls for.
+// longTerm is a longer term that a neighbour is given for a while.
 type longTerm struct {
 	term  time.Duration
 	until mono.Time
 }
 
-// timeEcho learns from a heartbeat, which is about to replace the link's last one, how long a term its
-// sender needs. It will rely on this node's echo when that is about as old as its own echo is now, and
-// until the next arrives.
-func (t *Table) timeEcho(l *link, b Beat, now mono.Time) {
-	if b.Echo.Boot != t.boot || b.Echo.Sent == l.last.Echo.Sent {
-		return
-	}
-	age := min(now.Sub(b.Echo.Sent), t.period)
-	needed := (age + t.interval()) * driftDivisor / (driftDivisor - 1)
-	// Delays vary, so the worst counts for a while.
-	if needed >= l.long.term || now >= l.long.until {
-		l.long = longTerm{needed, now.Add(2 * t.period)}
+// raise keeps the longest term, until its time is over.
+func (t *longTerm) raise(term time.Duration, now mono.Time, memory time.Duration) {
+	if term >= t.term || now >= t.until {
+		*t = longTerm{term, now.Add(memory)}
 	}
 }
 
-// termFor chooses the term that a heartbeat wins: the usual one, or as much more as the sender needs
-// to keep its leases over a slow link.
+// timeBeat learns how long a term a neighbour needs, from a heartbeat that is about to replace its last.
+func (t *Table) timeBeat(l *link, b Beat, now mono.Time) {
+	if b.Boot == l.last.Boot {
+		// A node that has stalled, as a busy one does every few seconds, will probably do so again,
+		// and perhaps for longer. The gap is on its own clock, so this node's stalls are no part of it.
+		l.forStalls.raise(2*b.Sent.Sub(l.last.Sent), now, stallMemory*t.period)
+	}
+	if b.Echo.Boot == t.boot && b.Echo.Sent != l.last.Echo.Sent {
+		// The sender will rely on this node's echo when that is about as old as its own echo is now,
+		// and until the next arrives.
+		needed := now.Sub(b.Echo.Sent) + t.interval()
+		l.forDistance.raise(needed*driftDivisor/(driftDivisor-1), now, 2*t.period)
+	}
+}
+
+// termFor chooses the term that a heartbeat wins.
 func (t *Table) termFor(l *link, b Beat) time.Duration {
 	if b.Echo.Boot != t.boot {
 		return t.period // No round trip has been timed yet.
 	}
-	return min(max(l.long.term, usualTermBeats*t.interval()), t.period)
+	return min(max(usualTermBeats*t.interval(), l.forStalls.term, l.forDistance.term), t.period)
 }
 
 // Advance must be called before anything is asked of the table at a later time than before. A node

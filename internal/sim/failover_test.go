@@ -30,6 +30,21 @@ func TestAStallShorterThanTheTermCausesNoElection(t *testing.T) {
 	})
 }
 
+// At the peak of writes, a node's checkpoints and collections stall it like this.
+func TestANodeThatHasStalledIsWaitedForLongerForAWhile(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		epoch := cast[0].peer(0).Promised
+		for _, stall := range []time.Duration{150 * ms, 250 * ms, 280 * ms} {
+			cast[0].pause(stall)
+			s.pass(6 * time.Second)
+		}
+		s.require(cast[0].serves(0) && cast[0].peer(0).Promised == epoch, "the leader was replaced")
+		s.pass(6 * time.Second)
+		cast[0].crash()
+		s.require(s.within(s.failoverTime(), anyServes(cast[1:])), "the stalls are not forgotten")
+	})
+}
+
 func TestASilentLeaderIsReplacedWhenItsTermEnds(t *testing.T) {
 	for name, silence := range map[string]func(*node){
 		"frozen": func(n *node) { n.pause(time.Second) },

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,9 +19,9 @@ const (
 	trialPings = 4
 	// maxChallengers is how many other paths one race tries, one after another.
 	maxChallengers = 4
-	// A node's races start at least raceEvery apart. Most brief silences are only a busy machine, so
-	// they get a race once in raceEveryIfHeard, unless nothing at all has been heard for a long silence.
-	raceEvery        = 300 * time.Millisecond
+	// A node's races are at least raceEvery apart. Most brief silences are only a busy machine, so they
+	// get a race once in raceEveryIfHeard, unless nothing at all has been heard for a long silence.
+	raceEvery        = 250 * time.Millisecond
 	raceEveryIfHeard = 10 * time.Second
 	// longSilence is a multiple of Options.Quiet.
 	longSilence = 4
@@ -38,20 +39,51 @@ type path struct {
 
 // raceState is what decides when a node's next race is held.
 type raceState struct {
-	heard atomic.Int64 // the instant of its latest reply, on any connection
-	began instant      // of the last race, or zero; it belongs to the sweeper
+	heard   atomic.Int64 // the instant of its latest reply, on any connection
+	ended   atomic.Int64 // the instant at which the last race ended
+	running atomic.Bool
+	// The last race was won at wonAt, by a trial that took wonIn.
+	wonAt, wonIn atomic.Int64
+}
+
+func (r *raceState) noteWinner(t trial, now instant) {
+	r.wonIn.Store(int64(t.took))
+	r.wonAt.Store(int64(now))
+}
+
+// usualTrial returns how long a sound path has lately needed for a trial, or zero. When a machine is
+// short of CPU every node seems silent, and races at full speed would take the little that is left.
+func (r *raceState) usualTrial(now instant) time.Duration {
+	const remembered, longest = 5 * time.Second, 500 * time.Millisecond
+	if now-instant(r.wonAt.Load()) > remembered {
+		return 0
+	}
+	return min(time.Duration(r.wonIn.Load()), longest)
 }
 
 // suspectPath holds a race for a node that has kept a call waiting, unless it is too soon for that.
 func (c *Client) suspectPath(n *node, now instant) {
 	pause := raceEveryIfHeard
 	if now-instant(n.race.heard.Load()) >= longSilence*c.options.Quiet {
-		pause = raceEvery
+		pause = max(raceEvery, 2*n.race.usualTrial(now))
 	}
-	if n.race.began == 0 || now-n.race.began >= pause {
-		n.race.began = now
-		go c.race(n)
+	ended := instant(n.race.ended.Load())
+	tooSoon := ended != 0 && now-ended < pause
+	if tooSoon || n.race.running.Swap(true) {
+		return
 	}
+	end := sync.OnceFunc(func() {
+		n.race.ended.Store(int64(c.now()))
+		n.race.running.Store(false)
+	})
+	// A trial takes several round trips, which is a long time for a client that is far away or busy.
+	// So a race that is still undecided goes on, but no longer holds up the next.
+	undecided := time.AfterFunc((maxChallengers+2)*max(2*c.options.Quiet, n.race.usualTrial(now)), end)
+	go func() {
+		c.race(n)
+		undecided.Stop()
+		end()
+	}()
 }
 
 // trial is the result of trying one path.
@@ -72,13 +104,15 @@ func (c *Client) race(n *node) {
 	tried := map[*node]bool{n: true, present.via: true}
 	defenceFailed := false
 	// The present path has a head start, which spares other nodes when it is sound.
-	next := time.After(c.options.Quiet / 2)
+	usual := n.race.usualTrial(c.now())
+	next := time.After(max(c.options.Quiet/2, usual))
 	for started := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case t := <-defence:
 			if t.err == nil {
+				n.race.noteWinner(t, c.now())
 				return
 			}
 			defenceFailed = true
@@ -87,7 +121,7 @@ func (c *Client) race(n *node) {
 			if ok && started < maxChallengers {
 				started++
 				go func() { challenges <- c.try(ctx, n, via) }()
-				next = time.After(2 * c.options.Quiet)
+				next = time.After(max(2*c.options.Quiet, usual))
 			}
 		case t := <-challenges:
 			if t.err != nil {
@@ -97,6 +131,7 @@ func (c *Client) race(n *node) {
 				// The node itself may have been down until just now.
 				go func() { defence <- c.try(ctx, n, present.via) }()
 			}
+			n.race.noteWinner(t, c.now())
 			// The slower the trials, the more they differ by chance.
 			if !succeedsWithin(defence, max(c.options.Quiet, t.took/2)) {
 				c.switchPath(n, present, t)

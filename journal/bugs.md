@@ -37,7 +37,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.
 - **The root of three stuck with one empty peer and one lost** (simulator, seed 996826). The same F11 as above, and within the promised faults: one disk of three was lost. The wait had only made it rare, and a short `heal-after` cut the wait to 2 leases in this seed. The election took a founder that was never sealed for a second lost disk. A founding view that ends without an install now says so in every view that follows ([root.md](root.md)). `sim.TestRootFoundedWithoutAMemberSurvivesALostDisk`.
 - **Unexplained, once:** `fleet.TestTooManyLostDisksNeedAnOperator` under `-race`, at a load average of 200, could not connect to a live node over loopback within its 1 s. The kernel accepts such a connection without the node, so we suspect the starved test process. The test is unchanged.
-- **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`.
+- **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`. Since handovers stopped waiting for their heirs no decision is held back, and that deliberate bug is gone.
 - **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports. An independent check found it as strict as before. `devcluster.TestTheNextOwnerOfAClustersPortsIsNotJudged`, `TestAPollUnderWayWhenAClusterEndsIsJudged`.
 - **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
 - **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.
@@ -95,8 +95,8 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Not a bug in the system: `e2e.TestFailoverWhileTheRootIsDown` failed once** (at 63cc5a7). It noted the leader, killed three of the root's peers one by one, and later required the metadata to name the same leader. The logs show that the leadership was handed to its preferred peer while those kills were under way. It now notes the leader once the root is down.
 - **A leader handed over again and again to an heir that could not win** (simulator, seed 1121687 at b665070, the only failure of 160,000). The leader had itself once failed as an heir, and that old record kept the new failure from being noted. `sim.TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir`.
 - **Once all five peers had stood in vain, two that could not win took every turn again** (an independent review, at b665070). Standing last now wears off as the others have their turns. `sim.TestSoundPeersGetATurnAfterAllHaveStoodInVain`.
-- **Explained, not yet mended: a node with a thin link passed its own probes, led the root again, and stalled it** (simulator, seed 2133011 at 21efe70, the only failure of 152,000). It was set aside a second time after 1.2 s, which at that seed's lease is 7.1 leases and over the check's limit. No answer was wrong. The trace shows why. A probe for returning has 16 KiB, and is allowed a whole lease on top of the time that a link of 8 Mbit/s would take. This link had 1.75 Mbit/s, and passed in 90 to 170 ms of the 250 allowed. Back in the lead, the node sent writes of up to 48 KiB for another ensemble, and the root's waited behind them. Each late commit started its wait for being called stuck again. The rule for returning is at fault, and is to be redesigned with the other rules of leadership. The seed has told another story since.
-- **Explained, not yet mended: a node with a thin link was handed its leaderships back again and again** (simulator, seed 188997 at 42e389d, the only failure of 100,000: twelve changes of leader in 40 s). Its heartbeats queued behind its data only while it led, so it lost its leases, seemed well at once, and was preferred again four leases later. Nothing counts a lost lease against a preferred leader. No answer was wrong. This too waits for the redesign of the rules of leadership, so as not to add one more.
+- **A node with a thin link passed its own probes, led the root again, and stalled it** (simulator, seed 2133011 at 21efe70, the only failure of 152,000). It was set aside a second time after 1.2 s, which at that seed's lease is 7.1 leases and over the check's limit. No answer was wrong. The trace shows why. A probe for returning has 16 KiB, and is allowed a whole lease on top of the time that a link of 8 Mbit/s would take. This link had 1.75 Mbit/s, and passed in 90 to 170 ms of the 250 allowed. Back in the lead, the node sent writes of up to 48 KiB for another ensemble, and the root's waited behind them. Each late commit started its wait for being called stuck again. The seed has told another story since. Every [return](few-rules.md) now takes a probation and a probe of 64 KiB.
+- **A node with a thin link was handed its leaderships back again and again** (simulator, seed 188997 at 42e389d, the only failure of 100,000: twelve changes of leader in 40 s). Its heartbeats queued behind its data only while it led, so it lost its leases, seemed well at once, and was preferred again four leases later. Nothing counts a lost lease against a preferred leader. No answer was wrong. Any loss of the lead now earns a [rest](few-rules.md#one-penalty).
 - **Two overfull followers filled their disks for good after a restart** (`fulldisk.TestTwoDisksOfFiveFill`, on ten two-core VMs of ten, with the first rule for [proving them](learners.md#the-smaller-stalls-of-the-same-review)). They copied all that they had sat out. `sim.TestAnOverfullFollowerThatIsFarBehindDoesNotFillUpToBeProven`.
 - **Not a bug in the system: `transport.TestASlowFrameIsNotIdleness` failed under the race detector** (at b665070). Preparing its frame took 0.5 to 1.5 s there, and the test allows a connection 0.4 s of idleness, so it was rightly closed before a byte was sent. Keeping the connection in use meanwhile still failed 2 of 12 runs with three on one core. The test now runs on a simulated clock, with the same sizes and limits. An independent check found that this first missed two of six deliberate bugs that the old test caught; it now catches all six.
 - **Not a bug in the system: a frozen node died of SIGHUP in one run of an independent audit** (at 9765b18). The signal came when the shell command that had started the run ended, and a frozen `sleep` dies in the same way. No answer was wrong. See [audit.md](audit.md#repeated-after-the-last-fixes-to-elections).
@@ -117,3 +117,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Probably not a bug in the system: `operate.TestMemoryLimitRefusesGrowthButNotReadsOrDeletes` found its first key absent** (once, under the race detector). The test went on after a write that failed, did not record that, and then expected the first key. With 24 such clusters on two cores the first write did time out three times, and no acknowledged key was ever missing. The test now reads every key whose write was acknowledged, and compares the whole value.
 - **`tutti prefer` again returned before its node led** (`fleet.TestALargeCopySurvivesInterruptions`, on two of 20 two-core VMs). The node's probation ended just as the command's first wait did, so the command found nobody set aside, and did not wait for the handovers that followed. It now looks before that wait too.
 - **A gateway held large replies in memory that its budget did not see** (`clients.TestAbuseOfAGateway`, on two of 20 two-core VMs: growth of 1,001 and 1,042 MB, against a limit of 1,000). Heap profiles showed 163 MB in the Go client's read buffers. Each connection for costly requests grew a new buffer for every large reply, and kept it alive while idle. Readers now share their buffers of up to 2 MiB. That alone left peaks of up to 869 MB, since a 31 MiB reply was charged once and held twice. The part beyond 2 MiB is now charged twice until it has been copied, so the budget fits one such reply on its way in, where it fitted three. Long lists of arguments also get their room in one step. On two cores the growth was 923 to 998 MB in three runs, and is 581 to 714 in six. Beside a busy loop it was 932 to 962, and is 630 to 695. A node's is 544 to 631, with or without the loop. About 250 MB is still live, mostly the budget and the 10,000 connections, and the collector doubles that. In three alternating runs, `GET`s 64 deep through a gateway ran at 863,000 to 943,000 a second before, and 938,000 to 943,000 after.
+- **Open: `chaos.TestSlice` saw outages of 4 to 5.5 s on two of 20 two-core VMs** (`lags` and `lasting`, at 2a706e8). No answer was wrong, and no logs were kept. Terms did not then grow after stalls, which may be why. With a whole cluster and its clients on half a core, `lags` collapses for 20 to 90 s about twice in 64 runs, before and after the redesign of the rules. Every process is then starved, the test's too, and we have not found what feeds that.

@@ -1,5 +1,7 @@
 # A faster failover: terms that follow the heartbeats
 
+Many of these rules have since been [replaced](few-rules.md).
+
 **Problem.** A frozen or killed leader's seats were out for 413 ms at worst (an earlier measurement), and the goal became 250. Nearly all of that
 was the lease. A shorter one had taken hiccups for deaths ([lease-length.md](lease-length.md)), and would shorten every timeout that scales with it.
 

@@ -1,5 +1,7 @@
 # A machine that limps
 
+Many of these rules have since been [replaced](few-rules.md).
+
 ## The problem
 
 A machine that stopped lost its leaderships in half a second, but one that limped kept them. An independent audit measured that on 40 VMs at af427d5 (earlier

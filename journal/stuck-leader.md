@@ -1,5 +1,7 @@
 # A leader that heartbeats but cannot commit
 
+Many of these rules have since been [replaced](few-rules.md).
+
 ## The problem
 
 An independent audit let one switch port fall from an MTU of 9000 to 1500. Heartbeats are small and have their own connection, so the node

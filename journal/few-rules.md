@@ -1,0 +1,95 @@
+# Who leads, in fewer rules
+
+**Problem.** To fail over in 250 ms and route around a sick machine in 2 s, the mechanisms that move a leadership had grown from 19 to 70. An independent review found that ordinary noise
+now moved them: five nodes with busy neighbours made up to 5,500 handovers, and 40 healthy VMs set a node aside 14 times in ten minutes (earlier measurements). The aim was a healthy fleet
+that moves nothing, failover in 300 ms, and 40 mechanisms. [protocol.md](../docs/protocol.md#who-leads-and-why) has the result. Options without figures were only reasoned about.
+
+## One penalty
+
+A failed candidate, a failed heir, a peer that could not fetch, a leader that could not seal and a predecessor each had a record and a timer of their own. They had one thing in common: a member
+had the others' attention, and then somebody else had it. So that alone now earns a *rest*, and nobody asks why it happened. It also covers a case that no rule had, a preferred leader that keeps losing its lease.
+
+The price is that a member which handed over in good order rests too. A restarted node gets its leaderships back after 2.8 s at the earliest, not 1.4, and peers can disagree about the order:
+one simulated failover in 150 after restarts took 307 ms.
+
+A handover no longer waits for its heir's acknowledgement, and never gives up. Writes commit in order, so holding new ones back costs nothing while the old ones wait. Three more rules went with that.
+A replaced leader no longer asks its successor about its writes. That had no measured gain, and the usual term now outlasts the time for which a client waits.
+
+## One verdict
+
+| Option | Verdict |
+|---|---|
+| Each node publishes its time for a commit, and compares it with its neighbours' | A quorum hides lost packets, which clients feel. |
+| A stuck leader simply steps down | It cannot tell its own fault from everybody's. The race of probes stays. |
+| Neighbours count each other's accusations, and withhold support | Three could force elections on a node that most found well. Removed. |
+| **A neighbour tells only the accused, which counts and steps aside by itself** | Chosen. A node that hears no heartbeats gets no support anyway. |
+
+Four measures became one, the mean round trip, with one ping behind the data in each round. Stuck and slow nodes share one probation. There is no budget that a sick node could find full:
+the median makes the accused a minority, and nodes on probation come back early if half are aside.
+
+**Wrong guess: timing would show lost packets.** On 40 two-core VMs at full load, a machine that lost 10% had a mean lag of 22 ms. A healthy but slow one had 19, and the rest about 9.
+Only one round in twenty showed a long stall, so no threshold separates them. The kernel counts repeated packets, and there the difference is 8% against under 1%. With that count the machine was set aside after 2.3 s.
+Judging each round's count alone was too jumpy, since an idle link sends six packets in a round. Over 16 rounds, with a margin of 2%, a simulated fleet that loses 1% everywhere set a node aside in 3 of 12 half hours;
+with 3%, in none of 40.
+
+**The constants were fitted to recorded lags.** We logged every round of every link on 40 VMs, through faults and overload, and replayed that. Three bad rounds at three times the norm set aside one merely slow machine,
+and one in overload. Four at four times spared the first. Demanding that they span eight rounds spared the second too, but then a root whose leader had a slow disk missed its 2 s in the simulator (seed 114322). The span is six.
+
+**What the calm costs.** Beside pauses of 30 ms on every node, a delay of 10 ms or syncs of 100 ms are found only after tens of seconds, or never. At full load, short pauses and a lack of CPU on one machine
+were not always found, but stayed within twice the quiet figures.
+
+## Fixed terms against adaptive ones
+
+| Term | Result |
+|---|---|
+| Always 219 ms (a trial build; one line of `lease/term.go`) | Beside busy neighbours as good as the next: hold p99 42 to 87 ms against 49 to 77, and no election in either. But no lease holds once round trips pass 110 ms. |
+| 219 ms, or more for 0.7 s after a long round trip (26871d4) | At the peak of writes on one machine, 205 to 1,211 elections in three runs of five. 19f91e9 had none in five. |
+| **And twice a node's own longest gap, for 11 s** | Kept. |
+
+We had taken the second for enough. But at the peak, every node stalls for 130 to 270 ms about every 6 s, at 19f91e9 too, and the old rules had hidden that by lengthening all terms for minutes. We suspect
+checkpoints and the collector, and have not traced it. Removing those stalls is the real remedy. Only the node that stalled gets longer terms now, so its own failover in the next 11 s takes up to 130 ms more.
+
+## Results
+
+Five nodes on five cores, at half of their capacity, with programs that take each core for a quarter of the time. Four runs each, in turn:
+
+| | Hold p99, ms | Set aside; handovers; failed | Connections opened |
+|---|---|---|---|
+| af427d5 | 34, 41, 47, 52 | none | 12 |
+| Before this work (two runs, earlier that day) | 68, 137 | 2 and 2; 1,857 and 3,671; 0 and 134 | 149, 229 |
+| 26871d4 | 49, 49, 62, 77 | none | 54 to 73 |
+
+That is 1.26 times af427d5, against a goal of 1.1. Pauses of 25 ms on every node moved nothing. A freeze cost 228 to 260 ms, also 30 s after other nodes' pauses. Pauses of 200 ms do cause elections.
+
+Forty two-core VMs under the full load had their CPUs nearly full, and a quiet hold p99 of 36 to 70 ms, depending on the hosts. At 2a706e8, **30 minutes passed with no election and no node set aside,** as did 14 s of too many writes.
+Two earlier fleets, with earlier constants, set aside five machines that we had not touched, in 13 minutes. Three of those really lagged by 40 to 300 ms for 3 s, one was twice as slow as the rest, and one fell behind in overload.
+[The rehearsal](../docs/rehearsal.md#with-the-present-rules) has the figures for lag.
+
+**Failover at full load misses its 300 ms:** 328 to 588 ms in 20 trials, with a median of 400. Each election and the client's search take about eight round trips after the term, of 15 to 25 ms on those machines, where
+a row waits up to 170 ms with no fault at all. A shorter term would undo the calm, so what is left is to save round trips.
+
+| `tutti scenario` | Measured | Goal |
+|---|---|---|
+| `restart --writes 36000`: longest wait | 20 and 21 ms, against 12.6 and 6.4 quiet | twice quiet |
+| the same, when one node exits during another's handovers | 23 ms | 100 |
+| `rebalance --nodes 40 --add 8`: hold p99 | 1.44 and 1.45 times quiet | 1.5 |
+| `cutoff --writes 300`: a link that is cut | 223 ms | 500 |
+
+## The count
+
+An independent reviewer counted as before, at the first version: **57 mechanisms for 70, 30 of them dampers for 39, and 104 constants for 133.** The goals were 40 and 80. Since then one went, the prompt seal
+when support resumes, and one came, the term after a stall. The page has 28 rules, because each holds about two mechanisms. The client has 11 of the 57. We tried to simplify two of its rules, and put both back:
+
+- A fixed breadth of search, in place of eagerness and its limiter, sent more polls than `client.TestFrozenLeader` allows.
+- Races for a path at a fixed pace were followed by collapses of `chaos.TestSlice` on half a core, 2 in 43. We blamed the races, but then saw 1 in 64 with the old pace, and 2 in 64 before this work. So that was not shown.
+
+From the page alone, the same reviewer predicted four faults of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
+
+## What reviews and seeds found
+
+- **Candidates fetched from a stuck leader for ever** if two other members were slow or dead, since they avoided all suspects or none.
+- **A node never returned** while its first ensemble had no majority, or if an earlier test had been left unfinished (seed 273509).
+- **One slow node hid the next,** by raising the norm. Leaving the accused out of it then let a judge accuse everybody for ever (seed 380262).
+- **A node with many leaderships resigned before it had handed them over,** and a handover on slow disks timed writes out.
+- **Seven deliberate bugs were no longer caught,** and three deleted tests had also guarded outcomes. Five of those bugs are caught again, one only together with another, and one had become harmless.
+- **Not a bug in the system:** seed 201632 reported an election without a quorum. A voter had consented to `--resume-after` and then been given an old disk, and the checker forgot the consent with it.

@@ -36,7 +36,7 @@ with 3%, in none of 40.
 and one in overload. Four at four times spared the first. Demanding that they span eight rounds spared the second too, but then a root whose leader had a slow disk missed its 2 s in the simulator (seed 114322). The span is six.
 
 **What the calm costs.** Beside pauses of 30 ms on every node, a delay of 10 ms or syncs of 100 ms are found only after tens of seconds, or never. At full load, short pauses and a lack of CPU on one machine
-were not always found, but stayed within twice the quiet figures.
+were not always found, but stayed within twice the quiet figures. `go test ./internal/sim -strict` runs the cases that are known to miss, and fails.
 
 ## Fixed terms against adaptive ones
 

@@ -371,6 +371,11 @@ func (p *Peer) tickLead() mono.Time {
 	l, env := p.lead, p.env
 	due := mono.Never
 	l.stirred = false
+	if _, _, stuck := p.Stuck(); stuck && env.Health.Resigning {
+		// If its releases get through, its followers need not wait for the term to end.
+		p.stop(0)
+		return env.Now
+	}
 	if env.Wall == 0 {
 		l.stamped = p.Mark.Seq
 		l.steadySince = env.Now

@@ -135,9 +135,14 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 			t.Errorf("the seat is %q at version %d; %d has been used", seat.Value, seat.Version, used)
 		}
 		used = c.sell("{seat}later")
-		most := time.Until(ends).Milliseconds() + 1000
+		// The time left would depend on the node's time of day, which may be a little off just after a start.
+		at, err := c.dial().Do(devtest.Context(t), "PEXPIRETIME", "hold")
+		if must(t, err); at.(int64) < ends.UnixMilli() || at.(int64) > ends.UnixMilli()+1000 {
+			t.Errorf("the hold ends at %d, want %d", at, ends.UnixMilli())
+		}
 		ttl, err := c.dial().Do(devtest.Context(t), "PTTL", "hold")
-		if must(t, err); ttl.(int64) > most || ttl.(int64) < time.Until(ends).Milliseconds()-1 {
+		const clockError = 250 * time.Millisecond
+		if must(t, err); ttl.(int64) < (time.Until(ends) - clockError).Milliseconds() {
 			t.Errorf("the hold has %d ms left, want %v", ttl, time.Until(ends))
 		}
 	}

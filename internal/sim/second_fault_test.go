@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,11 +15,13 @@ import (
 
 // Scripts in which a slow node meets a second fault.
 
+var strict = flag.Bool("strict", false, "also run the cases that are known to miss their targets, and the largest script at full size")
+
 // The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary. It does hide the two lags
 // that keep clients waiting for less than its own pauses do.
 func TestOrdinaryNoiseHidesNoWorseLag(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
-		if name == "slightly late" || name == "slow syncs" {
+		if knownToMiss := name == "slightly late" || name == "slow syncs"; knownToMiss && !*strict {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -184,6 +187,9 @@ func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
 	p := calm(3, 3)
 	p.lease = admin.DefaultLease
 	p.ensembles = 2400
+	if *strict {
+		p.ensembles = 4096
+	}
 	tell(t, p, func(s *story) {
 		s.settle()
 		elections := func() (total uint64) {
@@ -209,4 +215,38 @@ func TestANodeThatIsSetAsideDoesNotRaiseTheNorm(t *testing.T) {
 		s.require(s.sell(time.Minute, s.ledByNoneOf(cast[0])), "the sick node still leads after a minute")
 		cast[0].limp, cast[3].limp = limp{}, limp{}
 	})
+}
+
+func TestFailoverAfterRestarts(t *testing.T) {
+	if !*strict {
+		t.Skip("one trial in 150 is known to miss; run with -strict")
+	}
+	var slow []string
+	const trials = 150
+	for i := range trials {
+		onFive(t, func(s *story, cast []*node) {
+			s.sell(time.Duration(i)*23*ms, notYet)
+			story := ""
+			for range 1 + i%4 {
+				n := pick(s.rand, s.leader(0), pick(s.rand, cast...))
+				story += fmt.Sprint(n, " ")
+				n.step(n.core.Leave)
+				s.sell(100*ms, notYet)
+				n.crash()
+				s.sell(300*ms, notYet)
+				n.boot()
+				s.sell(1500*ms+s.upTo(2*time.Second), notYet)
+			}
+			s.await("there is a leader", func() bool { return s.leader(0) != nil })
+			dead, began := s.leader(0), s.now
+			dead.crash()
+			s.successor(dead)
+			if took := s.now - began; took > 300*ms {
+				slow = append(slow, fmt.Sprintf("trial %d: %v after restarts of %s", i, took.Round(ms), story))
+			}
+		})
+	}
+	if len(slow) > 0 {
+		t.Errorf("%d of %d failovers took over 300 ms: %q", len(slow), trials, slow)
+	}
 }

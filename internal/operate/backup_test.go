@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/rpc"
 )
 
@@ -137,12 +138,13 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 		used = c.sell("{seat}later")
 		// The time left would depend on the node's time of day, which may be a little off just after a start.
 		at, err := c.dial().Do(devtest.Context(t), "PEXPIRETIME", "hold")
-		if must(t, err); at.(int64) < ends.UnixMilli() || at.(int64) > ends.UnixMilli()+1000 {
+		if must(t, err); at.(int64) != ends.UnixMilli() {
 			t.Errorf("the hold ends at %d, want %d", at, ends.UnixMilli())
 		}
+		const clockError = wallclock.MaxError + time.Millisecond
+		most := (time.Until(ends) + clockError).Milliseconds()
 		ttl, err := c.dial().Do(devtest.Context(t), "PTTL", "hold")
-		const clockError = 250 * time.Millisecond
-		if must(t, err); ttl.(int64) < (time.Until(ends) - clockError).Milliseconds() {
+		if must(t, err); ttl.(int64) > most || ttl.(int64) < (time.Until(ends)-clockError).Milliseconds() {
 			t.Errorf("the hold has %d ms left, want %v", ttl, time.Until(ends))
 		}
 	}

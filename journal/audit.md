@@ -471,3 +471,18 @@ The last row was added for the full disks that it never reached, and does not re
 The longest times without a write were 0.71 s with one or two nodes killed or frozen, 0.91 s in a partition or a one-way cut, 2.2 s with a slow link, 2.2 s after a kill of all (with 4,096 ensembles),
 and in a storm 2.7 s with `--runtime-dir` and 3.3 s without. The first, third and fourth are about half as long again as before. Four clusters ran at once on twelve cores of a machine whose load average reached 120,
 so these runs cannot say whether the load or the fixes made the difference.
+
+## After the fixes to Lua, moves and sharing, and after the new rules of leadership
+
+An independent auditor wrote a new harness from the documents alone, and a second ran it again at 00e3daf. It covers scripts, watched transactions through gateways, moves beside a dead machine,
+`--resume-after`, old disks, expiring holds and greedy clients, on up to seven nodes. **No answer was wrong,** and the checker rejected all 19 planted errors both times.
+
+| Commit | Requests | Episodes | Failed |
+|---|--:|--:|---|
+| 4e3d361 | 40.2 million | 46 | 5: a flood of 1 MiB writes on four cores, and two mistakes of the harness |
+| 00e3daf | 15.8 million | 20 | 2: that flood |
+
+In the flood, leaders were elected again and other clients' requests failed, which [security.md](../docs/security.md#one-client-among-many) says does not happen. On twelve cores it did not. The first auditor also found that `status`
+misleads in a partition. Both are listed as [known gaps](../docs/guarantees.md#known-gaps). At 00e3daf the longest outage was 0.66 s with a minority killed, frozen or cut off, and 0.62 s during moves with faults, on a busy machine.
+
+Not tested: loss of unsynced data, wrong clocks, delay and lost packets, damaged or full disks, TLS, subscribers, backups, the Go client and stock clients. One change to the protocol came after the second run: a stuck leader stops when its node resigns.

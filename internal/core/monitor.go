@@ -50,14 +50,22 @@ type monitor struct {
 }
 
 func newMonitor(c *Core, period time.Duration) monitor {
-	zoneOf := func(id quorum.NodeID) string {
-		if n := c.Meta().Node(id); n != nil {
-			return n.Zone
-		}
-		return ""
-	}
-	return monitor{core: c, judge: health.NewJudge(period, zoneOf, c.cfg.Net.Loss), standing: health.Standing{Period: period}}
+	return monitor{core: c, judge: health.NewJudge(period, fleet{c}), standing: health.Standing{Period: period}}
 }
+
+// fleet implements health.Fleet.
+type fleet struct{ core *Core }
+
+func (f fleet) ZoneOf(id quorum.NodeID) string {
+	if n := f.core.Meta().Node(id); n != nil {
+		return n.Zone
+	}
+	return ""
+}
+
+func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
+
+func (f fleet) IsAside(id quorum.NodeID) bool { return f.core.env.Leases.Neighbour(id).Aside }
 
 func (m *monitor) tick() {
 	m.listStalls()
@@ -84,20 +92,12 @@ func (m *monitor) endRound() {
 		c.transmit(to, PingTraffic, c.buf)
 	})
 
-	verdict := m.judge.Verdict()
-	switch aside := m.standing.Aside(); {
-	case verdict.Slow() && !aside:
-		m.testPeer = nil
-		m.testBytes = testBytes
-		// It can still commit, so it first has time to hand over without failing a request.
-		handovers := time.Duration(c.Stats().Leading) * time.Second / choresPerSecond
-		m.stepAside(now.Add(handovers+c.env.Leases.Period()), fmt.Sprintf(
-			"%d of its %d neighbours find its answers late; its syncs take %v, and its links lose %.0f%% of their packets; check its network, CPU, memory and disk",
-			verdict.Accusers, verdict.Neighbours, verdict.SyncTime.Round(time.Millisecond), 100*verdict.Loss))
-	case verdict.Slow():
+	switch {
+	case !m.standing.Aside():
+	case m.judge.Verdict().Slow():
 		m.ailing = true
 		m.standing.RestartProbation(now)
-	case aside:
+	default:
 		// Only the test can show that a node which was stuck is well.
 		m.ailing = m.testPeer != nil
 		if now >= m.standing.TestAt() || m.crowded() {
@@ -106,7 +106,22 @@ func (m *monitor) endRound() {
 	}
 }
 
-func (m *monitor) stepAside(resignAt mono.Time, why string) {
+// onNote takes in the note on a heartbeat, and sets this node aside if most neighbours now accuse it.
+func (m *monitor) onNote(from quorum.NodeID, note health.Note) {
+	m.judge.ReceiveNote(m.core.env.Now, from, note)
+	if !note.Accuses || m.standing.Aside() {
+		return
+	}
+	if verdict := m.judge.Verdict(); verdict.Slow() {
+		m.testPeer = nil
+		m.testBytes = testBytes
+		m.stepAside(fmt.Sprintf(
+			"%d of its %d neighbours find its answers late; its syncs take %v, and its links lose %.0f%% of their packets; check its network, CPU, memory and disk",
+			verdict.Accusers, verdict.Neighbours, verdict.SyncTime.Round(time.Millisecond), 100*verdict.Loss))
+	}
+}
+
+func (m *monitor) stepAside(why string) {
 	c := m.core
 	if !m.standing.Aside() {
 		c.stats.SetAside++
@@ -114,7 +129,10 @@ func (m *monitor) stepAside(resignAt mono.Time, why string) {
 	}
 	m.why = why
 	m.ailing = true
-	m.standing.StepAside(c.env.Now, resignAt)
+	// It resigns once it has had time to begin every handover. They can end within the last term, unless
+	// the node is so slow that its followers had better not wait for them.
+	handovers := time.Duration(c.Stats().Leading) * time.Second / choresPerSecond
+	m.standing.StepAside(c.env.Now, c.env.Now.Add(handovers))
 	c.peersDue = 0
 }
 
@@ -253,6 +271,5 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	if n := c.Meta().Node(from); n != nil {
 		objector = n.Name
 	}
-	// A handover needs its writes to commit first, so there is nothing to wait for.
-	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
+	m.stepAside(fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
 }

@@ -74,7 +74,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
-				c.monitor.judge.ReceiveNote(c.env.Now, from, note)
+				c.monitor.onNote(from, note)
 			}
 		case tagTimeQuestion:
 			if q := wallclock.ReadQuestion(&r); r.Err() == nil {

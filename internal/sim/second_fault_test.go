@@ -17,13 +17,9 @@ import (
 
 var strict = flag.Bool("strict", false, "also run the cases that are known to miss their targets, and the largest script at full size")
 
-// The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary. It does hide the two lags
-// that keep clients waiting for less than its own pauses do.
-func TestOrdinaryNoiseHidesNoWorseLag(t *testing.T) {
+// The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary.
+func TestOrdinaryNoiseHidesNoLag(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
-		if knownToMiss := name == "slightly late" || name == "slow syncs"; knownToMiss && !*strict {
-			continue
-		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var took []time.Duration

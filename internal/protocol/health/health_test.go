@@ -20,9 +20,15 @@ type conduct struct {
 	loss        float64
 }
 
+type soundFleet struct{}
+
+func (soundFleet) ZoneOf(quorum.NodeID) string  { return "" }
+func (soundFleet) LossTo(quorum.NodeID) float64 { return 0 }
+func (soundFleet) IsAside(quorum.NodeID) bool   { return false }
+
 // accusesLast reports whether a judge ever accuses the last of four neighbours, and whether it does in the end.
 func accusesLast(others, last conduct) (ever, inTheEnd bool) {
-	j := NewJudge(350*ms, func(quorum.NodeID) string { return "" }, func(quorum.NodeID) float64 { return 0 })
+	j := NewJudge(350*ms, soundFleet{})
 	now := mono.Time(time.Hour)
 	for beat := range 200 {
 		now = now.Add(44 * ms)

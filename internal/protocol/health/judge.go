@@ -8,7 +8,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,29 +16,37 @@ import (
 )
 
 const (
-	// A neighbour's round is bad if its lag or its loss is over normTimes the norm, plus a margin. The
-	// margins do not scale with the lease, since they stand for what a client would not notice.
+	// The limit for a neighbour's lag or loss is normTimes the norm, plus a margin. The margins do not
+	// scale with the lease, since they stand for what a client would not notice.
 	normTimes  = 4
 	lagMargin  = 5 * time.Millisecond
 	lossMargin = 0.03
 	// A neighbour gets lagMargin once more for each marginLoad requests that it serves in a second.
 	// Load that makes one node slow would do the same to whoever took its leaderships over.
 	marginLoad = 20_000
-	// A neighbour is accused while badRounds of the last windowRounds were bad, unless they all lie
-	// within hiccupRounds. One hiccup, however long its waits, is not worth moving for.
-	windowRounds = 16
-	badRounds    = 4
-	hiccupRounds = 5
+	// A neighbour is accused while its mean over windowRounds is beyond the limit, and so were
+	// laggingRounds or losingRounds of them. One hiccup, however long its waits, is not worth moving for.
+	// Losses take fewer, because an idle link sends so few packets that most rounds lose none.
+	windowRounds  = 16
+	laggingRounds = 6
+	losingRounds  = 4
 	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
 	// the leader's own disk.
 	syncDivisor = 8
 )
 
+// Fleet is what a judge must be told about other nodes.
+type Fleet interface {
+	ZoneOf(quorum.NodeID) string
+	// LossTo returns the share of packets for a node that have been lost since it was last asked.
+	LossTo(quorum.NodeID) float64
+	IsAside(quorum.NodeID) bool
+}
+
 // Judge is one node's opinion of its neighbours, and theirs of it.
 type Judge struct {
 	period time.Duration
-	zoneOf func(quorum.NodeID) string
-	lossTo func(quorum.NodeID) float64
+	fleet  Fleet
 
 	// neighbours has those that have been heard in the last period.
 	neighbours []*neighbour
@@ -61,33 +68,45 @@ type neighbour struct {
 
 	// Heartbeats pass the data that waits for a link, so each of the two connections is timed.
 	heartbeats, data stopwatch
-	trips            mean // on both, in the current round
 
 	// lossTo is the share of this node's packets for it that were lost in the last round.
 	lossTo float64
 
-	// lag is its mean round trip in the last round, with a part of its time for a sync. peak is the
-	// worst lag of late, which fades by one part in windowRounds in each round.
-	lag, peak time.Duration
-	// On a busy link lost packets add little to the lag, and yet now and then hold a client up for long.
-	losses  window[float64]
-	bad     window[bool]
-	accused bool
+	// lag is in seconds. On a busy link lost packets add little to it, and yet now and then hold a
+	// client up for long, so loss is a measure of its own.
+	lag, loss window
+	accused   bool
 }
 
-// window has a value for each of the last rounds, the latest first.
-type window[T any] [windowRounds]T
+// window has one measure of a neighbour for each of the last rounds, the latest first.
+type window [windowRounds]float64
 
-func (w *window[T]) push(latest T) {
+func (w *window) push(latest float64) {
 	copy(w[1:], w[:])
 	w[0] = latest
 }
 
-// NewJudge returns the judge of a node that has just started. period is the lease's. lossTo returns
-// the share of packets for a node that have been lost since it was last asked.
-func NewJudge(period time.Duration, zoneOf func(quorum.NodeID) string, lossTo func(quorum.NodeID) float64) *Judge {
-	return &Judge{period: period, zoneOf: zoneOf, lossTo: lossTo,
-		byID: map[quorum.NodeID]*neighbour{}, distances: map[string]time.Duration{}}
+func (w *window) mean() (mean float64) {
+	for _, value := range w {
+		mean += value / windowRounds
+	}
+	return mean
+}
+
+// exceeds reports whether the mean is over a limit, and so were at least badRounds of the rounds.
+func (w *window) exceeds(limit float64, badRounds int) bool {
+	bad := 0
+	for _, value := range w {
+		if value > limit {
+			bad++
+		}
+	}
+	return bad >= badRounds && w.mean() > limit
+}
+
+// NewJudge returns the judge of a node that has just started. period is the lease's.
+func NewJudge(period time.Duration, fleet Fleet) *Judge {
+	return &Judge{period: period, fleet: fleet, byID: map[quorum.NodeID]*neighbour{}, distances: map[string]time.Duration{}}
 }
 
 // Note returns what goes with a heartbeat that is about to be sent.
@@ -134,13 +153,13 @@ func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp
 	if trip <= 0 {
 		return
 	}
-	zone := j.zoneOf(n.id)
+	zone := j.fleet.ZoneOf(n.id)
 	distance, known := j.distances[zone]
 	if !known || trip < distance {
 		distance = trip
 		j.distances[zone] = distance
 	}
-	n.trips.add(trip - distance)
+	connection.trips.add(trip - distance)
 }
 
 // Synced takes in how long a sync of this node's disk took.
@@ -173,64 +192,52 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		return silent
 	})
 	for _, n := range j.neighbours {
-		// A ping waits up to a round for the next one back, and that up to a round to be counted.
-		if overdue := now.Sub(n.data.echoedAt) - 3*j.round(); overdue > 0 {
-			n.trips.add(overdue)
-		}
-		n.lag = n.trips.takeOr(0) + n.last.SyncTime/syncDivisor
-		n.peak = max(min(n.lag, j.round()), n.peak-n.peak/windowRounds)
-		n.lossTo = j.lossTo(n.id)
-		n.losses.push(max(n.lossTo, n.last.Loss))
+		n.lag.push(j.takeLag(now, n).Seconds())
+		n.lossTo = j.fleet.LossTo(n.id)
+		n.loss.push(max(n.lossTo, n.last.Loss))
 	}
-	// One node's stalls are compared with the others' worst rounds, not with their ordinary ones.
-	lagNorm := norm(j.neighbours, func(n *neighbour) time.Duration { return n.peak })
-	lossNorm := norm(j.neighbours, (*neighbour).loss)
+	jury := j.jury()
+	lagNorm := norm(jury, func(n *neighbour) float64 { return n.lag.mean() })
+	lossNorm := norm(jury, func(n *neighbour) float64 { return n.loss.mean() })
 	for _, n := range j.neighbours {
 		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
-		lagging := n.lag > normTimes*lagNorm+margin
-		losing := n.losses[0] > 0 && n.loss() > normTimes*lossNorm+lossMargin
-		n.bad.push(lagging || losing)
-		n.accused = persists(n.bad[:])
+		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), laggingRounds)
+		losing := n.loss.exceeds(normTimes*lossNorm+lossMargin, losingRounds)
+		n.accused = lagging || losing
 	}
 }
 
-// loss returns the share of packets that the link has lost. One round has too few to tell, so this is over the window.
-func (n *neighbour) loss() (share float64) {
-	for _, loss := range n.losses {
-		share += loss / windowRounds
+// takeLag returns a neighbour's lag in the round that is ending: its round trip, in which both
+// connections weigh the same, and a part of its time for a sync.
+func (j *Judge) takeLag(now mono.Time, n *neighbour) time.Duration {
+	// A ping waits up to a round for the next one back. Beyond that, it is late by at least so much.
+	overdue := max(now.Sub(n.data.echoedAt)-2*j.round(), 0)
+	trip := (n.heartbeats.trips.takeOr(0) + n.data.trips.takeOr(overdue)) / 2
+	return trip + n.last.SyncTime/syncDivisor
+}
+
+// jury returns the neighbours that set the norm, and whose opinion of this node counts. Those that are
+// set aside are left out, unless all are, or one sick node would hide the next.
+func (j *Judge) jury() []*neighbour {
+	well := slices.DeleteFunc(slices.Clone(j.neighbours), func(n *neighbour) bool { return j.fleet.IsAside(n.id) })
+	if len(well) == 0 {
+		return j.neighbours
 	}
-	return share
+	return well
 }
 
 // norm returns the value that half of the neighbours stay within. A node that is itself slow, or in a
-// fleet that is overloaded, has a high norm and accuses nobody. Those that are accused already do not
-// count, unless all are, or one sick node would hide the next.
-func norm[T cmp.Ordered](neighbours []*neighbour, measure func(*neighbour) T) (value T) {
-	if unaccused := slices.DeleteFunc(slices.Clone(neighbours), func(n *neighbour) bool { return n.accused }); len(unaccused) > 0 {
-		neighbours = unaccused
-	}
+// fleet that is overloaded, has a high norm and accuses nobody.
+func norm(neighbours []*neighbour, value func(*neighbour) float64) float64 {
 	if len(neighbours) == 0 {
-		return value
+		return 0
 	}
-	values := make([]T, len(neighbours))
+	values := make([]float64, len(neighbours))
 	for i, n := range neighbours {
-		values[i] = measure(n)
+		values[i] = value(n)
 	}
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
-}
-
-// persists reports whether the bad rounds are more than a hiccup.
-func persists(bad []bool) bool {
-	count, span := 0, 0
-	latest := slices.Index(bad, true)
-	for i, isBad := range bad {
-		if isBad {
-			count++
-			span = i - latest + 1
-		}
-	}
-	return count >= badRounds && span > hiccupRounds
 }
 
 // Verdict is what a node's neighbours say of it.
@@ -246,12 +253,13 @@ func (v Verdict) Slow() bool { return 2*v.Accusers > v.Neighbours }
 
 // Verdict returns the one on this node.
 func (j *Judge) Verdict() Verdict {
-	v := Verdict{Neighbours: len(j.neighbours), SyncTime: j.own.SyncTime}
-	for _, n := range j.neighbours {
+	jury := j.jury()
+	v := Verdict{Neighbours: len(jury), SyncTime: j.own.SyncTime}
+	for _, n := range jury {
 		if n.last.Accuses {
 			v.Accusers++
 		}
-		v.Loss += n.loss() / float64(len(j.neighbours))
+		v.Loss += n.loss.mean() / float64(len(jury))
 	}
 	return v
 }

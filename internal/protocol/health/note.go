@@ -40,6 +40,8 @@ type stopwatch struct {
 	unechoed, unechoedAt mono.Time
 	// echoedAt is when a stamp of this end's last came back.
 	echoedAt mono.Time
+	// trips has the round trips of the current round, less the distance.
+	trips mean
 }
 
 func (w *stopwatch) stamp(now mono.Time) Stamp {

@@ -244,7 +244,8 @@ func (c *Core) peer(id quorum.EnsembleID) *hosted {
 }
 
 func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable, proven bool) *hosted {
-	h := &hosted{Peer: ensemble.NewPeer(&c.env, id, d, proven), id: id, due: mono.Never}
+	h := &hosted{id: id, due: mono.Never}
+	h.Start(&c.env, id, d, proven)
 	h.mu.Lock()
 	c.peers[id+1].Store(h)
 	c.hosted = append(c.hosted, h)

@@ -163,7 +163,7 @@ func (m *monitor) test() {
 		h = live[m.failedTests%len(live)]
 	}
 	h.mu.Lock()
-	passed, done := h.TestSelf(m.testBytes)
+	passed, done := h.Watchdog.TestSelf(m.testBytes)
 	c.release(h, mono.Never)
 	if passed {
 		m.comeBack()
@@ -200,7 +200,7 @@ func (m *monitor) noteStuck(h *hosted) {
 // largestStuckWrite drops the peers that are no longer stuck, and returns the largest write of the rest.
 func (m *monitor) largestStuckWrite() (largest int) {
 	m.stuck = slices.DeleteFunc(m.stuck, func(h *hosted) bool {
-		_, bytes, stuck := h.Stuck()
+		_, bytes, stuck := h.Watchdog.Stuck()
 		largest = max(largest, bytes)
 		h.listedStuck = stuck
 		return !stuck
@@ -222,7 +222,7 @@ func (m *monitor) listStalls() {
 	first := int(env.Now/mono.Time(4*env.Leases.Period())) * stallsPerBeat
 	m.stalls = codec.AppendUint(codec.AppendUint(append(m.stalls, tagStalls), bytes), count)
 	for i := range count {
-		stall, _, _ := m.stuck[(first+i)%len(m.stuck)].Stuck()
+		stall, _, _ := m.stuck[(first+i)%len(m.stuck)].Watchdog.Stuck()
 		m.stalls = appendStall(m.stalls, stall)
 	}
 }
@@ -246,7 +246,7 @@ func (m *monitor) onStalls(from quorum.NodeID, r *codec.Reader) {
 			continue
 		}
 		h.mu.Lock()
-		better := h.Challenge(from, stall, bytes)
+		better := h.Watchdog.Challenge(from, stall, bytes)
 		c.release(h, mono.Never)
 		if better {
 			c.buf = appendStall(c.start(tagObjection), stall)
@@ -262,7 +262,7 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	if h == nil {
 		return
 	}
-	if stall, _, stuck := h.Stuck(); !stuck || stall != objected {
+	if stall, _, stuck := h.Watchdog.Stuck(); !stuck || stall != objected {
 		return
 	}
 	m.testPeer = h

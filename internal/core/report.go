@@ -139,7 +139,7 @@ func (c *Core) relayReport(report meta.Report) {
 func (c *Core) onCheckRoot() {
 	if h := c.peer(quorum.Root); h != nil {
 		h.mu.Lock()
-		h.CheckLinks()
+		h.Watchdog.CheckLinks()
 		c.release(h, c.env.Now)
 	}
 }

@@ -21,6 +21,8 @@ const (
 
 // campaign is an attempt to be elected, up to the moment at which sealing starts.
 type campaign struct {
+	peer *Peer
+
 	phase     phase
 	epoch     quorum.Epoch // zero while polling
 	inherited bool
@@ -53,26 +55,27 @@ type ballot struct {
 // hopeless reports whether polls have failed for so long that clients should not wait.
 func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.asked > 7 }
 
-func (p *Peer) tickCampaign() mono.Time {
-	c, env := p.campaign, p.env
+func (c *campaign) tick() mono.Time {
+	p, env := c.peer, c.peer.env
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
-		p.concede()
+		c.concede()
 		return env.Now
 	}
-	if silent := p.silentPromisers(); len(silent) > 0 {
+	if silent := c.silentPromisers(); len(silent) > 0 {
 		// The source was chosen from the promises in hand, so doing without it takes a new epoch.
 		c.silent = silent
-		p.prepare()
+		c.prepare()
 	}
 	if env.Now >= c.askAt {
-		p.ask()
+		c.ask()
 	}
 	return c.askAt
 }
 
 // concede ends a campaign. This peer has had its turn, so it stands again only after all the others.
-func (p *Peer) concede() {
-	if p.campaign.phase != polling {
+func (c *campaign) concede() {
+	p := c.peer
+	if c.phase != polling {
 		p.giveTurn(p.env.Self, 0)
 	}
 	p.campaign = nil
@@ -81,8 +84,8 @@ func (p *Peer) concede() {
 }
 
 // ask sends the current phase's request to those who have not answered it.
-func (p *Peer) ask() {
-	c, env := p.campaign, p.env
+func (c *campaign) ask() {
+	p, env := c.peer, c.peer.env
 	// Peers stop supporting a silent leader at almost the same moment, so the first retries
 	// come quickly.
 	c.askAt = env.Now.Add(env.Leases.Period() / 64 << min(c.asked, 5))
@@ -99,7 +102,7 @@ func (p *Peer) ask() {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
 			p.send(id, &Message{Kind: Poll, Released: p.released, Heir: p.heir})
-		case !answered && (c.phase == fetching || p.shuns(id)):
+		case !answered && (c.phase == fetching || c.shuns(id)):
 		case !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
 		case c.phase == confirming && b.confirmed < c.round, c.phase == fetching:
@@ -120,26 +123,25 @@ func (c *campaign) hasUncoveredPromise() bool {
 	return false
 }
 
-func (p *Peer) enter(next phase) {
-	c := p.campaign
-	c.phase, c.progressAt, c.asked = next, p.env.Now, 2
-	p.ask()
+func (c *campaign) enter(next phase) {
+	c.phase, c.progressAt, c.asked = next, c.peer.env.Now, 2
+	c.ask()
 }
 
-func (p *Peer) prepare() {
-	c := p.campaign
+func (c *campaign) prepare() {
+	p := c.peer
 	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
 	// Even if its own promise is never given, this boot must not use the number again.
 	p.highest = c.epoch.Number
 	c.ballots = nil
-	p.enter(preparing)
+	c.enter(preparing)
 }
 
-// campaignUnderView carries on under a new view. Promises stay good, but those that have been
+// underNewView carries on under a new view. Promises stay good, but those that have been
 // confirmed may no longer be a quorum.
-func (p *Peer) campaignUnderView() {
-	if p.campaign.phase > preparing {
-		p.prepare()
+func (c *campaign) underNewView() {
+	if c.phase > preparing {
+		c.prepare()
 	}
 }
 
@@ -168,44 +170,44 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 		b.confirmed = max(b.confirmed, m.Round)
 		c.ballots[from] = b
 	case m.Kind == State && c.phase == fetching && from == c.source:
-		p.onState(m)
+		c.onState(m)
 		return
 	default:
 		return
 	}
 	switch c.phase {
 	case polling:
-		if p.elects(func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
-			p.standOrGiveWay()
+		if c.elects(func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
+			c.standOrGiveWay()
 		}
 	case preparing:
-		if p.elects(func(ballot) bool { return true }) {
-			p.enter(confirming)
+		if c.elects(func(ballot) bool { return true }) {
+			c.enter(confirming)
 		}
 	case confirming:
 		if m.Kind == Confirmed {
-			p.closeRound(m.Round)
+			c.closeRound(m.Round)
 		}
 	}
 }
 
 // closeRound ends the confirming if a quorum have answered the given round, or a later one.
-func (p *Peer) closeRound(round uint64) {
+func (c *campaign) closeRound(round uint64) {
 	tooLate := func(_ quorum.NodeID, b ballot) bool { return b.firstRound > round }
-	if !p.elects(func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
+	if !c.elects(func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
 		return
 	}
 	// The round says nothing of a promise that arrived after it began, so no seal may prove that boot.
-	maps.DeleteFunc(p.campaign.ballots, tooLate)
-	p.takeHighest()
+	maps.DeleteFunc(c.ballots, tooLate)
+	c.takeHighest()
 }
 
 // standOrGiveWay follows a successful poll. Nobody is served while a candidate fetches, and marks
 // cannot say how much that would be. So unless the ensemble is small, a candidate that is behind
 // lets the peer with the highest mark stand instead, and is repaired afterwards. It does so only
 // once, because that peer may be unable to win.
-func (p *Peer) standOrGiveWay() {
-	c, env := p.campaign, p.env
+func (c *campaign) standOrGiveWay() {
+	p, env := c.peer, c.peer.env
 	bestID := env.Self
 	for id := range meta.Succession(p.id, p.members, p.preferred) {
 		if c.ballots[bestID].mark.Less(c.ballots[id].mark) && !env.neighbour(id).Aside {
@@ -216,37 +218,39 @@ func (p *Peer) standOrGiveWay() {
 	hasBestState := bestID == env.Self || best.Digest == p.Keys.Digest()
 	fetchIsQuick := env.RepairLimits.Quick(best) && env.RepairLimits.Quick(p.summary())
 	if hasBestState || fetchIsQuick || p.gaveWay {
-		p.prepare()
+		c.prepare()
 		return
 	}
-	p.giveWay()
+	c.giveWay()
 	p.send(bestID, &Message{Kind: Stand})
 }
 
 // giveWay ends a campaign in favour of a peer that would have less to copy.
-func (p *Peer) giveWay() {
+func (c *campaign) giveWay() {
+	p := c.peer
 	p.gaveWay = true
 	p.giveTurn(p.env.Self, 0)
-	p.concede()
+	c.concede()
 }
 
 // onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.
 func (p *Peer) onStand() {
 	leaderless := p.lead == nil && !p.led()
 	if leaderless && p.campaign == nil && !p.retired() {
-		p.campaign = &campaign{}
-		p.ask()
+		p.campaign = &campaign{peer: p}
+		p.campaign.ask()
 	}
 }
 
 // elects reports whether the ballots that count are enough to elect this peer, and include its own.
-func (p *Peer) elects(counts func(ballot) bool) bool {
-	votes := p.votes(counts)
+func (c *campaign) elects(counts func(ballot) bool) bool {
+	p := c.peer
+	votes := c.votes(counts)
 	return votes.Given.Has(p.index(p.env.Self)) && p.rule.Elects(votes)
 }
 
-func (p *Peer) votes(counts func(ballot) bool) (v quorum.Votes) {
-	c, env := p.campaign, p.env
+func (c *campaign) votes(counts func(ballot) bool) (v quorum.Votes) {
+	p, env := c.peer, c.peer.env
 	wait, limited := p.resumesIn()
 	waitIsOver := limited && wait == 0
 	for i, id := range p.members {
@@ -272,8 +276,8 @@ func (p *Peer) votes(counts func(ballot) bool) (v quorum.Votes) {
 }
 
 // takeHighest starts on the state of the promiser with the highest mark.
-func (p *Peer) takeHighest() {
-	c := p.campaign
+func (c *campaign) takeHighest() {
+	p := c.peer
 	c.source = p.env.Self
 	for _, id := range p.members {
 		if c.ballots[c.source].mark.Less(c.ballots[id].mark) {
@@ -285,34 +289,34 @@ func (p *Peer) takeHighest() {
 		p.clearKeys()
 	}
 	if c.source == p.env.Self || best.summary.Digest == p.Keys.Digest() {
-		p.startLeading(best.mark.Seq)
+		c.win(best.mark.Seq)
 		return
 	}
 	if p.declinesFetch() {
-		p.giveWay()
+		c.giveWay()
 		return
 	}
-	p.enter(fetching)
-	p.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Summary: best.summary})
+	c.enter(fetching)
+	c.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Summary: best.summary})
 }
 
-func (p *Peer) onState(m *Message) {
-	c := p.campaign
+func (c *campaign) onState(m *Message) {
+	p := c.peer
 	if m.Mark != c.ballots[c.source].mark {
-		p.concede()
+		c.concede()
 		return
 	}
 	c.progressAt = p.env.Now
 	if p.catchUp(c.source, m) {
-		p.startLeading(m.Mark.Seq)
+		c.win(m.Mark.Seq)
 	}
 }
 
-// startLeading seals this peer, whose keys are now the chosen state, and starts on the rest.
-func (p *Peer) startLeading(seq kv.Seq) {
-	c := p.campaign
+// win seals this peer, whose keys are now the chosen state, and starts on the rest.
+func (c *campaign) win(seq kv.Seq) {
+	p := c.peer
 	if p.paidToken {
-		p.env.campaigns.refund()
+		p.env.campaigns.Refund()
 	}
 	p.paidToken = false
 	p.follow(c.epoch)
@@ -320,7 +324,7 @@ func (p *Peer) startLeading(seq kv.Seq) {
 	p.endRepair()
 	p.setMark(Mark{c.epoch, max(seq, kv.FirstSeq(p.View.Generation))})
 	p.lead = newLeadership(p, c)
-	p.leadUnderView()
+	p.lead.underNewView()
 }
 
 // onOutbid handles word that a peer has promised more than this one's epoch.
@@ -330,9 +334,9 @@ func (p *Peer) onOutbid(m *Message) {
 	case !p.holds(m.Epoch) || !m.Epoch.Less(m.Promised):
 	case p.campaign != nil:
 		// A poll shows whether that candidate is still at work.
-		p.campaign = &campaign{}
+		p.campaign = &campaign{peer: p}
 		p.giveTurn(p.env.Self, 0)
-	case p.leased(p.env.Now):
+	case p.lead.leased(p.env.Now):
 		// That candidate failed, but the peer is no use to this epoch any more.
 		p.lead.outbid = true
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/succession"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -111,7 +112,7 @@ type Env struct {
 	// repairTurn is the last peer that was allowed a repair while the node was overfull.
 	repairTurn *Peer
 
-	campaigns campaignPace
+	campaigns succession.Pace
 
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
@@ -125,6 +126,14 @@ func (e *Env) retry() time.Duration { return e.Leases.Period() / 4 }
 
 // turn is how long each peer in the succession has before the next one stands.
 func (e *Env) turn() time.Duration { return e.Leases.Period() / 4 }
+
+// tokenWait is how long a peer that got no token for a campaign waits before it asks again.
+func (e *Env) tokenWait(first bool) time.Duration {
+	if first {
+		return succession.TokenEvery
+	}
+	return e.retry()
+}
 
 // stall is how long an election may go without progress.
 func (e *Env) stall() time.Duration { return 2 * e.Leases.Period() }

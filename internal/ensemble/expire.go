@@ -34,6 +34,8 @@ const (
 
 // expiring is a leader's part in ending keys.
 type expiring struct {
+	lead *leadership
+
 	// stamped is the last seq whose timer another clock may have stamped.
 	stamped kv.Seq
 	// steadySince is when this leadership began, or was last without the time of day.
@@ -60,9 +62,10 @@ type expiring struct {
 
 // newExpiring takes over a state. Its horizon counts as committed, as its keys do: nothing is
 // served before a quorum holds them.
-func newExpiring(p *Peer) expiring {
+func newExpiring(l *leadership) expiring {
+	p := l.peer
 	horizon := p.Keys.Horizon()
-	return expiring{stamped: p.Mark.Seq, steadySince: p.env.Now,
+	return expiring{lead: l, stamped: p.Mark.Seq, steadySince: p.env.Now,
 		horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
 }
 
@@ -88,17 +91,20 @@ func (x *expiring) noteCommit(committed kv.Seq) {
 
 // sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
 // rush of holds they would all sweep in the same moment, again and again.
-func (p *Peer) sweepDelay() kv.Wall {
-	if p.env.Now < p.lead.promptUntil || p.lead.feed.Wanted() {
+func (x *expiring) sweepDelay() kv.Wall {
+	l := x.lead
+	p := l.peer
+	if p.env.Now < x.promptUntil || l.feed.Wanted() {
 		return 0
 	}
 	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
 }
 
 // nextSweep returns when a sweep is due.
-func (p *Peer) nextSweep() mono.Time {
-	l, env := p.lead, p.env
-	if l == nil || env.Wall == 0 || l.heir != 0 || l.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
+func (x *expiring) nextSweep() mono.Time {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	if env.Wall == 0 || l.handover.heir != 0 || x.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
 		return mono.Never
 	}
 	// A sweep is a delete like any other, and the last of the room is kept for elections.
@@ -106,79 +112,80 @@ func (p *Peer) nextSweep() mono.Time {
 		return mono.Never
 	}
 	const minute = 60_000_000
-	wait := l.nextExpiry - (env.Wall - p.sweepDelay())
+	wait := x.nextExpiry - (env.Wall - x.sweepDelay())
 	return env.Now.Add(time.Duration(min(max(wait, 0), minute)) * time.Microsecond)
 }
 
-func (p *Peer) tickExpiry() mono.Time {
-	l, env := p.lead, p.env
-	if due := p.nextSweep(); due > env.Now {
+func (x *expiring) tick() mono.Time {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	if due := x.nextSweep(); due > env.Now {
 		return due
 	}
 	if env.sweptAt != env.Now {
 		env.sweptAt = env.Now
 		env.sweptWork = 0
 	}
-	congested := l.lastSweeps[0] > l.committed || p.Mark.Seq-l.committed >= maxUncommitted/2
+	congested := x.lastSweeps[0] > l.committed || p.Mark.Seq-l.committed >= maxUncommitted/2
 	if !congested && env.sweptWork < tickWork {
-		env.sweptWork += p.sweep(tickWork - env.sweptWork)
+		env.sweptWork += x.sweep(tickWork - env.sweptWork)
 	}
 	return env.Now
 }
 
 // payDebt follows a client's write.
-func (p *Peer) payDebt() {
-	l := p.lead
-	if l.debt < debtLimit {
+func (x *expiring) payDebt() {
+	if x.debt < debtLimit {
 		return
 	}
-	if p.nextSweep() <= p.env.Now {
-		p.sweep(l.debt)
+	if x.nextSweep() <= x.lead.peer.env.Now {
+		x.sweep(x.debt)
 	}
-	l.debt = 0
+	x.debt = 0
 }
 
 // sweep carries on the pass over the table until it has done about the given work, and returns
 // how much it did.
-func (p *Peer) sweep(allowed int) (work int) {
-	l, env := p.lead, p.env
-	basis := p.basis(env.Wall)
+func (x *expiring) sweep(allowed int) (work int) {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	basis := l.basis(env.Wall)
 	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
 	var ending, ended []kv.Entry
 	collect := func(e kv.Entry) (deleted bool) {
 		switch {
-		case l.committedHorizon.Ends(e):
+		case x.committedHorizon.Ends(e):
 			ended = append(ended, kv.Entry{Key: e.Key})
-		case l.horizon.Ends(e) || basis.Due(e):
+		case x.horizon.Ends(e) || basis.Due(e):
 			ending = append(ending, kv.Entry{Key: e.Key})
 		default:
-			l.sparedSome = true
+			x.sparedSome = true
 			return false
 		}
 		work++
 		return true
 	}
-	for complete := false; !complete && work < allowed; complete = l.cursor == 0 {
-		l.cursor = p.Keys.Expired(env.Wall, l.cursor, collect)
+	for complete := false; !complete && work < allowed; complete = x.cursor == 0 {
+		x.cursor = p.Keys.Expired(env.Wall, x.cursor, collect)
 		work += searchWork
 	}
 	if len(ending)+len(ended) > 0 {
 		// Deleting some of a hold's keys must end the rest of them too.
-		if len(ending) > 0 || p.advancesInPassing() {
+		if len(ending) > 0 || x.advancesInPassing() {
 			ending = append(ending, basis.Advance())
 		}
 		l.undo.record(&p.Keys, basis.Next, ending, mono.Never, nil)
-		p.replicate(append(ended, ending...))
-		copy(l.lastSweeps[:], l.lastSweeps[1:])
-		l.lastSweeps[sweepsInFlight-1] = p.Mark.Seq
+		l.replicate(append(ended, ending...))
+		copy(x.lastSweeps[:], x.lastSweeps[1:])
+		x.lastSweeps[sweepsInFlight-1] = p.Mark.Seq
 	}
-	if l.cursor == 0 {
-		l.nextExpiry = p.Keys.NextExpiry()
-		if l.sparedSome {
+	if x.cursor == 0 {
+		x.nextExpiry = p.Keys.NextExpiry()
+		if x.sparedSome {
 			// The next pass looks at all of those again, so it must not come at the next tick.
-			l.nextExpiry = max(l.nextExpiry, env.Wall) + kv.Wall(p.sparedFor().Microseconds())
+			x.nextExpiry = max(x.nextExpiry, env.Wall) + kv.Wall(x.sparedFor().Microseconds())
 		}
-		l.sparedSome = false
+		x.sparedSome = false
 	}
 	return work
 }

@@ -23,15 +23,16 @@ func TestKeysInTheirSkewAllowanceAreNotSweptAtEveryTick(t *testing.T) {
 	const keys, tick, first = 400, 5 * time.Millisecond, kv.Wall(1e9)
 	const step = kv.Wall(tick / time.Microsecond)
 	env := &Env{Effects: unheeded{}, Self: 1, Leases: lease.New(1, 400*time.Millisecond, 0), Wall: first}
-	p := NewPeer(env, 0, Durable{View: quorum.View{Version: 2, Old: quorum.List{1}}, Mark: Mark{Seq: 1}}, false)
+	var p Peer
+	p.Start(env, 0, Durable{View: quorum.View{Version: 2, Old: quorum.List{1}}, Mark: Mark{Seq: 1}}, false)
 	for i := range keys {
 		p.Keys.Apply(kv.Entry{Key: []byte(strconv.Itoa(i)), Version: 1, Expiry: first + kv.Wall(i)*step})
 	}
 	p.lead = newLeadership(&p, new(campaign))
-	p.lead.leasedUntil, p.lead.promptUntil = mono.Never, mono.Never
+	p.lead.leasedUntil, p.lead.expiry.promptUntil = mono.Never, mono.Never
 
 	for ; p.Keys.ClientKeys() > 0; env.Now, env.Wall = env.Now.Add(tick), env.Wall+step {
-		p.tickExpiry()
+		p.lead.expiry.tick()
 		p.lead.committed = p.Mark.Seq
 		ended := int(max(env.Wall-first-kv.SkewAllowance+step, 0) / step)
 		if gone := keys - p.Keys.ClientKeys(); gone > ended || gone < ended-int(env.retry()/tick) {

@@ -1,8 +1,6 @@
 package ensemble
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
@@ -70,7 +68,7 @@ func (p *Peer) onPoll(from quorum.NodeID) {
 		Summary: p.summary(), Excuses: p.env.excuses()}
 	holder, _ := p.candidate()
 	othersTurn := holder != 0 && holder != from
-	if p.retired() || p.env.Health.Stalled || othersTurn || p.passesOver(from) || !p.mayPromise(from) {
+	if p.retired() || p.env.Health.Stalled || othersTurn || p.field().PassesOver(p.env.neighbour(from)) || !p.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
@@ -88,16 +86,13 @@ func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
 	return id, until
 }
 
-// passesOver reports whether a candidate is set aside, and another member may yet be elected instead.
-func (p *Peer) passesOver(candidate quorum.NodeID) bool {
-	env := p.env
-	if !env.neighbour(candidate).Aside {
-		return false
+// field returns what the succession knows of the members.
+func (p *Peer) field() succession.Field {
+	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate()}
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		field.Members = append(field.Members, succession.Member{ID: id, Neighbour: p.env.neighbour(id), Stays: p.stays(id)})
 	}
-	return !p.desperate() && slices.ContainsFunc(p.members, func(id quorum.NodeID) bool {
-		n := env.neighbour(id)
-		return n.Responsive() && !n.Aside
-	})
+	return field
 }
 
 // desperate reports whether the ensemble has lacked a leader for so long that a poor one is better than none.
@@ -132,7 +127,7 @@ func (p *Peer) onConfirm(from quorum.NodeID, m *Message) {
 // If one may, it asks that leader, whose release might have been lost (F9).
 func (p *Peer) mayPromise(candidate quorum.NodeID) bool {
 	env := p.env
-	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.leased(env.Now) {
+	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.lead.leased(env.Now) {
 		return false
 	}
 	bound := p.leader.Node != candidate && p.Bound(env.Now)
@@ -254,8 +249,8 @@ func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
 	p.heir = heir
 	p.giveTurn(heir, p.env.turn())
 	if heir == p.env.Self && !p.retired() {
-		p.campaign = &campaign{inherited: true}
-		p.prepare()
+		p.campaign = &campaign{peer: p, inherited: true}
+		p.campaign.prepare()
 	}
 }
 
@@ -276,7 +271,7 @@ func (p *Peer) tickFollow() mono.Time {
 		return mono.Never
 	}
 	if p.campaign != nil {
-		return p.tickCampaign()
+		return p.campaign.tick()
 	}
 	if env.Health.Stalled || !p.quorumInReach() {
 		p.orphanedAt = 0
@@ -285,51 +280,26 @@ func (p *Peer) tickFollow() mono.Time {
 	if p.orphanedAt == 0 {
 		p.orphanedAt = env.Now
 	}
-	_, rank := p.succession()
 	if holder, until := p.candidate(); holder != 0 {
 		// The others take their turns from when this one ends, or its holder falls silent.
 		p.orphanedAt = 0
 		return until
 	}
+	rank := p.turns.Order(p.field(), env.Now).Rank(env.Self)
 	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
 	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
 		return turn
 	}
-	granted := env.campaigns.take(env.Now, rank == 0)
+	granted := env.campaigns.Take(env.Now, rank == 0)
 	if !granted {
 		return env.Now.Add(env.tokenWait(rank == 0))
 	}
-	p.campaign = &campaign{}
+	p.campaign = &campaign{peer: p}
 	p.paidToken = true
-	return p.tickCampaign()
+	return p.campaign.tick()
 }
 
 func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }
-
-// succession returns the peer that should stand first, and how many stand before this one. Members
-// that would make poor leaders stand late, and those that rest later still, but they do stand.
-func (p *Peer) succession() (first quorum.NodeID, rank int) {
-	env := p.env
-	var good, poor quorum.List
-	for id := range meta.Succession(p.id, p.members, p.preferred) {
-		if n := env.neighbour(id); n.Fit && p.stays(id) {
-			good = append(good, id)
-		} else if n.Responsive() && !p.passesOver(id) {
-			poor = append(poor, id)
-		}
-	}
-	order := append(good, poor...)
-	if len(order) == 0 {
-		return 0, 0
-	}
-	slices.SortStableFunc(order, func(a, b quorum.NodeID) int {
-		return cmp.Compare(p.turns.RestsUntil(a, env.Now), p.turns.RestsUntil(b, env.Now))
-	})
-	if rank = slices.Index(order, env.Self); rank < 0 {
-		rank = len(order)
-	}
-	return order[0], rank
-}
 
 // stays reports whether a member is one however the current change of view ends.
 func (p *Peer) stays(id quorum.NodeID) bool {
@@ -369,7 +339,7 @@ func (p *Peer) findRoute() meta.Route {
 		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Responsive() && rumoured.Boot == p.rumour.Boot):
 		route.Node = p.rumour.Node
 	case p.quorumInReach() && electable:
-		route.Node, _ = p.succession()
+		route.Node = p.turns.Order(p.field(), env.Now).First()
 	}
 	return route
 }

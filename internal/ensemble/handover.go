@@ -12,6 +12,8 @@ import (
 // handover is a leader's attempt to stop without failing a request: it holds new writes
 // back, lets those in flight commit, and only then releases its followers and names an heir.
 type handover struct {
+	lead *leadership
+
 	heir quorum.NodeID // zero unless writes are being held back
 	// until is when to stop although they have not committed.
 	until mono.Time
@@ -28,8 +30,9 @@ type pace struct {
 }
 
 // timeFollowers notes who trails the commit by so much that it would be slow to take over.
-func (p *Peer) timeFollowers() {
-	l, env := p.lead, p.env
+func (h *handover) timeFollowers() {
+	l := h.lead
+	env := l.peer.env
 	for i := range l.followers {
 		f := &l.followers[i]
 		if f.lacks != 0 && env.Now.Sub(f.lacksSince) > env.retry() {
@@ -46,25 +49,27 @@ func (p *Peer) timeFollowers() {
 	}
 }
 
-func (p *Peer) tickHandover() mono.Time {
-	l, env := p.lead, p.env
-	if l.heir != 0 {
+func (h *handover) tick() mono.Time {
+	l := h.lead
+	p, env := l.peer, l.peer.env
+	if h.heir != 0 {
 		// Writes commit in order, so those that are held back could not have done better.
-		if env.Now >= l.until {
-			p.stop(l.heir)
+		if env.Now >= h.until {
+			p.stop(h.heir)
 		}
-		return l.until
+		return h.until
 	}
-	heir, due := p.chooseHeir()
+	heir, due := h.chooseHeir()
 	if heir == 0 {
 		return due
 	}
-	if !env.Chores.take(env.Now, p.handoverCost(heir)) {
+	if !env.Chores.take(env.Now, h.cost(heir)) {
 		return env.Now
 	}
-	l.handover = handover{heir, env.Now.Add(env.patience())}
-	p.finishHandover()
-	return l.until
+	h.heir = heir
+	h.until = env.Now.Add(env.patience())
+	h.finish()
+	return h.until
 }
 
 // leisurelyCost slows the handovers that only even out the leaders. Many nodes make those at once,
@@ -72,33 +77,40 @@ func (p *Peer) tickHandover() mono.Time {
 // behind the elections.
 const leisurelyCost = 10
 
-// handoverCost returns what a handover costs the throttle.
-func (p *Peer) handoverCost(heir quorum.NodeID) int {
-	if p.mustLeave() || heir == p.env.Self {
+// cost returns what a handover costs the throttle.
+func (h *handover) cost(heir quorum.NodeID) int {
+	if h.mustLeave() || heir == h.lead.peer.env.Self {
 		return 1
 	}
 	return leisurelyCost
 }
 
 // mustLeave reports whether any heir is better than this leader.
-func (p *Peer) mustLeave() bool { return p.outgoing() || !p.env.Health.Fit }
+func (h *handover) mustLeave() bool {
+	p := h.lead.peer
+	return p.outgoing() || !p.env.Health.Fit
+}
 
 // ready reports whether a member is in step, and willing to lead.
-func (p *Peer) ready(id quorum.NodeID) bool {
-	f := p.lead.follower(id)
-	return f != nil && f.streaming && f.proven && p.env.neighbour(id).Fit
+func (h *handover) ready(id quorum.NodeID) bool {
+	l := h.lead
+	f := l.follower(id)
+	return f != nil && f.streaming && f.proven && l.peer.env.neighbour(id).Fit
 }
 
 // doubtedUntil returns how long a member is passed over as an heir, which is until now if it is not.
-func (p *Peer) doubtedUntil(id quorum.NodeID) mono.Time {
-	return max(p.lead.follower(id).slowUntil, p.turns.RestsUntil(id, p.env.Now))
+func (h *handover) doubtedUntil(id quorum.NodeID) mono.Time {
+	l := h.lead
+	p := l.peer
+	return max(l.follower(id).slowUntil, p.turns.RestsUntil(id, p.env.Now))
 }
 
 // chooseHeir returns the peer that should lead instead, or else when to think again.
-func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
-	l, env := p.lead, p.env
-	if p.mustLeave() && env.Now >= l.keepUntil {
-		if heir := p.bestHeir(); heir != 0 {
+func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
+	l := h.lead
+	p, env := l.peer, l.peer.env
+	if h.mustLeave() && env.Now >= l.keepUntil {
+		if heir := h.bestHeir(); heir != 0 {
 			return heir, 0
 		}
 	}
@@ -110,10 +122,10 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 	if env.Now < l.keepUntil {
 		return 0, l.keepUntil
 	}
-	if p.preferred == env.Self || !p.ready(p.preferred) || !p.stays(p.preferred) {
+	if p.preferred == env.Self || !h.ready(p.preferred) || !p.stays(p.preferred) {
 		return 0, mono.Never
 	}
-	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), p.doubtedUntil(p.preferred))
+	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), h.doubtedUntil(p.preferred))
 	if env.Now < settled {
 		return 0, settled
 	}
@@ -123,14 +135,15 @@ func (p *Peer) chooseHeir() (quorum.NodeID, mono.Time) {
 // bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is
 // least in doubt, and of those the first in the succession. A member that the change of view is
 // adding comes into question only if this peer is on its way out, and no other will do.
-func (p *Peer) bestHeir() quorum.NodeID {
+func (h *handover) bestHeir() quorum.NodeID {
+	p := h.lead.peer
 	var best, incoming quorum.NodeID
 	leastDoubt := mono.Never
 	for id := range meta.Succession(p.id, p.members, p.preferred) {
-		if !p.ready(id) {
+		if !h.ready(id) {
 			continue
 		}
-		doubt := p.doubtedUntil(id)
+		doubt := h.doubtedUntil(id)
 		if p.stays(id) && doubt < leastDoubt {
 			best = id
 			leastDoubt = doubt
@@ -142,10 +155,11 @@ func (p *Peer) bestHeir() quorum.NodeID {
 	return cmp.Or(best, incoming)
 }
 
-func (p *Peer) finishHandover() {
-	l := p.lead
-	if l.heir != 0 && l.committed == p.Mark.Seq {
-		p.stop(l.heir)
+func (h *handover) finish() {
+	l := h.lead
+	p := l.peer
+	if h.heir != 0 && l.committed == p.Mark.Seq {
+		p.stop(h.heir)
 		p.reroute()
 	}
 }
@@ -162,7 +176,7 @@ func (p *Peer) Lead() (meta.Lead, bool) {
 	}
 	lead := meta.Lead{Ensemble: p.id, Epoch: l.epoch}
 	if l.installed {
-		if heir, _ := p.chooseHeir(); heir == 0 || !p.outgoing() {
+		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
 			lead.Installed = p.View.Version
 		}
 	}

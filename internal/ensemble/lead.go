@@ -12,6 +12,8 @@ import (
 // leadership is one epoch of this peer's, from its own seal until it stops. The peer's keys
 // run ahead of what is committed: writes are applied when they get their seq.
 type leadership struct {
+	peer *Peer
+
 	epoch     quorum.Epoch
 	inherited bool
 	// established is set once a quorum is sealed. Nothing is committed before.
@@ -36,7 +38,7 @@ type leadership struct {
 	outbid  bool
 	// keepUntil is how long a leader of last resort hands over to nobody.
 	keepUntil mono.Time
-	handover
+	handover  handover
 
 	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
 	// this leader ran it or an earlier one.
@@ -46,7 +48,7 @@ type leadership struct {
 	answered kv.Seq // no waiter is at or below this
 	undo     undo
 	erasures *kv.Erasures
-	expiring
+	expiry   expiring
 	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
 	feed *watch.Feed
 }
@@ -91,7 +93,9 @@ type progress struct {
 func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), expiring: newExpiring(p), worriedAt: p.env.Now}
+	l := &leadership{peer: p, epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), worriedAt: p.env.Now}
+	l.handover = handover{lead: l}
+	l.expiry = newExpiring(l)
 	if p.env.Health.Aside && p.desperate() {
 		// All the others have just failed, so a handover would only begin the outage again.
 		l.keepUntil = p.env.Now.Add(p.env.lastResort())
@@ -108,9 +112,9 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	return l
 }
 
-// leadUnderView forgets every acknowledgement, and starts a round under the current view.
-func (p *Peer) leadUnderView() {
-	l := p.lead
+// underNewView forgets every acknowledgement, and starts a round under the current view.
+func (l *leadership) underNewView() {
+	p := l.peer
 	followers := make([]follower, len(p.members))
 	for i, id := range p.members {
 		followers[i].id = id
@@ -122,9 +126,12 @@ func (p *Peer) leadUnderView() {
 			followers[i].pulledAt = old.pulledAt
 		}
 	}
-	l.followers, l.installed, l.handover, l.leasedUntil = followers, false, handover{}, 0
+	l.followers = followers
+	l.installed = false
+	l.handover = handover{lead: l}
+	l.leasedUntil = 0
 	l.viewRound = l.round + 1
-	p.startRound()
+	l.startRound()
 }
 
 // calm reports whether there is only the ordinary work of committing writes.
@@ -148,12 +155,12 @@ func (l *leadership) where(test func(*follower) bool) (s quorum.Set) {
 	return s
 }
 
-func (p *Peer) startRound() {
-	l := p.lead
+func (l *leadership) startRound() {
+	p := l.peer
 	l.round++
 	for i := range l.followers {
 		if f := &l.followers[i]; f.id == p.env.Self || p.env.neighbour(f.id).Up {
-			p.seal(f)
+			l.seal(f)
 		} else {
 			f.streaming = false
 		}
@@ -161,18 +168,17 @@ func (p *Peer) startRound() {
 }
 
 // needsMoreFollowers reports whether the followers that are in step are too few to commit.
-func (p *Peer) needsMoreFollowers() bool {
-	l := p.lead
-	return !l.established || !p.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+func (l *leadership) needsMoreFollowers() bool {
+	return !l.established || !l.peer.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
 }
 
 // seal sends a follower a description of the leader's state.
-func (p *Peer) seal(f *follower) { p.sealWith(f, repair.Reply{}) }
+func (l *leadership) seal(f *follower) { l.sealWith(f, repair.Reply{}) }
 
 // sealWith is seal with the reply to a pull.
-func (p *Peer) sealWith(f *follower, reply repair.Reply) {
-	l := p.lead
-	urgent := p.needsMoreFollowers()
+func (l *leadership) sealWith(f *follower, reply repair.Reply) {
+	p := l.peer
+	urgent := l.needsMoreFollowers()
 	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
 	f.asked++
 	l.seals++
@@ -182,20 +188,21 @@ func (p *Peer) sealWith(f *follower, reply repair.Reply) {
 
 // write replicates a write that reads may pass until the given time, or until its sender, if it
 // has one, hangs up.
-func (p *Peer) write(changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
-	p.lead.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable, sender)
-	p.replicate(changes)
+func (l *leadership) write(changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+	p := l.peer
+	l.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable, sender)
+	l.replicate(changes)
 }
 
 // replicate applies a write here, gives it the next seq and sends it out. The leader's own disk
 // works alongside its followers', and counts like any of them.
-func (p *Peer) replicate(changes []kv.Entry) {
-	l, env := p.lead, p.env
+func (l *leadership) replicate(changes []kv.Entry) {
+	p, env := l.peer, l.peer.env
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
-	p.largestWrite = max(p.largestWrite, sizeOf(changes))
-	watched, horizonBefore := l.feed.Wanted(), l.horizon
+	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, sizeOf(changes))
+	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
 	if watched {
 		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
 	}
@@ -204,11 +211,11 @@ func (p *Peer) replicate(changes []kv.Entry) {
 		if change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
 		} else {
-			l.noteChange(change)
+			l.expiry.noteChange(change)
 		}
 	}
 	if watched {
-		l.feed.Applied(&p.Keys, horizonBefore, l.horizon)
+		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon)
 	}
 	for i := range l.followers {
 		f := &l.followers[i]
@@ -237,12 +244,12 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	}
 	switch m.Kind {
 	case Ack:
-		p.onAck(f, m)
+		l.onAck(f, m)
 	case Gap:
 		wasSentWrites := f.streaming || f.pulling
 		if wasSentWrites && m.Seq > f.sealedSeq {
 			f.streaming, f.pulling = false, false
-			p.seal(f)
+			l.seal(f)
 		}
 	case Pull:
 		// A request that is repeated shows that the reply did not arrive, which is no progress.
@@ -261,13 +268,13 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.pulledAt = p.env.Now
 		f.streaming, f.pulling = false, true
 		f.asked = 0
-		p.sealWith(f, p.answer(&m.Request))
+		l.sealWith(f, p.answer(&m.Request))
 		f.served = l.seals
 	}
 }
 
-func (p *Peer) onAck(f *follower, m *Message) {
-	l, env := p.lead, p.env
+func (l *leadership) onAck(f *follower, m *Message) {
+	p, env := l.peer, l.peer.env
 	if m.Round < l.viewRound {
 		return
 	}
@@ -287,16 +294,16 @@ func (p *Peer) onAck(f *follower, m *Message) {
 	}
 	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
 		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
-		p.startRound()
+		l.startRound()
 	} else if !f.streaming && m.Seq >= f.sealedSeq {
-		p.seal(f)
+		l.seal(f)
 	}
-	p.advance()
+	l.advance()
 }
 
 // advance draws every conclusion that the acknowledgements so far allow.
-func (p *Peer) advance() {
-	l := p.lead
+func (l *leadership) advance() {
+	p := l.peer
 	counted := l.where(func(f *follower) bool { return f.counted.round != 0 })
 	if !p.rule.Met(counted) {
 		return
@@ -306,18 +313,18 @@ func (p *Peer) advance() {
 		seq := f.counted.seq
 		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
 			l.committed = seq
-			p.noteProgress()
+			p.Watchdog.noteProgress()
 		}
 		// The round shows that this epoch was still the latest after that boot began, so
 		// the boot now holds everything that its disk may have forgotten.
 		if f.trialPassed && p.rule.Met(l.where(func(o *follower) bool { return o.counted.round >= f.trialRound })) {
 			f.vouch, f.trial, f.trialPassed = f.trial, 0, false
-			p.seal(f)
+			l.seal(f)
 		}
 	}
 	if !l.established {
 		l.established, l.worriedAt = true, 0
-		p.waitingSince = 0
+		p.Watchdog.waitingSince = 0
 		if l.inherited {
 			p.env.Notify(p.id, Inherited)
 		} else {
@@ -328,18 +335,18 @@ func (p *Peer) advance() {
 		l.installed = true
 		p.env.Notify(p.id, Installed)
 	}
-	p.timeFollowers()
+	l.handover.timeFollowers()
 	l.undo.forget(l.committed)
-	l.noteCommit(l.committed)
+	l.expiry.noteCommit(l.committed)
 	l.publish()
-	p.finishCommitted()
-	p.finishHandover()
+	l.finishCommitted()
+	l.handover.finish()
 	p.unpark()
 }
 
 // leased reports whether no other peer can have been elected by now.
-func (p *Peer) leased(now mono.Time) bool {
-	l := p.lead
+func (l *leadership) leased(now mono.Time) bool {
+	p := l.peer
 	if now < l.leasedUntil {
 		return true
 	}
@@ -367,24 +374,26 @@ func (p *Peer) CountsOn(id quorum.NodeID, now mono.Time) bool {
 	return f != nil && now < f.grant.End()
 }
 
-func (p *Peer) tickLead() mono.Time {
-	l, env := p.lead, p.env
+func (l *leadership) tick() mono.Time {
+	p, env := l.peer, l.peer.env
 	due := mono.Never
 	l.stirred = false
-	if _, _, stuck := p.Stuck(); stuck && env.Health.Resigning {
+	if _, _, stuck := p.Watchdog.Stuck(); stuck && env.Health.Resigning {
 		// If its releases get through, its followers need not wait for the term to end.
 		p.stop(0)
 		return env.Now
 	}
 	if env.Wall == 0 {
-		l.stamped = p.Mark.Seq
-		l.steadySince = env.Now
+		l.expiry.stamped = p.Mark.Seq
+		l.expiry.steadySince = env.Now
 	}
-	if p.leased(env.Now) {
+	if l.leased(env.Now) {
 		l.worriedAt = 0
-		if due = min(p.tickHandover(), p.tickExpiry()); p.lead != l {
+		due = l.handover.tick()
+		if p.lead != l {
 			return env.Now
 		}
+		due = min(due, l.expiry.tick())
 	} else {
 		// A lease often comes back: after a change of view, or a hiccup that nobody acted on.
 		if l.worriedAt == 0 {
@@ -399,7 +408,7 @@ func (p *Peer) tickLead() mono.Time {
 		}
 	}
 	for i := range l.followers {
-		due = min(due, p.chase(&l.followers[i]))
+		due = min(due, l.chase(&l.followers[i]))
 	}
 	return due
 }
@@ -409,8 +418,8 @@ func (p *Peer) tickLead() mono.Time {
 const steadySeals = 6
 
 // chase seals a follower again if it owes an answer. It is the only retransmission there is.
-func (p *Peer) chase(f *follower) mono.Time {
-	l, env := p.lead, p.env
+func (l *leadership) chase(f *follower) mono.Time {
+	p, env := l.peer, l.peer.env
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
@@ -428,12 +437,12 @@ func (p *Peer) chase(f *follower) mono.Time {
 	}
 	// A node that is back is due a seal in every ensemble. All at once, they would hold up its other work.
 	returned := !f.streaming && !f.pulling && f.askedAt == 0
-	if returned && !p.needsMoreFollowers() && !env.Chores.take(env.Now, 1) {
+	if returned && !l.needsMoreFollowers() && !env.Chores.take(env.Now, 1) {
 		return env.Now
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
 	if env.Now >= again() {
-		p.seal(f)
+		l.seal(f)
 	}
 	return again()
 }

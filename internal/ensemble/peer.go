@@ -47,7 +47,7 @@ type Peer struct {
 
 	following
 	sparing
-	watchdog
+	Watchdog Watchdog
 	absence
 	campaign *campaign   // nil unless standing
 	lead     *leadership // nil unless sealing or leading; never both
@@ -60,10 +60,11 @@ type Peer struct {
 	reads, writes uint64
 }
 
-// NewPeer returns a peer with what its disk held, which may be nothing. It starts proven only if
-// it was so in the node's last run, and d has all that it reported there.
-func NewPeer(env *Env, id quorum.EnsembleID, d Durable, proven bool) Peer {
-	return Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
+// Start sets a peer up with what its disk held, which may be nothing. It starts proven only if it was
+// so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
+func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
+	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
+	p.Watchdog.peer = p
 }
 
 // Proven reports whether the peer counts towards quorums.
@@ -103,7 +104,7 @@ func (p *Peer) Learn(rec *meta.Ensemble) {
 // Receive handles a message, and returns by when Tick must be called.
 func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	if m.isProbe() {
-		p.onProbe(from, m)
+		p.Watchdog.onProbe(from, m)
 		return mono.Never
 	}
 	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
@@ -152,7 +153,7 @@ func (p *Peer) Tick() mono.Time {
 	due := mono.Never
 	p.tickAbsence()
 	if p.lead != nil {
-		due = p.tickLead()
+		due = p.lead.tick()
 	}
 	if p.lead == nil && !p.retired() {
 		due = p.tickFollow()
@@ -162,7 +163,7 @@ func (p *Peer) Tick() mono.Time {
 	if p.backlogged {
 		due = p.env.Now
 	}
-	return min(due, p.expireRequests(), p.tickWatchdog())
+	return min(due, p.expireRequests(), p.Watchdog.tick())
 }
 
 func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
@@ -187,9 +188,9 @@ func (p *Peer) adopt(v quorum.View) {
 		p.setMark(Mark{})
 		p.setProven(false)
 	case p.lead != nil:
-		p.leadUnderView()
+		p.lead.underNewView()
 	case p.campaign != nil:
-		p.campaignUnderView()
+		p.campaign.underNewView()
 	}
 }
 

@@ -35,8 +35,8 @@ type probe struct {
 }
 
 // sendProbe asks the members that have not answered yet, twice in each lease at most.
-func (p *Peer) sendProbe(pr *probe, bytes int) {
-	env := p.env
+func (w *Watchdog) sendProbe(pr *probe, bytes int) {
+	p, env := w.peer, w.peer.env
 	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period()/2)
 	if pr.passedAt != 0 || askedLately {
 		return
@@ -66,11 +66,12 @@ func (m *Message) isProbe() bool {
 	return m.Epoch.IsZero() && (m.Kind == Write || m.Kind == Ack || m.Kind == Gap)
 }
 
-func (p *Peer) onProbe(from quorum.NodeID, m *Message) {
+func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
+	p := w.peer
 	switch {
 	case m.Kind != Write:
-		p.countAnswer(&p.challenge.probe, from, m)
-		p.countAnswer(&p.selfTest, from, m)
+		w.countAnswer(&w.challenge.probe, from, m)
+		w.countAnswer(&w.selfTest, from, m)
 	case p.retired():
 	case p.copying():
 		// A peer in the middle of a long repair could acknowledge no leader's write.
@@ -80,7 +81,8 @@ func (p *Peer) onProbe(from quorum.NodeID, m *Message) {
 	}
 }
 
-func (p *Peer) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
+func (w *Watchdog) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
+	p := w.peer
 	awaited := pr.began != 0 && pr.passedAt == 0 && m.Round == uint64(pr.began)
 	if !awaited || from == pr.without || pr.answered.Has(from) {
 		return
@@ -105,13 +107,14 @@ func (p *Peer) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
 
 // TestSelf finds out whether this peer could commit a write of the given size. The caller
 // repeats the call until done is set, and may then start the next test.
-func (p *Peer) TestSelf(bytes int) (passed, done bool) {
-	env, pr := p.env, &p.selfTest
+func (w *Watchdog) TestSelf(bytes int) (passed, done bool) {
+	p := w.peer
+	env, pr := p.env, &w.selfTest
 	// The allowance is for a link of 8 Mbit/s.
 	limit := env.Leases.Period() + time.Duration(bytes*len(p.members))*time.Microsecond
 	if abandoned := env.Now.Sub(pr.began) > 2*limit; pr.began == 0 || abandoned {
 		*pr = probe{}
-		p.sendProbe(pr, bytes)
+		w.sendProbe(pr, bytes)
 	}
 	passed = pr.passedAt != 0 && pr.passedAt.Sub(pr.began) <= limit
 	expired := pr.began != 0 && env.Now.Sub(pr.began) > limit

@@ -44,7 +44,7 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 	if len(p.parked) > 0 || !p.serving(now) {
 		return false
 	}
-	basis := p.basis(wall)
+	basis := p.lead.basis(wall)
 	if tx.MayPass && !basis.Settled {
 		basis.Replaced = p.lead.undo.passable(now, p.lead.committed)
 	}
@@ -67,7 +67,7 @@ func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (kv.Basis, bool) {
 	if !p.serving(now) {
 		return kv.Basis{}, false
 	}
-	return p.basis(wall), true
+	return p.lead.basis(wall), true
 }
 
 // Submit takes on a request, and returns by when Tick must be called. Requests run in the order
@@ -94,13 +94,14 @@ func (p *Peer) Submit(req *kv.Request) mono.Time {
 // serving reports whether this peer may answer clients. Only the root works under its
 // founding view, since it is the root that ends it.
 func (p *Peer) serving(now mono.Time) bool {
-	return p.lead != nil && p.leased(now) && (!p.View.Founding() || p.id == quorum.Root)
+	return p.lead != nil && p.lead.leased(now) && (!p.View.Founding() || p.id == quorum.Root)
 }
 
-func (p *Peer) basis(wall kv.Wall) kv.Basis {
-	return kv.Basis{Keys: &p.Keys, Erasures: p.lead.erasures, Settled: p.lead.committed == p.Mark.Seq,
-		Next: p.Mark.Seq + 1, Now: wall, SteadySince: p.lead.steadySince, Inherited: p.lead.stamped,
-		Horizon: p.lead.horizon, CommittedHorizon: p.lead.committedHorizon}
+func (l *leadership) basis(wall kv.Wall) kv.Basis {
+	p := l.peer
+	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Settled: l.committed == p.Mark.Seq,
+		Next: p.Mark.Seq + 1, Now: wall, SteadySince: l.expiry.steadySince, Inherited: l.expiry.stamped,
+		Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.
@@ -121,7 +122,7 @@ func (p *Peer) start(w waiter) bool {
 		return false
 	}
 	tx := &env.txn
-	tx.Begin(p.basis(env.Wall))
+	tx.Begin(l.basis(env.Wall))
 	w.Op.Run(tx)
 	changes := tx.Changes()
 	if !tx.Valid() && !env.KnowsTime {
@@ -129,25 +130,25 @@ func (p *Peer) start(w waiter) bool {
 		p.finish(w, kv.Electing, 0)
 		return true
 	}
-	if !tx.Valid() || len(changes) > 0 && l.heir != 0 {
+	if !tx.Valid() || len(changes) > 0 && l.handover.heir != 0 {
 		return false
 	}
 	if w.seq = tx.Depends(); len(changes) == 0 {
 		p.reads++
-	} else if refusal := p.admit(w, changes); refusal != kv.Done {
+	} else if refusal := l.admit(w, changes); refusal != kv.Done {
 		p.finish(w, refusal, 0)
 		return true
 	} else {
 		if tx.Advances() {
-			l.promptUntil = env.Now.Add(promptFor)
+			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}
-		p.write(changes, w.deadline(), w.Sender)
+		l.write(changes, w.deadline(), w.Sender)
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
 		if env.Health.Stalled {
 			env.StalledBytes += w.wrote
 		}
-		p.payDebt()
+		l.expiry.payDebt()
 	}
 	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
 	if w.seq <= l.committed {
@@ -159,8 +160,8 @@ func (p *Peer) start(w waiter) bool {
 }
 
 // admit returns why a write must not start, or Done.
-func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
-	env := p.env
+func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
+	p, env := l.peer, l.peer.env
 	switch {
 	case p.id == quorum.Root:
 		return kv.Done
@@ -170,11 +171,11 @@ func (p *Peer) admit(w waiter, changes []kv.Entry) kv.Outcome {
 		return kv.Late
 	case w.StartBy != 0 && w.Incarnation != env.Boot:
 		return kv.Late
-	case w.Sender != nil && !p.senderWaits(w.Sender):
+	case w.Sender != nil && !l.senderWaits(w.Sender):
 		return kv.HungUp
 	case sizeOf(changes) > kv.MaxWriteBytes:
 		return kv.TooLarge
-	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-p.lead.committed >= maxUncommitted:
+	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-l.committed >= maxUncommitted:
 		return kv.Overloaded
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
@@ -193,8 +194,9 @@ const senderTrust = time.Millisecond
 // was connected after every request that has run had arrived, then none of those followed its
 // hang-up, and any that does will see this write. That is the usual case, since connections are
 // asked just before they submit. Otherwise the connection is asked again, with readers excluded.
-func (p *Peer) senderWaits(sender *kv.Sender) bool {
-	since := max(p.lead.lastArrival, p.env.Now.Add(-senderTrust))
+func (l *leadership) senderWaits(sender *kv.Sender) bool {
+	p := l.peer
+	since := max(l.lastArrival, p.env.Now.Add(-senderTrust))
 	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
 }
 
@@ -251,15 +253,14 @@ func (p *Peer) unparkUpTo(count int) {
 	p.parked = nil
 }
 
-func (p *Peer) finishCommitted() {
-	l := p.lead
+func (l *leadership) finishCommitted() {
 	if len(l.waiters) == 0 || l.answered == l.committed {
 		return
 	}
 	l.answered = l.committed
 	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
 		if w.seq <= l.committed {
-			p.finish(w, kv.Done, 0)
+			l.peer.finish(w, kv.Done, 0)
 		}
 		return w.seq <= l.committed
 	})

@@ -25,8 +25,10 @@ type Stall struct {
 	NeedsRoom bool
 }
 
-// watchdog is a peer's part in noticing stuck leaders, itself included.
-type watchdog struct {
+// Watchdog is a peer's part in noticing stuck leaders, itself included.
+type Watchdog struct {
+	peer *Peer
+
 	// waitingSince is when this peer, as leader, began to wait for a quorum, or zero. It outlasts
 	// a leadership, or a peer could win and fail again and again without ever being stuck.
 	waitingSince mono.Time
@@ -48,7 +50,8 @@ type challenge struct {
 
 // waiting reports whether this peer's followers may be waiting for it in vain. That includes a
 // peer that has stopped leading and has heard of no successor, since its release may be lost.
-func (p *Peer) waiting() bool {
+func (w *Watchdog) waiting() bool {
+	p := w.peer
 	l := p.lead
 	if l == nil {
 		return p.leader.Node == p.env.Self
@@ -68,24 +71,24 @@ func (p *Peer) cutOffFromRoom() bool {
 }
 
 // noteProgress ends a stall after a commit, unless that shows nothing about growth.
-func (p *Peer) noteProgress() {
-	if !p.cutOffFromRoom() {
-		p.waitingSince = 0
+func (w *Watchdog) noteProgress() {
+	if !w.peer.cutOffFromRoom() {
+		w.waitingSince = 0
 	}
 }
 
-// tickWatchdog tells the node when this peer is stuck.
-func (p *Peer) tickWatchdog() mono.Time {
-	env := p.env
-	if !p.waiting() {
-		p.waitingSince, p.largestWrite = 0, 0
+// tick tells the node when this peer is stuck.
+func (w *Watchdog) tick() mono.Time {
+	p, env := w.peer, w.peer.env
+	if !w.waiting() {
+		w.waitingSince, w.largestWrite = 0, 0
 		return mono.Never
 	}
 	// A pause of this node says nothing about its links.
-	if p.waitingSince == 0 || env.Now < env.WokeUntil {
-		p.waitingSince = env.Now
+	if w.waitingSince == 0 || env.Now < env.WokeUntil {
+		w.waitingSince = env.Now
 	}
-	if stuckAt := p.waitingSince.Add(env.Leases.Period()); env.Now < stuckAt {
+	if stuckAt := w.waitingSince.Add(env.Leases.Period()); env.Now < stuckAt {
 		return stuckAt
 	}
 	env.Notify(p.id, Stuck)
@@ -93,20 +96,22 @@ func (p *Peer) tickWatchdog() mono.Time {
 }
 
 // Stuck reports whether this peer is stuck, and the size of its largest write that may be the cause.
-func (p *Peer) Stuck() (stall Stall, bytes int, stuck bool) {
-	period, waited := p.env.Leases.Period(), p.env.Now.Sub(p.waitingSince)
+func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
+	p := w.peer
+	period, waited := p.env.Leases.Period(), p.env.Now.Sub(w.waitingSince)
 	// A retired peer never hears of a successor, so it gives its followers ample time and no more.
 	forgotten := p.retired() && waited > 16*period
-	if p.waitingSince == 0 || waited < period || forgotten {
+	if w.waitingSince == 0 || waited < period || forgotten {
 		return Stall{}, 0, false
 	}
-	return Stall{p.id, p.waitingSince, p.cutOffFromRoom()}, p.largestWrite, true
+	return Stall{p.id, w.waitingSince, p.cutOffFromRoom()}, w.largestWrite, true
 }
 
 // Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
 // with each of its heartbeats. It reports whether this peer has shown that it could do better.
-func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
-	env, c := p.env, &p.challenge
+func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
+	p := w.peer
+	env, c := p.env, &w.challenge
 	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
 	if !following || p.retired() {
 		return false
@@ -117,7 +122,7 @@ func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	if c.leader != p.leader || c.stall != stall {
 		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from}}
 	}
-	p.sendProbe(&c.probe, bytes)
+	w.sendProbe(&c.probe, bytes)
 	if c.passedAt == 0 {
 		return false
 	}
@@ -127,19 +132,19 @@ func (p *Peer) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 }
 
 // CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.
-func (p *Peer) CheckLinks() {
-	env := p.env
-	if p.lead != nil && !p.waiting() && env.Now >= p.roundAskedAt.Add(env.stall()) {
-		p.roundAskedAt = env.Now
-		p.startRound()
+func (w *Watchdog) CheckLinks() {
+	p, env := w.peer, w.peer.env
+	if p.lead != nil && !w.waiting() && env.Now >= w.roundAskedAt.Add(env.stall()) {
+		w.roundAskedAt = env.Now
+		p.lead.startRound()
 	}
 }
 
 // shuns reports whether the candidate should, for now, try to do without a member's promise. A
 // member that cannot send its state may well have the highest mark, by a write that nobody else
 // received. Any quorum has every committed write, so one without that member is as good.
-func (p *Peer) shuns(id quorum.NodeID) bool {
-	c, env := p.campaign, p.env
+func (c *campaign) shuns(id quorum.NodeID) bool {
+	p, env := c.peer, c.peer.env
 	// Once it is known who fails to answer, a member that is merely set aside is the better choice.
 	suspect := func(id quorum.NodeID) bool {
 		return id != env.Self && (c.silent.Has(id) || len(c.silent) == 0 && env.neighbour(id).Aside)
@@ -153,8 +158,8 @@ func (p *Peer) shuns(id quorum.NodeID) bool {
 // silentPromisers returns the members that are holding up a campaign which could do without
 // them: those that do not confirm, or a source that sends nothing. It does so once in a campaign,
 // since they may only be slow, and the others no faster.
-func (p *Peer) silentPromisers() (silent quorum.List) {
-	c, env := p.campaign, p.env
+func (c *campaign) silentPromisers() (silent quorum.List) {
+	p, env := c.peer, c.peer.env
 	waited := env.Now.Sub(c.progressAt)
 	switch {
 	case len(c.silent) > 0:

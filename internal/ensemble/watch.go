@@ -20,7 +20,7 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 	if !p.lead.feed.Wanted() {
 		p.lead.feed = p.env.Hub.NewFeed(p.id)
 	}
-	p.admitQuery(q)
+	p.lead.admitQuery(q)
 	return p.nextWatchedSweep()
 }
 
@@ -29,14 +29,14 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 func (p *Peer) Join(now mono.Time, q *watch.Query) bool {
 	joins := p.serving(now) && p.lead.feed.Wanted()
 	if joins {
-		p.admitQuery(q)
+		p.lead.admitQuery(q)
 	}
 	return joins
 }
 
-func (p *Peer) admitQuery(q *watch.Query) {
-	l := p.lead
-	l.feed.Admit(q, &p.Keys, l.horizon, p.Mark.Seq)
+func (l *leadership) admitQuery(q *watch.Query) {
+	p := l.peer
+	l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq)
 	l.publish()
 }
 
@@ -64,12 +64,14 @@ func (p *Peer) nextWatchedSweep() mono.Time {
 	if p.lead == nil || !p.lead.feed.Wanted() {
 		return mono.Never
 	}
-	return p.nextSweep()
+	return p.lead.expiry.nextSweep()
 }
 
 // sparedFor is the pause after a pass that met keys which only the skew allowance keeps alive.
-func (p *Peer) sparedFor() time.Duration {
-	if p.lead.feed.Wanted() {
+func (x *expiring) sparedFor() time.Duration {
+	l := x.lead
+	p := l.peer
+	if l.feed.Wanted() {
 		return min(p.env.retry(), watchedLateness)
 	}
 	return p.env.retry()
@@ -78,14 +80,15 @@ func (p *Peer) sparedFor() time.Duration {
 // advancesInPassing reports whether a sweep that has found only keys that ended earlier should advance
 // the horizon all the same. That ends keys which the pass has yet to reach. But each advance of a
 // watched ensemble has the hub search all that is not swept yet, so there it is done sparingly.
-func (p *Peer) advancesInPassing() bool {
-	l := p.lead
+func (x *expiring) advancesInPassing() bool {
+	l := x.lead
+	p := l.peer
 	if !l.feed.Wanted() {
 		return true
 	}
-	if p.env.Now < l.passingAdvanceAt.Add(2*watchedLateness) {
+	if p.env.Now < x.passingAdvanceAt.Add(2*watchedLateness) {
 		return false
 	}
-	l.passingAdvanceAt = p.env.Now
+	x.passingAdvanceAt = p.env.Now
 	return true
 }

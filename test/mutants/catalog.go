@@ -2,8 +2,8 @@ package main
 
 // handoverAwaitsHeir is no bug by itself. The root decides only when all its writes are committed, which
 // also ends any handover, so only with this can a decision be held back and the guard for that be tested.
-var handoverAwaitsHeir = edit{"ensemble", "l.heir != 0 && l.committed == p.Mark.Seq {",
-	"l.heir != 0 && l.committed == p.Mark.Seq && l.follower(l.heir).acked.seq == p.Mark.Seq {"}
+var handoverAwaitsHeir = edit{"ensemble", "h.heir != 0 && l.committed == p.Mark.Seq {",
+	"h.heir != 0 && l.committed == p.Mark.Seq && l.follower(h.heir).acked.seq == p.Mark.Seq {"}
 
 // catalog is the deliberate bugs. The F numbers are those of docs/protocol.md.
 var catalog = []mutant{
@@ -60,7 +60,7 @@ var catalog = []mutant{
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",
 		[]edit{{"ensemble", "l.feed.Commit(l.committed)", "l.feed.Commit(l.committed + 1)"}}},
 	{"watch-snapshot-too-soon", "a snapshot that holds uncommitted writes passes for the committed state",
-		[]edit{{"ensemble", "l.feed.Admit(q, &p.Keys, l.horizon, p.Mark.Seq)", "l.feed.Admit(q, &p.Keys, l.horizon, l.committed)"}}},
+		[]edit{{"ensemble", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq)", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, l.committed)"}}},
 	{"watch-without-lease", "a leader without a lease starts a watch",
 		[]edit{{"ensemble", "if !p.serving(p.env.Clock()) {", "if p.lead == nil {"}}},
 	{"mark-without-lease", "a leader without a lease tells subscribers that they are up to date",
@@ -74,7 +74,7 @@ var catalog = []mutant{
 	{"snapshot-shows-ended", "a snapshot has keys that have ended and are not swept yet",
 		[]edit{{"kv", "if s.Present(e) && !yield(e) {", "if !IsHorizon(e.Key) && !yield(e) {"}}},
 	{"watched-expiry-waits", "a watched ensemble is as slow to end holds as any other",
-		[]edit{{"ensemble", "p.lead.promptUntil || p.lead.feed.Wanted()", "p.lead.promptUntil"}}},
+		[]edit{{"ensemble", "x.promptUntil || l.feed.Wanted()", "x.promptUntil"}}},
 	{"watched-short-hold-waits", "a watched hold is not looked at before the leader's next ordinary tick",
 		[]edit{{"ensemble", "func (p *Peer) nextWatchedSweep() mono.Time { if p.lead == nil ||", "func (p *Peer) nextWatchedSweep() mono.Time { if true ||"}}},
 	{"watch-position-stands-still", "a position leaves out the writes of keys that are not watched",
@@ -92,7 +92,7 @@ var catalog = []mutant{
 
 	// Elections.
 	{"no-confirm", "a candidate seals without confirming its promises (F1)",
-		[]edit{{"ensemble", "p.enter(confirming)", "p.takeHighest()"}}},
+		[]edit{{"ensemble", "c.enter(confirming)", "c.takeHighest()"}}},
 	{"confirm-any-boot", "a later boot may confirm an earlier one's promise (F1)",
 		[]edit{{"ensemble", "promised && m.Boot == b.boot", "promised"}, {"ensemble", "promisedByThisBoot := m.Vouch == p.env.Boot", "promisedByThisBoot := true"}}},
 	{"confirm-covers-late-promise", "confirmations count for a promise that arrived after they were asked for (F1)",
@@ -173,11 +173,11 @@ var catalog = []mutant{
 	{"pause-revives-support", "a node's own pause revives support that had ended (F5)",
 		[]edit{{"lease", "seenAt := t.now", "seenAt := t.now.Add(-t.period)"}}},
 	{"late-promiser-is-proven", "a seal proves a boot whose promise no round has confirmed (F1)",
-		[]edit{{"ensemble", "maps.DeleteFunc(p.campaign.ballots, tooLate)", "maps.DeleteFunc(maps.Clone(p.campaign.ballots), tooLate)"}}},
+		[]edit{{"ensemble", "maps.DeleteFunc(c.ballots, tooLate)", "maps.DeleteFunc(maps.Clone(c.ballots), tooLate)"}}},
 	{"sitting-out-proves", "an overfull peer is proven by a seal that it sits out",
 		[]edit{{"ensemble", "if p.sitsOutSeal(m) {", "if p.sitsOutSeal(m) { p.setProven(p.proven || m.Vouch == p.env.Boot && !p.Mark.IsZero());"}}},
 	{"sweep-trusts-uncommitted-horizon", "a read sees keys gone by a horizon that is not committed",
-		[]edit{{"ensemble", "case l.committedHorizon.Ends(e):", "case l.horizon.Ends(e):"}}},
+		[]edit{{"ensemble", "case x.committedHorizon.Ends(e):", "case x.horizon.Ends(e):"}}},
 	{"pass-asks-newest-sender-only", "a read passes a write whose sender has hung up, if a later one's has not",
 		[]edit{{"ensemble", "passed -= w.keys", "passed = 0"}}},
 	{"time-never-runs-out", "a node that was paused tells the time by bounds that have run out",
@@ -226,7 +226,7 @@ var catalog = []mutant{
 	{"always-give-way", "a candidate keeps giving way to a peer that cannot win",
 		[]edit{{"ensemble", "p.gaveWay = true", ""}}},
 	{"losers-keep-their-turns", "candidates that cannot win stand again before the others have had a turn",
-		[]edit{{"ensemble", "return cmp.Compare(p.turns.RestsUntil(a, env.Now), p.turns.RestsUntil(b, env.Now))", "return cmp.Compare(0, 0)"}}},
+		[]edit{{"protocol/succession", "return cmp.Compare(t.RestsUntil(a, now), t.RestsUntil(b, now))", "return cmp.Compare(0, 0)"}}},
 
 	// Views.
 	{"joint-counts-old-only", "a write in a joint view needs only the old list",
@@ -251,8 +251,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "if !l.established || !p.rule.Met(supporters) {",
 			"if p.View.Learning && supporters.Has(len(p.View.Old)) { supporters |= supporters + 1 }; if !l.established || !p.rule.Met(supporters) {"}}},
 	{"learner-votes", "a learner's promise stands in for that of a voter",
-		[]edit{{"ensemble", "votes := p.votes(counts)",
-			"votes := p.votes(counts); if p.View.Learning && votes.Proven.Has(len(p.View.Old)) { votes.Proven |= votes.Proven + 1; votes.Given |= votes.Proven }"}}},
+		[]edit{{"ensemble", "votes := c.votes(counts)",
+			"votes := c.votes(counts); if p.View.Learning && votes.Proven.Has(len(p.View.Old)) { votes.Proven |= votes.Proven + 1; votes.Given |= votes.Proven }"}}},
 	{"learning-skips-joint", "a learning view that is installed is finished at once",
 		[]edit{{"root", "if goesOn && e.View.Learning {", "if false {"}}},
 	{"move-onto-overfull", "the root goes on moving peers onto a node that has no room",
@@ -276,7 +276,7 @@ var catalog = []mutant{
 
 	// Leases and reads.
 	{"read-without-lease", "a leader serves without checking its lease",
-		[]edit{{"ensemble", "p.lead != nil && p.leased(now) &&", "p.lead != nil && p.lead.established &&"}}},
+		[]edit{{"ensemble", "p.lead != nil && p.lead.leased(now) &&", "p.lead != nil && p.lead.established &&"}}},
 	{"promise-while-bound", "a peer promises while it supports another leader",
 		[]edit{{"ensemble", "return !bound", "return true"}}},
 	{"no-start-wait", "a node that has just started promises at once",
@@ -284,9 +284,9 @@ var catalog = []mutant{
 	{"no-drift-margin", "a leader counts on support for the whole term",
 		[]edit{{"lease", "term-term/driftDivisor", "term"}}},
 	{"lease-outlives-view", "a leader keeps its lease through a change of view",
-		[]edit{{"ensemble", "followers, false, handover{}, 0", "followers, false, handover{}, l.leasedUntil"}}},
+		[]edit{{"ensemble", "l.leasedUntil = 0", ""}}},
 	{"finite-lease-outlives-view", "the same, except for the endless lease of a list of one",
-		[]edit{{"ensemble", "followers, false, handover{}, 0", "followers, false, handover{}, l.leasedUntil%mono.Never"}}},
+		[]edit{{"ensemble", "l.leasedUntil = 0", "l.leasedUntil %= mono.Never"}}},
 	{"lease-from-receipt", "a leader counts support from when it hears of it",
 		[]edit{{"lease", "b.Echo.Sent.Add(term", "now.Add(term"}}},
 	{"lease-for-a-period", "a leader counts on support for a period, whatever term it was given",
@@ -326,7 +326,7 @@ var catalog = []mutant{
 
 	// Progress while a minority is faulty. None of these gives a wrong answer, or outlasts its fault.
 	{"stuck-leader-leads-on", "a leader that cannot commit never says so",
-		[]edit{{"ensemble", "env.Notify(p.id, Stuck)", ""}}},
+		[]edit{{"ensemble", "env.Notify(p.id, Stuck)", "_ = p"}}},
 	{"aside-keeps-support", "a node that is set aside keeps its followers bound",
 		[]edit{{"lease", "&& !b.Health.Resigning", ""}}},
 	{"aside-stays-fit", "a node that is set aside is handed its leaderships back",
@@ -382,7 +382,7 @@ var catalog = []mutant{
 	{"restart-keeps-followers", "a restarted node's heartbeats keep its old followers bound",
 		[]edit{{"lease", "return asks && !otherBootHasIt", "_ = otherBootHasIt; return asks"}}},
 	{"root-never-checked", "a root leader that receives no data never finds out",
-		[]edit{{"core", "h.CheckLinks()", ""}}},
+		[]edit{{"core", "h.Watchdog.CheckLinks()", ""}}},
 	{"reports-not-relayed", "a node that cannot reach the root's leader is never heard",
 		[]edit{{"core", "if len(report.Leads) > 0 {", "if false {"}}},
 	{"silent-promiser-kept", "a candidate waits for a promiser that does not confirm",
@@ -402,7 +402,7 @@ var catalog = []mutant{
 	{"rests-never-grow", "a member that keeps failing is tried again just as often",
 		[]edit{{"protocol/succession", "earlier.remembered(now) {", "false {"}}},
 	{"slow-heir-chosen", "a follower that trails the quorum is chosen as heir",
-		[]edit{{"ensemble", "p.timeFollowers() l.undo", "l.undo"}}},
+		[]edit{{"ensemble", "l.handover.timeFollowers() l.undo", "l.undo"}}},
 
 	// What clients are told.
 	{"deadline-not-checked", "a write starts after its client has timed out",
@@ -410,9 +410,9 @@ var catalog = []mutant{
 	{"deadline-of-any-clock", "a deadline that was set on an earlier incarnation's clock is read on this one's",
 		[]edit{{"ensemble", "w.StartBy != 0 && w.Incarnation != env.Boot", "false"}}},
 	{"hang-up-ignored", "a write starts although its sender has hung up",
-		[]edit{{"ensemble", "w.Sender != nil && !p.senderWaits(w.Sender)", "false"}}},
+		[]edit{{"ensemble", "w.Sender != nil && !l.senderWaits(w.Sender)", "false"}}},
 	{"hang-up-after-pause", "a sender that was connected before a pause is taken to be so after it",
-		[]edit{{"ensemble", "max(p.lead.lastArrival, p.env.Now.Add(-senderTrust))", "p.lead.lastArrival"}}},
+		[]edit{{"ensemble", "max(l.lastArrival, p.env.Now.Add(-senderTrust))", "l.lastArrival"}}},
 	{"hang-up-before-read", "a sender is not asked again although a read has been answered since",
 		[]edit{{"ensemble", "p.lead.lastArrival = now", ""}}},
 	{"hang-up-before-write", "a sender is not asked again although a submitted request has run since",
@@ -426,7 +426,7 @@ var catalog = []mutant{
 	{"no-skew-allowance", "a new leader ends holds by its own clock, with no allowance for the last one's",
 		[]edit{{"kv", "until: b.Now - SkewAllowance", "until: b.Now"}}},
 	{"sweep-ignores-skew-allowance", "a sweep ends holds that another clock stamped, with no allowance",
-		[]edit{{"ensemble", "l.horizon.Ends(e) || basis.Due(e)", "true"}}},
+		[]edit{{"ensemble", "x.horizon.Ends(e) || basis.Due(e)", "true"}}},
 	{"half-a-hold", "a request deletes the expired key that it meets, and leaves the rest of its hold",
 		[]edit{{"kv", "b.Due(e): tx.advance()", "b.Due(e): tx.change(Entry{Key: e.Key})"}}},
 	{"sweep-halves-a-hold", "a sweep deletes some expired keys without advancing the horizon",
@@ -442,9 +442,9 @@ var catalog = []mutant{
 	{"draft-outlives-correction", "a script's timer is accepted although the time was corrected after it was read",
 		[]edit{{"kv", "d.needsClock && d.basis.SteadySince != tx.basis.SteadySince", "false"}}},
 	{"campaigns-unpaced", "a node stands in all its ensembles at once, however slowly they answer",
-		[]edit{{"ensemble", "c.fullAt.Sub(now) >= limit", "c.fullAt.Sub(now) >= 1000*limit"}}},
+		[]edit{{"protocol/succession", "p.fullAt.Sub(now) >= limit", "p.fullAt.Sub(now) >= 1000*limit"}}},
 	{"campaigns-never-refunded", "a node that wins its elections is paced like one that loses them",
-		[]edit{{"ensemble", "p.env.campaigns.refund()", ""}}},
+		[]edit{{"ensemble", "p.env.campaigns.Refund()", ""}}},
 	{"rewrite-adopts-timer", "a key that is rewritten with its timer loses the skew allowance that the rest of its hold keeps",
 		[]edit{{"kv", "old.Expiry |= foreignClockBit", ""}}},
 	{"double-skew-allowance", "an inherited hold lasts more than a second too long",
@@ -454,7 +454,7 @@ var catalog = []mutant{
 	{"snapshot-by-the-clock", "a backup and DBSIZE leave out keys whose time is up, without ending them",
 		[]edit{{"kv", "tx.advance() return ReadHorizon", "return ReadHorizon"}}},
 	{"sweeps-fall-behind", "only ticks sweep, so expired keys pile up when timers are set faster",
-		[]edit{{"ensemble", "p.sweep(l.debt)", ""}}},
+		[]edit{{"ensemble", "x.sweep(x.debt)", ""}}},
 	{"sweep-without-bound", "a sweep deletes every expired key in one turn at the node's lock",
 		[]edit{{"ensemble", "!complete && work < allowed", "!complete"}}},
 	{"pass-own-write", "a pipelined read passes its own connection's write",

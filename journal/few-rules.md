@@ -9,8 +9,8 @@ that moves nothing, failover in 300 ms, and 40 mechanisms. [protocol.md](../docs
 A failed candidate, a failed heir, a peer that could not fetch, a leader that could not seal and a predecessor each had a record and a timer of their own. They had one thing in common: a member
 had the others' attention, and then somebody else had it. So that alone now earns a *rest*, and nobody asks why it happened. It also covers a case that no rule had, a preferred leader that keeps losing its lease.
 
-The price is that a member which handed over in good order rests too. A restarted node gets its leaderships back after 2.8 s at the earliest, not 1.4, and peers can disagree about the order:
-one simulated failover in 150 after restarts took 307 ms.
+The price is that a member which handed over in good order rests too. A restarted node gets its leaderships back after 2.8 s at the earliest, not 1.4, and peers can disagree about the order,
+which costs a turn.
 
 A handover no longer waits for its heir's acknowledgement, and never gives up. Writes commit in order, so holding new ones back costs nothing while the old ones wait. Three more rules went with that.
 A replaced leader no longer asks its successor about its writes. That had no measured gain, and the usual term now outlasts the time for which a client waits.
@@ -35,8 +35,26 @@ with 3%, in none of 40.
 **The constants were fitted to recorded lags.** We logged every round of every link on 40 VMs, through faults and overload, and replayed that. Three bad rounds at three times the norm set aside one merely slow machine,
 and one in overload. Four at four times spared the first. Demanding that they span eight rounds spared the second too, but then a root whose leader had a slow disk missed its 2 s in the simulator (seed 114322). The span is six.
 
-**What the calm costs.** Beside pauses of 30 ms on every node, a delay of 10 ms or syncs of 100 ms are found only after tens of seconds, or never. At full load, short pauses and a lack of CPU on one machine
-were not always found, but stayed within twice the quiet figures. `go test ./internal/sim -strict` runs the cases that are known to miss, and fails.
+### Means against means
+
+That judge compared one node's rounds with the others' fading peaks, and it had two faults. Beside pauses of 30 ms on every node, a delay of 10 ms was found after up to a minute, or never.
+And six seeds in 360,000 left an ensemble with a thin link out for 6.0 to 6.9 leases, where 5.7 are allowed. We guessed that one ping was diluted among four heartbeats. The traces showed three more causes: an old peak in the norm,
+a verdict that was read only once a round, and a lease of grace for handovers that could not commit.
+
+So lag is now judged as loss already was, by its mean over the window against the others' means. The peaks, the span and the grace are gone.
+
+| Rule for lag | 10 ms behind such pauses is found in | Set-asides in 16 simulated half hours that lose 1% |
+|---|---|--:|
+| Rounds against peaks (f0aa786) | 2.1 to over 60 s | |
+| A round is bad only if the mean is too; four of those | 2.6 to 3.3 s | |
+| The mean, and four bad rounds that span six | 1.8 to 2.4 s | 80 |
+| The same, with the ping at a quarter of the weight | | 38 |
+| **The mean, and six bad rounds** | 1.8 to 2.4 s | 0 |
+
+Replayed on the recorded lags of 40 VMs, the second of these found every machine that the old rule had found and we had made sick, and left four others alone.
+With two sick nodes of five, all three others had to agree at one moment, since a sick node accuses nobody. A node that is set aside already had no part in the norm, and now has no vote either.
+
+The slowest simulated failover after restarts took a term and a turn, 307 ms. A turn is now a fifth of the lease, not a quarter.
 
 ## Fixed terms against adaptive ones
 
@@ -82,6 +100,19 @@ when support resumes, and one came, the term after a stall. The page has 28 rule
 
 - A fixed breadth of search, in place of eagerness and its limiter, sent more polls than `client.TestFrozenLeader` allows.
 - Races for a path at a fixed pace were followed by collapses of `chaos.TestSlice` on half a core, 2 in 43. We blamed the races, but then saw 1 in 64 with the old pace, and 2 in 64 before this work. So that was not shown.
+
+To see what else could go, we switched mechanisms off one at a time and ran the simulator's scripts and fixed seeds:
+
+| Without | What failed |
+|---|---|
+| Passing over a follower that trails | A handover waits for it |
+| Ending probations when half are aside | Three nodes of five are aside at once |
+| Keeping a leader of last resort | Nothing at first; with the shorter grace, nobody leads |
+| Shunning suspect promisers, or starting again without silent ones | A stuck leader keeps its ensemble out for over 2 s |
+| Prolonging support while deaf; terms for distance | Paused nodes replace each other; no lease holds over a long link |
+| Longer pauses between seals, the pace of probes, and tokens kept for first choices | Nothing. They bound work, which the simulator does not charge for, so that is no evidence, and they stay |
+
+So we found no way to 40 that keeps the outcomes which the tests demand.
 
 From the page alone, the same reviewer predicted four faults of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
 

@@ -124,8 +124,9 @@ type Env struct {
 // retry is how long to wait for an answer before asking again.
 func (e *Env) retry() time.Duration { return e.Leases.Period() / 4 }
 
-// turn is how long each peer in the succession has before the next one stands.
-func (e *Env) turn() time.Duration { return e.Leases.Period() / 4 }
+// turn is how long each peer in the succession has before the next one stands. Peers can disagree
+// about who is first, so a term and one turn together must still make a quick failover.
+func (e *Env) turn() time.Duration { return e.Leases.Period() / 5 }
 
 // tokenWait is how long a peer that got no token for a campaign waits before it asks again.
 func (e *Env) tokenWait(first bool) time.Duration {

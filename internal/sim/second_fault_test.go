@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,8 +13,6 @@ import (
 )
 
 // Scripts in which a slow node meets a second fault.
-
-var strict = flag.Bool("strict", false, "also run the cases that are known to miss their targets, and the largest script at full size")
 
 // The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary.
 func TestOrdinaryNoiseHidesNoLag(t *testing.T) {
@@ -182,10 +179,7 @@ func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
 	t.Parallel()
 	p := calm(3, 3)
 	p.lease = admin.DefaultLease
-	p.ensembles = 2400
-	if *strict {
-		p.ensembles = 4096
-	}
+	p.ensembles = 4096
 	tell(t, p, func(s *story) {
 		s.settle()
 		elections := func() (total uint64) {
@@ -214,9 +208,6 @@ func TestANodeThatIsSetAsideDoesNotRaiseTheNorm(t *testing.T) {
 }
 
 func TestFailoverAfterRestarts(t *testing.T) {
-	if !*strict {
-		t.Skip("one trial in 150 is known to miss; run with -strict")
-	}
 	var slow []string
 	const trials = 150
 	for i := range trials {

@@ -41,18 +41,23 @@ That judge compared one node's rounds with the others' fading peaks, and it had 
 And six seeds in 360,000 left an ensemble with a thin link out for 6.0 to 6.9 leases, where 5.7 are allowed. We guessed that one ping was diluted among four heartbeats. The traces showed three more causes: an old peak in the norm,
 a verdict that was read only once a round, and a lease of grace for handovers that could not commit.
 
-So lag is now judged as loss already was, by its mean over the window against the others' means. The peaks, the span and the grace are gone.
+So lag is now judged as loss already was, by its mean over the window against the others' means. The verdict is read as accusations arrive, and the grace is half a lease.
 
-| Rule for lag | 10 ms behind such pauses is found in | Set-asides in 16 simulated half hours that lose 1% |
+| Rule for lag | 10 ms behind such pauses is found in | Set-asides in 32 simulated quarter hours of heavy noise on every node |
 |---|---|--:|
-| Rounds against peaks (f0aa786) | 2.1 to over 60 s | |
+| Rounds against peaks (f0aa786) | 2.1 to over 60 s | 15 |
 | A round is bad only if the mean is too; four of those | 2.6 to 3.3 s | |
-| The mean, and four bad rounds that span six | 1.8 to 2.4 s | 80 |
-| The same, with the ping at a quarter of the weight | | 38 |
-| **The mean, and six bad rounds** | 1.8 to 2.4 s | 0 |
+| The mean, and four bad rounds that span six | 1.8 to 2.4 s | 80 in eight hours of 1% loss alone |
+| The mean, and six bad rounds | 1.8 to 2.4 s | 147 |
+| The mean, and eight | in time, but short pauses were not | 64 |
+| **Six, and a norm that is never below its own average** | under 3 s | 9 |
 
-Replayed on the recorded lags of 40 VMs, the second of these found every machine that the old rule had found and we had made sick, and left four others alone.
-With two sick nodes of five, all three others had to agree at one moment, since a sick node accuses nobody. A node that is set aside already had no part in the norm, and now has no vote either.
+The heavy noise is pauses of 60 ms in each second or 120 ms in every two, or a loss of 1 or 2%, on three and five nodes. Most of the set-asides are on three. The median of a few neighbours' windows is often nearly zero, so it was the norm that was noisy.
+Replayed on the recorded lags of 40 VMs, the second rule found every machine that the old one had found and we had made sick, and left four others alone.
+
+**Two simplifications failed an independent review** (155c8af). We gave nodes that are set aside no vote, since with two sick nodes of five all three others must agree. But on three nodes one vote then set all three aside, and one node on probation
+shielded a sick leader. We also let stuck and slow nodes resign by one rule, with no grace. Then a stuck node with 100 leaderships took 2.2 s to leave, not 1.0, and a slow one lost writes that a handover would have saved. Both are undone, and have scripts.
+The shorter grace still has a price: in eight trials on a link a little too thin for its load, 109 writes had an unknown outcome, against 15.
 
 The slowest simulated failover after restarts took a term and a turn, 307 ms. A turn is now a fifth of the lease, not a quarter.
 
@@ -107,8 +112,8 @@ To see what else could go, we switched mechanisms off one at a time and ran the 
 |---|---|
 | Passing over a follower that trails | A handover waits for it |
 | Ending probations when half are aside | Three nodes of five are aside at once |
-| Keeping a leader of last resort | Nothing at first; with the shorter grace, nobody leads |
-| Shunning suspect promisers, or starting again without silent ones | A stuck leader keeps its ensemble out for over 2 s |
+| Keeping a leader of last resort | Nothing at first; with no grace, nobody leads |
+| Doing without a source that is set aside, or silent (two mechanisms then, and one now) | A stuck leader keeps its ensemble out for over 2 s |
 | Prolonging support while deaf; terms for distance | Paused nodes replace each other; no lease holds over a long link |
 | Longer pauses between seals, the pace of probes, and tokens kept for first choices | Nothing. They bound work, which the simulator does not charge for, so that is no evidence, and they stay |
 

@@ -65,8 +65,6 @@ func (f fleet) ZoneOf(id quorum.NodeID) string {
 
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
-func (f fleet) IsAside(id quorum.NodeID) bool { return f.core.env.Leases.Neighbour(id).Aside }
-
 func (m *monitor) tick() {
 	m.listStalls()
 	if m.judge.RoundIsOver(m.core.env.Now) {
@@ -115,13 +113,16 @@ func (m *monitor) onNote(from quorum.NodeID, note health.Note) {
 	if verdict := m.judge.Verdict(); verdict.Slow() {
 		m.testPeer = nil
 		m.testBytes = testBytes
-		m.stepAside(fmt.Sprintf(
+		// It can still commit, so it first has time to hand over without failing a request.
+		now, period := m.core.env.Now, m.core.env.Leases.Period()
+		handovers := time.Duration(m.core.Stats().Leading) * time.Second / choresPerSecond
+		m.stepAside(now.Add(handovers+period/2), fmt.Sprintf(
 			"%d of its %d neighbours find its answers late; its syncs take %v, and its links lose %.0f%% of their packets; check its network, CPU, memory and disk",
 			verdict.Accusers, verdict.Neighbours, verdict.SyncTime.Round(time.Millisecond), 100*verdict.Loss))
 	}
 }
 
-func (m *monitor) stepAside(why string) {
+func (m *monitor) stepAside(resignAt mono.Time, why string) {
 	c := m.core
 	if !m.standing.Aside() {
 		c.stats.SetAside++
@@ -129,10 +130,7 @@ func (m *monitor) stepAside(why string) {
 	}
 	m.why = why
 	m.ailing = true
-	// It resigns once it has had time to begin every handover. They can end within the last term, unless
-	// the node is so slow that its followers had better not wait for them.
-	handovers := time.Duration(c.Stats().Leading) * time.Second / choresPerSecond
-	m.standing.StepAside(c.env.Now, c.env.Now.Add(handovers))
+	m.standing.StepAside(c.env.Now, resignAt)
 	c.peersDue = 0
 }
 
@@ -271,5 +269,6 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	if n := c.Meta().Node(from); n != nil {
 		objector = n.Name
 	}
-	m.stepAside(fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
+	// A handover needs its writes to commit first, so there is nothing to wait for.
+	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
 }

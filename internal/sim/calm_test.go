@@ -114,3 +114,15 @@ func TestEveryLagIsRoutedAroundInTime(t *testing.T) {
 		t.Logf("%s: %v", name, took)
 	}
 }
+
+// In any one window, some node has had several of these pauses and most others none.
+func TestLongPausesOnEveryNodeSetNobodyAside(t *testing.T) {
+	t.Parallel()
+	onFive(t, func(s *story, cast []*node) {
+		for _, n := range cast {
+			n.pauseAtRandom(120*ms, 2*time.Second)
+		}
+		s.sell(15*time.Minute, notYet)
+		s.require(s.timesSetAside() == 0, "%d nodes were set aside", s.timesSetAside())
+	})
+}

@@ -237,3 +237,50 @@ func TestFailoverAfterRestarts(t *testing.T) {
 		t.Errorf("%d of %d failovers took over 300 ms: %q", len(slow), trials, slow)
 	}
 }
+
+func onThree(t *testing.T, ensembles int, script func(s *story, cast []*node)) {
+	t.Helper()
+	p := calm(3, 3)
+	p.lease = admin.DefaultLease
+	p.ensembles = ensembles
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.crown(s.nodes[0])
+		s.sell(12*time.Second, notYet)
+		script(s, s.nodes)
+	})
+}
+
+func TestOnThreeNodesOneOnProbationDoesNotShieldASickLeader(t *testing.T) {
+	onThree(t, 2, func(s *story, cast []*node) {
+		cast[2].limp.delay = 30 * ms
+		s.require(s.sell(5*time.Second, cast[2].isAside), "the story needs a node on probation")
+		cast[2].limp = limp{}
+		s.sell(3*time.Second, notYet)
+		lags["late sends"](cast[0])
+		s.require(s.sell(3*time.Second, anyServes(cast[1:])), "the sick node still leads")
+	})
+}
+
+func TestOneBadLinkSetsNobodyAsideWhenTheThirdNodeIs(t *testing.T) {
+	onThree(t, 2, func(s *story, cast []*node) {
+		s.delay(between(cast[1], cast[2]), 10*ms)
+		s.sell(6*time.Second, notYet)
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.pass(4 * time.Second)
+		s.require(cast[0].isAside() && s.timesSetAside() == 1, "%d nodes were set aside", s.timesSetAside())
+	})
+}
+
+func TestAStuckNodeWithManyLeadershipsLeavesAsSoonAsAny(t *testing.T) {
+	onThree(t, 300, func(s *story, cast []*node) {
+		s.drop(all(data, from(cast[0])))
+		cast[0].step(func() {
+			for _, l := range s.ledgers[1:] {
+				cast[0].core.Submit(l.id, &kv.Request{Op: bulk{count: 1}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+			}
+		})
+		s.require(s.within(1200*ms, anyServes(cast[1:])), "nobody else leads")
+	})
+}

@@ -24,7 +24,6 @@ type soundFleet struct{}
 
 func (soundFleet) ZoneOf(quorum.NodeID) string  { return "" }
 func (soundFleet) LossTo(quorum.NodeID) float64 { return 0 }
-func (soundFleet) IsAside(quorum.NodeID) bool   { return false }
 
 // accusesLast reports whether a judge ever accuses the last of four neighbours, and whether it does in the end.
 func accusesLast(others, last conduct) (ever, inTheEnd bool) {

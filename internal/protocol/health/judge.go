@@ -30,6 +30,8 @@ const (
 	windowRounds  = 16
 	laggingRounds = 6
 	losingRounds  = 4
+	// normRounds is about how long the norm remembers.
+	normRounds = 64
 	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
 	// the leader's own disk.
 	syncDivisor = 8
@@ -40,7 +42,6 @@ type Fleet interface {
 	ZoneOf(quorum.NodeID) string
 	// LossTo returns the share of packets for a node that have been lost since it was last asked.
 	LossTo(quorum.NodeID) float64
-	IsAside(quorum.NodeID) bool
 }
 
 // Judge is one node's opinion of its neighbours, and theirs of it.
@@ -53,6 +54,8 @@ type Judge struct {
 	byID       map[quorum.NodeID]*neighbour
 	// distances has the shortest round trip ever seen to each zone. That much is geography, not lag.
 	distances map[string]time.Duration
+
+	lagNorm, lossNorm norm
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -196,9 +199,13 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		n.lossTo = j.fleet.LossTo(n.id)
 		n.loss.push(max(n.lossTo, n.last.Loss))
 	}
-	jury := j.jury()
-	lagNorm := norm(jury, func(n *neighbour) float64 { return n.lag.mean() })
-	lossNorm := norm(jury, func(n *neighbour) float64 { return n.loss.mean() })
+	if j.Verdict().Slow() {
+		// Everybody seems slow to this node, which says nothing of what is usual.
+		j.lagNorm = norm{}
+		j.lossNorm = norm{}
+	}
+	lagNorm := j.lagNorm.update(median(j.neighbours, func(n *neighbour) float64 { return n.lag.mean() }))
+	lossNorm := j.lossNorm.update(median(j.neighbours, func(n *neighbour) float64 { return n.loss.mean() }))
 	for _, n := range j.neighbours {
 		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
 		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), laggingRounds)
@@ -216,19 +223,23 @@ func (j *Judge) takeLag(now mono.Time, n *neighbour) time.Duration {
 	return trip + n.last.SyncTime/syncDivisor
 }
 
-// jury returns the neighbours that set the norm, and whose opinion of this node counts. Those that are
-// set aside are left out, unless all are, or one sick node would hide the next.
-func (j *Judge) jury() []*neighbour {
-	well := slices.DeleteFunc(slices.Clone(j.neighbours), func(n *neighbour) bool { return j.fleet.IsAside(n.id) })
-	if len(well) == 0 {
-		return j.neighbours
-	}
-	return well
+// norm is what is ordinary for one measure. A node that is itself slow, or in a fleet that is
+// overloaded, has a high norm and accuses nobody.
+type norm struct{ usual float64 }
+
+// update returns the norm for a round. It follows the neighbours' median up at once, but goes no
+// lower than that has usually been. In a noisy fleet, a few of them are always having a lucky window.
+func (n *norm) update(median float64) float64 {
+	n.usual += (median - n.usual) / normRounds
+	return max(median, n.usual)
 }
 
-// norm returns the value that half of the neighbours stay within. A node that is itself slow, or in a
-// fleet that is overloaded, has a high norm and accuses nobody.
-func norm(neighbours []*neighbour, value func(*neighbour) float64) float64 {
+// median returns the value that half of the neighbours stay within. Those that are accused already do not
+// count, unless all are, or one sick node would hide the next.
+func median(neighbours []*neighbour, value func(*neighbour) float64) float64 {
+	if unaccused := slices.DeleteFunc(slices.Clone(neighbours), func(n *neighbour) bool { return n.accused }); len(unaccused) > 0 {
+		neighbours = unaccused
+	}
 	if len(neighbours) == 0 {
 		return 0
 	}
@@ -253,13 +264,12 @@ func (v Verdict) Slow() bool { return 2*v.Accusers > v.Neighbours }
 
 // Verdict returns the one on this node.
 func (j *Judge) Verdict() Verdict {
-	jury := j.jury()
-	v := Verdict{Neighbours: len(jury), SyncTime: j.own.SyncTime}
-	for _, n := range jury {
+	v := Verdict{Neighbours: len(j.neighbours), SyncTime: j.own.SyncTime}
+	for _, n := range j.neighbours {
 		if n.last.Accuses {
 			v.Accusers++
 		}
-		v.Loss += n.loss.mean() / float64(len(jury))
+		v.Loss += n.loss.mean() / float64(len(j.neighbours))
 	}
 	return v
 }

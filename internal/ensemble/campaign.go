@@ -29,11 +29,12 @@ type campaign struct {
 	ballots   map[quorum.NodeID]ballot
 
 	// round counts the rounds of confirming. Each covers the promises that had arrived when it began (F1).
-	round uint64
+	// closed is the one that chose the source.
+	round, closed uint64
 
 	source quorum.NodeID // the promiser with the highest mark, once fetching
-	// silent lists the promisers that failed this campaign's first epoch, if it has had two.
-	silent     quorum.List
+	// silent is the first source that has sent nothing for a whole lease, or zero.
+	silent     quorum.NodeID
 	progressAt mono.Time
 	askAt      mono.Time
 	asked      int // times in this phase
@@ -61,10 +62,9 @@ func (c *campaign) tick() mono.Time {
 		c.concede()
 		return env.Now
 	}
-	if silent := c.silentPromisers(); len(silent) > 0 {
-		// The source was chosen from the promises in hand, so doing without it takes a new epoch.
-		c.silent = silent
-		c.prepare()
+	if c.phase == fetching && c.silent == 0 && env.Now >= c.progressAt.Add(env.Leases.Period()) {
+		c.silent = c.source
+		c.askAt = env.Now
 	}
 	if env.Now >= c.askAt {
 		c.ask()
@@ -93,7 +93,7 @@ func (c *campaign) ask() {
 	if c.phase == polling && !p.mayPromise(env.Self) {
 		return
 	}
-	if c.phase == confirming && c.hasUncoveredPromise() {
+	if c.phase >= confirming && c.hasUncoveredPromise() {
 		c.round++
 	}
 	for _, id := range p.members {
@@ -102,7 +102,6 @@ func (c *campaign) ask() {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
 			p.send(id, &Message{Kind: Poll, Released: p.released, Heir: p.heir})
-		case !answered && (c.phase == fetching || c.shuns(id)):
 		case !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
 		case c.phase == confirming && b.confirmed < c.round, c.phase == fetching:
@@ -159,13 +158,13 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	case m.Kind == Unwilling && c.phase == polling:
 		delete(c.ballots, from)
 	case m.Kind == Willing && c.phase == polling, m.Kind == Promise && c.phase == preparing,
-		m.Kind == Promise && c.phase == confirming && !promised:
+		m.Kind == Promise && c.phase >= confirming && !promised:
 		if c.ballots == nil {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
 		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
 			mark: m.Mark, summary: m.Summary, firstRound: c.round + 1}
-	case m.Kind == Confirmed && c.phase == confirming && promised && m.Boot == b.boot:
+	case m.Kind == Confirmed && c.phase >= confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
 		b.confirmed = max(b.confirmed, m.Round)
 		c.ballots[from] = b
@@ -177,29 +176,53 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	}
 	switch c.phase {
 	case polling:
-		if c.elects(func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
+		if c.elects(c.ballots, func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
 			c.standOrGiveWay()
 		}
 	case preparing:
-		if c.elects(func(ballot) bool { return true }) {
+		if c.elects(c.ballots, func(ballot) bool { return true }) {
 			c.enter(confirming)
 		}
-	case confirming:
+	case confirming, fetching:
 		if m.Kind == Confirmed {
 			c.closeRound(m.Round)
+		} else if c.phase == fetching {
+			c.ask() // This promise may complete a quorum without the source.
 		}
 	}
 }
 
-// closeRound ends the confirming if a quorum have answered the given round, or a later one.
+// closeRound chooses the source if a quorum have answered the given round, or a later one. A member
+// that cannot send its state may well have the highest mark, by a write that nobody else received.
+// Any quorum has every committed write, so a suspect source is left as soon as there is one without it.
 func (c *campaign) closeRound(round uint64) {
-	tooLate := func(_ quorum.NodeID, b ballot) bool { return b.firstRound > round }
-	if !c.elects(func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
+	ballots := maps.Clone(c.ballots)
+	if c.phase == fetching {
+		if !c.suspects(c.source) {
+			return
+		}
+		maps.DeleteFunc(ballots, func(id quorum.NodeID, _ ballot) bool { return c.suspects(id) })
+	}
+	if !c.elects(ballots, func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
 		return
 	}
-	// The round says nothing of a promise that arrived after it began, so no seal may prove that boot.
-	maps.DeleteFunc(c.ballots, tooLate)
+	c.ballots = ballots
+	c.closed = round
+	c.dropLatePromises()
 	c.takeHighest()
+}
+
+// suspects reports whether a member may be unable to send its state. Once it is known who fails to,
+// a member that is merely set aside is the better choice.
+func (c *campaign) suspects(id quorum.NodeID) bool {
+	env := c.peer.env
+	return id == c.silent || c.silent == 0 && id != env.Self && env.neighbour(id).Aside
+}
+
+// dropLatePromises forgets those that arrived after the closed round began. It says nothing of them,
+// so no seal may prove their boots.
+func (c *campaign) dropLatePromises() {
+	maps.DeleteFunc(c.ballots, func(_ quorum.NodeID, b ballot) bool { return b.firstRound > c.closed })
 }
 
 // standOrGiveWay follows a successful poll. Nobody is served while a candidate fetches, and marks
@@ -243,13 +266,13 @@ func (p *Peer) onStand() {
 }
 
 // elects reports whether the ballots that count are enough to elect this peer, and include its own.
-func (c *campaign) elects(counts func(ballot) bool) bool {
+func (c *campaign) elects(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) bool {
 	p := c.peer
-	votes := c.votes(counts)
+	votes := c.votes(ballots, counts)
 	return votes.Given.Has(p.index(p.env.Self)) && p.rule.Elects(votes)
 }
 
-func (c *campaign) votes(counts func(ballot) bool) (v quorum.Votes) {
+func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) (v quorum.Votes) {
 	p, env := c.peer, c.peer.env
 	wait, limited := p.resumesIn()
 	waitIsOver := limited && wait == 0
@@ -257,7 +280,7 @@ func (c *campaign) votes(counts func(ballot) bool) (v quorum.Votes) {
 		if env.Lost.Has(id) {
 			v.Lost = v.Lost.With(i)
 		}
-		b, ok := c.ballots[id]
+		b, ok := ballots[id]
 		if !ok || !counts(b) {
 			continue
 		}
@@ -308,6 +331,7 @@ func (c *campaign) onState(m *Message) {
 	}
 	c.progressAt = p.env.Now
 	if p.catchUp(c.source, m) {
+		c.dropLatePromises()
 		c.win(m.Mark.Seq)
 	}
 }

@@ -118,7 +118,7 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
 		p.repair = p.newRepair(source)
 	}
 	r := p.repair
-	if r.epoch != m.Epoch {
+	if r.epoch != m.Epoch || r.source != source {
 		r.seq = 0
 		r.misses = 0
 		r.askedAt = 0

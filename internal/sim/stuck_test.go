@@ -315,7 +315,6 @@ func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
 	})
 }
 
-// Another round of confirming cannot help here, since the state was chosen from the promises in hand.
 func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.pass(s.leases(8)) // The last leader's rest would change the order.
@@ -332,6 +331,72 @@ func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
 		s.await("the candidate fetches", func() bool { return source != nil })
 		s.require(s.within(s.leases(1.5), func() bool { return behind.serves(0) }), "the candidate still waits for %v", source)
 	})
+}
+
+// No round that chose the source says anything of a promise that arrives later (F1).
+func TestAPromiseThatArrivesDuringAFetchProvesNobody(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.pass(s.leases(8)) // The last leader's rest would change the order.
+		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
+		behind, late := s.node(order[1]), s.node(order[4])
+		s.drop(all(messages, from(cast[0]), to(behind)))
+		s.write(cast[0], 0)
+		promise := s.hold(all(kind(ensemble.Promise), from(late)))
+		state := s.hold(kind(ensemble.State))
+		cast[0].crash()
+		s.await("the candidate fetches", func() bool { return len(state.held) > 0 })
+		s.drop(kind(ensemble.Confirmed))
+		s.mend(promise)
+		s.pass(s.lease / 10)
+		vouched := s.tap(all(kind(ensemble.Seal), to(late), func(_ *packet, m *ensemble.Message) bool { return m.Vouch != 0 }))
+		s.mend(state)
+		s.await("the candidate leads", func() bool { return behind.serves(0) })
+		s.require(len(*vouched) == 0, "a seal vouches for a boot that no round has confirmed")
+	})
+}
+
+// The old leader has the highest mark, by a write that it cannot send to anybody. On a busy machine its
+// promise often arrives before those of the sound peers, and nobody may then wait for its state.
+func TestAnElectionDoesNotWaitForTheStateOfANodeThatIsSetAside(t *testing.T) {
+	promises, confirmations := kind(ensemble.Promise), kind(ensemble.Confirmed)
+	for name, c := range map[string]struct {
+		// sound is in the order of succession, so the first is the candidate.
+		late   func(sick *node, sound []*node) []filter
+		leases float64
+	}{
+		"its heartbeats say so late": {func(sick *node, sound []*node) []filter {
+			return []filter{all(heartbeats, from(sick)), all(promises, from(sound[2:]...))}
+		}, 0.2},
+		"the others promise late": {func(_ *node, sound []*node) []filter {
+			return []filter{all(promises, from(sound[2:]...))}
+		}, 1.1},
+		"one promises and one confirms late": {func(_ *node, sound []*node) []filter {
+			return []filter{all(promises, from(sound[2])), all(confirmations, from(sound[3]))}
+		}, 0.6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				s.pass(s.leases(8)) // The last leader's rest would change the order.
+				sick := cast[0]
+				var sound []*node
+				for _, id := range slices.Collect(meta.Succession(0, s.view().Old, sick.id))[1:] {
+					sound = append(sound, s.node(id))
+				}
+				s.drop(all(large, touching(sick)))
+				for _, late := range c.late(sick, sound) {
+					s.delay(late, s.leases(c.leases))
+				}
+				prepares := s.tap(kind(ensemble.Prepare))
+				submit(sick, largeWrite, map[kv.Outcome]int{})
+				s.await("a peer stands", func() bool { return len(*prepares) > 0 })
+				began := s.now
+				s.successor(sick)
+				took := s.now - began
+				s.require(took < s.leases(c.leases+0.6), "the election took %v", took)
+				t.Logf("the election took %v", took)
+			})
+		})
+	}
 }
 
 // Two faulty peers once took turns at failing, and the three sound ones never got theirs.

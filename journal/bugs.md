@@ -119,7 +119,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **A gateway held large replies in memory that its budget did not see** (`clients.TestAbuseOfAGateway`, on two of 20 two-core VMs: growth of 1,001 and 1,042 MB, against a limit of 1,000). Heap profiles showed 163 MB in the Go client's read buffers. Each connection for costly requests grew a new buffer for every large reply, and kept it alive while idle. Readers now share their buffers of up to 2 MiB. That alone left peaks of up to 869 MB, since a 31 MiB reply was charged once and held twice. The part beyond 2 MiB is now charged twice until it has been copied, so the budget fits one such reply on its way in, where it fitted three. Long lists of arguments also get their room in one step. On two cores the growth was 923 to 998 MB in three runs, and is 581 to 714 in six. Beside a busy loop it was 932 to 962, and is 630 to 695. A node's is 544 to 631, with or without the loop. About 250 MB is still live, mostly the budget and the 10,000 connections, and the collector doubles that. In three alternating runs, `GET`s 64 deep through a gateway ran at 863,000 to 943,000 a second before, and 938,000 to 943,000 after.
 - **Open: `chaos.TestSlice` saw outages of 4 to 5.5 s on two of 20 two-core VMs** (`lags` and `lasting`, at 2a706e8). No answer was wrong, and no logs were kept. Terms did not then grow after stalls, which may be why. With a whole cluster and its clients on half a core, `lags` collapses for 20 to 90 s about twice in 64 runs, before and after the redesign of the rules. Every process is then starved, the test's too, and we have not found what feeds that.
 - **Open: `chaos.TestSlice/lasting` saw an outage of 6.2 s on one of 20 two-core VMs** (at 00e3daf, again during `small-mtu`). So the terms were not the whole cause. The redesign had also dropped the rule that a stuck leader stops as soon as its node is set aside, which cost a term each time. That is back, but has not been shown to be the cause.
-- **A leader with a thin link and a fair queue took no write for 6.0 to 6.9 leases,** where 5.7 are allowed (simulator, seeds 547743, 558319, 634869, 646394, 844677 and 884307, the only failures of 360,000 at 00e3daf). No answer was wrong. It was found slow late, and then given time for handovers that could not end. See [few-rules](few-rules.md#means-against-means). `sim.TestSeedsThatOnceFailed`.
+- **A leader with a thin link and a fair queue took no write for 6.0 to 6.9 leases,** where 5.7 are allowed (simulator, seeds 547743, 558319, 634869, 646394, 844677 and 884307, the only failures of 360,000 at 00e3daf). No answer was wrong. It was found slow late, and never found stuck, because it went on committing writes that had timed out. See [few-rules](few-rules.md#means-against-means). `sim.TestSeedsThatOnceFailed`.
 - **Open: `e2e.TestRefusalsWithoutAMajority` again got "unknown" for a refused write,** once in 80 runs on two-core VMs since the fix above.
 - **Open: a flood of 1 MiB writes causes elections on four shared cores** (two independent audits, before and after the redesign), and 7 to 28 requests of other clients fail. On twelve cores it does not. With a node frozen too, the gateway took up to 3.1 s to answer the flooding client.
 - **Probably not a bug in the system: a restored hold seemed to have 50 ms too little left** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, twice, on busy machines). The test compared a node's time left with its own clock to the millisecond, but a node's time of day is promised only to 250 ms. It now checks the stored time of expiry exactly.
@@ -128,3 +128,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Open: under the same load, a cut-off Go client still goes unserved for over 4 s in about one episode of 100.** Its process is starved, so every node seems silent and gets a race. A trial then takes 0.3 to 1.4 s, the tunnel is taken after up to 3.5 s, and writes miss their 200 ms to start.
 - **Open: in `lags`, a starved leader on a busy machine can keep its lease and go unaccused for over 2 s.** The other victim's norm is high, so all three sound nodes must accuse it at once. A round without any answer counts as no lag, and a silence of D clears its record.
 - **Open: `lags` collapses for minutes with seven clusters on one core, and not with five.** In the run that we read, syncs took over 2 D again and again, so nodes counted as stalled and candidates gave up before they had their promises. It also happens with the client's races switched off, though later.
+- **Not a bug in the system: seed 1184271 reported the root out for 6.0 leases.** It served after 4.2. The checker tried the root only once in a lease, and its next try fell into a handover of 30 ms. It now tries again soon when it finds no leader, as it does for other ensembles.

@@ -39,9 +39,9 @@ and one in overload. Four at four times spared the first. Demanding that they sp
 
 That judge compared one node's rounds with the others' fading peaks, and it had two faults. Beside pauses of 30 ms on every node, a delay of 10 ms was found after up to a minute, or never.
 And six seeds in 360,000 left an ensemble with a thin link out for 6.0 to 6.9 leases, where 5.7 are allowed. We guessed that one ping was diluted among four heartbeats. The traces showed three more causes: an old peak in the norm,
-a verdict that was read only once a round, and a lease of grace for handovers that could not commit.
+a verdict that was read only once a round, and time given to handovers that could not commit.
 
-So lag is now judged as loss already was, by its mean over the window against the others' means. The verdict is read as accusations arrive, and the grace is half a lease.
+So lag is now judged as loss already was, by its mean over the window against the others' means. The verdict is read as accusations arrive.
 
 | Rule for lag | 10 ms behind such pauses is found in | Set-asides in 32 simulated quarter hours of heavy noise on every node |
 |---|---|--:|
@@ -57,7 +57,8 @@ Replayed on the recorded lags of 40 VMs, the second rule found every machine tha
 
 **Two simplifications failed an independent review** (155c8af). We gave nodes that are set aside no vote, since with two sick nodes of five all three others must agree. But on three nodes one vote then set all three aside, and one node on probation
 shielded a sick leader. We also let stuck and slow nodes resign by one rule, with no grace. Then a stuck node with 100 leaderships took 2.2 s to leave, not 1.0, and a slow one lost writes that a handover would have saved. Both are undone, and have scripts.
-The shorter grace still has a price: in eight trials on a link a little too thin for its load, 109 writes had an unknown outcome, against 15.
+Half a lease of grace still left 109 writes with an unknown outcome in eight trials on a thin link, against 15 before, and seed 1012165 still failed. Its trace showed the real cause: the link trickled out writes that had long
+timed out, and each commit counted as progress, so the leader was never found stuck. Such commits no longer count, and the grace is a whole lease again.
 
 The slowest simulated failover after restarts took a term and a turn, 307 ms. A turn is now a fifth of the lease, not a quarter.
 

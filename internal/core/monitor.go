@@ -116,7 +116,7 @@ func (m *monitor) onNote(from quorum.NodeID, note health.Note) {
 		// It can still commit, so it first has time to hand over without failing a request.
 		now, period := m.core.env.Now, m.core.env.Leases.Period()
 		handovers := time.Duration(m.core.Stats().Leading) * time.Second / choresPerSecond
-		m.stepAside(now.Add(handovers+period/2), fmt.Sprintf(
+		m.stepAside(now.Add(handovers+period), fmt.Sprintf(
 			"%d of its %d neighbours find its answers late; its syncs take %v, and its links lose %.0f%% of their packets; check its network, CPU, memory and disk",
 			verdict.Accusers, verdict.Neighbours, verdict.SyncTime.Round(time.Millisecond), 100*verdict.Loss))
 	}

@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -70,9 +72,13 @@ func (p *Peer) cutOffFromRoom() bool {
 	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Room < room.Full }))
 }
 
-// noteProgress ends a stall after a commit, unless that shows nothing about growth.
+// noteProgress ends a stall after a commit, unless that is of no use to any write that waits, as
+// when a thin link trickles out writes that have long timed out, or unless it shows nothing about growth.
 func (w *Watchdog) noteProgress() {
-	if !w.peer.cutOffFromRoom() {
+	l := w.peer.lead
+	oldest := slices.IndexFunc(l.waiters, func(request waiter) bool { return request.wrote > 0 })
+	useful := oldest < 0 || l.waiters[oldest].seq <= l.committed
+	if useful && !w.peer.cutOffFromRoom() {
 		w.waitingSince = 0
 	}
 }

@@ -264,18 +264,22 @@ func (c *lookout) write() {
 // decide is the root's write: an operator's command that changes nothing.
 func (c *lookout) decide() {
 	w := c.w
-	w.after(w.lease, c.write)
-	if n := w.leader(quorum.Root); n != nil {
-		rewrite := func(s *meta.State) ([]meta.Record, error) {
-			cluster := *s.Cluster
-			return []meta.Record{&cluster}, nil
-		}
-		n.submit(rewrite, func(err error) {
-			if err == nil {
-				c.served(n)
-			}
-		})
+	n := w.leader(quorum.Root)
+	if n == nil {
+		// Like any client, it tries again soon. Otherwise a brief handover would count as a whole lease.
+		w.after(w.lease/32, c.write)
+		return
 	}
+	w.after(w.lease, c.write)
+	rewrite := func(s *meta.State) ([]meta.Record, error) {
+		cluster := *s.Cluster
+		return []meta.Record{&cluster}, nil
+	}
+	n.submit(rewrite, func(err error) {
+		if err == nil {
+			c.served(n)
+		}
+	})
 }
 
 func (c *lookout) served(by *node) {

@@ -284,3 +284,17 @@ func TestAStuckNodeWithManyLeadershipsLeavesAsSoonAsAny(t *testing.T) {
 		s.require(s.within(1200*ms, anyServes(cast[1:])), "nobody else leads")
 	})
 }
+
+// The leader's messages fall behind so gradually that it never goes a whole lease without a commit.
+func TestCommitsOfWritesThatHaveTimedOutAreNoProgress(t *testing.T) {
+	onThree(t, 2, func(s *story, cast []*node) {
+		sick := cast[0]
+		late := 50 * ms
+		s.delayBy(all(messages, from(sick)), &late)
+		for ; late < 4*time.Second && !sick.isAside(); late += 50 * ms {
+			submit(sick, bulk{count: 1}, map[kv.Outcome]int{})
+			s.pass(50 * ms)
+		}
+		s.require(sick.isAside(), "it is not found stuck")
+	})
+}

@@ -276,15 +276,20 @@ func (s *story) requireNoWriteWaitsFor(preferred *node) {
 }
 
 // delay makes the packets that match arrive later, until it is mended.
-func (s *story) delay(matches filter, by time.Duration) *cut {
+func (s *story) delay(matches filter, by time.Duration) *cut { return s.delayBy(matches, &by) }
+
+// delayBy is delay with a time that may change.
+func (s *story) delayBy(matches filter, by *time.Duration) *cut {
 	delayed := map[*packet]bool{}
 	return s.drop(func(p *packet, m *ensemble.Message) bool {
 		if delayed[p] || !matches(p, m) {
 			delete(delayed, p)
 			return false
 		}
-		delayed[p] = true
-		s.agenda.add(event{at: s.now + by, packet: p})
+		// The world uses p again for another packet.
+		late := &packet{p.from, p.to, p.class, slices.Clone(p.payload)}
+		delayed[late] = true
+		s.agenda.add(event{at: s.now + *by, packet: late})
 		return true
 	})
 }

@@ -122,7 +122,7 @@ func try(m mutant, suite []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", fmt.Sprint("-timeout=", 3*time.Minute+time.Duration(*seeds)*50*time.Millisecond), "-run", *tests}, suite...)...)
+	cmd := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", fmt.Sprint("-timeout=", 10*time.Minute+time.Duration(*seeds)*50*time.Millisecond), "-run", *tests}, suite...)...)
 	cmd.Dir = root
 	// A test that builds the binary must build the bug into that too.
 	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)

@@ -121,11 +121,11 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Open: `chaos.TestSlice/lasting` saw an outage of 6.2 s on one of 20 two-core VMs** (at 00e3daf, again during `small-mtu`). So the terms were not the whole cause. The redesign had also dropped the rule that a stuck leader stops as soon as its node is set aside, which cost a term each time. That is back, but has not been shown to be the cause.
 - **A leader with a thin link and a fair queue took no write for 6.0 to 6.9 leases,** where 5.7 are allowed (simulator, seeds 547743, 558319, 634869, 646394, 844677 and 884307, the only failures of 360,000 at 00e3daf). No answer was wrong. It was found slow late, and never found stuck, because it went on committing writes that had timed out. See [few-rules](few-rules.md#means-against-means). `sim.TestSeedsThatOnceFailed`.
 - **Open: `e2e.TestRefusalsWithoutAMajority` again got "unknown" for a refused write,** once in 80 runs on two-core VMs since the fix above.
-- **Open: a flood of 1 MiB writes causes elections on four shared cores** (two independent audits, before and after the redesign), and 7 to 28 requests of other clients fail. On twelve cores it does not. With a node frozen too, the gateway took up to 3.1 s to answer the flooding client.
+- **Open: a flood of 1 MiB writes causes elections on four shared cores** (two independent audits, before and after the redesign), and 7 to 28 requests of other clients fail. On twelve cores it did not, until a third audit ran while other tests overloaded the machine. That one had 3,143 requests refused, and gateways that took up to 2.7 s. With a node frozen too, the gateway took up to 3.1 s to answer the flooding client.
 - **Probably not a bug in the system: a restored hold seemed to have 50 ms too little left** (`operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion`, twice, on busy machines). The test compared a node's time left with its own clock to the millisecond, but a node's time of day is promised only to 250 ms. It now checks the stored time of expiry exactly.
 - **Open: `e2e.TestAClientThatHoardsMemoryFailsNoRequestOfAnother` failed once** in 100 runs on two-core VMs. Beside half-sent requests at a gateway, one script of the polite client got `TRYAGAIN`. That machine was still running the end of another suite.
 - **Elections waited for the state of the leader that had just been set aside** (`chaos.TestSlice/lasting` during `small-mtu`, at f0aa786, with six clusters on two cores). That leader has the highest mark, by a write that it cannot send. A candidate was meant not to ask it, but did if the heartbeat that said so came after the release, if promises took over D/2, or if a late confirmation made it start again. The fetch then cost D, or 2 D and another candidate. A candidate now asks everybody, and leaves such a source as soon as the others have confirmed as a quorum. In runs of that episode side by side, outages of over 3 s fell from 10 of 283 to 5 of 284, and the longest from 4.1 to 3.4 s. The median stayed at 1.75 s. `sim.TestAnElectionDoesNotWaitForTheStateOfANodeThatIsSetAside`.
 - **Open: under the same load, a cut-off Go client still goes unserved for over 4 s in about one episode of 100.** Its process is starved, so every node seems silent and gets a race. A trial then takes 0.3 to 1.4 s, the tunnel is taken after up to 3.5 s, and writes miss their 200 ms to start.
 - **Open: in `lags`, a starved leader on a busy machine can keep its lease and go unaccused for over 2 s.** The other victim's norm is high, so all three sound nodes must accuse it at once. A round without any answer counts as no lag, and a silence of D clears its record.
 - **Open: `lags` collapses for minutes with seven clusters on one core, and not with five.** In the run that we read, syncs took over 2 D again and again, so nodes counted as stalled and candidates gave up before they had their promises. It also happens with the client's races switched off, though later.
-- **Not a bug in the system: seed 1184271 reported the root out for 6.0 leases.** It served after 4.2. The checker tried the root only once in a lease, and its next try fell into a handover of 30 ms. It now tries again soon when it finds no leader, as it does for other ensembles.
+- **Not a bug in the system: seed 1184271 reported the root out for 6.0 leases.** The root committed again after 4.25. The checker tried it only once in a lease, and two of its tries fell into the election and a handover of 30 ms. It now tries again soon when it finds no leader, as it does for other ensembles.

@@ -83,7 +83,7 @@ Five nodes on five cores, at half of their capacity, with programs that take eac
 | Before this work (two runs, earlier that day) | 68, 137 | 2 and 2; 1,857 and 3,671; 0 and 134 | 149, 229 |
 | 26871d4 | 49, 49, 62, 77 | none | 54 to 73 |
 
-That is 1.26 times af427d5, against a goal of 1.1. Pauses of 25 ms on every node moved nothing. A freeze cost 228 to 260 ms, also 30 s after other nodes' pauses. Pauses of 200 ms do cause elections.
+That is 1.26 times af427d5, against a goal of 1.1. At 155c8af it was 1.28 times, 58 to 97 ms against 50 to 65, and again nothing moved. Without the noise it was 1.9 times, so the gap is not these rules' doing. Pauses of 25 ms on every node moved nothing. A freeze cost 228 to 260 ms, also 30 s after other nodes' pauses. Pauses of 200 ms do cause elections.
 
 Forty two-core VMs under the full load had their CPUs nearly full, and a quiet hold p99 of 36 to 70 ms, depending on the hosts. At 2a706e8, **30 minutes passed with no election and no node set aside,** as did 14 s of too many writes.
 Two earlier fleets, with earlier constants, set aside five machines that we had not touched, in 13 minutes. Three of those really lagged by 40 to 300 ms for 3 s, one was twice as slow as the rest, and one fell behind in overload.
@@ -91,6 +91,10 @@ Two earlier fleets, with earlier constants, set aside five machines that we had 
 
 **Failover at full load misses its 300 ms:** 328 to 588 ms in 20 trials, with a median of 400. Each election and the client's search take about eight round trips after the term, of 15 to 25 ms on those machines, where
 a row waits up to 170 ms with no fault at all. A shorter term would undo the calm, so what is left is to save round trips.
+
+At 5fcd9a4, with the present judge, another 40 VMs had a quiet hold p99 and p99.9 of 50 and 76 ms, and no election or set-aside in 200 healthy seconds. From 3 s into a fault on one machine they were 58 and 88 ms with 10% loss,
+64 and 97 with 100 ms of delay, 79 and 140 with short pauses, and 60 and 89 with a lack of CPU. The first two were set aside within 1.7 s. Four freezes cost 315 to 399 ms. **But 14 s of too many writes set four nodes aside,** whose syncs
+then took 43 to 129 ms, and caused 51 elections with half a lease of grace. So overload is not calm on every fleet. The remedy is to admit fewer writes, not another rule.
 
 | `tutti scenario` | Measured | Goal |
 |---|---|---|
@@ -101,8 +105,8 @@ a row waits up to 170 ms with no fault at all. A shorter term would undo the cal
 
 ## The count
 
-An independent reviewer counted as before, at the first version: **57 mechanisms for 70, 30 of them dampers for 39, and 104 constants for 133.** The goals were 40 and 80. Since then one went, the prompt seal
-when support resumes, and one came, the term after a stall. The page has 28 rules, because each holds about two mechanisms. The client has 11 of the 57. We tried to simplify two of its rules, and put both back:
+An independent reviewer counted as before, at the first version: **57 mechanisms for 70, 30 of them dampers for 39, and 104 constants for 133.** The goals were 40 and 80. A second reviewer counted 58, 29 and 107 at 155c8af.
+Since then two ways of leaving a source have become one, and the norm has gained a memory. The page has 28 rules, because each holds about two mechanisms. The client has 11 of the 57. We tried to simplify two of its rules, and put both back:
 
 - A fixed breadth of search, in place of eagerness and its limiter, sent more polls than `client.TestFrozenLeader` allows.
 - Races for a path at a fixed pace were followed by collapses of `chaos.TestSlice` on half a core, 2 in 43. We blamed the races, but then saw 1 in 64 with the old pace, and 2 in 64 before this work. So that was not shown.
@@ -120,7 +124,7 @@ To see what else could go, we switched mechanisms off one at a time and ran the 
 
 So we found no way to 40 that keeps the outcomes which the tests demand.
 
-From the page alone, the same reviewer predicted four faults of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
+From the page alone, the second reviewer predicted six faults, two of them with a time that was off by 0.1 s. The first predicted four of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
 
 ## What reviews and seeds found
 

@@ -350,6 +350,8 @@ var catalog = []mutant{
 
 	{"majority-set-aside", "any number of nodes may be set aside",
 		[]edit{{"core", "|| m.crowded()", ""}}},
+	{"accused-sets-the-norm", "one slow node raises the norm, and hides the next",
+		[]edit{{"protocol/health", "return n.accused", "return false"}}},
 	{"norm-forgets", "a lucky window among the others makes ordinary noise look like lag",
 		[]edit{{"protocol/health", "return max(median, n.usual)", "return median"}}},
 	{"norm-remembers-own-lag", "a node that has been slow takes the same lag in others for usual",

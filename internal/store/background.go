@@ -179,13 +179,21 @@ const (
 )
 
 type pacer struct {
-	hurry  atomic.Bool
+	hurry atomic.Bool
+	// space, unless nil, tells when the current log will soon need its own checkpoint.
+	space  *space
 	restAt time.Time
+}
+
+// behind reports whether there is no time to rest. It looks at the log afresh each time, because a
+// checkpoint is begun by a full log, which it then replaces with an empty one.
+func (p *pacer) behind() bool {
+	return p.hurry.Load() || p.space != nil && p.space.logUsed.Load() >= p.space.unit*3/4
 }
 
 // breathe is called often by paced work.
 func (p *pacer) breathe() {
-	if !p.hurry.Load() && time.Until(p.restAt) <= 0 {
+	if !p.behind() && time.Until(p.restAt) <= 0 {
 		time.Sleep(rest)
 		p.restAt = time.Now().Add(workSlice)
 	}

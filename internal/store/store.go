@@ -98,6 +98,7 @@ func Open(dir string, o Options) (*Store, error) {
 	s := &Store{dir: dir, fs: o.FS, log: o.Log, fuse: newFuse(o.Log),
 		wake: make(chan struct{}, 1), progress: make(chan struct{}, 1), closing: make(chan struct{})}
 	s.maxOpenFiles = o.MaxOpenFiles
+	s.pacer.space = &s.space
 	s.pacer.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -330,9 +331,6 @@ func (s *Store) commit(b *Batch) error {
 	s.publishLog()
 	if l.size > sizeBefore {
 		s.measureFree()
-	}
-	if int64(l.used) >= s.space.unit*3/4 {
-		s.pacer.hurry.Store(true) // Whatever is under way must end before this log's checkpoint.
 	}
 	if int64(l.used) >= s.space.unit && !s.space.starved.Load() {
 		s.wakeBackground()

@@ -40,7 +40,8 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender, outstanding and overdue, it belongs to the goroutine in serve.
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, tunnelled and a forwarder's
+// overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
@@ -53,11 +54,7 @@ type conn struct {
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
 
-	// These are for a gateway. overdue is set if it has failed a request since input was last received.
-	upstream    Upstream
-	unforwarded []*Forwarded
-	received    time.Time
-	overdue     atomic.Bool
+	executor executor
 
 	input     []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan fair.Loan
@@ -69,30 +66,23 @@ type conn struct {
 	visit          *visit
 	wrongPasswords int
 
-	// far is the other end of the tunnel that this client has opened, if it has.
-	far        net.Conn
-	tunnelLoan fair.Loan
+	// tunnel is nil unless this client has opened one.
+	tunnel *tunnel
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
-	// stream is nil until TUTTI.STREAM. channels has a function that ends each subscription.
-	stream   *stream
-	channels map[string]func()
+	// stream is nil until TUTTI.STREAM.
+	stream        *stream
+	subscriptions subscriptions
 
 	// The batch in hand.
 	out      *wire.Output
 	arrived  time.Time
 	answered [Kinds]int
-	// unsent is the requests that the backend has not been given yet.
-	unsent     []*kv.Request
-	unsentCost int
-	// heldBack counts the scripts that have been submitted with More since the last submission without.
-	heldBack int
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call
 	op      operation
-	tx      kv.Txn
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
 	incarnation quorum.Boot
@@ -125,7 +115,10 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
-		c.upstream = s.Gateway.Open(&c.sender, c.budget.account)
+		c.executor = &forwarder{conn: c, upstream: s.Gateway.Open(&c.sender, c.budget.account)}
+		c.replies.gathers = true
+	} else {
+		c.executor = newLocal(c)
 	}
 	return c
 }
@@ -135,12 +128,9 @@ func (c *conn) outstandingNear(slot int) *atomic.Int32 {
 }
 
 func (c *conn) resetSession() {
-	c.endSubscriptions()
+	c.subscriptions.endAll(c.executor)
 	c.endTransaction()
-	if c.upstream != nil {
-		c.settle()
-		c.upstream.Logout()
-	}
+	c.executor.logout()
 	c.session = session{}
 	c.setRole(c.server.firstRole())
 }
@@ -168,15 +158,24 @@ func (c *conn) evict() {
 
 // evictionNotice returns the last reply. Only the Go client understands GOODBYE. Any other takes this
 // for the reply to its next request, which may be a guarded EXEC.
-func (c *conn) evictionNotice() *wire.Error {
+func (s *session) evictionNotice() *wire.Error {
 	switch {
-	case c.multi != nil && c.multi.followsWatch():
+	case s.multi != nil && s.multi.followsWatch():
 		return errNoRoom
-	case c.hasClock:
+	case s.hasClock:
 		return errEvicted
 	}
 	return errNoBuffer
 }
+
+// outlet is what a goroutine other than the connection's needs, to send what no request is waiting for.
+type outlet struct {
+	budget  *budget
+	replies *replies
+	cutOff  func()
+}
+
+func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} }
 
 // ending reports whether the connection must read nothing more.
 func (c *conn) ending() bool { return c.server.closing.Load() || c.budget.evicted() }
@@ -196,9 +195,11 @@ func (c *conn) serve() {
 			runtime.Gosched()
 		}
 	}
-	c.closeStream()
-	c.endSubscriptions()
-	if fatal == nil && c.far == nil && c.budget.evicted() {
+	if c.stream != nil {
+		c.stream.close()
+	}
+	c.subscriptions.endAll(c.executor)
+	if fatal == nil && c.tunnel == nil && c.budget.evicted() {
 		fatal = c.evictionNotice()
 	}
 	if fatal != nil {
@@ -215,25 +216,23 @@ func (c *conn) serve() {
 		c.endBatch()
 	}
 	c.replies.settle()
-	if c.upstream != nil {
-		c.upstream.Logout()
-	}
+	c.executor.close()
 	c.endTransaction()
 	c.input = nil
 	c.budget.cover(&c.inputLoan, 0)
-	if c.far != nil {
-		c.splice()
+	if c.tunnel != nil {
+		c.tunnel.splice()
 	}
-	c.hangUp()
+	hangUp(c.socket)
 }
 
 // hangUp closes the socket gently. Closing it with input unread would reset the connection,
 // and the client could lose replies that it has not read yet.
-func (c *conn) hangUp() {
-	defer c.socket.Close()
-	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
-		c.socket.SetReadDeadline(time.Now().Add(linger))
-		io.Copy(io.Discard, c.socket)
+func hangUp(socket net.Conn) {
+	defer socket.Close()
+	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		socket.SetReadDeadline(time.Now().Add(linger))
+		io.Copy(io.Discard, socket)
 	}
 }
 
@@ -299,12 +298,7 @@ func (c *conn) resize(size int) bool {
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
-	if c.upstream != nil {
-		c.received = c.arrived
-		c.overdue.Store(false)
-	} else {
-		c.tx.Arrived = c.server.Backend.Now()
-	}
+	c.executor.noteInput()
 	ahead := newLookahead()
 	defer ahead.free()
 	rest := c.input
@@ -350,12 +344,9 @@ func (c *conn) afterReply() {
 
 // slim lets go of what an unusually large request left behind.
 func (c *conn) slim() {
-	const usualChanges = 32
 	c.parser.Release()
 	c.call, c.op = command.Call{}, operation{}
-	if c.tx.Begin(kv.Basis{}); cap(c.tx.Changes()) > usualChanges {
-		c.tx = kv.Txn{}
-	}
+	c.executor.slim()
 	if cap(c.input) > busyInput && len(c.input) < busyInput {
 		c.resize(busyInput)
 	}
@@ -369,7 +360,7 @@ func (c *conn) beginBatch() {
 // endBatch sets the submitted requests going and sends the replies that are ready. It blocks
 // while the client has too much waiting, which is how a client is slowed down.
 func (c *conn) endBatch() {
-	c.submitUnsent()
+	c.executor.submitUnsent()
 	took := time.Since(c.arrived)
 	for kind, n := range c.answered {
 		if n > 0 {

@@ -18,36 +18,36 @@ const maxDescribed = 256
 
 var errManyNames = wire.Errorf(wire.Err, "ask about at most %[1]d names at once, of at most %[1]d bytes each", maxDescribed)
 
-// command serves COMMAND, from which go-redis and redis-py learn where keys are.
-func (c *conn) command(args command.Args) *wire.Error {
+// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are.
+func describeCommands(out *wire.Output, args command.Args) *wire.Error {
 	if len(args) == 1 || len(args) == 2 && wire.Is(args[1], "info") {
-		c.out.Array(len(handlerNames))
+		out.Array(len(handlerNames))
 		for _, name := range handlerNames {
-			handlers[name].describe(c.out)
+			handlers[name].describe(out)
 		}
 		return nil
 	}
 	var word wire.Word
 	switch sub, rest := string(word.Lower(args[1])), args[2:]; {
 	case sub == "count" && len(rest) == 0:
-		c.out.Int(int64(len(handlers)))
+		out.Int(int64(len(handlers)))
 	case sub == "list" && len(rest) == 0:
-		writeEach(c.out, []any{handlerNames})
+		writeEach(out, []any{handlerNames})
 	case sub == "docs":
-		c.out.Map(0)
+		out.Map(0)
 	case sub == "info" && len(rest) > maxDescribed:
 		return errManyNames
 	case sub == "info":
-		c.out.Array(len(rest))
+		out.Array(len(rest))
 		for _, name := range rest {
 			if h := lookup(name); h != nil {
-				h.describe(c.out)
+				h.describe(out)
 			} else {
-				c.out.Null()
+				out.Null()
 			}
 		}
 	case sub == "getkeys" && len(rest) > 0:
-		return c.commandKeys(rest)
+		return commandKeys(out, rest)
 	default:
 		return errSubcommand(args)
 	}
@@ -71,7 +71,7 @@ func (h *handler) describe(out *wire.Output) {
 	writeArray(out, h.Name, h.Arity, flags, h.Keys.First, h.Keys.Last, h.Keys.Step, none, none, none, none)
 }
 
-func (c *conn) commandKeys(args command.Args) *wire.Error {
+func commandKeys(out *wire.Output, args command.Args) *wire.Error {
 	h := lookup(args[0])
 	switch {
 	case h == nil:
@@ -84,16 +84,15 @@ func (c *conn) commandKeys(args command.Args) *wire.Error {
 	if len(keys) == 0 {
 		return wire.Errorf(wire.Err, "The command has no key arguments")
 	}
-	c.out.Array(len(keys))
+	out.Array(len(keys))
 	for _, key := range keys {
-		c.out.Bulk(key)
+		out.Bulk(key)
 	}
 	return nil
 }
 
 // info serves INFO, with the fields that stock clients look for.
-func (c *conn) info(args command.Args) *wire.Error {
-	s := c.server
+func (s *Server) info(out *wire.Output, args command.Args) *wire.Error {
 	stats := s.recentStats()
 	var commands, errors uint64
 	for _, h := range stats.Commands {
@@ -121,7 +120,7 @@ func (c *conn) info(args command.Args) *wire.Error {
 			texts = append(texts, "# "+title+"\r\n"+fields(section[1:]...))
 		}
 	}
-	c.out.Text(strings.Join(texts, "\r\n"))
+	out.Text(strings.Join(texts, "\r\n"))
 	return nil
 }
 
@@ -140,7 +139,7 @@ var settings = [][2]string{
 	{"databases", "1"}, {"timeout", "0"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
 }
 
-func (c *conn) config(args command.Args) *wire.Error {
+func config(out *wire.Output, args command.Args) *wire.Error {
 	if !wire.Is(args[1], "get") || len(args) < 3 {
 		return errSubcommand(args)
 	}
@@ -153,17 +152,17 @@ func (c *conn) config(args command.Args) *wire.Error {
 			pairs = append(pairs, setting[0], setting[1])
 		}
 	}
-	writeMap(c.out, pairs...)
+	writeMap(out, pairs...)
 	return nil
 }
 
-func (c *conn) replicationRole(command.Args) *wire.Error {
-	writeArray(c.out, "master", 0, []string{})
+func replicationRole(out *wire.Output, _ command.Args) *wire.Error {
+	writeArray(out, "master", 0, []string{})
 	return nil
 }
 
-func (c *conn) time(command.Args) *wire.Error {
+func tellTime(out *wire.Output, _ command.Args) *wire.Error {
 	now := time.Now()
-	writeArray(c.out, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
+	writeArray(out, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 	return nil
 }

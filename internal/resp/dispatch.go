@@ -15,8 +15,31 @@ type handler struct {
 	*command.Spec
 	// run is nil for the commands that package command runs. It writes one reply or returns
 	// an error.
-	run   func(c *conn, args command.Args) *wire.Error
+	run   runFunc
 	flags flags
+}
+
+type runFunc func(c *conn, args command.Args) *wire.Error
+
+// The functions below give a command only the part of the connection that it needs. Whatever is given
+// the output must not wait, since the connection then starts a new one.
+
+func onOutput(run func(*wire.Output, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.out, args) }
+}
+
+func onServer(run func(*Server, *wire.Output, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.server, c.out, args) }
+}
+
+// onNode is for nodesOnly commands, which check lets through only where the executor is local.
+func onNode(run func(*local, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.executor.(*local), args) }
+}
+
+// onStream is for streamsOnly commands, which check lets through only if there is a stream.
+func onStream(run func(*stream, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.stream, args) }
 }
 
 type flags uint8
@@ -52,27 +75,27 @@ func init() {
 	for _, spec := range scriptSpecs {
 		handlers[spec.Name] = &handler{Spec: spec, flags: lua}
 	}
-	add := func(name string, arity int, run func(*conn, command.Args) *wire.Error, f flags) {
+	add := func(name string, arity int, run runFunc, f flags) {
 		handlers[name] = &handler{&command.Spec{Name: name, Arity: arity}, run, f}
 	}
 	add("hello", -1, (*conn).hello, public)
 	add("auth", -2, (*conn).auth, public)
 	add("quit", -1, (*conn).quit, public|immediate)
 	add("reset", 1, (*conn).reset, public|immediate)
-	add("client", -2, (*conn).client, 0)
-	add("select", 2, (*conn).selectDatabase, 0)
-	add("readonly", 1, (*conn).agree, 0)
-	add("readwrite", 1, (*conn).agree, 0)
-	add("asking", 1, (*conn).agree, 0)
+	add("client", -2, func(c *conn, args command.Args) *wire.Error { return c.session.client(c.out, c.id, c.socket, args) }, 0)
+	add("select", 2, onOutput(selectDatabase), 0)
+	add("readonly", 1, onOutput(agree), 0)
+	add("readwrite", 1, onOutput(agree), 0)
+	add("asking", 1, onOutput(agree), 0)
 
-	add("command", -1, (*conn).command, 0)
-	add("info", -1, (*conn).info, 0)
-	add("config", -2, (*conn).config, 0)
-	add("role", 1, (*conn).replicationRole, 0)
-	add("time", 1, (*conn).time, 0)
-	add("cluster", -2, (*conn).cluster, 0)
+	add("command", -1, onOutput(describeCommands), 0)
+	add("info", -1, onServer((*Server).info), 0)
+	add("config", -2, onOutput(config), 0)
+	add("role", 1, onOutput(replicationRole), 0)
+	add("time", 1, onOutput(tellTime), 0)
+	add("cluster", -2, func(c *conn, args command.Args) *wire.Error { return describeCluster(c.executor, c.out, args) }, 0)
 	add("scan", -2, (*conn).scan, 0)
-	add("dbsize", 1, (*conn).dbsize, 0)
+	add("dbsize", 1, func(c *conn, _ command.Args) *wire.Error { return c.executor.dbsize() }, 0)
 	add("script", -2, (*conn).script, 0)
 
 	add("multi", 1, (*conn).begin, immediate)
@@ -84,27 +107,27 @@ func init() {
 
 	add("cas.wait", -4, (*conn).casWait, 0)
 	handlers["cas.wait"].Keys = command.Keys{First: 2, Last: -2, Step: 2}
-	add("subscribe", -2, (*conn).subscribe, 0)
+	add("subscribe", -2, func(c *conn, args command.Args) *wire.Error { return c.executor.subscribe(args) }, 0)
 	add("unsubscribe", -1, (*conn).unsubscribe, 0)
-	add("tutti.stream", 2, (*conn).openStream, nodesOnly)
-	add("tutti.watch", -2, (*conn).watchEnsembles, nodesOnly|streamsOnly)
-	add("tutti.await", -4, (*conn).await, nodesOnly|streamsOnly)
+	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly)
+	add("tutti.watch", -2, onStream((*stream).watchEnsembles), nodesOnly|streamsOnly)
+	add("tutti.await", -4, onStream((*stream).await), nodesOnly|streamsOnly)
 	handlers["tutti.await"].Keys = handlers["cas.wait"].Keys
-	add("tutti.cancel", 2, (*conn).cancelWait, nodesOnly|streamsOnly)
-	add("tutti.positions", 1, (*conn).askPositions, nodesOnly|streamsOnly)
-	add("tutti.token", 2, (*conn).setToken, nodesOnly|streamsOnly)
+	add("tutti.cancel", 2, onStream((*stream).cancelWait), nodesOnly|streamsOnly)
+	add("tutti.positions", 1, onStream((*stream).askPositions), nodesOnly|streamsOnly)
+	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
-	add("tutti.clock", 1, (*conn).clock, nodesOnly)
+	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
-	add("tutti.map", -1, (*conn).routeMap, nodesOnly)
-	add("tutti.peers", 2, (*conn).peers, nodesOnly)
-	add("tutti.role", 1, (*conn).tellRole, nodesOnly)
-	add("tutti.relay", -5, (*conn).relay, nodesOnly)
-	add("tutti.exec", -4, (*conn).execRelayed, nodesOnly|relayable)
-	add("tutti.count", 2, (*conn).countEnsemble, nodesOnly|relayable)
-	add("tutti.scan", -2, (*conn).scanEnsemble, nodesOnly|relayable)
-	add("tutti.tunnel", 2, (*conn).openTunnel, nodesOnly)
-	add("tutti.tunnelled", 1, (*conn).markTunnelled, nodesOnly|public)
+	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
+	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
+	add("tutti.role", 1, onNode((*local).tellRole), nodesOnly)
+	add("tutti.relay", -5, onNode((*local).relay), nodesOnly)
+	add("tutti.exec", -4, onNode((*local).execRelayed), nodesOnly|relayable)
+	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly|relayable)
+	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly|relayable)
+	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly)
+	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
 }
 
@@ -153,7 +176,7 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 	switch {
 	case err != nil:
 		if c.inMulti() {
-			c.failTransaction()
+			c.multi.fail()
 		}
 		return err
 	case relayed && h.run != nil && h.flags&relayable == 0:
@@ -162,8 +185,8 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
-	case len(c.channels) > 0 && !c.resp3:
-		return c.pingSubscribed(args) // No other such command passes the check.
+	case len(c.subscriptions) > 0 && !c.resp3:
+		return pingSubscribed(c.out, args) // No other such command passes the check.
 	case h.flags&lua != 0:
 		return c.eval(slot)
 	}
@@ -181,7 +204,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, command.ErrArity(h.Name)
 	case c.role == auth.None && h.flags&public == 0:
 		return 0, errNoAuth
-	case h.flags&nodesOnly != 0 && c.upstream != nil:
+	case h.flags&c.server.unserved != 0:
 		return 0, errNodesOnly
 	case h.Writes && c.role < auth.Write && h.flags&lua == 0: // A script is stopped if it comes to write.
 		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
@@ -198,7 +221,8 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	return c.call.Slot()
 }
 
-func (c *conn) clock(command.Args) *wire.Error {
+func (l *local) clock(command.Args) *wire.Error {
+	c := l.conn
 	c.hasClock = true
 	c.out.Array(2)
 	c.out.Text(c.server.clockID)
@@ -224,7 +248,7 @@ func (c *conn) by(args command.Args) *wire.Error {
 		return c.dispatch(args[3:])
 	}
 	if c.inMulti() {
-		c.failTransaction()
+		c.multi.fail()
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
@@ -150,7 +151,7 @@ func (f *Forwarded) Reply(reply []byte) {
 func (f *Forwarded) Fail(err *wire.Error) {
 	s := &f.request
 	s.op.err = err
-	s.conn.overdue.Store(true)
+	s.conn.executor.(*forwarder).overdue.Store(true) // Only a forwarder makes a Forwarded.
 	s.Finish(kv.Done, 0)
 }
 
@@ -205,15 +206,64 @@ func (r *replies) offerTurn() {
 	r.first.forwarded.onTurn = nil
 }
 
-// encode fills in s.forwarded with the command that s stands for.
-func (c *conn) encode(s *submitted) {
-	f := s.forwarded
-	f.Slot = s.Slot
-	f.Writes = s.op.writes
-	f.RESP3 = c.resp3
-	f.ReplyLimit = smallReply + s.cost
-	f.Received, f.Arrived = c.received, c.arrival()
-	switch body := s.op.body.(type) {
+// forwarder is the executor of a gateway.
+type forwarder struct {
+	conn     *conn
+	upstream Upstream
+	// unsent is the requests that upstream has not been given yet.
+	unsent     []*Forwarded
+	unsentCost int
+	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
+	received time.Time
+	overdue  atomic.Bool
+}
+
+func (g *forwarder) noteInput() {
+	g.received = g.conn.arrived
+	g.overdue.Store(false)
+}
+
+// A gateway has no keys to load, no transaction of the store's, and no scripts that wait for a commit.
+func (*forwarder) prefetch(*lookahead) {}
+func (*forwarder) slim()               {}
+func (*forwarder) releaseHeldBack()    {}
+
+// checkLeader never redirects, since a gateway serves every slot.
+func (*forwarder) checkLeader(int) *wire.Error { return nil }
+
+func (g *forwarder) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	if slot != command.NoSlot {
+		return false, nil
+	}
+	return true, g.conn.runKeyless(body, writes)
+}
+
+func (g *forwarder) submit(j job) {
+	f := g.encode(j)
+	g.unsentCost += f.request.cost
+	room := g.conn.keepPlace(&f.request)
+	if f.Args > forwardedLimits.Args || len(f.Encoded) > forwardedLimits.Bytes {
+		f.Fail(errForwardSize)
+	} else {
+		g.unsent = append(g.unsent, f)
+	}
+	if !room {
+		g.conn.breakBatch()
+	} else if fillsBatch(len(g.unsent), g.unsentCost) {
+		g.submitUnsent()
+	}
+}
+
+// encode returns a job in the form that a node takes. The result keeps no reference to the input buffer.
+func (g *forwarder) encode(j job) *Forwarded {
+	f := newForwarded()
+	f.request.fill(g.conn, j)
+	f.Slot = j.slot
+	f.Writes = j.writes
+	f.RESP3 = g.conn.resp3
+	f.ReplyLimit = smallReply + j.cost
+	f.Received, f.Arrived = g.received, g.arrival()
+	switch body := j.body.(type) {
 	case *command.Call:
 		f.Scripted = isScript(body)
 		f.addCommand(body.Args)
@@ -224,7 +274,8 @@ func (c *conn) encode(s *submitted) {
 		f.Scripted = body.scripted
 		f.addTransaction(body)
 	}
-	s.op.body = nil
+	f.request.op.body = nil
+	return f
 }
 
 func (f *Forwarded) addCommand(args command.Args) {
@@ -259,80 +310,90 @@ func (f *Forwarded) addTransaction(t *transaction) {
 	f.addCommand(args)
 }
 
-// forwardUnsent is submitUnsent in a gateway.
-func (c *conn) forwardUnsent() {
-	c.upstream.Forward(c.unforwarded)
-	c.unsentCost = 0
-	c.unforwarded = slices.Delete(c.unforwarded, 0, len(c.unforwarded))
-}
-
-// forward is the part of submit that is special to a gateway. The reply's place is kept already.
-func (c *conn) forward(s *submitted) {
-	f := s.forwarded
-	if f.Args > forwardedLimits.Args || len(f.Encoded) > forwardedLimits.Bytes {
-		f.Fail(errForwardSize)
-		return
+func (g *forwarder) submitUnsent() {
+	if len(g.unsent) > 0 {
+		g.upstream.Forward(g.unsent)
+		g.unsent = slices.Delete(g.unsent, 0, len(g.unsent))
 	}
-	c.unforwarded = append(c.unforwarded, f)
+	g.unsentCost = 0
 }
 
 // arrival returns when the command in hand counts as having arrived. Waiting for earlier commands
 // starts its clock afresh, unless one of them failed: a pipeline must not take timeout after timeout.
-func (c *conn) arrival() time.Time {
-	if c.overdue.Load() {
-		return c.received
+func (g *forwarder) arrival() time.Time {
+	if g.overdue.Load() {
+		return g.received
 	}
-	return c.arrived
+	return g.conn.arrived
 }
 
-// loginUpstream returns the role of a caller who logs in to a gateway. The cluster decides what the
+// prepareLogin waits for earlier commands, since they must run with the credentials that they came under.
+func (g *forwarder) prepareLogin(user, password string) func() (auth.Role, *wire.Error) {
+	g.conn.settle()
+	return func() (auth.Role, *wire.Error) { return g.login(user, password) }
+}
+
+// login returns the role of a caller who logs in to a gateway. The cluster decides what the
 // caller may do, command by command, so any caller that it accepts passes the checks here.
-func (c *conn) loginUpstream(user, password string) (auth.Role, *wire.Error) {
-	err := c.upstream.Login(c.arrival(), c.socket.RemoteAddr().String(), user, password)
+func (g *forwarder) login(user, password string) (auth.Role, *wire.Error) {
+	err := g.upstream.Login(g.arrival(), g.conn.socket.RemoteAddr().String(), user, password)
 	if err != nil {
 		// This counts as a wrong guess even if the cluster could not be asked. Known passwords are
 		// accepted meanwhile, so others could otherwise be tried at full speed.
-		c.overdue.Store(true)
+		g.overdue.Store(true)
 		return auth.None, err
 	}
 	return auth.Admin, nil
 }
 
-func (c *conn) countUpstream() *wire.Error {
-	keys, err := c.upstream.Count(c.arrival())
+func (g *forwarder) logout() {
+	g.conn.settle()
+	g.upstream.Logout()
+}
+
+func (g *forwarder) close() { g.upstream.Logout() }
+
+// mayWrite asks the cluster, since no node would see the command and check the caller's role.
+func (g *forwarder) mayWrite() (bool, *wire.Error) {
+	g.submitUnsent()
+	return g.upstream.MayWrite()
+}
+
+func (g *forwarder) dbsize() *wire.Error {
+	g.conn.settle()
+	keys, err := g.upstream.Count(g.arrival())
 	if err != nil {
-		c.overdue.Store(true)
+		g.overdue.Store(true)
 		return err
 	}
-	c.out.Int(int64(keys))
+	g.conn.out.Int(int64(keys))
 	return nil
 }
 
-func (c *conn) scanUpstream(cursor uint64, count int, options command.Args) *wire.Error {
+func (g *forwarder) scan(cursor uint64, o scanOptions, options command.Args) *wire.Error {
 	// The options are passed on as they are. No sensible ones come near these bounds.
 	const mostOptions, longestOption = 64, kv.MaxKeyBytes
 	tooLong := func(option []byte) bool { return len(option) > longestOption }
 	if len(options) > mostOptions || slices.ContainsFunc(options, tooLong) {
 		return errForwardSize
 	}
-	next, keys, err := c.upstream.Scan(c.arrival(), cursor, count, options)
+	next, keys, err := g.upstream.Scan(g.arrival(), cursor, o.count, options)
 	if err != nil {
-		c.overdue.Store(true)
+		g.overdue.Store(true)
 		return err
 	}
-	return c.writeScan(next, keys)
+	return g.conn.writeScan(next, keys)
 }
 
 // gatewayID is the name of the one node that a gateway shows. Gateways are interchangeable, so they
 // all have the same.
 const gatewayID = 1
 
-// topology returns the cluster as this client should see it. A gateway is a cluster of one node.
-func (c *conn) topology() *topology {
-	if c.upstream == nil {
-		return c.server.currentTopology()
-	}
-	host, port := c.server.Gateway.Address(c.socket)
+// topology shows the gateway as a cluster of one node.
+func (g *forwarder) topology() *topology {
+	host, port := g.conn.server.Gateway.Address(g.conn.socket)
 	only := &master{Node: &meta.Node{ID: gatewayID}, id: redisID(gatewayID), host: host, port: port}
 	return newTopology(&meta.Routes{Leaders: make([]meta.Route, 1)}, gatewayID, []*master{only})
 }
+
+func (g *forwarder) clusterInfo() string { return g.topology().info() }

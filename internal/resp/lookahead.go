@@ -58,15 +58,20 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 			a.requests = append(a.requests, a.args[len(a.args)-len(args):len(a.args):len(a.args)])
 		}
 	}
-	if len(a.requests) > 1 && c.upstream == nil {
-		cluster := c.server.Backend.Meta().Cluster
-		hasher := kv.NewHasher(cluster.Secret)
-		for _, args := range a.requests {
-			a.hint(args, cluster.Ensembles, hasher)
-		}
-		c.server.Backend.Prefetch(a.hints)
+	if len(a.requests) > 1 {
+		c.executor.prefetch(a)
 	}
 	return size, err
+}
+
+func (l *local) prefetch(a *lookahead) {
+	backend := l.conn.server.Backend
+	cluster := backend.Meta().Cluster
+	hasher := kv.NewHasher(cluster.Secret)
+	for _, args := range a.requests {
+		a.hint(args, cluster.Ensembles, hasher)
+	}
+	backend.Prefetch(a.hints)
 }
 
 // hint notes the first keys of a request, which has not been checked yet.

@@ -74,7 +74,8 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 // after another, each as a step of its own. Several commands get an array of replies. The protocol is
 // 2 or 3, followed by w if the connection is the caller's alone for now, so that commands may wait.
 // Then the reply is always an array, which ends with what the commands have cost, in microseconds.
-func (c *conn) relay(args command.Args) *wire.Error {
+func (l *local) relay(args command.Args) *wire.Error {
+	c := l.conn
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[3:], one[:0])
 	limit, isNumber := wire.ParseInt(args[2])
@@ -123,7 +124,8 @@ func (c *conn) setProtocol(resp3 bool) {
 
 // execRelayed serves TUTTI.EXEC stamps n argument... [n argument...], which is a whole
 // transaction. The stamps are what TUTTI.STAMP said of the keys of the WATCH commands in it.
-func (c *conn) execRelayed(args command.Args) *wire.Error {
+func (l *local) execRelayed(args command.Args) *wire.Error {
+	c := l.conn
 	stamps := args[1]
 	commands, wellFormed := splitCommands(args[2:], nil)
 	if !wellFormed || c.multi != nil {
@@ -135,7 +137,7 @@ func (c *conn) execRelayed(args command.Args) *wire.Error {
 		h := lookup(queued[0])
 		at, err := c.check(h, queued)
 		if err == nil {
-			err = c.makeRoom()
+			err = t.makeRoom(&c.call)
 		}
 		if err != nil {
 			return err
@@ -161,14 +163,15 @@ func (c *conn) execRelayed(args command.Args) *wire.Error {
 }
 
 // tellRole serves TUTTI.ROLE, by which a gateway learns who may change its cache of scripts.
-func (c *conn) tellRole(command.Args) *wire.Error {
+func (l *local) tellRole(command.Args) *wire.Error {
+	c := l.conn
 	c.out.Text(c.role.String())
 	return nil
 }
 
 // namedEnsemble checks the number of an ensemble, and also returns how many there are.
-func (c *conn) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.Error) {
-	ensembles = len(c.server.Backend.Routes().Leaders)
+func (s *Server) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.Error) {
+	ensembles = len(s.Backend.Routes().Leaders)
 	if ensembles == 0 {
 		return 0, 0, errNoRoutes
 	}
@@ -179,14 +182,15 @@ func (c *conn) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.
 }
 
 // surveyOne reads one ensemble, and redirects the client if another node leads it.
-func (c *conn) surveyOne(number uint64, read func(*kv.Txn)) *wire.Error {
-	ensemble, ensembles, err := c.namedEnsemble(number)
+func (l *local) surveyOne(number uint64, read func(*kv.Txn)) *wire.Error {
+	c := l.conn
+	ensemble, ensembles, err := c.server.namedEnsemble(number)
 	if err != nil {
 		return err
 	}
-	c.submitUnsent()
+	l.submitUnsent()
 	s := &survey{ensemble: ensemble, read: read}
-	_, err = c.survey(ensembles, s)
+	_, err = l.survey(ensembles, s)
 	if s.outcome == kv.Moved {
 		first, _ := slot.Range(ensemble, ensembles)
 		return c.server.redirect(c.server.Backend.Meta(), first, s.leader)
@@ -195,22 +199,23 @@ func (c *conn) surveyOne(number uint64, read func(*kv.Txn)) *wire.Error {
 }
 
 // countEnsemble serves TUTTI.COUNT ensemble, which is DBSIZE for one ensemble.
-func (c *conn) countEnsemble(args command.Args) *wire.Error {
+func (l *local) countEnsemble(args command.Args) *wire.Error {
 	number, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
 	if parseErr != nil {
 		return command.ErrInteger
 	}
 	var census kv.Census
-	err := c.surveyOne(number, func(tx *kv.Txn) { census = tx.Census() })
+	err := l.surveyOne(number, func(tx *kv.Txn) { census = tx.Census() })
 	if err != nil {
 		return err
 	}
-	return c.writeCount(census)
+	return l.writeCount(census)
 }
 
 // scanEnsemble serves TUTTI.SCAN, which is SCAN up to the end of the cursor's ensemble. Its cursor
 // then points at the next ensemble, even after the last.
-func (c *conn) scanEnsemble(args command.Args) *wire.Error {
+func (l *local) scanEnsemble(args command.Args) *wire.Error {
+	c := l.conn
 	cursor, o, err := parseScan(args)
 	if err != nil {
 		return err
@@ -220,12 +225,12 @@ func (c *conn) scanEnsemble(args command.Args) *wire.Error {
 	}
 	var keys [][]byte
 	var next int
-	err = c.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
+	err = l.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
 		keys = keys[:0]
 		next, _ = tx.Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
 	})
 	if err != nil {
 		return err
 	}
-	return c.writeMatching(advanceCursor(cursor, next), keys, o)
+	return l.writeMatching(advanceCursor(cursor, next), keys, o)
 }

@@ -35,6 +35,8 @@ type replies struct {
 	conn *conn
 	// sendLater is send as a value, so that starting it allocates nothing.
 	sendLater func()
+	// gathers is set if replies that finish close together should wait a moment for each other.
+	gathers bool
 
 	mu          sync.Mutex
 	drained     sync.Cond
@@ -52,7 +54,7 @@ type replies struct {
 func (r *replies) init(c *conn) {
 	r.conn, r.drained.L = c, &r.mu
 	r.sendLater = func() {
-		if c.upstream != nil && r.awaitsMore() {
+		if r.gathers && r.awaitsMore() {
 			// A gateway's replies come from several nodes. Those that have arrived can share a packet.
 			runtime.Gosched()
 		}

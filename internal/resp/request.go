@@ -100,20 +100,29 @@ func (o *operation) kind() Kind {
 	return Refusal
 }
 
+// setOperation makes a body the operation in hand.
+func (c *conn) setOperation(body command.Body, writes bool) {
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.budget, loan: &c.replyLoan, terms: c.terms}
+}
+
+// runKeyless runs a body that needs no store, as a gateway can too.
+func (c *conn) runKeyless(body command.Body, writes bool) *wire.Error {
+	c.setOperation(body, writes)
+	c.op.exec(nil)
+	return c.op.err
+}
+
 // try runs a body on the spot, which works for all that neither changes nor awaits anything. Whether or
 // not it does, the body has then been paid for, unless the connection is one that must not wait.
-func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
-	if c.upstream != nil && slot != command.NoSlot {
-		return false, nil
-	}
-	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.budget, loan: &c.replyLoan, terms: c.terms}
+func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	c := l.conn
 	if slot == command.NoSlot {
-		c.op.exec(nil)
-		return true, c.op.err
+		return true, c.runKeyless(body, writes)
 	}
-	c.op.toll = c.tollFor(body)
+	c.setOperation(body, writes)
+	c.op.toll = tollFor(body, &c.call)
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
-	behind := slices.ContainsFunc(c.unsent, func(req *kv.Request) bool { return req.Slot == slot })
+	behind := slices.ContainsFunc(l.unsent, func(req *kv.Request) bool { return req.Slot == slot })
 	if behind {
 		if c.terms.shared || isPlainWrite(body) {
 			return false, nil
@@ -122,10 +131,10 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 	}
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
-	c.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
-	done = c.server.Backend.Read(slot, &c.tx, &c.op)
+	l.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
+	done = c.server.Backend.Read(slot, &l.tx, &c.op)
 	if c.op.toll.short() && !c.terms.shared {
-		done, err = c.tryPaying(slot)
+		done, err = l.tryPaying(slot)
 		if err != nil {
 			return true, err
 		}
@@ -140,7 +149,8 @@ func (c *conn) try(slot int, body command.Body, writes bool) (done bool, err *wi
 }
 
 // tryPaying runs the operation in hand again and again, until what has been paid for it is enough.
-func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
+func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
+	c := l.conn
 	t := &c.op.toll
 	for t.short() && err == nil {
 		// Paying for more than is known to be due keeps the runs few. What is left over is given back.
@@ -154,7 +164,7 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 			t.paid += more
 			c.op.out = c.out
 			c.op.start = c.out.Mark()
-			done = c.server.Backend.Read(slot, &c.tx, &c.op)
+			done = c.server.Backend.Read(slot, &l.tx, &c.op)
 		}
 	}
 	c.budget.store.Adjust(c.budget.account, min(t.due-t.paid, 0))
@@ -167,22 +177,22 @@ func (c *conn) tryPaying(slot int) (done bool, err *wire.Error) {
 		c.op.start = c.out.Mark()
 	}
 	// It may make a value long, and the next request's cost must be reckoned with that.
-	c.unsentCost += submitBatchCost
+	l.unsentCost += submitBatchCost
 	return done, err
 }
 
 // tooLate reports whether the request in hand can no longer start a write, so that paying for one is futile.
 func (c *conn) tooLate() bool { return c.startBy != 0 && c.server.Backend.Now() >= c.startBy }
 
-// tollFor returns the toll of the request in hand.
-func (c *conn) tollFor(body command.Body) toll {
+// tollFor returns the toll of a body, which was made from the given call.
+func tollFor(body command.Body, call *command.Call) toll {
 	switch body := body.(type) {
 	case *attempt:
 		return toll{} // A script pays as it goes.
 	case *transaction:
 		return toll{levied: true, args: 2 * body.keys, sent: body.bytes}
 	}
-	return toll{levied: true, args: len(c.call.Args), sent: c.call.Bytes()}
+	return toll{levied: true, args: len(call.Args), sent: call.Bytes()}
 }
 
 // isPlainWrite reports whether a body is known to be ordinary without being run.
@@ -201,54 +211,46 @@ func isPlainWrite(body command.Body) bool {
 // runCall answers or submits the command in hand.
 func (c *conn) runCall(slot int) *wire.Error {
 	writes := c.call.Spec.Writes
-	done, err := c.try(slot, &c.call, writes)
+	done, err := c.executor.try(slot, &c.call, writes)
 	if !done {
-		s := c.newSubmitted()
-		s.op.body, s.op.writes, s.cost = &c.call, writes, c.call.Cost()
-		if c.upstream == nil {
-			s.arguments = s.call.CopyFrom(&c.call, s.arguments)
-			s.op.body = &s.call
-		}
-		c.submit(slot, s)
+		c.executor.submit(job{slot: slot, body: &c.call, writes: writes, cost: c.call.Cost()})
 	}
 	return err
 }
 
-// submit lines s up for the backend, and keeps its place among the replies.
-func (c *conn) submit(slot int, s *submitted) {
-	room := c.lineUp(slot, s)
+func (l *local) submit(j job) {
+	_, room := l.lineUp(j)
 	if !room {
-		c.breakBatch()
-	} else if len(c.unsent)+len(c.unforwarded) == submitBatch || c.unsentCost >= submitBatchCost {
-		c.submitUnsent()
+		l.conn.breakBatch()
+	} else if fillsBatch(len(l.unsent), l.unsentCost) {
+		l.submitUnsent()
 	}
 }
 
 // lineUp is the part of submit that never waits. It reports whether there is room for more requests.
-func (c *conn) lineUp(slot int, s *submitted) bool {
-	s.conn, s.Slot, s.arrived, s.StartBy, s.reply.RESP3 = c, slot, c.arrived, c.startBy, c.resp3
-	s.Incarnation = c.incarnation
-	if s.op.writes && s.StartBy == 0 {
-		s.Sender = &c.sender
+func (l *local) lineUp(j job) (s *submitted, room bool) {
+	c := l.conn
+	s = spareSubmitted.Get().(*submitted)
+	s.fill(c, j)
+	call, isCall := j.body.(*command.Call)
+	if isCall {
+		// The arguments lie in the input buffer, which is about to be used again.
+		s.arguments = s.call.CopyFrom(call, s.arguments)
+		s.op.body = &s.call
 	}
-	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
-	s.op.terms = c.terms
 	if c.terms.shared {
-		s.op.toll = c.tollFor(s.op.body)
+		s.op.toll = tollFor(j.body, &c.call)
 	}
-	if c.upstream != nil {
-		c.encode(s)
-	}
-	s.cost += submittedBytes
-	c.unsentCost += s.cost
+	l.unsentCost += s.cost
+	l.unsent = append(l.unsent, &s.Request)
+	return s, c.keepPlace(s)
+}
+
+// keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
+func (c *conn) keepPlace(s *submitted) bool {
 	room := c.replies.enqueue(c.out, s)
-	c.outstandingNear(slot).Add(1)
+	c.outstandingNear(s.Slot).Add(1)
 	c.queued = true
-	if c.upstream != nil {
-		c.forward(s)
-	} else {
-		c.unsent = append(c.unsent, &s.Request)
-	}
 	return room
 }
 
@@ -258,38 +260,48 @@ const submitBatch = 64
 // submitBatchCost ends a batch early when its requests are large.
 const submitBatchCost = 512 << 10
 
-func (c *conn) submitUnsent() {
-	if len(c.unforwarded) > 0 {
-		c.forwardUnsent()
-	}
-	if len(c.unsent) == 0 {
-		c.unsentCost = 0
-		c.releaseHeldBack()
+func fillsBatch(requests, cost int) bool { return requests == submitBatch || cost >= submitBatchCost }
+
+// submitter gives one connection's requests to the backend, in order and in batches.
+type submitter struct {
+	server *Server
+	sender *kv.Sender
+	// unsent is the requests that the backend has not been given yet.
+	unsent     []*kv.Request
+	unsentCost int
+	// heldBack counts the scripts that have been submitted with More since the last submission without.
+	heldBack int
+}
+
+func (b *submitter) submitUnsent() {
+	if len(b.unsent) == 0 {
+		b.unsentCost = 0
+		b.releaseHeldBack()
 		return
 	}
-	if c.server.turnstiles.closedGates.Load() > 0 {
-		c.releaseHeldBack()
-		c.unsent = slices.DeleteFunc(c.unsent, c.refusedAtGate)
+	if b.server.turnstiles.closedGates.Load() > 0 {
+		b.releaseHeldBack()
+		b.unsent = slices.DeleteFunc(b.unsent, b.refusedAtGate)
 	}
-	c.heldBack = 0
-	backend := c.server.Backend
+	b.heldBack = 0
+	backend := b.server.Backend
 	arrived, needsSender := backend.Now(), false
-	for _, req := range c.unsent {
+	for _, req := range b.unsent {
 		req.Arrived = arrived
 		needsSender = needsSender || req.Sender != nil
 	}
 	if needsSender {
 		// The sender remembers the answer, which usually spares the backend from asking under its lock.
-		c.sender.Connected(backend.Now())
+		b.sender.Connected(backend.Now())
 	}
-	c.handOver()
+	b.handOver()
 }
 
 // refusedAtGate makes a write wait while a script has closed its ensemble's gate. But a write with a
 // deadline shares its connection with other callers' writes to other ensembles, and its sender knows to
 // try again. So that one is soon refused, and then the result is true.
-func (c *conn) refusedAtGate(req *kv.Request) bool {
-	turnstile := c.server.turnstileOf(req.Slot)
+func (b *submitter) refusedAtGate(req *kv.Request) bool {
+	turnstile := b.server.turnstileOf(req.Slot)
 	if req.Sender != nil {
 		turnstile.awaitGate()
 	}
@@ -301,17 +313,17 @@ func (c *conn) refusedAtGate(req *kv.Request) bool {
 }
 
 // releaseHeldBack makes the submission that More has promised.
-func (c *conn) releaseHeldBack() {
-	if c.heldBack > 0 {
-		c.heldBack = 0
-		c.server.Backend.Submit(nil)
+func (b *submitter) releaseHeldBack() {
+	if b.heldBack > 0 {
+		b.heldBack = 0
+		b.server.Backend.Submit(nil)
 	}
 }
 
-func (c *conn) handOver() {
-	c.server.Backend.Submit(c.unsent)
-	c.unsentCost = 0
-	c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
+func (b *submitter) handOver() {
+	b.server.Backend.Submit(b.unsent)
+	b.unsentCost = 0
+	b.unsent = slices.Delete(b.unsent, 0, len(b.unsent))
 }
 
 // submitted is a request that the backend has been given.
@@ -364,11 +376,22 @@ func (s *submitted) init() {
 	}
 }
 
-func (c *conn) newSubmitted() *submitted {
-	if c.upstream != nil {
-		return &newForwarded().request
+// fill makes s stand for the connection's request in hand.
+func (s *submitted) fill(c *conn, j job) {
+	s.conn = c
+	s.arrived = c.arrived
+	s.Slot = j.slot
+	s.StartBy, s.Incarnation = c.startBy, c.incarnation
+	if j.writes && s.StartBy == 0 {
+		s.Sender = &c.sender
 	}
-	return spareSubmitted.Get().(*submitted)
+	s.op.body, s.op.writes = j.body, j.writes
+	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
+	s.op.terms = c.terms
+	s.reply.RESP3 = c.resp3
+	s.succeeded = j.succeeded
+	s.guarded = j.guarded
+	s.cost = j.cost + submittedBytes
 }
 
 // deliver writes the reply to a finished request and those that follow it, and recycles s.

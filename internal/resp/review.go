@@ -56,7 +56,7 @@ func (c *conn) review() *wire.Error {
 	if t := c.multi; t != nil && t.loan > 0 {
 		t.reviews++
 		if t.reviews >= reviewsInPatience {
-			c.expireTransaction()
+			t.expire()
 		}
 	}
 	if max(past.longestInput, len(c.input)) <= cap(c.input)/4 {
@@ -67,11 +67,6 @@ func (c *conn) review() *wire.Error {
 	}
 	c.setDeadline()
 	return nil
-}
-
-func (c *conn) expireTransaction() {
-	c.multi.expired = true
-	c.failTransaction()
 }
 
 func (c *conn) shrinkInput() {
@@ -102,7 +97,7 @@ func (c *conn) recall(repaid <-chan struct{}) {
 // giveBack is the part of recall that falls to the connection's own goroutine.
 func (c *conn) giveBack() {
 	if c.multi != nil && c.multi.loan > 0 {
-		c.expireTransaction()
+		c.multi.expire()
 	}
 	if c.inputLoan > 0 {
 		c.shrinkInput()

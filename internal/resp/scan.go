@@ -36,15 +36,22 @@ type survey struct {
 // Run implements kv.Op.
 func (s *survey) Run(tx *kv.Txn) { s.read(tx) }
 
+// reader reads a node's keys for one connection, and waits for the result.
+type reader struct {
+	server *Server
+	// tx serves all of the connection's reads, so that they allocate nothing.
+	tx kv.Txn
+}
+
 // survey runs surveys side by side, and reports whether any had to wait for a commit. Clients are
 // being sent here for their ensembles, so one that fails must not be left out silently.
-func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire.Error) {
+func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wire.Error) {
 	var requests []*kv.Request
 	var finished sync.WaitGroup
-	c.tx.MayPass = false
+	r.tx.MayPass = false
 	for _, s := range surveys {
 		first, _ := slot.Range(s.ensemble, ensembles)
-		if c.server.Backend.Read(first, &c.tx, s) {
+		if r.server.Backend.Read(first, &r.tx, s) {
 			continue
 		}
 		finished.Add(1)
@@ -55,7 +62,7 @@ func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire
 		}})
 	}
 	for batch := range slices.Chunk(requests, submitBatch) {
-		c.server.Backend.Submit(batch)
+		r.server.Backend.Submit(batch)
 	}
 	finished.Wait()
 	for _, s := range surveys {
@@ -66,11 +73,10 @@ func (c *conn) survey(ensembles int, surveys ...*survey) (waited bool, err *wire
 	return len(requests) > 0, nil
 }
 
-func (c *conn) dbsize(command.Args) *wire.Error {
+// dbsize counts the keys of the ensembles that this node leads.
+func (l *local) dbsize() *wire.Error {
+	c := l.conn
 	c.settle()
-	if c.upstream != nil {
-		return c.countUpstream()
-	}
 	leaders := c.server.Backend.Routes().Leaders
 	var surveys []*survey
 	var censuses []kv.Census
@@ -84,14 +90,15 @@ func (c *conn) dbsize(command.Args) *wire.Error {
 	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perSurvey)); err != nil {
 		return err
 	}
-	if _, err := c.survey(len(leaders), surveys...); err != nil {
+	if _, err := l.survey(len(leaders), surveys...); err != nil {
 		return err
 	}
-	return c.writeCount(censuses...)
+	return l.writeCount(censuses...)
 }
 
 // writeCount is charged for its time, since a census may have any number of keys to look at.
-func (c *conn) writeCount(censuses ...kv.Census) *wire.Error {
+func (l *local) writeCount(censuses ...kv.Census) *wire.Error {
+	c := l.conn
 	m := meter{budget: &c.budget}
 	defer m.settle()
 	keys := 0
@@ -152,7 +159,8 @@ func parseScan(args command.Args) (uint64, scanOptions, *wire.Error) {
 func (o scanOptions) price() time.Duration { return priceOfArgs(o.count) }
 
 // writeMatching writes a SCAN's reply, with the keys that match. It is charged for its time.
-func (c *conn) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire.Error {
+func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire.Error {
+	c := l.conn
 	// stepsPerSlice is how many pairs of bytes can be compared in about a script.Slice.
 	const stepsPerSlice = 64 << 10
 	m := meter{budget: &c.budget}
@@ -208,9 +216,12 @@ func (c *conn) scan(args command.Args) *wire.Error {
 		return err
 	}
 	c.settle()
-	if c.upstream != nil {
-		return c.scanUpstream(cursor, o.count, args[2:])
-	}
+	return c.executor.scan(cursor, o, args[2:])
+}
+
+// scan goes through the ensembles that this node leads.
+func (l *local) scan(cursor uint64, o scanOptions, _ command.Args) (err *wire.Error) {
+	c := l.conn
 	if err := c.pay(c.budget.store, o.price()); err != nil {
 		return err
 	}
@@ -226,7 +237,7 @@ func (c *conn) scan(args command.Args) *wire.Error {
 				keys = keys[:earlier]
 				next, left = tx.Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
 			}
-			waited, err = c.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
+			waited, err = l.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
 			if err != nil {
 				return err
 			}
@@ -236,7 +247,7 @@ func (c *conn) scan(args command.Args) *wire.Error {
 	if cursor >= end {
 		cursor = 0
 	}
-	return c.writeMatching(cursor, keys, o)
+	return l.writeMatching(cursor, keys, o)
 }
 
 // matches reports whether s fits one of Redis's glob patterns. Only the latest star is ever

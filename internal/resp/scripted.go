@@ -46,7 +46,9 @@ var errConflict = wire.Errorf(wire.TryAgain, "the script's keys changed before i
 // scripted is a request that has Lua in it. It belongs to the connection's goroutine, which must not
 // wait for its client while it has a turn. Its times are the ledger's.
 type scripted struct {
-	conn   *conn
+	conn *conn
+	// node is needed only by a request with keys, which a gateway never runs.
+	node   *local
 	slot   int
 	writes bool
 	// transaction is nil if the request is the call in hand.
@@ -94,25 +96,31 @@ func (s *Server) turnstileOf(at int) *turnstile {
 // deniesRun reports whether an error is for want of time or memory, and so ends the whole request.
 func deniesRun(err *wire.Error) bool { return err == errNoTime || err == errNoBuffer }
 
-// serve answers or submits the request.
-func (s *scripted) serve() *wire.Error {
-	c := s.conn
+func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error) {
+	c := l.conn
+	s := newScripted(c, slot, writes, t)
+	s.node = l
 	switch {
 	case c.terms.shared:
-		return errCostly
-	case len(c.unsent) > 0 || c.heldBack >= submitBatch:
-		c.submitUnsent() // Earlier requests take effect first.
+		return true, errCostly
+	case len(l.unsent) > 0 || l.heldBack >= submitBatch:
+		l.submitUnsent() // Earlier requests take effect first.
 	}
 	if c.terms.wouldOvertake() {
-		return errEarlierFirst
+		return true, errEarlierFirst
 	}
+	return true, s.serve()
+}
+
+// serve answers or submits the request.
+func (s *scripted) serve() *wire.Error {
 	room, err := true, s.findPrograms()
 	if err == nil {
 		room, err = s.runUntilAccepted()
 	}
 	s.end()
 	if !room || s.lastRun > script.Slice {
-		c.breakBatch()
+		s.conn.breakBatch()
 	}
 	return err
 }
@@ -158,7 +166,7 @@ func (s *scripted) pause() *wire.Error {
 	s.meter.credit -= priceOf(allocated, s.garbage, perGarbageByte)
 	s.garbage = allocated
 	s.meter.suspend()
-	s.conn.releaseHeldBack()
+	s.conn.executor.releaseHeldBack()
 	runtime.Gosched()
 	return s.meter.nextSlice(s.pay)
 }
@@ -255,14 +263,14 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 		if !changes && s.frozen != nil && a.draft.Valid() {
 			a.unchecked = true
 			a.watches = nil
-			_, err := c.try(command.NoSlot, a, s.writes)
+			err := c.runKeyless(a, s.writes)
 			c.kind = c.op.kind()
 			return true, err
 		}
 		s.frozen = nil
 		if !changes {
 			s.endTurn()
-			done, err := c.try(s.slot, a, s.writes)
+			done, err := c.executor.try(s.slot, a, s.writes)
 			if done && !a.outdated {
 				return true, err
 			}
@@ -293,7 +301,7 @@ func (s *scripted) freeze() *wire.Error {
 		return err
 	}
 	var frozen *kv.Basis
-	err := c.readNow(s.slot, func(tx *kv.Txn) {
+	err := s.node.readNow(s.slot, func(tx *kv.Txn) {
 		basis := tx.Freeze()
 		frozen = &basis
 		if !command.Intact(s.attempt.watches, tx) {
@@ -375,7 +383,7 @@ func (s *scripted) run() *wire.Error {
 
 // peek is how a draft reads.
 func (s *scripted) peek(op kv.Op) {
-	tx := &s.conn.tx
+	tx := &s.node.tx
 	if s.frozen != nil {
 		tx.Begin(*s.frozen)
 		op.Run(tx)
@@ -431,32 +439,28 @@ func (s *scripted) submit(a *attempt) (room bool) {
 	const freeWait = 250 * time.Millisecond
 	// senderRecheck is well within the time for which the backend trusts what a sender has said.
 	const senderRecheck = 500 * time.Microsecond
-	c := s.conn
+	c, l := s.conn, s.node
 	if s.turnstile != nil && !s.hasTurn && len(a.draft.Changes()) > 0 {
-		c.releaseHeldBack()
+		l.releaseHeldBack()
 		s.turnstile.awaitGate()
 	}
 	a.decided = make(chan struct{})
-	request := c.newSubmitted()
-	request.op.body = a
-	request.op.writes = s.writes
-	request.cost = a.cost
-	request.guarded = s.transaction != nil && s.transaction.guarded
+	guarded := s.transaction != nil && s.transaction.guarded
+	request, room := l.lineUp(job{slot: s.slot, body: a, writes: s.writes, cost: a.cost, guarded: guarded})
 	request.Waited = max(s.elapsed()-freeWait, 0)
 	// Scripts are submitted one by one, but those of a pipeline can still share packets and a sync.
 	request.More = true
-	c.heldBack++
-	room = c.lineUp(s.slot, request)
+	l.heldBack++
 	// The scripts of a pipeline arrive together, so they can share a question to their sender.
-	request.Arrived = c.tx.Arrived
+	request.Arrived = l.tx.Arrived
 	now := c.server.Backend.Now()
 	if request.Sender != nil && !c.sender.SeenAfter(max(request.Arrived, now.Add(-senderRecheck))) {
 		c.sender.Connected(now)
 	}
-	c.handOver()
+	l.handOver()
 	if a.verdict.Load() == undecided {
 		s.endTurn()
-		c.releaseHeldBack()
+		l.releaseHeldBack()
 		<-a.decided
 	}
 	return room

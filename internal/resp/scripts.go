@@ -3,7 +3,6 @@ package resp
 import (
 	"slices"
 
-	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
@@ -50,18 +49,28 @@ func scriptSlot(call *command.Call) (int, *wire.Error) {
 
 // eval serves the script in hand.
 func (c *conn) eval(slot int) *wire.Error {
-	if c.upstream == nil || slot == command.NoSlot {
-		return newScripted(c, slot, c.call.Spec.Writes, nil).serve()
+	done, err := c.executor.tryScripts(slot, c.call.Spec.Writes, nil)
+	if done {
+		return err
 	}
-	if err := c.spellOut(); err != nil {
+	if err := c.executor.spellOut(); err != nil {
 		return err
 	}
 	return c.runCall(slot)
 }
 
+// tryScripts runs only scripts without keys, for which a gateway needs no node.
+func (g *forwarder) tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error) {
+	if slot != command.NoSlot {
+		return false, nil
+	}
+	return true, newScripted(g.conn, slot, writes, t).serve()
+}
+
 // spellOut makes the call in hand carry the text of its script. A gateway forwards every script like
 // that, so it does not matter what a node has cached, or which node leads.
-func (c *conn) spellOut() *wire.Error {
+func (g *forwarder) spellOut() *wire.Error {
+	c := g.conn
 	call := &c.call
 	if !bySHA(call) {
 		_, err := c.load(call.Args[1], false)
@@ -107,7 +116,7 @@ func (c *conn) script(args command.Args) *wire.Error {
 	case sub == "load" && len(rest) == 1:
 		// Read-only credentials must not be able to push out what others have loaded.
 		// If the role is not known, the script is cached as if by EVAL.
-		mayWrite, _ := c.mayWrite()
+		mayWrite, _ := c.executor.mayWrite()
 		compiled, err := c.load(rest[0], mayWrite)
 		if err != nil {
 			return err
@@ -121,7 +130,8 @@ func (c *conn) script(args command.Args) *wire.Error {
 			c.out.Flag(c.server.scripts.BySHA(sha) != nil)
 		}
 	case sub == "flush" && len(rest) <= 1:
-		return c.flushScripts(rest)
+		err := flushScripts(&c.server.scripts, rest, c.executor.mayWrite)
+		return confirm(c.out, err)
 	case sub == "kill" && len(rest) == 0:
 		return wire.Errorf(wire.Custom, "NOTBUSY No scripts in execution right now.")
 	default:
@@ -130,27 +140,17 @@ func (c *conn) script(args command.Args) *wire.Error {
 	return nil
 }
 
-// mayWrite is for what a gateway does by itself, where no node would check the caller's role.
-func (c *conn) mayWrite() (bool, *wire.Error) {
-	if c.upstream == nil {
-		return c.role >= auth.Write, nil
-	}
-	c.submitUnsent()
-	return c.upstream.MayWrite()
-}
-
-func (c *conn) flushScripts(options command.Args) *wire.Error {
+func flushScripts(cache *script.Cache, options command.Args, mayWrite func() (bool, *wire.Error)) *wire.Error {
 	if len(options) > 0 && !wire.Is(options[0], "sync") && !wire.Is(options[0], "async") {
 		return wire.Errorf(wire.Err, "SCRIPT FLUSH only support SYNC|ASYNC option")
 	}
-	mayWrite, err := c.mayWrite()
+	allowed, err := mayWrite()
 	if err != nil {
 		return err
 	}
-	if !mayWrite {
+	if !allowed {
 		return wire.Errorf(wire.NoPerm, "these credentials are read-only, and may not flush scripts")
 	}
-	c.server.scripts.Flush()
-	c.out.OK()
+	cache.Flush()
 	return nil
 }

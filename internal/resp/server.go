@@ -3,6 +3,7 @@
 // A connection has one goroutine, which reads a batch of requests, answers on the spot all
 // that need no waiting, submits the rest, and sends the replies in one write. When a submitted
 // request finishes, a short-lived goroutine sends its reply and those that waited behind it.
+// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor.
 // Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
 package resp
 
@@ -79,6 +80,7 @@ type Server struct {
 	Config
 	started    time.Time
 	clockID    string // the backend's incarnation, as clients see it
+	unserved   flags  // commands with any of these are refused
 	resources  *resources
 	scripts    script.Cache
 	turnstiles turnstiles
@@ -120,6 +122,9 @@ func NewServer(c Config) *Server {
 	s.life, s.endLife = context.WithCancel(context.Background())
 	if c.Backend != nil {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
+	}
+	if c.Gateway != nil {
+		s.unserved = nodesOnly
 	}
 	s.resources = newResources(c)
 	s.turnstiles.ledger = c.Ledger

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"net"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -61,38 +62,42 @@ func (c *conn) helloOptions(options command.Args) (err *wire.Error) {
 }
 
 func (c *conn) auth(args command.Args) *wire.Error {
+	var err *wire.Error
 	switch len(args) {
 	case 2:
-		return c.confirm(c.login("default", string(args[1])))
+		err = c.login("default", string(args[1]))
 	case 3:
-		return c.confirm(c.login(string(args[1]), string(args[2])))
+		err = c.login(string(args[1]), string(args[2]))
+	default:
+		err = command.ErrSyntax
 	}
-	return command.ErrSyntax
+	return confirm(c.out, err) // The login may have started a new output.
 }
 
-func (c *conn) setName(name []byte) *wire.Error {
+func (s *session) setName(name []byte) *wire.Error {
 	if len(name) > maxClientName || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
 	}
-	c.name = string(name)
+	s.name = string(name)
 	return nil
 }
 
-func (c *conn) client(args command.Args) *wire.Error {
+// client serves CLIENT.
+func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args command.Args) *wire.Error {
 	var word wire.Word
 	switch sub, n := string(word.Lower(args[1])), len(args)-2; {
 	case sub == "id" && n == 0:
-		c.out.Int(int64(c.id))
+		out.Int(int64(id))
 	case sub == "setname" && n == 1:
-		return c.confirm(c.setName(args[2]))
-	case sub == "getname" && n == 0 && c.name == "":
-		c.out.Null()
+		return confirm(out, s.setName(args[2]))
+	case sub == "getname" && n == 0 && s.name == "":
+		out.Null()
 	case sub == "getname" && n == 0:
-		c.out.Text(c.name)
+		out.Text(s.name)
 	case sub == "info" && n == 0:
-		c.out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name))
+		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2, sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
-		c.out.OK()
+		out.OK()
 	case sub == "tracking" && n > 0:
 		// rueidis will not connect without OPTIN. It promises nothing until the client opts
 		// in with CLIENT CACHING.
@@ -100,10 +105,10 @@ func (c *conn) client(args command.Args) *wire.Error {
 		if !optIn && !wire.Is(args[2], "off") {
 			return errCaching
 		}
-		c.out.OK()
+		out.OK()
 	case sub == "caching" && n == 1:
 		// rueidis ignores this error and would cache the read behind it, so that fails too.
-		c.caching = true
+		s.caching = true
 		return errCaching
 	default:
 		return errSubcommand(args)
@@ -111,19 +116,19 @@ func (c *conn) client(args command.Args) *wire.Error {
 	return nil
 }
 
-func (c *conn) selectDatabase(args command.Args) *wire.Error {
+func selectDatabase(out *wire.Output, args command.Args) *wire.Error {
 	if string(args[1]) != "0" {
 		return wire.Errorf(wire.Err, "SELECT is not allowed in cluster mode")
 	}
-	return c.confirm(nil)
+	return confirm(out, nil)
 }
 
 // agree answers the commands that change nothing here, where only leaders serve.
-func (c *conn) agree(command.Args) *wire.Error { return c.confirm(nil) }
+func agree(out *wire.Output, _ command.Args) *wire.Error { return confirm(out, nil) }
 
 func (c *conn) quit(command.Args) *wire.Error {
 	c.quitting = true
-	return c.confirm(nil)
+	return confirm(c.out, nil)
 }
 
 func (c *conn) reset(command.Args) *wire.Error {
@@ -134,9 +139,9 @@ func (c *conn) reset(command.Args) *wire.Error {
 }
 
 // confirm replies OK unless there is an error.
-func (c *conn) confirm(err *wire.Error) *wire.Error {
+func confirm(out *wire.Output, err *wire.Error) *wire.Error {
 	if err == nil {
-		c.out.OK()
+		out.OK()
 	}
 	return err
 }

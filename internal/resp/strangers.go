@@ -116,14 +116,11 @@ func (c *conn) login(user, password string) *wire.Error {
 	if !s.checksPasswords() {
 		return nil
 	}
-	authenticate := func() auth.Role { return s.Authenticate(user, password) }
+	check := c.executor.prepareLogin(user, password)
 	refusal := errWrongPass
-	if c.upstream != nil {
-		c.settle()
-		authenticate = func() (role auth.Role) {
-			role, refusal = c.loginUpstream(user, password)
-			return role
-		}
+	authenticate := func() (role auth.Role) {
+		role, refusal = check()
+		return role
 	}
 	wait := context.Background()
 	if c.visit != nil {

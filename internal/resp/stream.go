@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/resp/command"
@@ -47,6 +49,11 @@ var (
 
 // stream is the state of a connection after TUTTI.STREAM.
 type stream struct {
+	outlet
+	// pay is the connection's, so only its goroutine may call it.
+	pay func(*fair.Queue, time.Duration) *wire.Error
+	now func() mono.Time
+
 	backend    Watchable
 	subscriber *watch.Subscriber
 	prefix     string
@@ -71,7 +78,8 @@ func (s signal) send() {
 }
 
 // openStream serves TUTTI.STREAM prefix.
-func (c *conn) openStream(args command.Args) *wire.Error {
+func (l *local) openStream(args command.Args) *wire.Error {
+	c := l.conn
 	backend, ok := c.server.Backend.(Watchable)
 	if !ok {
 		return errNoWatches
@@ -79,42 +87,43 @@ func (c *conn) openStream(args command.Args) *wire.Error {
 	if len(args[1]) > kv.MaxKeyBytes {
 		return errPrefix
 	}
-	_, ensembles, err := c.namedEnsemble(0)
+	_, ensembles, err := c.server.namedEnsemble(0)
 	if err != nil {
 		return err
 	}
 	c.out.OK()
 	c.settle()
-	s := &stream{backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1)}
+	s := &stream{
+		outlet: c.outlet(), pay: c.pay, now: c.server.Backend.Now,
+		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1),
+	}
 	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.borrower())
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stop = cancel
-	s.pushing.Go(func() { c.push(ctx, s) })
+	s.pushing.Go(func() { s.push(ctx) })
 	c.stream = s
 	return nil
 }
 
-func (c *conn) closeStream() {
-	if s := c.stream; s != nil {
-		s.stop()
-		s.subscriber.Close()
-		s.pushing.Wait()
-	}
+func (s *stream) close() {
+	s.stop()
+	s.subscriber.Close()
+	s.pushing.Wait()
 }
 
 // push starts the stream's watches and sends its frames, until ctx ends or the client is cut off.
-func (c *conn) push(ctx context.Context, s *stream) {
+func (s *stream) push(ctx context.Context) {
 	var buffer []byte
 	// unanswered counts the watches that have been started, and whose snapshots have not been sent.
 	unanswered := 0
-	m := meter{budget: &c.budget}
-	pay := c.budget.payUntil(ctx)
+	m := meter{budget: s.budget}
+	pay := s.budget.payUntil(ctx)
 	write := func(chunk []byte) error {
 		out := newOutput()
 		out.Bulk(chunk)
 		m.suspend()
 		m.credit -= perPacket
-		if !c.replies.publish(out) || m.nextSlice(pay) != nil {
+		if !s.replies.publish(out) || m.nextSlice(pay) != nil {
 			return errGone
 		}
 		return nil
@@ -136,7 +145,7 @@ func (c *conn) push(ctx context.Context, s *stream) {
 		m.settle()
 		if err != nil {
 			if ctx.Err() == nil {
-				c.cutOff()
+				s.cutOff()
 			}
 			return
 		}
@@ -159,8 +168,7 @@ func (s *stream) startWatches(most int) int {
 }
 
 // watchEnsembles serves TUTTI.WATCH ensemble [ensemble ...].
-func (c *conn) watchEnsembles(args command.Args) *wire.Error {
-	s := c.stream
+func (s *stream) watchEnsembles(args command.Args) *wire.Error {
 	defer s.work.send()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,7 +186,7 @@ func (c *conn) watchEnsembles(args command.Args) *wire.Error {
 }
 
 // await serves TUTTI.AWAIT number key version [key version ...].
-func (c *conn) await(args command.Args) *wire.Error {
+func (s *stream) await(args command.Args) *wire.Error {
 	number, ok := wire.ParseInt(args[1])
 	if !ok {
 		return command.ErrInteger
@@ -187,38 +195,37 @@ func (c *conn) await(args command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
-	if err := c.pay(c.budget.store, priceOfArgs(len(args))); err != nil {
+	if err := s.pay(s.budget.store, priceOfArgs(len(args))); err != nil {
 		return err
 	}
-	s := c.stream
 	id := quorum.EnsembleID(slot.Ensemble(slot.Of(args[2]), s.ensembles))
 	s.backend.Watch(s.subscriber.Wait(id, uint64(number), seen))
 	return nil
 }
 
 // cancelWait serves TUTTI.CANCEL number.
-func (c *conn) cancelWait(args command.Args) *wire.Error {
+func (s *stream) cancelWait(args command.Args) *wire.Error {
 	number, ok := wire.ParseInt(args[1])
 	if !ok {
 		return command.ErrInteger
 	}
-	c.stream.subscriber.CancelWait(uint64(number))
+	s.subscriber.CancelWait(uint64(number))
 	return nil
 }
 
 // setToken serves TUTTI.TOKEN number.
-func (c *conn) setToken(args command.Args) *wire.Error {
+func (s *stream) setToken(args command.Args) *wire.Error {
 	token, ok := wire.ParseInt(args[1])
 	if !ok {
 		return command.ErrInteger
 	}
-	c.stream.subscriber.SetToken(uint64(token), c.server.Backend.Now())
+	s.subscriber.SetToken(uint64(token), s.now())
 	return nil
 }
 
 // askPositions serves TUTTI.POSITIONS.
-func (c *conn) askPositions(command.Args) *wire.Error {
-	c.stream.subscriber.AskPositions()
+func (s *stream) askPositions(command.Args) *wire.Error {
+	s.subscriber.AskPositions()
 	return nil
 }
 
@@ -231,5 +238,5 @@ func (c *conn) checkMode(h *handler) *wire.Error {
 	case c.stream != nil && !forStreams:
 		return errStreaming
 	}
-	return c.checkSubscribed(h)
+	return c.subscriptions.check(h, c.resp3)
 }

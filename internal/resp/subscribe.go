@@ -36,11 +36,14 @@ var (
 	errManyChannels = wire.Errorf(wire.Err, "a connection may have at most %d subscriptions; watch a shorter prefix", maxChannels)
 )
 
+// subscriptions has, for each of a connection's channels, a function that ends it.
+type subscriptions map[string]func()
+
+func (*local) subscribe(command.Args) *wire.Error { return errGatewaysOnly }
+
 // subscribe serves SUBSCRIBE channel [channel ...]. Subscribing again starts afresh, with snapshots.
-func (c *conn) subscribe(args command.Args) *wire.Error {
-	if c.upstream == nil {
-		return errGatewaysOnly
-	}
+func (g *forwarder) subscribe(args command.Args) *wire.Error {
+	c := g.conn
 	for _, channel := range args[1:] {
 		if !bytes.HasPrefix(channel, []byte(channelPrefix)) {
 			return errChannel
@@ -51,28 +54,27 @@ func (c *conn) subscribe(args command.Args) *wire.Error {
 	}
 	for _, arg := range args[1:] {
 		channel := string(arg)
-		c.endSubscription(channel)
+		c.subscriptions.end(channel, c.executor)
 		if c.quitting {
 			return nil
 		}
-		if len(c.channels) >= maxChannels {
+		if len(c.subscriptions) >= maxChannels {
 			return errManyChannels
 		}
-		subscription, err := c.upstream.Subscribe(channel[len(channelPrefix):], c.budget.borrower())
+		subscription, err := g.upstream.Subscribe(channel[len(channelPrefix):], c.budget.borrower())
 		if err != nil {
 			return err
 		}
-		c.confirmChannel("subscribe", channel, len(c.channels)+1)
+		confirmChannel(c.out, "subscribe", channel, len(c.subscriptions)+1)
 		c.settle()
-		c.startSubscription(channel, subscription)
+		c.subscriptions.start(channel, subscription, c.outlet(), c.resp3)
 	}
 	return nil
 }
 
-func (c *conn) startSubscription(channel string, subscription Subscription) {
-	resp3 := c.resp3
+func (all *subscriptions) start(channel string, subscription Subscription, to outlet, resp3 bool) {
 	ctx, cancel := context.WithCancel(context.Background())
-	pay := c.budget.payUntil(ctx)
+	pay := to.budget.payUntil(ctx)
 	send := func(messages [][]byte) bool {
 		out := newOutput()
 		out.RESP3 = resp3
@@ -82,41 +84,41 @@ func (c *conn) startSubscription(channel string, subscription Subscription) {
 			out.Text(channel)
 			out.Value(message)
 		}
-		if pay(c.budget.processors, perPacket+time.Duration(out.Len()/sentBytesPerNanosecond)) != nil {
+		if pay(to.budget.processors, perPacket+time.Duration(out.Len()/sentBytesPerNanosecond)) != nil {
 			freeOutput(out)
 			return false
 		}
-		return c.replies.publish(out)
+		return to.replies.publish(out)
 	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		if !subscription.Run(ctx, send) {
-			c.cutOff()
+			to.cutOff()
 		}
 	}()
-	if c.channels == nil {
-		c.channels = make(map[string]func())
+	if *all == nil {
+		*all = make(subscriptions)
 	}
-	c.channels[channel] = func() {
+	(*all)[channel] = func() {
 		cancel()
 		<-ended
 	}
 }
 
-// endSubscription returns when the channel's last message has its place among the replies.
-func (c *conn) endSubscription(channel string) {
-	if end := c.channels[channel]; end != nil {
+// end returns when the channel's last message has its place among the replies.
+func (all subscriptions) end(channel string, e executor) {
+	if end := all[channel]; end != nil {
 		// A message may be waiting for room, behind commands that have not been forwarded yet.
-		c.submitUnsent()
+		e.submitUnsent()
 		end()
-		delete(c.channels, channel)
+		delete(all, channel)
 	}
 }
 
-func (c *conn) endSubscriptions() {
-	for channel := range c.channels {
-		c.endSubscription(channel)
+func (all subscriptions) endAll(e executor) {
+	for channel := range all {
+		all.end(channel, e)
 	}
 }
 
@@ -127,7 +129,7 @@ func (c *conn) unsubscribe(args command.Args) *wire.Error {
 		channels = append(channels, string(arg))
 	}
 	if len(channels) == 0 {
-		channels = slices.Sorted(maps.Keys(c.channels))
+		channels = slices.Sorted(maps.Keys(c.subscriptions))
 	}
 	if len(channels) == 0 {
 		c.out.Push(3)
@@ -136,24 +138,24 @@ func (c *conn) unsubscribe(args command.Args) *wire.Error {
 		c.out.Int(0)
 	}
 	for _, channel := range channels {
-		c.endSubscription(channel)
-		c.confirmChannel("unsubscribe", channel, len(c.channels))
+		c.subscriptions.end(channel, c.executor)
+		confirmChannel(c.out, "unsubscribe", channel, len(c.subscriptions))
 		c.afterReply()
 	}
 	return nil
 }
 
-func (c *conn) confirmChannel(what, channel string, subscriptions int) {
-	c.out.Push(3)
-	c.out.Text(what)
-	c.out.Text(channel)
-	c.out.Int(int64(subscriptions))
+func confirmChannel(out *wire.Output, what, channel string, count int) {
+	out.Push(3)
+	out.Text(what)
+	out.Text(channel)
+	out.Int(int64(count))
 }
 
-// checkSubscribed returns why a command may not run beside subscriptions. In RESP2 its reply could
+// check returns why a command may not run beside subscriptions. In RESP2 its reply could
 // not be told from a message. In either protocol, the subscriptions rest on the login that made them.
-func (c *conn) checkSubscribed(h *handler) *wire.Error {
-	if len(c.channels) == 0 {
+func (all subscriptions) check(h *handler, resp3 bool) *wire.Error {
+	if len(all) == 0 {
 		return nil
 	}
 	switch h.Name {
@@ -161,7 +163,7 @@ func (c *conn) checkSubscribed(h *handler) *wire.Error {
 		return nil
 	case "auth", "hello":
 	default:
-		if c.resp3 {
+		if resp3 {
 			return nil
 		}
 	}
@@ -169,12 +171,12 @@ func (c *conn) checkSubscribed(h *handler) *wire.Error {
 }
 
 // pingSubscribed answers PING in the form that RESP2 uses beside subscriptions.
-func (c *conn) pingSubscribed(args command.Args) *wire.Error {
+func pingSubscribed(out *wire.Output, args command.Args) *wire.Error {
 	if len(args) > 2 {
 		return command.ErrArity(args[0])
 	}
-	c.out.Array(2)
-	c.out.Text("pong")
-	c.out.Bulk(bytes.Join(args[1:], nil))
+	out.Array(2)
+	out.Text("pong")
+	out.Bulk(bytes.Join(args[1:], nil))
 	return nil
 }

@@ -187,10 +187,20 @@ func (t *topology) info() string {
 		"cluster_size", t.leading())
 }
 
+// clusterView is the cluster as one client should see it.
+type clusterView interface {
+	topology() *topology
+	// clusterInfo is the text of CLUSTER INFO.
+	clusterInfo() string
+}
+
+func (l *local) topology() *topology { return l.conn.server.currentTopology() }
+
 // clusterInfo gives the revision of the metadata as the epoch, once that may be shown.
-func (c *conn) clusterInfo() string {
-	info := c.topology().info()
-	if backend := c.server.Backend; backend != nil && backend.Confirmed() {
+func (l *local) clusterInfo() string {
+	info := l.topology().info()
+	backend := l.conn.server.Backend
+	if backend.Confirmed() {
 		info += fields("cluster_current_epoch", backend.Meta().Revision)
 	}
 	return info
@@ -210,27 +220,28 @@ func (t *topology) encodeRouteMap() (etag string, reply []byte) {
 	return etag, wire.Encode(false, func(out *wire.Output) { writeArray(out, etag, addresses, string(table)) })
 }
 
-func (c *conn) cluster(args command.Args) *wire.Error {
+// describeCluster serves CLUSTER.
+func describeCluster(view clusterView, out *wire.Output, args command.Args) *wire.Error {
 	var word wire.Word
 	switch sub, n := string(word.Lower(args[1])), len(args)-2; {
 	case sub == "keyslot" && n == 1:
-		c.out.Int(int64(slot.Of(args[2])))
+		out.Int(int64(slot.Of(args[2])))
 	case (sub == "myid" || sub == "myshardid") && n == 0:
-		c.out.Text(redisID(c.topology().self))
+		out.Text(redisID(view.topology().self))
 	case sub == "info" && n == 0:
-		c.out.Text(c.clusterInfo())
+		out.Text(view.clusterInfo())
 	case sub == "nodes" && n == 0:
-		c.out.Encoded(c.topology().nodes())
+		out.Encoded(view.topology().nodes())
 	case (sub == "slots" || sub == "shards") && n == 0:
-		switch t := c.topology(); {
+		switch t := view.topology(); {
 		case t.empty():
 			return errNoRoutes
 		case sub == "slots":
-			c.out.Encoded(t.slots())
-		case c.resp3:
-			c.out.Encoded(t.shards3())
+			out.Encoded(t.slots())
+		case out.RESP3:
+			out.Encoded(t.shards3())
 		default:
-			c.out.Encoded(t.shards2())
+			out.Encoded(t.shards2())
 		}
 	default:
 		return errSubcommand(args)
@@ -238,32 +249,32 @@ func (c *conn) cluster(args command.Args) *wire.Error {
 	return nil
 }
 
-func (c *conn) routeMap(args command.Args) *wire.Error {
+func (s *Server) routeMap(out *wire.Output, args command.Args) *wire.Error {
 	if len(args) > 2 {
 		return command.ErrArity(args[0])
 	}
-	t := c.server.currentTopology()
+	t := s.currentTopology()
 	if t.empty() {
 		return errNoRoutes
 	}
 	if etag, reply := t.routeMap(); len(args) == 2 && string(args[1]) == etag {
-		c.out.Null()
+		out.Null()
 	} else {
-		c.out.Encoded(reply)
+		out.Encoded(reply)
 	}
 	return nil
 }
 
-func (c *conn) peers(args command.Args) *wire.Error {
+func (s *Server) peers(out *wire.Output, args command.Args) *wire.Error {
 	at, ok := wire.ParseInt(args[1])
 	if !ok || at < 0 || at >= slot.Count {
 		return wire.Errorf(wire.Err, "Invalid or out of range slot")
 	}
-	if !c.server.Backend.Confirmed() {
-		c.out.Array(0)
+	if !s.Backend.Confirmed() {
+		out.Array(0)
 		return nil
 	}
-	state := c.server.Backend.Meta()
+	state := s.Backend.Meta()
 	if state.Cluster == nil {
 		return errNoRoutes
 	}
@@ -277,7 +288,7 @@ func (c *conn) peers(args command.Args) *wire.Error {
 			addresses = append(addresses, n.ClientAddr)
 		}
 	}
-	writeEach(c.out, []any{addresses})
+	writeEach(out, []any{addresses})
 	return nil
 }
 

@@ -37,6 +37,7 @@ type transaction struct {
 	cost     int
 	keys     int // watched and queued; a call without keys counts as one
 	bytes    int // of the queued calls' arguments
+	budget   *budget
 	loan     fair.Loan
 	reviews  int // for which it has held a loan
 }
@@ -44,29 +45,33 @@ type transaction struct {
 // followsWatch reports whether the client meant the transaction to be guarded, whether or not it is.
 func (t *transaction) followsWatch() bool { return t.guarded || t.failedWatches > 0 }
 
-func (c *conn) inMulti() bool { return c.multi != nil && c.multi.open }
+func (s *session) inMulti() bool { return s.multi != nil && s.multi.open }
 
 func (c *conn) transaction() *transaction {
 	if c.multi == nil {
-		c.multi = &transaction{slot: command.NoSlot}
+		c.multi = &transaction{slot: command.NoSlot, budget: &c.budget}
 	}
 	return c.multi
 }
 
-func (c *conn) endTransaction() {
-	if c.multi != nil {
-		c.budget.cover(&c.multi.loan, 0)
-		c.multi = nil
+func (s *session) endTransaction() {
+	if s.multi != nil {
+		s.multi.budget.cover(&s.multi.loan, 0)
+		s.multi = nil
 	}
 }
 
-// failTransaction dooms the transaction, and lets go of all that it holds.
-func (c *conn) failTransaction() {
-	t := c.multi
+// fail dooms the transaction, and lets go of all that it holds.
+func (t *transaction) fail() {
 	t.failed = true
 	t.Transaction = command.Transaction{}
 	t.cost, t.keys = 0, 0
-	c.budget.cover(&t.loan, 0)
+	t.budget.cover(&t.loan, 0)
+}
+
+func (t *transaction) expire() {
+	t.expired = true
+	t.fail()
 }
 
 func invitesResend(err *wire.Error) bool {
@@ -77,18 +82,17 @@ func (t *transaction) excludes(at int) bool {
 	return at != command.NoSlot && t.slot != command.NoSlot && at != t.slot
 }
 
-// makeRoom counts the call in hand as part of the transaction, or returns why it cannot be.
-func (c *conn) makeRoom() *wire.Error {
-	t := c.transaction()
+// makeRoom counts a call as part of the transaction, or returns why it cannot be.
+func (t *transaction) makeRoom(call *command.Call) *wire.Error {
 	if t.failed {
 		return nil
 	}
-	cost := t.cost + c.call.Cost()
-	keys := t.keys + max(c.call.KeyCount(), 1)
+	cost := t.cost + call.Cost()
+	keys := t.keys + max(call.KeyCount(), 1)
 	if cost > maxTransaction || keys > command.MaxKeys {
 		return errTooLong
 	}
-	if !c.budget.cover(&t.loan, cost) {
+	if !t.budget.cover(&t.loan, cost) {
 		return errNoBuffer
 	}
 	t.cost, t.keys = cost, keys
@@ -115,17 +119,15 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	}
 	t := c.multi
 	costBefore, keysBefore := t.cost, t.keys
-	if err := c.makeRoom(); err != nil {
+	if err := t.makeRoom(&c.call); err != nil {
 		return err
 	}
 	w := command.NewWatch(args[1:])
-	done, err := c.try(at, w, false)
+	done, err := c.executor.try(at, w, false)
 	watching := done && err == nil
 	if !done {
 		// What the next requests mean depends on how this one ends.
-		s := c.newSubmitted()
-		s.op.body, s.succeeded = w, &watching
-		c.submit(at, s)
+		c.executor.submit(job{slot: at, body: w, succeeded: &watching})
 		c.settle()
 	}
 	if !watching {
@@ -160,28 +162,23 @@ func (c *conn) begin(command.Args) *wire.Error {
 // queue adds the call in hand to the transaction, or else dooms the transaction.
 func (c *conn) queue(h *handler, at int) *wire.Error {
 	t := c.multi
-	if c.upstream != nil && h.flags&lua != 0 {
+	if h.flags&lua != 0 {
 		// If this fails, the call stays as it is, and a node reports the error in its place in EXEC's reply.
-		c.spellOut()
+		c.executor.spellOut()
 	}
-	err := c.makeRoom()
+	err := t.makeRoom(&c.call)
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
 	if t.followsWatch() && invitesResend(err) {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.followsWatch() && c.upstream == nil {
+	if err == nil && at != command.NoSlot && !t.followsWatch() {
 		// Stock clients expect the redirect here, not from EXEC.
-		routes := c.server.Backend.Routes()
-		if n := len(routes.Leaders); n > 0 {
-			if leader := routes.Leaders[slot.Ensemble(at, n)].Node; leader != c.server.Backend.Self() {
-				err = c.server.redirect(routes.State, at, leader)
-			}
-		}
+		err = c.executor.checkLeader(at)
 	}
 	if err != nil {
-		c.failTransaction()
+		t.fail()
 		return err
 	}
 	if !t.failed {
@@ -190,6 +187,19 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	t.addSlot(at)
 	c.out.Status("QUEUED")
 	return nil
+}
+
+func (l *local) checkLeader(at int) *wire.Error {
+	s := l.conn.server
+	routes := s.Backend.Routes()
+	if len(routes.Leaders) == 0 {
+		return nil
+	}
+	leader := routes.Leaders[slot.Ensemble(at, len(routes.Leaders))].Node
+	if leader == s.Backend.Self() {
+		return nil
+	}
+	return s.redirect(routes.State, at, leader)
 }
 
 // addCall queues a copy of a call.
@@ -231,21 +241,17 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	var done bool
 	var err *wire.Error
-	runsHere := c.upstream == nil || t.slot == command.NoSlot
-	if t.scripted && runsHere {
-		done = true
-		err = newScripted(c, t.slot, t.writes, t).serve()
+	if t.scripted {
+		done, err = c.executor.tryScripts(t.slot, t.writes, t)
 	} else {
-		done, err = c.try(t.slot, t, t.writes)
+		done, err = c.executor.try(t.slot, t, t.writes)
 	}
 	if t.guarded && invitesResend(err) {
 		c.out.NullArray()
 		return nil
 	}
 	if !done {
-		s := c.newSubmitted()
-		s.op.body, s.op.writes, s.cost, s.guarded = t, t.writes, t.cost, t.guarded
-		c.submit(t.slot, s)
+		c.executor.submit(job{slot: t.slot, body: t, writes: t.writes, cost: t.cost, guarded: t.guarded})
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
@@ -32,9 +33,20 @@ var (
 	errTunnelledWrite  = wire.Errorf(wire.Err, "a write that comes through a tunnel needs a deadline: send it under TUTTI.BY")
 )
 
+// tunnel joins a client's socket to another node's.
+type tunnel struct {
+	server    *Server
+	budget    *budget
+	near, far net.Conn
+	// loan is the tunnel's place in the server's pool of them.
+	loan fair.Loan
+}
+
 // openTunnel serves TUTTI.TUNNEL address. After its reply, serve hands the connection to splice.
-func (c *conn) openTunnel(args command.Args) *wire.Error {
+func (l *local) openTunnel(args command.Args) *wire.Error {
+	c := l.conn
 	s, addr := c.server, string(args[1])
+	t := &tunnel{server: s, budget: &c.budget, near: c.socket}
 	switch {
 	case c.tunnelled.Load():
 		return errTunnelChain
@@ -42,27 +54,29 @@ func (c *conn) openTunnel(args command.Args) *wire.Error {
 		return errTunnelPipelined
 	case !s.isFellow(addr):
 		return errTunnelStranger
-	case !s.reserveTunnel(c):
+	case !s.reserveTunnel(t):
 		return errTunnelsFull
 	}
 	far, err := s.dialFellow(addr)
 	if err != nil {
-		s.releaseTunnel(c)
+		s.releaseTunnel(t)
 		return wire.Errorf(wire.TryAgain, "this node cannot reach %s either: %v", addr, err)
 	}
-	c.far = far
+	t.far = far
+	c.tunnel = t
 	c.quitting = true
-	return c.confirm(nil)
+	return confirm(c.out, nil)
 }
 
 // markTunnelled serves TUTTI.TUNNELLED, which a node sends before any of its client's bytes. It only
 // takes rights away, so anybody may send it, and nothing undoes it.
-func (c *conn) markTunnelled(command.Args) *wire.Error {
+func (l *local) markTunnelled(command.Args) *wire.Error {
+	c := l.conn
 	c.tunnelled.Store(true)
 	// The node in the middle may hold a hang-up back, so a write without a deadline could apply after
 	// its client has given up and read. Such writes are refused, as if the client had gone already.
 	c.sender.Leave()
-	return c.confirm(nil)
+	return confirm(c.out, nil)
 }
 
 func (s *Server) isFellow(addr string) bool {
@@ -75,18 +89,18 @@ func (s *Server) isFellow(addr string) bool {
 }
 
 // reserveTunnel takes a place among the connections, since the far end needs a descriptor too.
-func (s *Server) reserveTunnel(c *conn) bool {
+func (s *Server) reserveTunnel(t *tunnel) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.placesTaken() >= s.MaxConnections || !s.resources.tunnels.Cover(c.budget.account, &c.tunnelLoan, 1) {
+	if s.placesTaken() >= s.MaxConnections || !s.resources.tunnels.Cover(t.budget.account, &t.loan, 1) {
 		return false
 	}
 	s.tunnels++
 	return true
 }
 
-func (s *Server) releaseTunnel(c *conn) {
-	s.resources.tunnels.Cover(c.budget.account, &c.tunnelLoan, 0)
+func (s *Server) releaseTunnel(t *tunnel) {
+	s.resources.tunnels.Cover(t.budget.account, &t.loan, 0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tunnels--
@@ -133,34 +147,34 @@ func announceTunnel(far net.Conn) error {
 
 // splice copies bytes both ways until either end hangs up, or the server shuts down. It adds none of
 // its own: only the far node can say by GOODBYE which requests will never run.
-func (c *conn) splice() {
-	defer c.server.releaseTunnel(c)
-	c.socket.SetReadDeadline(time.Time{})
-	stopReading := func() { c.socket.SetReadDeadline(time.Now()) }
-	defer context.AfterFunc(c.server.life, stopReading)()
-	defer context.AfterFunc(c.budget.life, stopReading)()
+func (t *tunnel) splice() {
+	defer t.server.releaseTunnel(t)
+	t.near.SetReadDeadline(time.Time{})
+	stopReading := func() { t.near.SetReadDeadline(time.Now()) }
+	defer context.AfterFunc(t.server.life, stopReading)()
+	defer context.AfterFunc(t.budget.life, stopReading)()
 	requestsEnded := make(chan struct{})
 	go func() {
 		defer close(requestsEnded)
-		c.pour(c.far, c.socket)
+		t.pour(t.far, t.near)
 		// The far node is told at once, and has a moment for the replies that it owes.
-		c.far.SetReadDeadline(time.Now().Add(linger))
-		if half, ok := c.far.(interface{ CloseWrite() error }); ok {
+		t.far.SetReadDeadline(time.Now().Add(linger))
+		if half, ok := t.far.(interface{ CloseWrite() error }); ok {
 			half.CloseWrite()
 		}
 	}()
-	c.pour(c.socket, c.far)
-	c.socket.SetReadDeadline(time.Now())
-	c.far.Close()
+	t.pour(t.near, t.far)
+	t.near.SetReadDeadline(time.Now())
+	t.far.Close()
 	<-requestsEnded
 }
 
 // pour copies until either side fails. It reads nothing while a write waits, which bounds its memory.
-func (c *conn) pour(to, from net.Conn) {
+func (t *tunnel) pour(to, from net.Conn) {
 	buffer := make([]byte, tunnelBuffer)
 	for {
 		n, readErr := from.Read(buffer)
-		to.SetWriteDeadline(time.Now().Add(c.server.Patience))
+		to.SetWriteDeadline(time.Now().Add(t.server.Patience))
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return
 		}

@@ -70,15 +70,10 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	}
 	c.settle()
 	end := time.Now().Add(time.Duration(ms) * time.Millisecond)
-	ctx, stop := c.whileConnected()
+	ctx, stop := whileConnected(c.server.life, &c.budget, &c.sender)
 	defer stop()
 
-	var entries []kv.Entry
-	if c.upstream != nil {
-		entries, err = c.upstream.Wait(ctx, end, seen)
-	} else {
-		entries, err = c.waitHere(ctx, end, seen)
-	}
+	entries, err := c.executor.wait(ctx, end, seen)
 	// The time of later commands starts now, and the wait is not counted as latency.
 	c.breakBatch()
 	if ctx.Err() != nil {
@@ -87,17 +82,21 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
-	return c.writeEntries(entries)
+	if entries == nil {
+		c.out.NullArray()
+		return nil
+	}
+	return c.executor.answerWait(entries)
 }
 
 // whileConnected returns a context that ends at a shutdown or an eviction, and soon after the client hangs up.
-func (c *conn) whileConnected() (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(c.server.life)
-	ignoreEviction := context.AfterFunc(c.budget.life, cancel)
+func whileConnected(serverLife context.Context, b *budget, sender *kv.Sender) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(serverLife)
+	ignoreEviction := context.AfterFunc(b.life, cancel)
 	// The timer is armed only once the variable that it uses is set.
 	var timer *time.Timer
 	timer = time.AfterFunc(longestWait, func() {
-		if c.sender.HungUp() {
+		if sender.HungUp() {
 			cancel()
 		} else if ctx.Err() == nil {
 			timer.Reset(hangUpEvery)
@@ -111,21 +110,27 @@ func (c *conn) whileConnected() (context.Context, context.CancelFunc) {
 	}
 }
 
-// writeEntries writes what CAS.GET would, or a null if there are no entries.
-func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
-	if entries == nil {
-		c.out.NullArray()
-		return nil
-	}
+func (l *local) answerWait(entries []kv.Entry) *wire.Error {
+	c := l.conn
 	size := 0
 	for _, e := range entries {
 		size += len(e.Value)
 	}
-	if size <= maxReply && c.upstream == nil {
+	if size <= maxReply {
 		if err := c.pay(c.budget.store, priceOfRead(size)); err != nil {
 			return err
 		}
 	}
+	return c.writeEntries(entries, kv.MaxValueBytes) // As in any read, the first value is free.
+}
+
+// answerWait borrows for every value: a gateway stores no keys, so each is this caller's own copy.
+func (g *forwarder) answerWait(entries []kv.Entry) *wire.Error {
+	return g.conn.writeEntries(entries, 0)
+}
+
+// writeEntries writes what CAS.GET would. It borrows nothing for the first free bytes of shared values.
+func (c *conn) writeEntries(entries []kv.Entry, free int) *wire.Error {
 	start := c.out.Mark()
 	c.out.Array(len(entries))
 	for _, e := range entries {
@@ -138,10 +143,7 @@ func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
 		c.out.Int(int64(e.Version))
 	}
 	copied, shared := c.out.Since(start)
-	weight := copied + max(shared-kv.MaxValueBytes, 0)
-	if c.upstream != nil {
-		weight = copied + shared // A gateway stores no keys, so every value is this caller's own copy.
-	}
+	weight := copied + max(shared-free, 0)
 	var err *wire.Error
 	if copied+shared > maxReply {
 		err = errLongReply
@@ -154,20 +156,24 @@ func (c *conn) writeEntries(entries []kv.Entry) *wire.Error {
 	return err
 }
 
-// waitHere returns the keys' entries once one of them differs, or nil if none does at the end.
-func (c *conn) waitHere(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (g *forwarder) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	return g.upstream.Wait(ctx, end, seen)
+}
+
+func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	c := l.conn
 	backend, ok := c.server.Backend.(Watchable)
 	if !ok {
 		return nil, errNoWatches
 	}
-	_, ensembles, err := c.namedEnsemble(0)
+	_, ensembles, err := c.server.namedEnsemble(0)
 	if err != nil {
 		return nil, err
 	}
 	at := slot.Of(seen[0].Key)
 	for round := 0; ctx.Err() == nil; round++ {
 		last := !time.Now().Before(end)
-		entries, err := c.readIfChanged(at, seen)
+		entries, err := l.readIfChanged(at, seen)
 		if entries != nil || err != nil || last {
 			return entries, err
 		}
@@ -188,12 +194,13 @@ func (c *conn) waitHere(ctx context.Context, end time.Time, seen []watch.Seen) (
 }
 
 // readIfChanged reads the keys as a request like any other, and returns nil if all are as they were seen.
-func (c *conn) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (l *local) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	c := l.conn
 	if err := c.pay(c.budget.store, priceOfArgs(2*len(seen))); err != nil {
 		return nil, err
 	}
 	entries := make([]kv.Entry, len(seen))
-	err := c.readNow(at, func(tx *kv.Txn) {
+	err := l.readNow(at, func(tx *kv.Txn) {
 		for i := range seen {
 			entries[i], _ = tx.Get([]byte(seen[i].Key))
 		}
@@ -210,11 +217,11 @@ func (c *conn) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error
 }
 
 // readNow runs a read as a request like any other, and returns when its result may be shown.
-func (c *conn) readNow(at int, read func(*kv.Txn)) *wire.Error {
+func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
 	op := &survey{read: read}
-	backend := c.server.Backend
-	c.tx.MayPass = false
-	if !backend.Read(at, &c.tx, op) {
+	backend := r.server.Backend
+	r.tx.MayPass = false
+	if !backend.Read(at, &r.tx, op) {
 		finished := make(signal, 1)
 		backend.Submit([]*kv.Request{{Op: op, Slot: at, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 			op.outcome = outcome
@@ -225,7 +232,7 @@ func (c *conn) readNow(at int, read func(*kv.Txn)) *wire.Error {
 	}
 	switch op.outcome {
 	case kv.Moved:
-		return c.server.redirect(backend.Meta(), at, op.leader)
+		return r.server.redirect(backend.Meta(), at, op.leader)
 	case kv.Unknown:
 		// All that the read can have written is the end of keys whose time is up, so it may be repeated.
 		return failures[kv.Electing]

@@ -145,6 +145,10 @@ func (n *Node) launch() (*process, error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(procs))
 	}
+	if os.Getenv("GOGC") == "" && procs == 1 {
+		// So many nodes cannot each have the room that one would take for its garbage.
+		cmd.Env = append(cmd.Env, "GOGC=100")
+	}
 	if attach := n.cluster.cfg.Attach; attach != nil && !n.isGateway {
 		if err := attach(n, cmd); err != nil {
 			return nil, err

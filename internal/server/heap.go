@@ -13,11 +13,15 @@ import (
 )
 
 // By default Go lets the heap double between collections, because a collection usually costs in
-// proportion to the heap. The keys hold no pointers, so here a large heap is cheap to collect and
-// doubling it would only waste memory.
+// proportion to the heap. The keys hold no pointers, so here every collection costs about the same, and
+// holds requests up for some milliseconds. Doubling would waste memory on a large heap, and collect a
+// small one too often.
 const (
-	heapHeadroom   = 256 << 20
+	leastHeadroom  = 128 << 20
+	mostHeadroom   = 256 << 20
 	leastGCPercent = 25
+	// Go takes a smaller heap to be this large.
+	leastHeap = 4 << 20
 )
 
 // limitHeapGrowth sets the collector's target after each collection, unless the operator has.
@@ -25,14 +29,16 @@ func limitHeapGrowth() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	// Go applies the percentage to the stacks as well.
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
+	debug.SetGCPercent(gcPercent(live[0].Value.Uint64() + live[1].Value.Uint64()))
 	runtime.AddCleanup(new([64]byte), func(struct{}) { limitHeapGrowth() }, struct{}{})
 }
 
 func gcPercent(liveBytes uint64) int {
-	return int(max(100*heapHeadroom/max(liveBytes, heapHeadroom), leastGCPercent))
+	headroom := min(max(liveBytes, leastHeadroom), mostHeadroom)
+	return int(max(100*headroom/max(liveBytes, leastHeap), leastGCPercent))
 }
 
 // Go starts a collection just early enough to end at its target. When a burst of allocation takes

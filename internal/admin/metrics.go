@@ -64,6 +64,8 @@ func (m sink) protocol(n *node.Node) {
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
 	m.gauge("key_bytes", "Memory taken by the keys and their values.", float64(s.KeyBytes))
 	m.counter("transport_sent_bytes_total", "Bytes sent to other nodes.", t.SentBytes)
+	m.counter("transport_sent_frames_total", "Frames sent to other nodes. Each takes at least one packet.", t.SentFrames)
+	m.gauge("transport_gap_seconds", "The pause between frames for one node, which grows with the queues that heartbeats meet.", n.Gap().Seconds())
 	m.counter("transport_received_bytes_total", "Bytes received from other nodes.", t.ReceivedBytes)
 	m.counter("transport_dropped_total", "Messages dropped for a full queue or for want of a connection.", t.Dropped)
 	m.counter("transport_damaged_total", "Frames that failed their checksum.", t.Damaged)

@@ -272,3 +272,6 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	// A handover needs its writes to commit first, so there is nothing to wait for.
 	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
 }
+
+// Queueing is health.Judge.Queueing.
+func (c *Core) Queueing() time.Duration { return c.monitor.judge.Queueing() }

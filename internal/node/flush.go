@@ -29,3 +29,32 @@ func (n *Node) flush() {
 		n.transport.Flush()
 	}
 }
+
+// Where packets queue, on the network or for a processor, most of their cost is in their number. So a
+// link that has just carried a frame waits for about as long as packets are waiting anyway. That at
+// most doubles a wait which is there already, and it shortens the queues, which shortens the gap.
+// A fleet with room to spare has no gap at all.
+const (
+	// leastGap is the shortest time that Go's timers can keep.
+	leastGap   = time.Millisecond
+	longestGap = 8 * time.Millisecond
+)
+
+func (n *Node) setGap(queueing time.Duration) {
+	gap := min(queueing, longestGap)
+	if gap < leastGap {
+		gap = 0
+	}
+	n.gap.Store(int64(gap))
+	n.transport.SetGap(gap)
+}
+
+// awaitNextSync keeps syncs half a gap apart. More would cost time, and their answers leave no sooner.
+func (n *Node) awaitNextSync(lastCut mono.Time) {
+	if gap := time.Duration(n.gap.Load()); gap > 0 {
+		time.Sleep(lastCut.Add(gap / 2).Sub(n.clock.Now()))
+	}
+}
+
+// Gap returns the least time that the node now leaves between two frames for one neighbour.
+func (n *Node) Gap() time.Duration { return time.Duration(n.gap.Load()) }

@@ -84,6 +84,8 @@ type Node struct {
 
 	// holdUntil is a mono.Time before which flush leaves its work to the end of the sync.
 	holdUntil atomic.Int64
+	// gap is a time.Duration; see setGap.
+	gap atomic.Int64
 
 	hub *watch.Hub
 	// opening is held by the one subscriber that is opening a feed.
@@ -248,6 +250,7 @@ func (n *Node) tick() {
 		n.mu.Lock()
 		n.core.Tick()
 		n.armed = mono.Never
+		n.setGap(n.core.Queueing())
 		n.unlockQuietly()
 		n.transport.Flush()
 	}
@@ -255,18 +258,21 @@ func (n *Node) tick() {
 
 // syncBatches is the group commit: while one batch is being synced, the next one fills.
 func (n *Node) syncBatches() {
+	var cutAt mono.Time
 	for {
 		select {
 		case <-n.sync:
 		case <-n.closing.Done():
 			return
 		}
+		n.awaitNextSync(cutAt)
 		n.mu.Lock()
 		if !n.core.NeedsSync() {
 			n.mu.Unlock()
 			continue
 		}
 		n.core.Cut()
+		cutAt = n.clock.Now()
 		batch := n.batch
 		n.batch = n.cfg.Store.NewBatch()
 		n.mu.Unlock()

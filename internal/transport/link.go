@@ -16,6 +16,8 @@ var queueBytes = [...]int{Control: 8 << 20, Data: 32 << 20}
 const (
 	// directBytes is the largest frame that Flush writes itself.
 	directBytes = 64 << 10
+	// worthAFrame is a size at which a frame's bytes cost more than its packet.
+	worthAFrame = 8 << 10
 	// redialAfter is the pause between attempts to reach a peer.
 	redialAfter = 100 * time.Millisecond
 	// refusedPause replaces it after a refusal, which is not likely to change soon.
@@ -29,7 +31,9 @@ const (
 type link struct {
 	t *Transport
 	route
-	next *link
+	// These two are under the Transport's lock.
+	next      *link
+	flushedAt time.Time
 
 	mu    sync.Mutex
 	queue *frame
@@ -58,6 +62,13 @@ func (l *link) enqueue(payload []byte) bool {
 	wasBusy := l.busy
 	l.busy = true
 	return !wasBusy
+}
+
+// queuedBytes is for a link that is listed for a Flush, and so has a queue.
+func (l *link) queuedBytes() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.queue.bytes)
 }
 
 // flush writes one frame on the caller's goroutine if the socket has room, which saves waking

@@ -74,6 +74,9 @@ type Transport struct {
 	mu        sync.Mutex
 	links     map[route]*link
 	unflushed *link // a list, through link.next
+	gap       time.Duration
+	// gapOver calls Flush for the links that it has had to leave.
+	gapOver *time.Timer
 
 	refused     sync.Once
 	lastRefusal atomic.Int64 // when one was last logged, in Unix seconds
@@ -94,6 +97,7 @@ func New(cfg Config) *Transport {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	t := &Transport{cfg: cfg, idleAfter: time.Minute, links: make(map[route]*link)}
+	t.gapOver = time.AfterFunc(0, t.Flush)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -109,17 +113,48 @@ func (t *Transport) Send(to quorum.NodeID, lane Lane, payload []byte) {
 	}
 }
 
-// Flush starts what is queued on its way, without waiting.
-func (t *Transport) Flush() {
+// SetGap sets the least time between two frames of data for one node. What is sent meanwhile joins
+// the next frame. That holds up neither a link that has been idle, nor a large frame, nor the control lane.
+func (t *Transport) SetGap(gap time.Duration) {
 	t.mu.Lock()
-	l := t.unflushed
-	t.unflushed = nil
-	t.mu.Unlock()
-	for l != nil {
+	defer t.mu.Unlock()
+	t.gap = gap
+}
+
+// Flush starts what is queued on its way, or has that done when its gap is over. It does not wait.
+func (t *Transport) Flush() {
+	for l := t.takeDue(); l != nil; {
 		next := l.next // once it drains, l may be listed again
 		l.flush()
 		l = next
 	}
+}
+
+// takeDue takes the links that may send now off the list, and sets the timer for the rest.
+func (t *Transport) takeDue() (due *link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	listed := t.unflushed
+	t.unflushed = nil
+	if t.gap == 0 {
+		return listed
+	}
+	now, soonest := time.Now(), t.gap
+	for listed != nil {
+		l := listed
+		listed = l.next
+		if left := t.gap - now.Sub(l.flushedAt); l.lane == Data && left > 0 && l.queuedBytes() < worthAFrame {
+			soonest = min(soonest, left)
+			l.next, t.unflushed = t.unflushed, l
+		} else {
+			l.flushedAt = now
+			l.next, due = due, l
+		}
+	}
+	if t.unflushed != nil {
+		t.gapOver.Reset(soonest)
+	}
+	return due
 }
 
 // Serve accepts connections until l or the Transport is closed.

@@ -32,6 +32,8 @@ const (
 	losingRounds  = 4
 	// normRounds is about how long the norm remembers.
 	normRounds = 64
+	// queueingRounds is about how long Queueing remembers.
+	queueingRounds = 4
 	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
 	// the leader's own disk.
 	syncDivisor = 8
@@ -56,6 +58,7 @@ type Judge struct {
 	distances map[string]time.Duration
 
 	lagNorm, lossNorm norm
+	queueing          time.Duration
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -194,6 +197,8 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		}
 		return silent
 	})
+	queueing := median(j.neighbours, func(n *neighbour) float64 { return float64(n.heartbeats.trips.valueOr(0)) })
+	j.queueing += (time.Duration(queueing) - j.queueing) / queueingRounds
 	for _, n := range j.neighbours {
 		n.lag.push(j.takeLag(now, n).Seconds())
 		n.lossTo = j.fleet.LossTo(n.id)
@@ -251,6 +256,10 @@ func median(neighbours []*neighbour, value func(*neighbour) float64) float64 {
 	return values[(len(values)-1)/2]
 }
 
+// Queueing returns how much longer than it must a heartbeat's round trip has lately taken, to a
+// typical neighbour. That is time spent waiting, for the network or for a processor.
+func (j *Judge) Queueing() time.Duration { return j.queueing }
+
 // Verdict is what a node's neighbours say of it.
 type Verdict struct {
 	Accusers, Neighbours int
@@ -285,12 +294,17 @@ func (m *mean) add(d time.Duration) {
 	m.total += d
 }
 
-// takeOr returns the mean, or the given value if there is none, and starts afresh.
-func (m *mean) takeOr(none time.Duration) time.Duration {
+// valueOr returns the mean, or the given value if there is none.
+func (m *mean) valueOr(none time.Duration) time.Duration {
 	if m.count == 0 {
 		return none
 	}
-	average := m.total / time.Duration(m.count)
+	return m.total / time.Duration(m.count)
+}
+
+// takeOr is valueOr, and starts afresh.
+func (m *mean) takeOr(none time.Duration) time.Duration {
+	value := m.valueOr(none)
 	*m = mean{}
-	return average
+	return value
 }

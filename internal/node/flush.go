@@ -31,8 +31,8 @@ func (n *Node) flush() {
 }
 
 // Where packets queue, on the network or for a processor, most of their cost is in their number. So a
-// link that has just carried a frame waits for about as long as packets are waiting anyway. That at
-// most doubles a wait which is there already, and it shortens the queues, which shortens the gap.
+// link that has just carried a frame keeps a gap of up to twice the time for which packets are
+// waiting anyway. A message waits for half of it on average, and the queues shorten, and with them the gap.
 // A fleet with room to spare has no gap at all.
 const (
 	// leastGap is the shortest time that Go's timers can keep.
@@ -41,7 +41,7 @@ const (
 )
 
 func (n *Node) setGap(queueing time.Duration) {
-	gap := min(queueing, longestGap)
+	gap := min(2*queueing-leastGap, longestGap)
 	if gap < leastGap {
 		gap = 0
 	}

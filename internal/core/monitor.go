@@ -274,4 +274,4 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 }
 
 // Queueing is health.Judge.Queueing.
-func (c *Core) Queueing() time.Duration { return c.monitor.judge.Queueing() }
+func (c *Core) Queueing() (wait time.Duration, neighbours int) { return c.monitor.judge.Queueing() }

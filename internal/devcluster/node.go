@@ -145,7 +145,8 @@ func (n *Node) launch() (*process, error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(procs))
 	}
-	if os.Getenv("GOGC") == "" && procs == 1 {
+	const crowd = 16
+	if os.Getenv("GOGC") == "" && n.cluster.cfg.Nodes > crowd {
 		// So many nodes cannot each have the room that one would take for its garbage.
 		cmd.Env = append(cmd.Env, "GOGC=100")
 	}

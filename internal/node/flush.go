@@ -38,13 +38,21 @@ const (
 	// leastGap is the shortest time that Go's timers can keep.
 	leastGap   = time.Millisecond
 	longestGap = 8 * time.Millisecond
+	// With fewNeighbours, a sync sends so few frames that a gap would only cost time. Each further
+	// neighbour allows gapPerNeighbour.
+	fewNeighbours   = 4
+	gapPerNeighbour = 700 * time.Microsecond
 )
 
-func (n *Node) setGap(queueing time.Duration) {
-	gap := min(2*queueing-leastGap, longestGap)
+func gapFor(queueing time.Duration, neighbours int) time.Duration {
+	gap := min(2*queueing-leastGap, time.Duration(neighbours-fewNeighbours)*gapPerNeighbour, longestGap)
 	if gap < leastGap {
-		gap = 0
+		return 0
 	}
+	return gap
+}
+
+func (n *Node) setGap(gap time.Duration) {
 	n.gap.Store(int64(gap))
 	n.transport.SetGap(gap)
 }

@@ -250,7 +250,7 @@ func (n *Node) tick() {
 		n.mu.Lock()
 		n.core.Tick()
 		n.armed = mono.Never
-		n.setGap(n.core.Queueing())
+		n.setGap(gapFor(n.core.Queueing()))
 		n.unlockQuietly()
 		n.transport.Flush()
 	}

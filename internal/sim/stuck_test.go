@@ -286,7 +286,7 @@ func (s *story) delayBy(matches filter, by *time.Duration) *cut {
 			delete(delayed, p)
 			return false
 		}
-		// The world uses p again for another packet.
+		// Packets that have been delivered are used again, so each is known by a copy of its own.
 		late := &packet{p.from, p.to, p.class, slices.Clone(p.payload)}
 		delayed[late] = true
 		s.agenda.add(event{at: s.now + *by, packet: late})

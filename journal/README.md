@@ -36,6 +36,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [hang-ups](hang-ups.md), [client-limits](client-limits.md) | writes whose senders have gone, and whose clock a deadline is on; what one client can take |
 | [gateway](gateway.md), [gateway-speed](gateway-speed.md) | order, watches and large replies through a proxy; what it costs, and packets that grow with the load |
 | [client-paths](client-paths.md) | tunnels round a cut; finding new leaders; the backlog of an outage |
+| [the-wait](the-wait.md) | checkpoints that were not paced, a heap collected too often, and a gap between frames that follows the queues |
 | [write-cost](write-cost.md) | where a tenth of the peak of writes went; handovers in a new cluster |
 | [box-office](box-office.md) | orders across ensembles without a transaction; recovery that needs no lock |
 | [scripts](scripts.md) | Lua outside the locks; a sandbox round an interpreter that has no limits |

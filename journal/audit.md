@@ -486,3 +486,15 @@ In the flood, leaders were elected again and other clients' requests failed, whi
 misleads in a partition. Both are listed as [known gaps](../docs/guarantees.md#known-gaps). At 00e3daf the longest outage was 0.66 s with a minority killed, frozen or cut off, and 0.62 s during moves with faults, on a busy machine.
 
 Not tested: loss of unsynced data, wrong clocks, delay and lost packets, damaged or full disks, TLS, subscribers, backups, the Go client and stock clients. One change to the protocol came after the second run: a stuck leader stops when its node resigns.
+
+## Repeated after the last changes to the rules of leadership
+
+Three more independent auditors ran that harness unchanged, once each. **No answer was wrong, and every run failed on time, under the flood of 1 MiB writes.**
+
+| Commit | Requests | Other clients' requests refused | Gateway replies over 1.5 s: others', the flooder's | Note |
+|---|--:|--:|---|---|
+| f6e1ef1 | 15.5 million | 3,143 | 787, 341 | Other tests overloaded the machine. Three holds also ended about 0.2 s late, and 61 timeouts came late. |
+| 0d0e1a5 | 15.4 million | 0 | 0, 32 | One of 19 planted errors was missed. The auditor found that it had left the history legal. |
+| f7cf0a2 | 15.7 million | 0 | 0, 25 | Five scripts of other clients failed during floods. |
+
+The flooder waited for up to 5.9 s, against 3.1 at 00e3daf. At f7cf0a2 the longest outage was 0.46 s with one node killed, and 0.94 s with two cut off, against 0.57 before; each is one run. The same things were not tested.

@@ -94,7 +94,7 @@ a row waits up to 170 ms with no fault at all. A shorter term would undo the cal
 
 At 5fcd9a4, with the present judge, another 40 VMs had a quiet hold p99 and p99.9 of 50 and 76 ms, and no election or set-aside in 200 healthy seconds. From 3 s into a fault on one machine they were 58 and 88 ms with 10% loss,
 64 and 97 with 100 ms of delay, 79 and 140 with short pauses, and 60 and 89 with a lack of CPU. The first two were set aside within 1.7 s. Four freezes cost 315 to 399 ms. **But 14 s of too many writes set four nodes aside,** whose syncs
-then took 43 to 129 ms, and caused 51 elections with half a lease of grace. So overload is not calm on every fleet. The remedy is to admit fewer writes, not another rule.
+then took 43 to 129 ms, and caused 51 elections with half a lease of grace. So overload is not calm on every fleet. The remedy is not another rule: once nodes [sent fewer packets](the-wait.md#fewer-packets), the same flood moved nothing on a third fleet.
 
 | `tutti scenario` | Measured | Goal |
 |---|---|---|

@@ -129,3 +129,4 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **Open: in `lags`, a starved leader on a busy machine can keep its lease and go unaccused for over 2 s.** The other victim's norm is high, so all three sound nodes must accuse it at once. A round without any answer counts as no lag, and a silence of D clears its record.
 - **Open: `lags` collapses for minutes with seven clusters on one core, and not with five.** In the run that we read, syncs took over 2 D again and again, so nodes counted as stalled and candidates gave up before they had their promises. It also happens with the client's races switched off, though later.
 - **Not a bug in the system: seed 1184271 reported the root out for 6.0 leases.** The root committed again after 4.25. The checker tried it only once in a lease, and two of its tries fell into the election and a handover of 30 ms. It now tries again soon when it finds no leader, as it does for other ensembles.
+- **Unexplained: a test's connection over loopback again took more than its 1 s** (`fleet.TestForgetfulPeersMakeNoMajority`, once, under the race detector, at f7cf0a2). The node was running, and the kernel accepts connections without it. The machine had counted one connection dropped by a listener since it started, and TCP tries again only after 1 s, so that may be this one. The test is unchanged.

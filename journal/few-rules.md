@@ -60,6 +60,8 @@ shielded a sick leader. We also let stuck and slow nodes resign by one rule, wit
 Half a lease of grace still left 109 writes with an unknown outcome in eight trials on a thin link, against 15 before, and seed 1012165 still failed. Its trace showed the real cause: the link trickled out writes that had long
 timed out, and each commit counted as progress, so the leader was never found stuck. Such commits no longer count, and the grace is a whole lease again.
 
+The vote also failed four seeds of 150,000, with nodes that stayed aside. They are in `sim.TestSeedsThatOnceFailed`.
+
 The slowest simulated failover after restarts took a term and a turn, 307 ms. A turn is now a fifth of the lease, not a quarter.
 
 ## Fixed terms against adaptive ones
@@ -111,7 +113,7 @@ Since then two ways of leaving a source have become one, and the norm has gained
 - A fixed breadth of search, in place of eagerness and its limiter, sent more polls than `client.TestFrozenLeader` allows.
 - Races for a path at a fixed pace were followed by collapses of `chaos.TestSlice` on half a core, 2 in 43. We blamed the races, but then saw 1 in 64 with the old pace, and 2 in 64 before this work. So that was not shown.
 
-To see what else could go, we switched mechanisms off one at a time and ran the simulator's scripts and fixed seeds:
+To see what else could go, we switched eleven mechanisms off, one at a time, and ran the simulator's scripts and fixed seeds:
 
 | Without | What failed |
 |---|---|

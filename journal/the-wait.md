@@ -59,7 +59,7 @@ Pings wait in the gap too, and add to every neighbour's lag alike. The simulator
 | One core each, two fifths of that load, in the same runs | 11.7 ms (10.2–14.8) | 12.3 (9.3–18.7) |
 | And with busy neighbours | 154 ms (129–178) | 176 (148–246) |
 
-The cores waited for their host for up to 8% of the time, so only the first row is beyond the noise, and barely.
+The cores waited for their host for up to 8% of the time, so only the first row is beyond the noise, and barely. One of those runs at the full load had 68 handovers, which we have not explained.
 
 ## What is known of the rest
 

@@ -15,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Clients are getting TIMEOUT or CLUSTERDOWN.
+          summary: Clients are getting TIMEOUT, or are refused for want of a majority.
           action: Run "tutti status", and look for a slow disk or a cut in the network.
 
       - alert: TuttiRefusingGrowth

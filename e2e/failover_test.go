@@ -184,8 +184,12 @@ func TestRefusalsWithoutAMajority(t *testing.T) {
 	devtest.Must(t, conn.SetDeadline(time.Now().Add(devtest.Patience)))
 	devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() error {
 		for _, c := range []workload.Command{workload.Read(watchedSeat), workload.Put(watchedSeat, s.load.Unique("never"))} {
-			if op := conn.Do(c); !strings.HasPrefix(op.Error, "CLUSTERDOWN") {
-				return fmt.Errorf("want CLUSTERDOWN: %v", op)
+			op := conn.Do(c)
+			if strings.HasPrefix(op.Error, "MOVED") {
+				op = conn.Do(c) // Every other refusal sends a stock client to another peer.
+			}
+			if !strings.HasPrefix(op.Error, "NOTAPPLIED too few of the slot's peers") {
+				return fmt.Errorf("want a refusal for want of a majority: %v", op)
 			}
 		}
 		return nil

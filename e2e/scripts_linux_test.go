@@ -149,7 +149,7 @@ func BenchmarkHostileScripts(b *testing.B) {
 					senders.Go(func() {
 						for attacking.Err() == nil {
 							err := hostile.Eval(ctx, attack[1], []string{keys[1+i%(len(keys)-1)]}).Err()
-							if !redis.HasErrorPrefix(err, "TRYAGAIN") {
+							if !redis.HasErrorPrefix(err, "NOTAPPLIED") {
 								ran.Add(1)
 							}
 						}

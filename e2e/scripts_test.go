@@ -71,7 +71,7 @@ func TestScriptsThroughAGatewaySurviveFailovers(t *testing.T) {
 				switch code, _, _ := strings.Cut(err.Error(), " "); code {
 				case "TIMEOUT":
 					unknown.Add(1)
-				case "TRYAGAIN", "CLUSTERDOWN":
+				case "NOTAPPLIED":
 				default:
 					t.Errorf("%s: %v", request[0], err)
 					return

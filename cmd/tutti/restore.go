@@ -20,7 +20,7 @@ func restoreCommand() *cobra.Command {
 		Long: `Create a cluster from a backup. Start new nodes, and run this in place of "tutti init".
 
 The whole backup is checked first. The cluster may have any number of nodes and ensembles; the
-ensembles and peers default to those of the backup. It answers clients CLUSTERDOWN until every
+ensembles and peers default to those of the backup. It answers clients NOTAPPLIED until every
 key is in. If the restore is interrupted, run it again.
 
 Keys keep their values and expiries. They get new versions, which start from the time of day

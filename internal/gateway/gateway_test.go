@@ -128,7 +128,7 @@ func TestItStartsBeforeTheCluster(t *testing.T) {
 		return code
 	}
 	c := call(t, g)
-	c.script("PING => PONG\nSET k 1 => CLUSTERDOWN...")
+	c.script("PING => PONG\nSET k 1 => NOTAPPLIED no leader...")
 	if status("/healthz") != http.StatusOK || status("/readyz") != http.StatusServiceUnavailable {
 		t.Error("without a cluster, the gateway should be alive and not ready")
 	}

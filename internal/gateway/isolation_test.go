@@ -62,7 +62,7 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	subscribed := 0
 	for ; subscribed <= 2*mirrorsThatFit; subscribed++ {
 		greedy.send(fmt.Sprint("SUBSCRIBE watch:", subscribed))
-		if strings.HasPrefix(reply(greedy), "TRYAGAIN") {
+		if strings.HasPrefix(reply(greedy), "NOTAPPLIED") {
 			break
 		}
 	}
@@ -70,7 +70,7 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 		t.Fatalf("there was room for %d mirrors", subscribed)
 	}
 	polite.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
-	if got := reply(greedy); !strings.HasPrefix(got, "TRYAGAIN memory is short") {
+	if got := reply(greedy); !strings.HasPrefix(got, "NOTAPPLIED memory is short") {
 		t.Errorf("the greedy caller got %q", got)
 	}
 	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
@@ -99,7 +99,7 @@ func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
 	c.script("WATCH k => OK")
 	transaction("WATCH other", "CROSSSLOT...")
 	n.always(kv.NoQuorum)
-	transaction("WATCH k", "CLUSTERDOWN...")
+	transaction("WATCH k", "NOTAPPLIED too few...")
 }
 
 // A node would answer this by closing the connection, which carries other callers' large writes.
@@ -116,7 +116,7 @@ func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
 	c.script("SET large " + large + " => OK\nSET small x => OK")
 	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
 	g.largeWaits.TryEnter(g.places.ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
-	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => TRYAGAIN...")
+	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => NOTAPPLIED...")
 }
 
 // New passwords are checked one at a time, so whoever waits for that delays every first login.

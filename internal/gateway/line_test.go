@@ -102,7 +102,7 @@ func TestAPipelineOnADeadEnsembleTakesOneTimeoutInAll(t *testing.T) {
 	}
 	c.send(commands...)
 	for range commands {
-		if reply := c.reply(); !strings.HasPrefix(reply, "CLUSTERDOWN") && !strings.HasPrefix(reply, "TRYAGAIN") {
+		if reply := c.reply(); !strings.HasPrefix(reply, "NOTAPPLIED") {
 			t.Fatalf("got %q", reply)
 		}
 	}
@@ -130,7 +130,7 @@ func TestAskingAgainForALargeReplyWinsNoMoreTime(t *testing.T) {
 		return kv.NoQuorum
 	})
 	c.send("GET k")
-	if reply := c.reply(); !strings.HasPrefix(reply, "CLUSTERDOWN") && !strings.HasPrefix(reply, "TRYAGAIN") {
+	if reply := c.reply(); !strings.HasPrefix(reply, "NOTAPPLIED") {
 		t.Errorf("got %.20q after %v", reply, time.Since(began))
 	}
 }

@@ -51,7 +51,7 @@ func TestWhoeverHoardsMemoryPaysForAShortage(t *testing.T) {
 }
 
 func TestAnEvictedConnectionIsToldTheTruthAboutItsWrites(t *testing.T) {
-	for first, last := range map[string]string{"PING": "TRYAGAIN memory is short...", "TUTTI.CLOCK": "GOODBYE..."} {
+	for first, last := range map[string]string{"PING": "NOTAPPLIED memory is short...", "TUTTI.CLOCK": "GOODBYE..."} {
 		f := start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour})
 		hoarder, polite := f.dial(), f.dial()
 		hoarder.send(first)
@@ -145,7 +145,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 			for range c.pipeline {
 				last = client.reply()
 			}
-			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
+			if !strings.HasPrefix(last, "NOTAPPLIED too many scripts or large requests") {
 				t.Errorf("%s: the reply is %.50q", name, last)
 			}
 			client.script("STRLEN a => 100000\nGETBIT a 0 => 0\nPTTL a => -1")
@@ -158,7 +158,7 @@ func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 	c, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
 	f.exhaust(f.resources.hugeWrites)
 	go c.Write(slices.Concat(encode("MSET", "a", value, "{a}2", value, "{a}3", value), encode("SET", "b", value), encode("EXISTS", "a")))
-	c.expect("TRYAGAIN too many scripts or large requests...", "OK", "0")
+	c.expect("NOTAPPLIED too many scripts or large requests...", "OK", "0")
 }
 
 func TestNothingCostlyRunsOnAGatewaysSharedConnection(t *testing.T) {
@@ -204,7 +204,7 @@ func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 	// What it writes on the strength of a frozen copy is checked like any other write.
 	f.node.with(func() { f.node.seq = 1000 })
 	c.do("EVAL", "if redis.call('get', KEYS[1]) == redis.call('get', KEYS[2]) then redis.call('set', '{a}3', 1) end", "2", "a", "{a}2")
-	c.expect("TRYAGAIN...")
+	c.expect("NOTAPPLIED...")
 	c.script("GET {a}3 => nil")
 }
 
@@ -320,7 +320,7 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 			for range pipeline {
 				last = c.reply()
 			}
-			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
+			if !strings.HasPrefix(last, "NOTAPPLIED too many scripts or large requests") {
 				t.Errorf("%.20q: the reply is %q", pipeline, last)
 			}
 		}()

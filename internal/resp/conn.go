@@ -40,8 +40,8 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender, outstanding, tunnelled and a forwarder's
-// overdue, it belongs to the goroutine in serve.
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, withoutMajority, tunnelled
+// and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
@@ -53,6 +53,8 @@ type conn struct {
 	sender   kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
+	// withoutMajority counts the requests of a stock client that have been refused for want of one.
+	withoutMajority atomic.Uint32
 
 	executor executor
 
@@ -100,6 +102,7 @@ type session struct {
 	name     string
 	resp3    bool
 	hasClock bool // it has read the clock, and so understands GOODBYE
+	smart    bool // it has sent a command that only nodes serve, as no stock client does
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
@@ -388,5 +391,5 @@ func (c *conn) settle() {
 
 func (c *conn) fail(err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(err)
+	c.out.Error(c.audience().word(err))
 }

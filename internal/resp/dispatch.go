@@ -211,6 +211,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
+	c.smart = c.smart || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err
 	}

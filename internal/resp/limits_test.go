@@ -43,7 +43,7 @@ func TestARequestThatWouldHoldTheMostIsRefused(t *testing.T) {
 	modest.Write(request[:800_000])
 	f.awaitBorrowed(900_000)
 	go greedy.Write(encode("MSET", "a", value, "{a}2", value, "{a}3", value))
-	greedy.expect("TRYAGAIN ...", "closed")
+	greedy.expect("NOTAPPLIED ...", "closed")
 	f.dial().script("SET b " + strings.Repeat("v", 8000) + " => OK")
 	modest.Write(request[800_000:])
 	modest.expect("OK")

@@ -340,7 +340,8 @@ type submitted struct {
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
-	guarded bool
+	guarded  bool
+	audience audience
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -391,6 +392,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.reply.RESP3 = c.resp3
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
+	s.audience = c.audience()
 	s.cost = j.cost + submittedBytes
 }
 
@@ -418,8 +420,11 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
-		out.Error(err)
 		s.conn.counters.errors[err.Code].Add(1)
+		if s.outcome == kv.NoQuorum && s.audience == stockClient {
+			err = cmp.Or(s.conn.referral(s.Slot), err)
+		}
+		out.Error(s.audience.word(err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil

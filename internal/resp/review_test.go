@@ -64,7 +64,7 @@ func TestRepliesAreBounded(t *testing.T) {
 	c, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
 	c.Write(encode("SET", "a", value))
 	c.expect("OK")
-	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "TRYAGAIN ..."} {
+	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "NOTAPPLIED ..."} {
 		read := repeated("MGET", "a", values)
 		c.Write(read)
 		c.expect(refusal)

@@ -139,7 +139,7 @@ func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 	c := start(t, Config{BufferBytes: 450 << 10}).dial()
 	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"
 	c.do("EVAL", source, "1", "k", "500000")
-	c.expect("TRYAGAIN...")
+	c.expect("NOTAPPLIED...")
 	c.do("EVAL", source, "1", "k", "50000")
 	c.do("GET", "k")
 	c.expect(strings.Repeat("x", 50000), "1")

@@ -190,7 +190,7 @@ func (s *Server) admit(socket net.Conn) {
 		switch {
 		case s.closing.Load():
 			s.mu.Unlock()
-			s.reject(socket, "-CLUSTERDOWN this node is shutting down\r\n")
+			s.reject(socket, "-TRYAGAIN this node is shutting down\r\n")
 			return
 		case stranger != nil && time.Since(stranger.began) < strangerGrace:
 			s.mu.Unlock()

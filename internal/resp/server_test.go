@@ -88,6 +88,7 @@ func TestRoles(t *testing.T) {
 func TestOutcomes(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
+	c.script("TUTTI.CLOCK => [...")
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
@@ -95,6 +96,20 @@ func TestOutcomes(t *testing.T) {
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET a 1 => " + want + "\nWATCH a => " + want + "\nDBSIZE => TRYAGAIN ...")
+	}
+}
+
+func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	for _, outcome := range []kv.Outcome{kv.Electing, kv.Overloaded, kv.Late, kv.Restoring} {
+		f.node.with(func() { f.node.outcome = outcome })
+		c.script("SET b 1 => NOTAPPLIED " + failures[outcome].Text + "\nDBSIZE => NOTAPPLIED ...")
+	}
+	f.node.with(func() { f.node.outcome = kv.NoQuorum })
+	for range 2 {
+		c.script("SET b 1 => NOTAPPLIED too few...\nSET b 1 => MOVED 3300 10.0.0.2:7379")
+		f.dial().script("SET b 1 => NOTAPPLIED too few...")
 	}
 }
 

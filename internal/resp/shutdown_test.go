@@ -29,7 +29,7 @@ func TestAClientAcceptedDuringShutdownIsToldSo(t *testing.T) {
 	}
 	s.admit(socket)
 	// On a starved machine the node may give up before it has said anything.
-	if reply, _ := io.ReadAll(client); len(reply) > 0 && !strings.HasPrefix(string(reply), "-CLUSTERDOWN") || s.past.Rejected > 0 {
+	if reply, _ := io.ReadAll(client); len(reply) > 0 && !strings.HasPrefix(string(reply), "-TRYAGAIN") || s.past.Rejected > 0 {
 		t.Errorf("the reply is %q, and %d clients count as too many", reply, s.past.Rejected)
 	}
 }

@@ -24,7 +24,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 		"then one that held": "WATCH a b => CROSSSLOT...\nWATCH a => OK",
 		"a long key":         "WATCH " + strings.Repeat("a", kv.MaxKeyBytes+1) + " => ERR a key may hold...",
 		"too many keys":      "WATCH" + strings.Repeat(" a", command.MaxKeys+1) + " => ERR a command may name...",
-		"no memory":          "WATCH" + strings.Repeat(" a", command.MaxKeys) + " => TRYAGAIN...",
+		"no memory":          "WATCH" + strings.Repeat(" a", command.MaxKeys) + " => NOTAPPLIED...",
 		"a redirect":         "WATCH c => MOVED...",
 		"caching":            "CLIENT CACHING YES => ERR...\nWATCH a => ERR Tutti does not support client-side caching...",
 		"a bad deadline":     "TUTTI.BY clock soon WATCH a => ERR...",

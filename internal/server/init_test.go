@@ -37,7 +37,7 @@ func TestInitFindsNodesThroughJoinListsInBothDirections(t *testing.T) {
 	eventually(t, func() (err error) { conn, err = net.Dial("tcp", at[0]); return err })
 	defer conn.Close()
 	fmt.Fprint(conn, "SET seat sold\r\n")
-	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN this node is loading") {
 		t.Errorf("a waiting node answered %q, %v", reply, err)
 	}
 

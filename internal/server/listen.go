@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -62,16 +63,33 @@ func (l *listeners) close() {
 
 // refuseClient answers a client's first command, and then waits for the client to hang up,
 // since closing a socket with input unread could discard the answer.
-func refuseClient(c net.Conn) {
+//
+// The answer is not CLUSTERDOWN, on which redis-py sends again what other nodes have run. But that client
+// looks for another node only if its connections break. So unless the command is a greeting, it gets an
+// answer only if none has had one lately.
+func (g *gate) refuseClient(c net.Conn) {
 	defer c.Close()
 	_ = c.SetDeadline(time.Now().Add(time.Second))
-	if _, err := c.Read(make([]byte, 1)); err != nil {
+	request := make([]byte, 1<<10)
+	n, err := c.Read(request)
+	if err != nil || !pleasantry.Match(request[:n]) && !g.mayExplain() {
 		return
 	}
-	_, _ = io.WriteString(c, "-CLUSTERDOWN this node is loading, joining its cluster, or waiting for `tutti init`\r\n")
+	_, _ = io.WriteString(c, "-TRYAGAIN this node is loading, joining its cluster, or waiting for `tutti init`\r\n")
 	if half, ok := c.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, c)
 	}
+}
+
+// pleasantry matches a request that is a greeting.
+var pleasantry = regexp.MustCompile(`(?im)^(hello|ping|info|cluster|command|tutti\.clock)\b`)
+
+// explainEvery is longer than redis-py takes to give up on a node.
+const explainEvery = 3 * time.Second
+
+func (g *gate) mayExplain() bool {
+	now, last := time.Now(), g.explained.Load()
+	return (last == nil || now.Sub(*last) > explainEvery) && g.explained.CompareAndSwap(last, &now)
 }
 
 // maxRefusals is how many clients a closed gate tells why at once. It hangs up on the rest.
@@ -81,6 +99,8 @@ const maxRefusals = 32
 type gate struct {
 	net.Listener
 	opened atomic.Bool
+	// explained is when a command other than a greeting was last answered.
+	explained atomic.Pointer[time.Time]
 	// first carries the connection that the refusing loop accepted as the gate opened.
 	first chan net.Conn
 }
@@ -104,7 +124,7 @@ func newGate(l net.Listener) *gate {
 			default:
 				refusing <- struct{}{}
 				go func() {
-					refuseClient(c)
+					g.refuseClient(c)
 					<-refusing
 				}()
 			}

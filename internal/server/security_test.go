@@ -109,7 +109,7 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				fmt.Fprintf(conn, "%s\r\n", command)
 				reply, _ = replies.ReadString('\n')
 			}
-			if !strings.HasPrefix(reply, "-MOVED") && !strings.HasPrefix(reply, "-TRYAGAIN") {
+			if !strings.HasPrefix(reply, "-MOVED") && !strings.HasPrefix(reply, "-NOTAPPLIED") {
 				return nil
 			}
 		}

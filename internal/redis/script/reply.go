@@ -152,7 +152,7 @@ func oneLine(text string) string {
 // look at how the error starts, some after dropping "ERR" and some in either case. A few search the
 // whole text for a word in capitals.
 var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
-	words := []string{"ASK", "BUSY", "LOADING", "MASTERDOWN", "MISCONF", "NOREPLICAS", "READONLY", "REDIRECT", "UNBLOCKED"}
+	words := []string{"ASK", "BUSY", "LOADING", "MASTERDOWN", "MISCONF", "NOREPLICAS", "READONLY", "REDIRECT", "UNBLOCKED", wire.NotApplied}
 	for code := range wire.Codes {
 		if code != wire.Err && code != wire.Custom {
 			words = append(words, code.String())

@@ -40,6 +40,9 @@ var codeNames = [Codes]string{
 	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "CUSTOM",
 }
 
+// NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
+const NotApplied = "NOTAPPLIED"
+
 func (c Code) String() string { return codeNames[c] }
 
 // Error is an error reply.

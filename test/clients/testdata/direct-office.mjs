@@ -52,7 +52,7 @@ export class BoxOffice {
       try {
         return await this.#tutti.sendCommand(command);
       } catch (error) {
-        const passing = !(error instanceof ReplyError) || error.message.startsWith("TIMEOUT");
+        const passing = !(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message);
         if (!passing || Date.now() > deadline) throw error;
         // A timeout alone does not make ioredis look for a new leader.
         this.#tutti.refreshSlotsCache();

@@ -76,4 +76,4 @@ class BoxOffice:
 def _is_passing(error):
     if isinstance(error, (ClusterError, TryAgainError)) or not isinstance(error, ResponseError):
         return True
-    return str(error).startswith("TIMEOUT")
+    return str(error).startswith(("TIMEOUT", "NOTAPPLIED"))

@@ -1,0 +1,69 @@
+package resp
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/slot"
+)
+
+// Here one command of a pipeline can be refused while the others apply. But some stock clients take
+// TRYAGAIN or CLUSTERDOWN to mean that the server ran nothing, and send the whole pipeline again:
+// go-redis if its first command gets either, and redis-py's cluster client if any gets CLUSTERDOWN.
+// A server cannot see where a pipeline begins or ends, so stock clients never get those words.
+
+// audience is who reads a connection's errors.
+type audience uint8
+
+const (
+	// stockClient is any client that has not shown itself to be something else.
+	stockClient audience = iota
+	// smartClient has sent one of the TUTTI commands, and so knows that a refusal is of one command.
+	smartClient
+	// loggedOut can have had nothing run that would matter.
+	loggedOut
+)
+
+func (s *session) audience() audience {
+	switch {
+	case s.smart:
+		return smartClient
+	case s.role == auth.None:
+		return loggedOut
+	}
+	return stockClient
+}
+
+// word returns an error as it is sent.
+func (a audience) word(err *wire.Error) *wire.Error {
+	misleads := err.Code == wire.ClusterDown && a != smartClient || err.Code == wire.TryAgain && a == stockClient
+	if !misleads {
+		return err
+	}
+	return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
+}
+
+// referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
+// It may be this node that is cut off, and without CLUSTERDOWN only a redirect makes a cluster client look
+// elsewhere. A connection gets the refusal first and then every other time, so no client is sent round for ever.
+func (c *conn) referral(at int) *wire.Error {
+	backend := c.server.Backend
+	if c.withoutMajority.Add(1)%2 == 1 || !backend.Confirmed() {
+		return nil
+	}
+	state := backend.Meta()
+	ensemble := state.Ensemble(quorum.EnsembleID(slot.Ensemble(at, state.Cluster.Ensembles)))
+	if ensemble == nil {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Concat(ensemble.View.Old, ensemble.View.New), func(id quorum.NodeID) bool {
+		return id == backend.Self() || state.Node(id) == nil
+	})
+	if len(others) == 0 {
+		return nil
+	}
+	return c.server.redirect(state, at, others[rand.IntN(len(others))])
+}

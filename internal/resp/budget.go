@@ -26,6 +26,10 @@ const (
 	processorShare = 0.25
 	// costlyPatience is how long a request may wait for time before it is refused.
 	costlyPatience = time.Second
+	// inputPatience is how much of that it may spend half read. It leaves a gateway half of its time for the cluster.
+	inputPatience = 700 * time.Millisecond
+	// freeWait is what a node's promise of 1.5 s leaves beyond the backend's own patience.
+	freeWait = 250 * time.Millisecond
 )
 
 var (
@@ -92,15 +96,42 @@ func (b *budget) enterWithin(patience time.Duration, q *fair.Queue, cost time.Du
 	return ctx.Err() == nil && q.Enter(ctx, b.account, cost)
 }
 
-// paceInput returns when an input buffer may grow to the given size, or stop reports true. When memory
+// paceInput reports, within inputPatience, whether the input buffer may grow to the given size. When memory
 // is scarce, a large request is read no faster than the store could take it. Otherwise a crowd that
 // uploads, is evicted and reconnects would keep the process busy with requests that never run.
-func (b *budget) paceInput(size int, stop func() bool) {
+func (c *conn) paceInput(size int) bool {
+	b := &c.budget
 	if size <= busyInput || !b.memory.Scarce() {
-		return
+		return true
 	}
-	for !stop() && !b.enterWithin(costlyPatience, b.uploads, priceOf(size/2, 0, perWrittenByte)) {
+	cost := priceOf(size/2, 0, perWrittenByte)
+	return b.uploads.TryEnter(b.account, cost) || c.await(b.uploads, cost, func() time.Duration { return inputPatience - c.waited() })
+}
+
+// await waits for a place in a queue for as long as there is time left, and reports whether it got one.
+func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duration) bool {
+	// A reply that is sent meanwhile gives the next request more time.
+	for patience := left(); patience > 0 && !c.budget.evicted(); patience = left() {
+		c.waited()
+		began := time.Now()
+		entered := c.budget.enterWithin(patience, q, cost)
+		c.heldUntil = time.Now()
+		c.held += c.heldUntil.Sub(began)
+		if entered {
+			return true
+		}
 	}
+	return false
+}
+
+// waited returns how long the connection has been kept in queues since it was last sent a reply. That counts
+// against the time of the request in hand, even if it was still in the socket. There it may have kept its
+// sender's hang-up from arriving, whereas a reply to a closed socket brings a reset.
+func (c *conn) waited() time.Duration {
+	if c.held > 0 {
+		c.held = max(min(c.held, c.heldUntil.Sub(c.replies.lastSent())), 0)
+	}
+	return c.held
 }
 
 // payUntil returns a way to pay for work that no request is waiting for. It fails only when ctx ends.
@@ -119,7 +150,7 @@ func (c *conn) pay(q *fair.Queue, cost time.Duration) *wire.Error {
 		return nil
 	}
 	c.breakBatch()
-	if !c.budget.enterWithin(costlyPatience, q, cost) {
+	if !c.await(q, cost, func() time.Duration { return costlyPatience - c.waited() }) {
 		return errNoTime
 	}
 	return nil

@@ -63,6 +63,9 @@ type conn struct {
 	parser    wire.Parser
 	filled    bool // the last read filled the buffer
 	activity  activity
+	// held is for waited, and heldUntil is when the last of that time ended.
+	held      time.Duration
+	heldUntil time.Time
 
 	// visit is nil exactly while the connection has a role.
 	visit          *visit
@@ -92,6 +95,9 @@ type conn struct {
 	kind        Kind
 	replyLoan   fair.Loan // for a large reply that was made on the spot
 	queued      bool      // it was submitted, and will be counted when it finishes
+	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
+	// may have got stuck behind unread requests, and only a reply brings it to light.
+	replyFirst bool
 
 	session
 }
@@ -247,9 +253,15 @@ func (c *conn) read() *wire.Error {
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
 		size = min(2*size, memberLimits.Bytes+idleInput)
-		c.budget.paceInput(size, c.ending)
-		if !c.resize(size) && full {
-			c.evict()
+		var refusal *wire.Error
+		if !c.paceInput(size) {
+			refusal = errNoTime
+		} else if !c.resize(size) {
+			refusal = errNoBuffer
+		}
+		if refusal != nil && full && !c.ending() {
+			c.refuseUnread(refusal)
+			return nil
 		}
 	}
 	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
@@ -286,6 +298,29 @@ func (c *conn) read() *wire.Error {
 		return c.review()
 	}
 	return nil
+}
+
+// refuseUnread answers the request that fills the input, and has the rest of it thrown away as it comes.
+// Closing the connection would make stock clients send again the writes that came before it.
+func (c *conn) refuseUnread(err *wire.Error) {
+	args, abandoned := c.parser.Abandon(c.input, memberLimits)
+	if !abandoned {
+		c.evict()
+		return
+	}
+	if len(args) > 0 && isWatch(args) {
+		c.transaction().failedWatches++
+	}
+	if c.inMulti() {
+		c.multi.fail()
+		if c.multi.followsWatch() {
+			err = errNoRoom
+		}
+	}
+	c.beginBatch()
+	c.fail(err)
+	c.answered[Other]++
+	c.endBatch()
 }
 
 // resize replaces the input buffer, if the budget allows.
@@ -337,7 +372,8 @@ func (c *conn) runBatch() *wire.Error {
 
 // afterReply sends what has been collected, if that is much.
 func (c *conn) afterReply() {
-	if c.replyLoan > 0 {
+	if c.replyLoan > 0 || c.replyFirst {
+		c.replyFirst = false
 		c.settle()
 		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {

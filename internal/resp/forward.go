@@ -72,7 +72,7 @@ type Forwarded struct {
 	Args    int
 	// ReplyLimit is the longest reply for which there is room. Reserve raises it.
 	ReplyLimit int
-	// Received is when the command was read from its socket. Arrived is later if it then had to wait
+	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
 
@@ -219,7 +219,7 @@ type forwarder struct {
 }
 
 func (g *forwarder) noteInput() {
-	g.received = g.conn.arrived
+	g.received = g.conn.arrived.Add(-g.conn.waited())
 	g.overdue.Store(false)
 }
 
@@ -320,11 +320,16 @@ func (g *forwarder) submitUnsent() {
 
 // arrival returns when the command in hand counts as having arrived. Waiting for earlier commands
 // starts its clock afresh, unless one of them failed: a pipeline must not take timeout after timeout.
+// Waiting in the gateway's own queues does not.
 func (g *forwarder) arrival() time.Time {
 	if g.overdue.Load() {
 		return g.received
 	}
-	return g.conn.arrived
+	c := g.conn
+	if c.heldUntil.After(c.arrived) {
+		return c.heldUntil.Add(-c.waited())
+	}
+	return c.arrived.Add(-c.waited())
 }
 
 // prepareLogin waits for earlier commands, since they must run with the credentials that they came under.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -49,6 +50,12 @@ type replies struct {
 	anyFinished bool // since the last call of pacedByCluster
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
+	// sentAt is the time.Duration since the server's start at which a reply was last sent.
+	sentAt atomic.Int64
+}
+
+func (r *replies) lastSent() time.Time {
+	return r.conn.server.started.Add(time.Duration(r.sentAt.Load()))
 }
 
 func (r *replies) init(c *conn) {
@@ -195,6 +202,9 @@ func (r *replies) send() {
 			s.deliver(out, now)
 		}
 		r.allowTime(now)
+		if out.Len() > 0 {
+			r.sentAt.Store(int64(now.Sub(r.conn.server.started)))
+		}
 		broken = broken || out.Send(r) != nil
 		freeOutput(out)
 		r.conn.budget.cover(&borrowed, 0)

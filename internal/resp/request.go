@@ -382,6 +382,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.conn = c
 	s.arrived = c.arrived
 	s.Slot = j.slot
+	s.Waited = max(c.waited()-freeWait, 0)
 	s.StartBy, s.Incarnation = c.startBy, c.incarnation
 	if j.writes && s.StartBy == 0 {
 		s.Sender = &c.sender

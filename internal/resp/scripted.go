@@ -56,6 +56,9 @@ type scripted struct {
 	// programs has an element for each call.
 	programs []program
 	began    time.Duration
+	// waitedBefore is what conn.waited was at the beginning, when replies had last been sent at sentBefore.
+	waitedBefore time.Duration
+	sentBefore   time.Time
 
 	meter meter
 	// loan covers compiledBytes, and the run under way.
@@ -86,7 +89,9 @@ type program struct {
 }
 
 func newScripted(c *conn, slot int, writes bool, t *transaction) *scripted {
-	return &scripted{conn: c, slot: slot, writes: writes, transaction: t, began: c.budget.ledger.Now(), meter: meter{budget: &c.budget}}
+	s := &scripted{conn: c, slot: slot, writes: writes, transaction: t, began: c.budget.ledger.Now(), meter: meter{budget: &c.budget}}
+	s.sentBefore, s.waitedBefore = c.replies.lastSent(), c.waited()
+	return s
 }
 
 func (s *Server) turnstileOf(at int) *turnstile {
@@ -131,7 +136,13 @@ func (s *scripted) end() {
 	s.conn.budget.cover(&s.loan, 0)
 }
 
-func (s *scripted) elapsed() time.Duration { return s.conn.budget.ledger.Now() - s.began }
+func (s *scripted) elapsed() time.Duration {
+	own := s.conn.budget.ledger.Now() - s.began
+	if s.waitedBefore > 0 && s.conn.replies.lastSent().Equal(s.sentBefore) {
+		return own + s.waitedBefore
+	}
+	return own
+}
 
 // pay is conn.pay, with one patience for the whole request. Whoever has to wait gives up its turn.
 func (s *scripted) pay(q *fair.Queue, cost time.Duration) *wire.Error {
@@ -141,7 +152,7 @@ func (s *scripted) pay(q *fair.Queue, cost time.Duration) *wire.Error {
 	}
 	s.endTurn()
 	s.conn.breakBatch()
-	if !b.enterWithin(costlyPatience-s.elapsed(), q, cost) {
+	if !s.conn.await(q, cost, func() time.Duration { return costlyPatience - s.elapsed() }) {
 		return errNoTime
 	}
 	return nil
@@ -435,8 +446,6 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 
 // submit returns once the attempt has a verdict, and reports whether there is room for more requests.
 func (s *scripted) submit(a *attempt) (room bool) {
-	// A request is answered within a quarter of a second more than the backend's own patience.
-	const freeWait = 250 * time.Millisecond
 	// senderRecheck is well within the time for which the backend trusts what a sender has said.
 	const senderRecheck = 500 * time.Microsecond
 	c, l := s.conn, s.node

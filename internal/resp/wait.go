@@ -76,6 +76,7 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	entries, err := c.executor.wait(ctx, end, seen)
 	// The time of later commands starts now, and the wait is not counted as latency.
 	c.breakBatch()
+	c.replyFirst = true
 	if ctx.Err() != nil {
 		return errWaitEnded
 	}

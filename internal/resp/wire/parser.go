@@ -19,6 +19,10 @@ type Parser struct {
 	// A half-sent request is not read again from its start each time a little more arrives:
 	// checked is how many of its bytes are well formed, and missing how many arguments follow.
 	checked, missing int
+	// skipping is set from Abandon to the end of that request. Then unread is what is left of an
+	// argument and its line break.
+	skipping bool
+	unread   int
 }
 
 const (
@@ -48,6 +52,9 @@ func (p *Parser) Parse(b []byte, limits Limits) (args [][]byte, size int, err *E
 	switch {
 	case len(b) == 0:
 		return nil, 0, nil
+	case p.skipping:
+		size, err = p.skip(b, limits)
+		return nil, size, err
 	case b[0] != '*':
 		return p.inline(b, limits)
 	case p.checked > 0:
@@ -73,6 +80,53 @@ func (p *Parser) Parse(b []byte, limits Limits) (args [][]byte, size int, err *E
 		return nil, 0, err
 	}
 	return p.args, size, nil
+}
+
+// Abandon gives up the request that Parse has just found incomplete in b, and returns its arguments so far.
+// Parse then takes it for blank requests, piece by piece, so that it needs no room. That cannot be done
+// with an inline request, and then ok is false.
+func (p *Parser) Abandon(b []byte, limits Limits) (args [][]byte, ok bool) {
+	if p.checked == 0 || p.skipping {
+		return nil, false
+	}
+	count, next, _ := header(b, 0)
+	p.args, p.checked, p.missing = p.args[:0], next, int(count)
+	p.bulks(b, limits, true)
+	p.skipping = true
+	return p.args, true
+}
+
+// skip returns how much of b belongs to the abandoned request.
+func (p *Parser) skip(b []byte, limits Limits) (size int, err *Error) {
+	size, p.checked = p.checked, 0
+	for p.unread > 0 || p.missing > 0 {
+		switch rest := b[size:]; {
+		case len(rest) == 0:
+			return size, nil
+		case p.unread > 2:
+			n := min(p.unread-2, len(rest))
+			size, p.unread = size+n, p.unread-n
+		case p.unread > 0:
+			if rest[0] != "\r\n"[2-p.unread] {
+				return 0, errEnd
+			}
+			size, p.unread = size+1, p.unread-1
+		case rest[0] != '$':
+			return 0, errDollar
+		default:
+			length, from, ok := header(rest, 0)
+			if !ok || length < 0 || length > int64(limits.Bytes) {
+				return 0, errLength
+			}
+			if from == 0 {
+				return size, nil
+			}
+			size, p.unread = size+from, int(length)+2
+			p.missing--
+		}
+	}
+	p.skipping = false
+	return size, nil
 }
 
 // Release lets go of the last request, so that an idle parser is small and pins no buffer.

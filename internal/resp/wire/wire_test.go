@@ -70,6 +70,39 @@ func FuzzParseIgnoresHowInputIsSplit(f *testing.F) {
 	})
 }
 
+func TestAnAbandonedRequestIsSkippedWhereverItWasCut(t *testing.T) {
+	const request, next = "*3\r\n$3\r\nSET\r\n$0\r\n\r\n$14\r\n*1\r\n$4\r\nEXEC\r\n\r\n", "*1\r\n$4\r\nPING\r\n"
+	for cut := len("*3\r\n"); cut < len(request); cut++ {
+		for step := 1; step < len(request); step++ {
+			var p Parser
+			buffer := []byte(request[:cut])
+			p.Parse(buffer, testLimits)
+			if _, ok := p.Abandon(buffer, testLimits); !ok {
+				t.Fatalf("cannot abandon %q", buffer)
+			}
+			var found []string
+			for piece := range slices.Chunk([]byte(request[cut:]+next), step) {
+				for buffer = append(buffer, piece...); ; {
+					args, size, err := p.Parse(buffer, testLimits)
+					if err != nil {
+						t.Fatalf("cut at %d, in steps of %d: %v", cut, step, err)
+					}
+					if size == 0 {
+						break
+					}
+					for _, arg := range args {
+						found = append(found, string(arg))
+					}
+					buffer = buffer[size:]
+				}
+			}
+			if !slices.Equal(found, []string{"PING"}) {
+				t.Fatalf("cut at %d, in steps of %d: found %q", cut, step, found)
+			}
+		}
+	}
+}
+
 func FuzzParseInt(f *testing.F) {
 	for _, s := range []string{"0", "-0", "+1", "01", "", "-", "1 ", "9223372036854775807", "9223372036854775808", "-9223372036854775808", "-9223372036854775809"} {
 		f.Add(s)

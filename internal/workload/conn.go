@@ -14,6 +14,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/history"
+	"github.com/brightgate/tutti/internal/tcp"
 )
 
 // Conn is a plain connection to one node, as a stock client would have: no deadlines on the
@@ -41,7 +42,23 @@ type Sent struct {
 
 // Connect opens a plain connection. A frozen node's kernel still accepts it.
 func (r *Recorder) Connect(addr string) (*Conn, error) {
-	return r.connect(new(net.Dialer).DialContext, addr)
+	return r.connect(dialAtFirstTry, addr)
+}
+
+// dialAtFirstTry fails unless the connection is made within a second, which is when the kernel would try
+// again. It asks the kernel whether it had to. A deadline would also count the time for which this
+// goroutine has waited for a processor, with the connection long made.
+func dialAtFirstTry(_ context.Context, network, addr string) (net.Conn, error) {
+	const hung = 20 * time.Second
+	conn, err := net.DialTimeout(network, addr, hung)
+	if err != nil {
+		return nil, err
+	}
+	if _, repeated := tcp.Packets(conn.(*net.TCPConn)); repeated > 0 {
+		conn.Close()
+		return nil, fmt.Errorf("%s did not accept a connection within a second", addr)
+	}
+	return conn, nil
 }
 
 type dialer = func(ctx context.Context, network, addr string) (net.Conn, error)

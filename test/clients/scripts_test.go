@@ -94,20 +94,20 @@ func TestRandomScriptsAgreeWithRedis(t *testing.T) {
 					redis.do(t, "SCRIPT", "FLUSH", "SYNC") // The programs stop its collector.
 				}
 				request = g.request(*firstProgram + uint64(n))
-				tally.compare(t, request, runHere(t, request), redis)
+				tally.compare(t, request, runHere(t, request, false), redis)
 			}
 		})
 	}
 }
 
 // runHere answers EVAL without keys, or SCRIPT LOAD.
-func runHere(t *testing.T, request []string) []string {
+func runHere(t *testing.T, request []string, roundLikeRedis bool) []string {
 	noPause := func() *wire.Error { return nil }
 	reply := wire.Encode(false, func(out *wire.Output) {
 		compiled, err := script.Compile([]byte(sourceOf(request)), noPause)
 		switch {
 		case err == nil && request[0] == "EVAL":
-			session := script.Session{Slot: command.NoSlot, Pause: noPause}
+			session := script.Session{Slot: command.NoSlot, Pause: noPause, RoundsLikeRedis: roundLikeRedis}
 			err = session.Run(script.Invocation{Script: compiled}, out)
 		case err == nil:
 			out.Text(compiled.SHA)
@@ -147,6 +147,10 @@ func (y *tally) compare(t *testing.T, request, ours []string, redis rawConn) {
 	var theirs []string
 	if !isTooLarge {
 		theirs = redis.do(t, request...)
+	}
+	// Tutti writes out whole numbers that Redis rounds. With only that switched off, a program must still agree.
+	if !isTooLarge && !slices.EqualFunc(ours, theirs, sameInScripts) && slices.Equal(ours, runHere(t, request, false)) {
+		ours = runHere(t, request, true)
 	}
 	y.mu.Lock()
 	defer y.mu.Unlock()

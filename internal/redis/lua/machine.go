@@ -44,6 +44,8 @@ type Machine struct {
 	Globals *Table
 	// StringMetatable is the metatable of every string.
 	StringMetatable *Table
+	// RoundsLikeRedis takes away the exception in AppendNumber, for tests that compare the two.
+	RoundsLikeRedis bool
 
 	// Check is called whenever a part of Used has passed that of CheckAt, as a rule before the work is
 	// done. It must move CheckAt on, or panic to end the run.

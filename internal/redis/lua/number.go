@@ -13,9 +13,12 @@ const (
 	NumeralBytes = 24
 	// luaDigits is how many digits of a number Lua shows.
 	luaDigits = 14
+	// mostExact is the end of the whole numbers that a number can tell apart. Every version is below it.
+	mostExact = 1 << 53
 )
 
-// AppendNumber is C's "%.*g", for up to 17 digits.
+// AppendNumber is C's "%.*g", for up to 17 digits, except that it never rounds a whole number that is exact.
+// That may be a key's version, which has 16 digits on a restored cluster.
 func (m *Machine) AppendNumber(text []byte, n float64, digits int) []byte {
 	m.Spend(1)
 	if math.Signbit(n) {
@@ -27,7 +30,7 @@ func (m *Machine) AppendNumber(text []byte, n float64, digits int) []byte {
 		return append(text, "nan"...)
 	case math.IsInf(n, 0):
 		return append(text, "inf"...)
-	case n == math.Trunc(n) && n < math.Pow10(digits):
+	case n == math.Trunc(n) && (n < math.Pow10(digits) || n <= mostExact && !m.RoundsLikeRedis):
 		return strconv.AppendInt(text, int64(n), 10)
 	}
 	m.Spend(4)

@@ -383,3 +383,23 @@ func BenchmarkHostile(b *testing.B) {
 		})
 	}
 }
+
+// After a restore, versions have 16 digits.
+func TestAVersionPassesThroughAScriptExactly(t *testing.T) {
+	for _, before := range []kv.Seq{0, 1e14 - 1, 1e15 - 1, 1700000000000122, kv.FirstSeq(1_800_000_000) + 50, 1<<53 - 2} {
+		for _, text := range []string{
+			"tostring(v)", "v .. ''", "table.concat{v}", "('%s'):format(v)", "('%d'):format(v)", "('%q'):format(v):sub(2, -2)",
+			"string.rep(v, 1)", "(('x'):gsub('x', v))", "(('x'):gsub('x', {x = v}))", "redis.call('ECHO', v)",
+			"cjson.encode(v)", "cjson.encode{v}:sub(2, -2)", "cjson.encode{[v + 0.5] = 1, [v] = 1, x = 1}:match('\"(' .. ('%d'):format(v) .. ')\"')",
+			"tostring(cjson.decode(cjson.encode{version = v}).version)", "tostring(tonumber(tostring(v)))",
+			"select(2, pcall(error, v, 0)) .. ''",
+		} {
+			s := store{seq: before}
+			version := fmt.Sprint(before + 1)
+			got := s.eval("local v = redis.call('CAS.SET', KEYS[1], 0, 'hold') return " + text)
+			if want := fmt.Sprintf("$%d\r\n%s\r\n", len(version), version); string(got) != want {
+				t.Errorf("%s gives %q for version %s", text, got, version)
+			}
+		}
+	}
+}

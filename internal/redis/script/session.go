@@ -18,6 +18,8 @@ type Session struct {
 	MayWrite bool
 	// Pause is called after each Slice and before much memory is taken, and may block. If it returns an error, the script fails with it.
 	Pause func() *wire.Error
+	// RoundsLikeRedis is as in lua.Machine, and only for tests.
+	RoundsLikeRedis bool
 
 	// used and keys are what its scripts have used so far.
 	used  lua.Usage
@@ -43,6 +45,7 @@ func (s *Session) Run(call Invocation, out *wire.Output) *wire.Error {
 		return errSteps
 	}
 	m := machines.Get().(*machine)
+	m.RoundsLikeRedis = s.RoundsLikeRedis
 	// Time between scripts, as for compiling, counts for nothing.
 	s.pacer.resume()
 	defer s.pacer.suspend()

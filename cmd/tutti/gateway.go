@@ -52,7 +52,8 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 			} else if err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "ready: gateway at", strings.Join(g.Addrs(), " and "))
+			// Whatever reads this may have stalled.
+			go fmt.Fprintln(cmd.OutOrStdout(), "ready: gateway at", strings.Join(g.Addrs(), " and "))
 			<-cmd.Context().Done()
 			return g.Stop()
 		},

@@ -23,8 +23,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop. A second one has its usual effect.
 	context.AfterFunc(ctx, stop)
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tutti:", err)
+	err := rootCommand().ExecuteContext(ctx)
+	signOff(err)
+	if err != nil {
 		if _, final := errors.AsType[server.Refusal](err); final {
 			os.Exit(exitRefused)
 		}

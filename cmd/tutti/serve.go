@@ -2,10 +2,8 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"math"
-	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -36,8 +34,8 @@ func serveCommand() *cobra.Command {
 A node has one address, HOST:PORT. Clients use PORT, other nodes PORT+1 and HTTP PORT+2.
 Wherever an address is asked for, HOST:PORT/PEERPORT/HTTPPORT names other ports.
 
-SIGTERM hands the node's leaderships over before it exits. Exit status 78 means
-that starting it again will not help; the message says what will.`,
+SIGTERM hands the node's leaderships over before it exits. SIGHUP is ignored.
+Exit status 78 means that starting it again will not help; the message says what will.`,
 		Example: "  tutti serve --name n1 --data /var/lib/tutti --listen 10.0.0.1:7379 --join 10.0.0.2:7379 --credentials /etc/tutti/credentials",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -86,17 +84,6 @@ func (f *serveFlags) resolve() (err error) {
 	f.MemoryLimit, f.DiskReserve, f.Version = int64(f.memoryLimit), int64(f.diskReserve), version()
 	f.Log, err = newLog(f.logFormat, f.logLevel)
 	return err
-}
-
-func newLog(format string, level slog.Level) (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: level}
-	switch format {
-	case "text":
-		return slog.New(server.Throttle(slog.NewTextHandler(os.Stderr, options))), nil
-	case "json":
-		return slog.New(server.Throttle(slog.NewJSONHandler(os.Stderr, options))), nil
-	}
-	return nil, fmt.Errorf("--log-format is text or json, not %q", format)
 }
 
 func (f *serveFlags) ownAddress(text string) (address.Address, error) {

@@ -29,8 +29,13 @@ import (
 
 // Options configure a Client. Only Addrs is required.
 type Options struct {
-	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough.
+	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough. The client keeps
+	// to the cluster that most of them lead to at first, until that has stopped and they lead to one that
+	// has taken its place, as after a restore.
 	Addrs []string
+	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new
+	// client uses whichever cluster that one does, and ignores Addrs.
+	SameCluster *Client
 	// User and Password are sent on every connection if Password is set. That takes TLS, unless
 	// Dial is set, in which case its connections are trusted to be private.
 	User, Password string
@@ -78,8 +83,14 @@ const never instant = 1<<63 - 1
 type Client struct {
 	options Options
 	born    time.Time
+	dialBy  instant         // when Dial gives up
 	life    context.Context // ends at Close
 	end     context.CancelFunc
+
+	home *home
+	// cluster is the one that the routes are of, and breaks counts its changes that no watch outlives.
+	cluster atomic.Pointer[identity]
+	breaks  atomic.Int64
 
 	routes  atomic.Pointer[routes]
 	poller  poller
@@ -97,7 +108,7 @@ type Client struct {
 // Dial returns a client once one of the nodes has told it who leads what. It keeps trying until
 // the deadline of ctx, or else for Options.Timeout. Later, ctx has no effect on the client.
 func Dial(ctx context.Context, o Options) (*Client, error) {
-	if len(o.Addrs) == 0 {
+	if len(o.Addrs) == 0 && o.SameCluster == nil {
 		return nil, errors.New("tutti: no address given: set Options.Addrs to one or more nodes")
 	}
 	if o.Password != "" && o.TLS == nil && o.Dial == nil {
@@ -106,16 +117,20 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	c := &Client{options: o.withDefaults(), born: time.Now(), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.poller.init(c)
-	for _, addr := range o.Addrs {
+	if c.home = newHome(o.Addrs); o.SameCluster != nil {
+		c.home = o.SameCluster.home
+	}
+	for _, addr := range c.home.addrs() {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			c.end()
 			return nil, fmt.Errorf("tutti: addresses must be HOST:PORT: %w", err)
 		}
 		c.node(addr)
 	}
+	c.dialBy = c.deadline(ctx)
 	c.sweeper.start(c)
 
-	ctx, cancel := context.WithDeadline(ctx, c.born.Add(c.deadline(ctx)))
+	ctx, cancel := context.WithDeadline(ctx, c.born.Add(c.dialBy))
 	defer cancel()
 	var err error
 	select {
@@ -127,7 +142,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 		err = cmp.Or(c.lastTrouble(), ctx.Err())
 	}
 	c.Close()
-	return nil, fmt.Errorf("tutti: cannot use the cluster at %v: %w", o.Addrs, err)
+	return nil, fmt.Errorf("tutti: cannot use the cluster at %v: %w", c.home.given, err)
 }
 
 // Close ends all connections. Calls that are under way fail with ErrClosed.

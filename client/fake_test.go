@@ -31,6 +31,7 @@ type fakeCluster struct {
 type fakeNode struct {
 	cluster *fakeCluster
 	addr    string
+	who     identity // of the cluster that it says it belongs to
 	boot    time.Time
 	rate    float64 // of its clock
 	leader  int
@@ -280,6 +281,8 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	switch {
 	case args[0] == "TUTTI.CLOCK":
 		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
+	case args[0] == "TUTTI.CLUSTER":
+		return "*3\r\n" + bulk(n.who.id) + "\r\n" + bulk(n.who.line) + fmt.Sprint("\r\n:", n.who.generation)
 	case args[0] == "TUTTI.PEERS":
 		return addrs
 	case args[0] == "TUTTI.MAP":

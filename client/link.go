@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/brightgate/tutti/internal/direct"
 )
@@ -15,12 +17,24 @@ type link struct {
 	socket  net.Conn // raw, under TLS if that is used
 	replies *replyReader
 	// clock is the node's, as it was read at the login. The caller must note when it arrived.
-	clock nodeClock
+	clock   nodeClock
+	cluster identity
 }
 
-// connect dials a node, or has via open a tunnel to it, and then logs in and reads its clock. A
-// frozen node still accepts connections, so waiting for the clock also keeps writes away from one.
+// connect returns a link to a node of the client's cluster.
 func (c *Client) connect(ctx context.Context, n, via *node) (*link, error) {
+	l, err := c.login(ctx, n, via, c.admit)
+	if incurable(err) && c.home.hasLeft(n.addr) {
+		// That says nothing of the client's credentials, which are for another cluster.
+		err = fmt.Errorf("the node has been removed, and what has its address says: %v", err)
+	}
+	return l, err
+}
+
+// login dials a node, or has via open a tunnel to it, and then logs in and reads its clock. A frozen
+// node still accepts connections, so waiting for the clock also keeps writes away from one. Unless it is
+// nil, admit has the last word.
+func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Context, *node, *link) error) (*link, error) {
 	o := &c.options
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
@@ -43,6 +57,9 @@ func (c *Client) connect(ctx context.Context, n, via *node) (*link, error) {
 	l.replies = &replyReader{from: l.socket}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	err = l.greet(o, n, via)
+	if err == nil && admit != nil {
+		err = admit(ctx, n, l)
+	}
 	if !stop() {
 		err = errSilent
 	}
@@ -59,17 +76,32 @@ func (l *link) greet(o *Options, n, via *node) error {
 			return fmt.Errorf("through %s: %w", via.addr, err)
 		}
 	}
-	reply, err := l.ask(o.User, o.Password, "TUTTI.CLOCK")
+	replies, err := l.askAll(o.User, o.Password, []string{"TUTTI.CLUSTER"}, []string{"TUTTI.CLOCK"})
+	if refusal, ok := err.(ServerError); ok && strings.HasPrefix(string(refusal), "ERR unknown command") {
+		return fmt.Errorf("it does not say which cluster it belongs to, so it is not a Tutti node, or one that must be upgraded first: %w", err)
+	}
 	if err == nil {
-		l.clock, err = parseClock(reply)
+		l.cluster, err = parseIdentity(replies[0])
+	}
+	if err == nil {
+		l.clock, err = parseClock(replies[1])
 	}
 	return err
 }
 
 // ask sends a command, after a login if there is a password, and waits for its reply.
 func (l *link) ask(user, password string, args ...string) ([]byte, error) {
+	replies, err := l.askAll(user, password, args)
+	if err != nil {
+		return nil, err
+	}
+	return replies[0], nil
+}
+
+// askAll is ask for several commands in one packet. The first refusal is its error.
+func (l *link) askAll(user, password string, commands ...[]string) ([][]byte, error) {
 	var request []byte
-	owed := 1
+	owed := len(commands)
 	if password != "" {
 		owed++
 		request = appendCommand(nil, "AUTH", password)
@@ -77,18 +109,21 @@ func (l *link) ask(user, password string, args ...string) ([]byte, error) {
 			request = appendCommand(nil, "AUTH", user, password)
 		}
 	}
-	if _, err := l.socket.Write(appendCommand(request, args...)); err != nil {
+	for _, args := range commands {
+		request = appendCommand(request, args...)
+	}
+	if _, err := l.socket.Write(request); err != nil {
 		return nil, err
 	}
+	var replies [][]byte
 	for {
 		got, err := l.replies.read()
 		for _, reply := range got {
 			if refusal, ok := replyError(reply); ok {
 				return nil, refusal
 			}
-			owed--
-			if owed == 0 {
-				return reply, nil
+			if replies = append(replies, bytes.Clone(reply)); len(replies) == owed {
+				return replies[owed-len(commands):], nil
 			}
 		}
 		if err != nil {

@@ -48,6 +48,7 @@ type poller struct {
 	began               instant      // the present run of searches
 	last                instant
 	err                 error
+	moves               int // from one cluster to another
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -206,12 +207,13 @@ func pick(nodes []*node, suspect *node) (picked *node) {
 func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...string) *Call {
 	now := p.client.now()
 	n.poll.asked = max(now, 1)
+	moves := p.moves
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
 		n.poll.asked = 0
 		var next *Call
 		err := q.Err
-		if err == nil {
+		if err == nil && moves == p.moves { // or else it may be the earlier cluster that has answered
 			next, err = handle(q.Reply)
 		}
 		if err != nil {
@@ -268,9 +270,10 @@ func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
 		if reply == nil {
 			return nil, nil
 		}
-		etag, offered, err := p.parseMap(reply)
+		etag, members, offered, err := p.parseMap(reply)
 		if err == nil {
 			n.poll.etag = etag
+			p.client.home.noteMembers(p.client.cluster.Load(), members)
 			p.merge(n, offered)
 		}
 		return nil, err
@@ -310,30 +313,30 @@ func (p *poller) noteNews(now instant) {
 	}
 }
 
-func (p *poller) parseMap(reply any) (etag string, table routes, err error) {
+func (p *poller) parseMap(reply any) (etag string, nodes []*node, table routes, err error) {
 	parts, _ := reply.([]any)
 	if len(parts) < 3 {
-		return "", nil, errMalformed
+		return "", nil, nil, errMalformed
 	}
 	etag, _ = parts[0].(string)
 	nodes, ok := p.parseNodes(parts[1])
 	packed, _ := parts[2].(string)
 	if !ok || len(packed)%8 != 0 {
-		return "", nil, errMalformed
+		return "", nil, nil, errMalformed
 	}
 	if packed == "" {
-		return "", nil, errNoEnsembles
+		return "", nil, nil, errNoEnsembles
 	}
 	table = make(routes, 0, len(packed)/8)
 	for ; packed != ""; packed = packed[8:] {
 		entry := []byte(packed[:8])
 		index := binary.BigEndian.Uint32(entry)
 		if index >= uint32(len(nodes)) {
-			return "", nil, errMalformed
+			return "", nil, nil, errMalformed
 		}
 		table = append(table, route{nodes[index], binary.BigEndian.Uint32(entry[4:])})
 	}
-	return etag, table, nil
+	return etag, nodes, table, nil
 }
 
 func (p *poller) parseNodes(reply any) ([]*node, bool) {

@@ -105,7 +105,8 @@ func (e Event) Position(ensemble int, since time.Time) (Version, bool) {
 // The watch follows leaders as they change, and takes a new snapshot whenever it may have missed
 // something. That includes when the loop's body is so slow that a node cuts it off: no write ever
 // waits for a watch. It ends only with the loop, or with an error: that of ctx, ErrClosed, or a
-// refusal that will last, such as NOPERM. Each watch has its own connection to each leader.
+// refusal that will last, such as NOPERM or ErrNewCluster. It outlives a restore that keeps the number of
+// ensembles. Each watch has its own connection to each leader.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		if len(prefix) > maxPrefixBytes {
@@ -137,6 +138,9 @@ type watcher struct {
 	arrivals  chan arrival
 	// unsettled is set if some ensemble may not be live.
 	unsettled bool
+	// count is how many ensembles the cluster had when the watch began, and breaks is the client's at that time.
+	count  int
+	breaks int64
 }
 
 // watched is a watch's progress in one ensemble.
@@ -196,7 +200,10 @@ type decoded struct {
 
 func newWatcher(life context.Context, c *Client, prefix string) *watcher {
 	w := &watcher{client: c, life: life, prefix: prefix, sources: map[*node]*source{}, arrivals: make(chan arrival, 16), unsettled: true}
+	c.poller.mu.Lock()
 	table := c.routes.Load()
+	w.count, w.breaks = len(*table), c.breaks.Load()
+	c.poller.mu.Unlock()
 	if at, tagged := slot.OfTagged(prefix); tagged != "" {
 		w.ensembles = []watched{{id: table.ensemble(at)}}
 		return w
@@ -207,6 +214,10 @@ func newWatcher(life context.Context, c *Client, prefix string) *watcher {
 	}
 	return w
 }
+
+// outdated reports whether the client has moved to a cluster in which this watch cannot go on. It does so
+// before any route or frame of that cluster can be seen.
+func (w *watcher) outdated() bool { return w.client.breaks.Load() != w.breaks }
 
 // ensemble returns nil for one that is not watched.
 func (w *watcher) ensemble(id uint64) *watched {
@@ -224,10 +235,14 @@ func (w *watcher) run() error {
 	defer review.Stop()
 	progress := time.NewTicker(frame.MarkEvery)
 	defer progress.Stop()
-	for {
+	for !w.outdated() {
 		select {
 		case a := <-w.arrivals:
+			if w.outdated() {
+				break
+			}
 			if incurable(a.err) {
+				w.doubtRoutesTo(a.source)
 				return failure(ErrNotApplied, a.err)
 			}
 			wasUnsettled := w.unsettled
@@ -248,6 +263,16 @@ func (w *watcher) run() error {
 		case <-c.life.Done():
 			return errClosed
 		}
+	}
+	return errNewCluster
+}
+
+// doubtRoutesTo has the routes renewed for the next watch. They may be so old that the source's address has
+// passed to another cluster.
+func (w *watcher) doubtRoutesTo(s *source) {
+	if i := slices.IndexFunc(w.ensembles, func(e watched) bool { return e.source == s }); i >= 0 {
+		first, _ := slot.Range(w.ensembles[i].id, w.count)
+		w.client.seekLeader(first, s.node, 0)
 	}
 }
 
@@ -368,6 +393,9 @@ func (w *watcher) review(now instant) time.Duration {
 	}
 	w.unsettled = false
 	table := *w.client.routes.Load()
+	if w.outdated() {
+		return tick
+	}
 	requests := map[*source][]*watched{}
 	var troubled []*watched
 	for i := range w.ensembles {

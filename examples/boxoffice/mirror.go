@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -30,18 +31,35 @@ func (m *Mirror) Follow(ctx context.Context, tutti *client.Client, interval time
 	m.ensembles = map[int]map[string]client.Change{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		for event, err := range tutti.Watch(ctx, m.Prefix) {
-			if err != nil {
+		for {
+			if err := m.watch(ctx, tutti); !errors.Is(err, client.ErrNewCluster) {
 				return err
 			}
-			m.apply(event)
+			m.forget()
 		}
-		return nil
 	})
 	for sleep(ctx, interval) {
 		work(m.copy())
 	}
 	return group.Wait()
+}
+
+func (m *Mirror) watch(ctx context.Context, tutti *client.Client) error {
+	for event, err := range tutti.Watch(ctx, m.Prefix) {
+		if err != nil {
+			return err
+		}
+		m.apply(event)
+	}
+	return nil
+}
+
+// forget empties the copy, whose cluster has been replaced by one that is laid out differently.
+func (m *Mirror) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.ensembles)
+	m.asOf = time.Time{}
 }
 
 func (m *Mirror) apply(event client.Event) {

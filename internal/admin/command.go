@@ -49,6 +49,8 @@ type InitRequest struct {
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
 	Restoring       uint64 `json:"restoring,string,omitzero"`
+	// RestoredFrom is the cluster that was backed up.
+	RestoredFrom meta.ClusterID `json:"restored_from,string,omitzero"`
 }
 
 // InitResult describes a new cluster.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,13 +118,14 @@ func (a *accounts) connectAnonymous(ctx context.Context) {
 	}
 }
 
-// dial tries every node that any account knows of, since those of the configuration may be long gone.
+// dial keeps all accounts to one cluster, and so tries every node that any of them knows of. Those of the
+// configuration may be long gone.
 func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
-	addrs := slices.Clone(a.cfg.Addrs)
-	for _, cluster := range a.clients() {
-		addrs = append(addrs, cluster.Addrs()...)
+	options := client.Options{Addrs: a.cfg.Addrs, User: user, Password: password, TLS: a.cfg.ClusterTLS}
+	if others := a.clients(); len(others) > 0 {
+		options.SameCluster = others[0]
 	}
-	return client.Dial(ctx, client.Options{Addrs: addrs, User: user, Password: password, TLS: a.cfg.ClusterTLS})
+	return client.Dial(ctx, options)
 }
 
 // clients returns those of all accounts.

@@ -51,6 +51,8 @@ func newMirrors(ledger *fair.Ledger) *mirrors {
 type mirrorID struct {
 	cluster *client.Client
 	prefix  string
+	// count is how many ensembles the cluster has. A restore may change it.
+	count int
 }
 
 // mirror is one watch of the cluster, with a copy of its keys. Subscribers take their snapshots from
@@ -85,7 +87,7 @@ func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) (resp.Sub
 	if err != nil {
 		return nil, err
 	}
-	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
+	all, id := c.gateway.mirrors, mirrorID{cluster, prefix, cluster.Ensembles()}
 	if !all.has(id) && !all.opening.Enter(ctx, c.charged, time.Duration(id.ensembles())*perEnsembleOpened) {
 		return nil, errBusy
 	}
@@ -97,7 +99,7 @@ func (id mirrorID) ensembles() int {
 	if _, tagged := slot.OfTagged(id.prefix); tagged != "" {
 		return 1
 	}
-	return id.cluster.Ensembles()
+	return id.count
 }
 
 func (all *mirrors) has(id mirrorID) bool {
@@ -139,6 +141,9 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 // run follows the cluster until the last subscriber has left, or the client is closed.
 func (m *mirror) run(ctx context.Context) {
 	for event, err := range m.id.cluster.Watch(ctx, m.id.prefix) {
+		if err == nil && m.id.cluster.Ensembles() != m.id.count {
+			err = client.ErrNewCluster // It came before the watch had begun.
+		}
 		if err != nil {
 			m.fail(err)
 			return

@@ -26,8 +26,16 @@ const (
 
 var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the gateway and the nodes of one version?")
 
-// survey runs ask once it is this caller's turn and the cluster has been reached.
-func (c *caller) survey(arrived time.Time, ask func(*client.Client, time.Time) *wire.Error) *wire.Error {
+// surveyed is a cluster as it was when a survey began, and the time that the survey has.
+type surveyed struct {
+	*client.Client
+	ensembles int
+	deadline  time.Time
+}
+
+// survey runs ask once it is this caller's turn and the cluster has been reached. It runs it again if the
+// answers came from a restored cluster with other ensembles.
+func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire.Error {
 	deadline := arrived.Add(answerWithin)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
@@ -38,19 +46,25 @@ func (c *caller) survey(arrived time.Time, ask func(*client.Client, time.Time) *
 		time.Sleep(retryAfter)
 	}
 	err := errBusy
-	c.inTurn(ctx, c.gateway.surveys, func() { err = ask(c.account.client.Load(), deadline) })
+	c.inTurn(ctx, c.gateway.surveys, func() {
+		cluster := surveyed{Client: c.account.client.Load(), deadline: deadline}
+		for cluster.ensembles != cluster.Ensembles() {
+			cluster.ensembles = cluster.Ensembles()
+			err = ask(cluster)
+		}
+	})
 	return err
 }
 
 // question returns a call that sends a command to the leader of an ensemble, and then gives done the
 // reply or an error.
-func question(cluster *client.Client, deadline time.Time, ensemble int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
+func question(cluster surveyed, ensemble int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
 	encoded := wire.AppendBulkInt(nil, len(args))
 	for _, arg := range args {
 		encoded = wire.AppendBulk(encoded, arg)
 	}
-	first, _ := slot.Range(ensemble, cluster.Ensembles())
-	call := &client.Call{Timeout: max(time.Until(deadline), 1)}
+	first, _ := slot.Range(ensemble, cluster.ensembles)
+	call := &client.Call{Timeout: max(time.Until(cluster.deadline), 1)}
 	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, ReplyLimit: maxScanReply, Survey: true})
 	call.Done = func(*client.Call) {
 		switch {
@@ -85,10 +99,11 @@ func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
 		}
 		total += int(keys)
 	}
-	err := c.survey(arrived, func(cluster *client.Client, deadline time.Time) *wire.Error {
-		calls := make([]*client.Call, cluster.Ensembles())
+	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
+		total, failure = 0, nil
+		calls := make([]*client.Call, cluster.ensembles)
 		for ensemble := range calls {
-			calls[ensemble] = question(cluster, deadline, ensemble, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(ensemble))}, add)
+			calls[ensemble] = question(cluster, ensemble, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(ensemble))}, add)
 		}
 		counted.Add(len(calls))
 		cluster.Start(calls...)
@@ -101,10 +116,12 @@ func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
 // Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.
 func (c *caller) Scan(arrived time.Time, cursor uint64, count int, options command.Args) (uint64, [][]byte, *wire.Error) {
 	var keys [][]byte
-	err := c.survey(arrived, func(cluster *client.Client, deadline time.Time) *wire.Error {
-		began, end := time.Now(), uint64(cluster.Ensembles())*resp.ScanPlaces
+	from := cursor
+	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
+		cursor, keys = from, nil
+		began, end := time.Now(), uint64(cluster.ensembles)*resp.ScanPlaces
 		for cursor < end {
-			next, found, err := scanEnsemble(cluster, deadline, cursor, options)
+			next, found, err := scanEnsemble(cluster, cursor, options)
 			if err != nil {
 				return err
 			}
@@ -123,11 +140,11 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count int, options comma
 }
 
 // scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
-func scanEnsemble(cluster *client.Client, deadline time.Time, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
+func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
 	var page []any
 	ended := make(chan *wire.Error, 1)
 	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
-	cluster.Start(question(cluster, deadline, int(cursor/resp.ScanPlaces), args, func(reply []byte, err *wire.Error) {
+	cluster.Start(question(cluster, int(cursor/resp.ScanPlaces), args, func(reply []byte, err *wire.Error) {
 		page, _ = client.DecodeReply(reply).([]any)
 		ended <- err
 	}))

@@ -21,6 +21,19 @@ type ClusterID uint64
 
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// Line is the first half of an id. A restored cluster takes it over from the one that was backed up, so
+// that the clients of that one can tell its successor from a stranger.
+func (id ClusterID) Line() string { return id.String()[:8] }
+
+// InLineOf returns a random id with its first half replaced by that of another, unless that is zero.
+func (id ClusterID) InLineOf(earlier ClusterID) ClusterID {
+	const secondHalf = 1<<32 - 1
+	if earlier == 0 {
+		return id
+	}
+	return earlier&^secondHalf | id&secondHalf | 1
+}
+
 // Secret keys the hashes of the cluster's keys and values (kv.Hasher). It is random, is made at init,
 // and never changes. It is no credential, but only the nodes may learn it.
 type Secret [32]byte

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/backup"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/rpc"
 )
 
@@ -84,6 +86,9 @@ func (o Operator) createClosed(ctx context.Context, b *backup.Backup, req admin.
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.LeastGeneration = b.LeastGeneration()
 	req.Restoring = b.ID()
+	if from, err := strconv.ParseUint(b.Cluster, 16, 64); err == nil {
+		req.RestoredFrom = meta.ClusterID(from)
+	}
 	if err := o.create(ctx, req); err != nil {
 		return nil, err
 	}

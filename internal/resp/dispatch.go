@@ -118,6 +118,7 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
+	add("tutti.cluster", 1, onServer((*Server).identify), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)

@@ -48,7 +48,7 @@ type claimRequest struct {
 }
 
 func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.InitResult, error) {
-	settings, err := req.Settings(meta.ClusterID(randomID()))
+	settings, err := req.Settings(meta.ClusterID(randomID()).InLineOf(req.RestoredFrom))
 	if err != nil {
 		return admin.InitResult{}, err
 	}

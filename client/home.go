@@ -1,0 +1,272 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// An address says nothing of who answers there, since it may have passed to another cluster. So every
+// connection begins by asking, and only those to the client's own cluster are used.
+//
+// That cluster can be replaced, by a restore or a new `tutti init`. The client moves to another only if
+// no node of its own answers, and an address in Options.Addrs leads to the other. The other must also
+// have been restored from a backup of its own, or else have taken over most of its addresses.
+const (
+	// At first the client asks up to firstSample of the given addresses, and waits for most of them to
+	// agree: at most firstPatience, or half the time that Dial has left.
+	firstSample   = 9
+	firstPatience = 500 * time.Millisecond
+	// A cluster is taken to be gone when all its nodes have been silent for gonePatience.
+	gonePatience = time.Second
+	// surveyEvery is the least time between two searches for the cluster.
+	surveyEvery = 250 * time.Millisecond
+)
+
+// identity is a reply to TUTTI.CLUSTER.
+type identity struct {
+	id string
+	// line is shared by a cluster and all that are restored from it, and generation puts those in order.
+	line       string
+	generation int64
+}
+
+func parseIdentity(reply []byte) (identity, error) {
+	p := parser{rest: reply}
+	p.array(3)
+	who := identity{id: string(p.bulk()), line: string(p.bulk()), generation: p.number(':')}
+	if p.bad {
+		return identity{}, errMalformed
+	}
+	return who, nil
+}
+
+func (i identity) restoredAfter(other identity) bool {
+	return i.line == other.line && i.generation > other.generation
+}
+
+// home says which cluster a client belongs to. Several clients may share one.
+type home struct {
+	given   []string
+	present atomic.Pointer[identity] // nil at first
+	// judging has a token while somebody decides whether present changes. It also covers the next two.
+	judging chan struct{}
+	judged  time.Time
+	// strangers have been seen running beside the client's cluster, and so never take its place.
+	strangers map[identity]bool
+
+	mu sync.Mutex
+	// members has the address of every node that a map of the present cluster has listed. It is false for
+	// those that the latest did not.
+	members map[string]bool
+}
+
+func newHome(given []string) *home {
+	given = slices.Compact(slices.Sorted(slices.Values(given)))
+	return &home{given: given, judging: make(chan struct{}, 1), strangers: map[identity]bool{}, members: map[string]bool{}}
+}
+
+// noteMembers takes the nodes that a map of the given cluster lists.
+func (h *home) noteMembers(of *identity, nodes []*node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.present.Load() != of {
+		return
+	}
+	for addr := range h.members {
+		h.members[addr] = false
+	}
+	for _, n := range nodes {
+		h.members[n.addr] = true
+	}
+}
+
+// hasLeft reports whether the address is that of a removed node. Whatever answers there now has no say.
+func (h *home) hasLeft(addr string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	member, once := h.members[addr]
+	return once && !member
+}
+
+// addrs returns the given addresses and those of the members.
+func (h *home) addrs() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	addrs := slices.Clone(h.given)
+	for addr, member := range h.members {
+		if _, given := slices.BinarySearch(h.given, addr); member && !given {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func (h *home) settle(on identity) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.present.Store(&on)
+	clear(h.members)
+}
+
+// admit returns nil if a new link leads to the client's cluster, which it may first have to choose.
+func (c *Client) admit(ctx context.Context, n *node, l *link) error {
+	if present := c.home.present.Load(); present != nil && *present == l.cluster && present == c.cluster.Load() {
+		return nil
+	}
+	if err := c.judge(ctx, n, l.cluster); err != nil {
+		return err
+	}
+	present := c.home.present.Load()
+	if *present != l.cluster {
+		return fmt.Errorf("it belongs to cluster %s, not to %s; if that has replaced this one for good, start the client or gateway again", l.cluster.id, present.id)
+	}
+	if err := c.poller.follow(present, l); err != nil {
+		return err
+	}
+	// The reading that came with the login has grown old meanwhile.
+	reply, err := l.ask("", "", "TUTTI.CLOCK")
+	if err == nil {
+		l.clock, err = parseClock(reply)
+	}
+	return err
+}
+
+// judge decides which cluster is the client's, now that a node has said which it belongs to.
+func (c *Client) judge(ctx context.Context, n *node, met identity) error {
+	h := c.home
+	select {
+	case h.judging <- struct{}{}:
+		defer func() { <-h.judging }()
+	case <-ctx.Done():
+		return errSilent
+	}
+	present := h.present.Load()
+	if present == nil {
+		return c.chooseFirst(n, met)
+	}
+	if *present != met && !h.strangers[met] && !present.restoredAfter(met) && time.Since(h.judged) >= surveyEvery {
+		if c.isReplaced(*present, met) {
+			h.settle(met)
+		}
+		h.judged = time.Now()
+	}
+	return nil
+}
+
+// chooseFirst settles on the cluster to which most of the given addresses that answer lead.
+func (c *Client) chooseFirst(n *node, met identity) error {
+	others := slices.DeleteFunc(slices.Clone(c.home.given), func(addr string) bool { return addr == n.addr })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), firstSample-1)]
+	at, best, answers := map[identity][]string{met: {n.addr}}, met, 1
+	c.survey(others, min(firstPatience, (c.dialBy-c.now())/2), func(addr string, who identity) (more bool) {
+		answers++
+		if at[who] = append(at[who], addr); len(at[who]) > len(at[best]) {
+			best = who
+		}
+		return 2*len(at[best]) <= len(others)+1
+	})
+	if 2*len(at[best]) <= answers {
+		var groups [][]string
+		for _, addrs := range at {
+			groups = append(groups, addrs)
+		}
+		return fmt.Errorf("the addresses lead to different clusters, %v: give those of one only", groups)
+	}
+	c.home.settle(best)
+	return nil
+}
+
+// isReplaced asks every address of the present cluster whether the newcomer has taken its place.
+func (c *Client) isReplaced(present, newcomer identity) bool {
+	h := c.home
+	addrs := h.addrs()
+	taken, pointedAt := 0, false
+	c.survey(addrs, gonePatience, func(addr string, who identity) (more bool) {
+		if who == present {
+			h.strangers[newcomer] = true
+		} else if who == newcomer && !h.hasLeft(addr) {
+			taken++
+			pointedAt = pointedAt || slices.Contains(h.given, addr)
+		}
+		return who != present
+	})
+	return !c.closed() && !h.strangers[newcomer] && pointedAt && (newcomer.restoredAfter(present) || 2*taken > len(addrs))
+}
+
+// survey asks all the addresses at once which cluster they belong to, and reports those that answer in time.
+func (c *Client) survey(addrs []string, patience time.Duration, report func(addr string, who identity) (more bool)) {
+	ctx, cancel := context.WithTimeout(c.life, patience)
+	defer cancel()
+	type answer struct {
+		addr string
+		link *link
+	}
+	answers := make(chan answer, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			l, err := c.login(ctx, c.node(addr), nil, nil)
+			if err == nil {
+				l.raw.Close()
+			}
+			answers <- answer{addr, l}
+		}()
+	}
+	for range addrs {
+		select {
+		case a := <-answers:
+			if a.link != nil && !report(a.addr, a.link.cluster) {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// follow makes a cluster the client's, given a link to one of its nodes. Nothing that was learned from an
+// earlier cluster is kept: not its routes, whose epochs mean nothing now, nor its connections.
+func (p *poller) follow(cluster *identity, l *link) error {
+	c := p.client
+	if c.cluster.CompareAndSwap(nil, cluster) || c.cluster.Load() == cluster {
+		return nil
+	}
+	reply, err := l.ask("", "", "TUTTI.MAP")
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, members, table, err := p.parseMap(DecodeReply(reply))
+	earlier := c.cluster.Load()
+	switch {
+	case err != nil:
+		return err
+	case c.home.present.Load() != cluster:
+		return errors.New("the cluster has been replaced once more")
+	case earlier == cluster:
+		return nil
+	}
+	// After a restore versions go on rising, so a watch can go on too if its ensembles are the same.
+	if known := c.routes.Load(); known == nil || len(*known) != len(table) || !cluster.restoredAfter(*earlier) {
+		c.breaks.Add(1)
+	}
+	p.moves++
+	clear(p.doubted)
+	for _, n := range c.allNodes() {
+		n.poll.etag = ""
+		n.path.Store(new(path))
+	}
+	c.routes.Store(&table)
+	c.cluster.Store(cluster)
+	c.home.noteMembers(cluster, members)
+	p.settleDial(nil)
+	c.sweeper.hurry()
+	return nil
+}

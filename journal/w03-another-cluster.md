@@ -1,0 +1,28 @@
+# W3: a client adopted another cluster
+
+**How it showed.** A node was removed, and an unrelated cluster later started at its address. At the next failover a gateway asked that address for a map, and believed it.
+In earlier measurements it then sold up to 18 of 40 sold seats again, in the other cluster.
+
+**The cause.** The Go client never forgot an address, and never asked who answered there. Nodes check each other's cluster, but the client port had no way to say.
+
+**The fix.** Every connection and stream now begins with `TUTTI.CLUSTER`, in the same packet as the login, and one that leads elsewhere is not used (`client/home.go`).
+The hard part is that a restore also makes a new cluster at old addresses, and that one must be followed. [docs/clients.md](../docs/clients.md#which-cluster-a-client-uses) has the rule.
+
+- The suggested remedy let any address that the user had given change the cluster. That is unsafe, since the removed node may well be in a gateway's `--addr`.
+  So the old cluster must be silent, and the new one must either descend from it or have taken most of its addresses.
+- A restored cluster keeps the first half of the id of the one that was backed up. That shows descent without a change to the metadata's format.
+  Its generation, which is the time of the restore, keeps a client from going back if the old machines are switched on again.
+- A client that starts with a stale list has the same problem, so `Dial` goes by most of its addresses, and refuses a tie.
+- A gateway has one client for each password. They now share one decision, where each used to start from every address that the others had ever heard of.
+- A refusal of the certificate or password at a stale route used to fail that route's calls for ever. It now renews the routes too.
+
+**What failed.** `Dial` at first waited a fixed half second for the other addresses, which broke `TestDialNeedsOneNode`. It now waits for at most half of the time that it has left.
+
+**What no client can know.** If its whole cluster is silent, and another has taken over most of the addresses that it knows, that is exactly what a new `tutti init` looks like, and it follows.
+Likewise a client that starts when the only addresses that answer are another cluster's has been pointed at that one.
+
+**Tests.** `e2e.TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress` fails without the fix. `client.TestAClientMovesOnlyToTheSuccessorOfItsCluster` and its neighbours in `client/home_test.go` cover the rule.
+
+**The cost.** There is one new command, and a new client refuses the nodes of 47501fc and says why, so nodes are upgraded first. `Dial` opens up to eight more short connections, and takes up to
+half a second longer if half of its addresses are silent. Following a restore takes a second if some old machines are silent. A client does not follow a restore that began while the old cluster
+still ran, nor a new `init` on half of its addresses or fewer, until it is started again. Nothing is added to a request.

@@ -21,6 +21,8 @@ type stream struct {
 	path   *path
 	end    context.CancelFunc
 	work   chan struct{}
+	// room, unless nil, is as for WatchWithin.
+	room func(more int) bool
 	// listening is the instant since which it has been waiting for the node, or zero while it waits for
 	// its own user instead.
 	listening atomic.Int64
@@ -55,6 +57,18 @@ func (s *stream) run(ctx context.Context, prefix string, dated bool, receive fun
 		return err
 	}
 	go s.write(ctx, l, dated)
+	if s.room != nil {
+		held := 0
+		l.replies.mayResize = func(size int) bool {
+			more := max(size-keptBuffer, 0) - held
+			if more != 0 && !s.room(more) {
+				return false
+			}
+			held += more
+			return true
+		}
+		defer l.replies.mayResize(0)
+	}
 	for {
 		s.listening.Store(int64(s.client.now()))
 		replies, readErr := l.replies.read()

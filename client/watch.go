@@ -108,6 +108,13 @@ func (e Event) Position(ensemble int, since time.Time) (Version, bool) {
 // refusal that will last, such as NOPERM or ErrNewCluster. It outlives a restore that keeps the number of
 // ensembles. Each watch has its own connection to each leader.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
+	return c.WatchWithin(ctx, prefix, func(int) bool { return true })
+}
+
+// WatchWithin is Watch for a proxy that must bound its memory. Room is asked before the watch holds more
+// bytes of events that it has not yielded yet, and is told with a negative number when it holds fewer. It is
+// called on any goroutine. If it refuses, it must see to it that ctx ends.
+func (c *Client) WatchWithin(ctx context.Context, prefix string, room func(more int) bool) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		if len(prefix) > maxPrefixBytes {
 			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", maxPrefixBytes)))
@@ -116,6 +123,7 @@ func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, erro
 		life, cancel := context.WithCancel(ctx)
 		defer cancel()
 		w := newWatcher(life, c, prefix)
+		w.room = room
 		w.yield = func(e Event) bool {
 			e.Ensembles = len(w.ensembles)
 			return yield(e, nil)
@@ -132,6 +140,7 @@ type watcher struct {
 	life   context.Context
 	prefix string
 	yield  func(Event) bool
+	room   func(more int) bool
 	// ensembles has consecutive ids.
 	ensembles []watched
 	sources   map[*node]*source
@@ -181,15 +190,18 @@ type source struct {
 	// positioned is the ensembles whose positions have come since the last mark.
 	positioned     []*watched
 	positionsAsked bool // since the last mark
-	// parts is the snapshot that is arriving. It belongs to the stream's goroutine.
-	parts []Change
+	// parts is the snapshot that is arriving, and partsBytes the room for it. They belong to the stream's goroutine.
+	parts      []Change
+	partsBytes int
 }
 
 // arrival is some frames from a source, or else the reason why there will be no more.
 type arrival struct {
 	source *source
 	frames []decoded
-	err    error
+	// bytes is the room for the frames.
+	bytes int
+	err   error
 }
 
 // decoded is a frame.Frame whose entries have been copied out.
@@ -249,6 +261,7 @@ func (w *watcher) run() error {
 			if !w.take(a) {
 				return nil
 			}
+			w.room(-a.bytes)
 			if w.unsettled && !wasUnsettled {
 				review.Reset(0)
 			}
@@ -460,34 +473,51 @@ func (w *watcher) open(n *node) *source {
 		}
 	}
 	receive := func(chunk []byte) error {
-		frames, err := s.decode(chunk)
+		a, err := s.decode(chunk)
 		if err == nil {
-			deliver(arrival{source: s, frames: frames})
+			deliver(a)
 		}
 		return err
 	}
-	s.start(w.life, w.prefix, true, receive, func(err error) { deliver(arrival{source: s, err: err}) })
+	s.room = w.room
+	s.start(w.life, w.prefix, true, receive, func(err error) {
+		s.parts = nil
+		deliver(arrival{source: s, bytes: s.partsBytes, err: err})
+	})
 	return s
 }
 
+// changeBytes is what a Change takes besides its key and value, in a list that may be growing.
+const changeBytes = 192
+
 // decode copies a chunk's frames. It keeps the parts of a snapshot until it has them all.
-func (s *source) decode(chunk []byte) ([]decoded, error) {
-	var frames []decoded
+func (s *source) decode(chunk []byte) (arrival, error) {
+	a := arrival{source: s}
 	for r := codec.NewReader(chunk); r.More(); {
 		f := frame.Read(&r)
-		if r.Err() != nil {
-			return nil, errMalformed
+		bytes := len(f.Entries)
+		for range f.All() {
+			bytes += changeBytes
 		}
+		if r.Err() != nil || bytes > 0 && !s.room(bytes) {
+			s.partsBytes += a.bytes
+			if r.Err() != nil {
+				return arrival{}, errMalformed
+			}
+			return arrival{}, errNoRoom
+		}
+		s.partsBytes += bytes
 		for e := range f.All() {
 			s.parts = append(s.parts, changeOf(e, Version(f.Number)))
 		}
 		if f.Kind != frame.SnapshotPart {
 			f.Entries = nil
-			frames = append(frames, decoded{f, s.parts})
-			s.parts = nil
+			a.frames = append(a.frames, decoded{f, s.parts})
+			a.bytes += s.partsBytes
+			s.parts, s.partsBytes = nil, 0
 		}
 	}
-	return frames, nil
+	return a, nil
 }
 
 func changeOf(e frame.Entry, write Version) Change {

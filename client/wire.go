@@ -182,6 +182,8 @@ type replyReader struct {
 	buf     []byte
 	used    int // bytes of buf that earlier replies took
 	replies [][]byte
+	// mayResize, unless nil, is asked before buf gets another size.
+	mayResize func(size int) bool
 }
 
 // read reads once, and returns the replies that this completed, perhaps none. They are valid
@@ -189,7 +191,9 @@ type replyReader struct {
 func (r *replyReader) read() ([][]byte, error) {
 	// The read may wait for ever, and the last replies must not keep a buffer that has been replaced.
 	clear(r.replies)
-	r.makeRoom()
+	if !r.makeRoom() {
+		return nil, errNoRoom
+	}
 	n, err := r.from.Read(r.buf[len(r.buf):cap(r.buf)])
 	r.buf, r.replies = r.buf[:len(r.buf)+n], r.replies[:0]
 	for r.used < len(r.buf) {
@@ -209,17 +213,18 @@ func (r *replyReader) read() ([][]byte, error) {
 
 // makeRoom drops what has been used. The buffer starts small, since a client may have thousands,
 // grows whenever a read fills it, and starts small again after a large reply.
-func (r *replyReader) makeRoom() {
+func (r *replyReader) makeRoom() bool {
 	const smallest = 2 << 10
 	rest, size := r.buf[r.used:], cap(r.buf)
 	switch {
 	case len(r.buf) == size && (size < keptBuffer || len(rest) > size/2):
-		r.moveTo(max(smallest, 2*size))
+		return r.moveTo(max(smallest, 2*size))
 	case size > keptBuffer && len(rest) == 0:
-		r.moveTo(smallest)
+		return r.moveTo(smallest)
 	case r.used > 0:
 		r.buf, r.used = append(r.buf[:0], rest...), 0
 	}
+	return true
 }
 
 // spareBuffers has a pool for each power of two. A gateway's large replies are spread over hundreds of
@@ -232,7 +237,11 @@ const largestSpare = 2 << 20
 func sparesOf(size int) *sync.Pool { return &spareBuffers[bits.Len(uint(size))] }
 
 // moveTo puts the unused bytes in a buffer of the given size, which is a power of two, and gives up the old one.
-func (r *replyReader) moveTo(size int) {
+// It reports false if that is not allowed.
+func (r *replyReader) moveTo(size int) bool {
+	if r.mayResize != nil && !r.mayResize(size) {
+		return false
+	}
 	old := r.buf
 	if spare, ok := sparesOf(size).Get().(*[]byte); ok {
 		r.buf = *spare
@@ -243,4 +252,5 @@ func (r *replyReader) moveTo(size int) {
 	if old != nil && cap(old) <= largestSpare {
 		sparesOf(cap(old)).Put(&old)
 	}
+	return true
 }

@@ -111,6 +111,27 @@ var greeds = []greed{
 	}},
 }
 
+// hoards are greeds that are meant only to take memory.
+var hoards = []greed{
+	{name: "small-reads", request: func(tag string, _ int) []byte { return bytes.Repeat(request("GETRANGE", tag+"map", "0", "3999"), 500) }},
+	{name: "getset-1MiB", request: func(tag string, _ int) []byte { return request("GETSET", tag+"large", megabyte) }},
+	{name: "echo-8MiB", request: func(string, int) []byte { return request("ECHO", strings.Repeat(megabyte, 8)) }},
+	{name: "empty-arguments", request: func(string, int) []byte {
+		return withEach("UNSUBSCRIBE", 32000, func(int) []string { return []string{""} })
+	}},
+	{name: "script-reply", request: eval("EVAL_RO", "return ('x'):rep(2e6)")},
+	{name: "wait-1MiB", request: func(tag string, _ int) []byte {
+		return withEach("CAS.WAIT 0", 24, func(int) []string { return []string{tag + "large", "0"} })
+	}},
+	{name: "whole-streams", once: true, nodeOnly: true, request: func(string, int) []byte {
+		watch := withEach("TUTTI.WATCH", greedEnsembles, func(i int) []string { return []string{fmt.Sprint(i)} })
+		return append(request("TUTTI.STREAM", ""), watch...)
+	}},
+	{name: "whole-subscriptions", once: true, gatewaysOnly: true, request: func(tag string, _ int) []byte {
+		return request("SUBSCRIBE", "watch:", "watch:{", "watch:"+tag, "watch:"+tag+"l")
+	}},
+}
+
 const greedEnsembles = 256
 
 // indulge keeps one connection greedy until ctx ends, and opens it again whenever it is closed. It shares
@@ -249,11 +270,11 @@ func (a arena) peakMegabytes(t testing.TB) float64 {
 // Together the greedy connections ask for more than all the memory for buffers. Waits for time are
 // left to the tests of package resp, where they do not depend on the speed of the machine.
 func TestAClientThatHoardsMemoryFailsNoRequestOfAnother(t *testing.T) {
-	hoards := []string{"half-sent", "idle-waits"}
+	names := []string{"half-sent", "idle-waits"}
 	for _, throughGateway := range []bool{false, true} {
 		a := newArena(t, 1, throughGateway)
 		for _, g := range greeds {
-			if !slices.Contains(hoards, g.name) {
+			if !slices.Contains(names, g.name) {
 				continue
 			}
 			if _, failures := a.suffer(t, g, 160, 1500*time.Millisecond); len(failures) > 0 {
@@ -282,6 +303,31 @@ func BenchmarkGreed(b *testing.B) {
 					b.ReportMetric(0, "ns/op")
 					b.ReportMetric(float64(len(failures)), "failed")
 					b.ReportMetric(float64(a.epochs(b)-before), "elections")
+					b.ReportMetric(a.peakMegabytes(b), "peak-MB")
+					if len(failures) > 0 {
+						b.Log(failures[0])
+					}
+				})
+			}
+		}
+	}
+}
+
+// BenchmarkMemory finds a process's peak of resident memory beside each kind of greed from a thousand
+// connections, with the replies read and unread. Run it with -benchtime 1x.
+func BenchmarkMemory(b *testing.B) {
+	for _, target := range []string{"node", "gateway"} {
+		for _, g := range slices.Concat(greeds, hoards) {
+			for _, replies := range []string{"read", "unread"} {
+				if !g.appliesTo(target == "gateway") {
+					continue
+				}
+				b.Run(fmt.Sprint(target, "/", g.name, "/", replies), func(b *testing.B) {
+					a := newArena(b, 1, target == "gateway")
+					g.deaf = replies == "unread"
+					_, failures := a.suffer(b, g, 1000, 3*time.Second)
+					b.ReportMetric(0, "ns/op")
+					b.ReportMetric(float64(len(failures)), "failed")
 					b.ReportMetric(a.peakMegabytes(b), "peak-MB")
 					if len(failures) > 0 {
 						b.Log(failures[0])

@@ -48,6 +48,14 @@ type testNode struct {
 
 // startNode serves on l. With passwords, which may change during the test, l should use TLS.
 func startNode(t *testing.T, l net.Listener, passwords func(user, password string) auth.Role) *testNode {
+	n := newTestNode(l)
+	server := resp.NewServer(resp.Config{Backend: n, Authenticate: passwords})
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	return n
+}
+
+func newTestNode(l net.Listener) *testNode {
 	n := &testNode{addr: l.Addr().String(), born: time.Now()}
 	state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{
 		&meta.Cluster{Ensembles: testEnsembles},
@@ -57,9 +65,6 @@ func startNode(t *testing.T, l net.Listener, passwords func(user, password strin
 	for range testEnsembles {
 		n.routes.Leaders = append(n.routes.Leaders, meta.Route{Node: testNodeID, Epoch: 1})
 	}
-	server := resp.NewServer(resp.Config{Backend: n, Authenticate: passwords})
-	go server.Serve(l)
-	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return n
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"iter"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/resp"
 )
 
 // This file is the JSON that subscribers get. docs/watching.md describes it.
@@ -30,20 +32,64 @@ func errorMessage(err error) []byte {
 	return append(appendField([]byte(`{"type":"error",`), "error", []byte(err.Error())), '}')
 }
 
-// itemsMessage is a snapshot or some changes, made of what encodeItem returned.
-func itemsMessage(kind string, ensemble int, version client.Version, items iter.Seq[[]byte]) []byte {
-	b := fmt.Appendf(make([]byte, 0, 256), `{"type":"%s","ensemble":%d,"version":%d,"items":[`, kind, ensemble, version)
-	separator := ""
-	for item := range items {
-		b = append(append(b, separator...), item...)
-		separator = ","
+// pieceBytes is what a piece's place in a message takes.
+const pieceBytes = 24
+
+var endOfItems = []byte("]}")
+
+// itemsMessage is a snapshot or some changes, made of so many of what encodeItem returned, which are so long
+// in all. A long message refers to them, and a short one is a copy.
+func itemsMessage(kind string, ensemble int, version client.Version, items iter.Seq[[]byte], count, length int) resp.Message {
+	const longestHead = 96
+	var m resp.Message
+	if length > snapshotBatch {
+		m.Pieces, length = make([][]byte, 0, count+1), 0
 	}
-	return append(b, "]}"...)
+	m.Head = fmt.Appendf(make([]byte, 0, longestHead+length), `{"type":"%s","ensemble":%d,"version":%d,"items":[`, kind, ensemble, version)
+	comma := 1
+	for item := range items {
+		if m.Pieces != nil {
+			m.Pieces = append(m.Pieces, item[comma:])
+		} else {
+			m.Head = append(m.Head, item[comma:]...)
+		}
+		comma = 0
+	}
+	if m.Pieces != nil {
+		m.Pieces = append(m.Pieces, endOfItems)
+	} else {
+		m.Head = append(m.Head, endOfItems...)
+	}
+	return m
 }
 
-func encodeItem(item client.Change) []byte {
-	const usualExtra = 72
-	b := append(make([]byte, 0, len(item.Key)+len(item.Value)+usualExtra), '{')
+// encodedSize returns the most that encodeItem makes of an item, which is hardly more than it does make.
+func encodedSize(item client.Change) int {
+	size := len(`,{"key":"","deleted":true,"version":18446744073709551615}`) + fieldSize([]byte(item.Key)) + fieldSize(item.Value)
+	if !item.Expires.IsZero() {
+		size += len(`,"expires":9223372036854775807`)
+	}
+	return size
+}
+
+func fieldSize(text []byte) int {
+	if !utf8.Valid(text) {
+		return len("_base64") + base64.StdEncoding.EncodedLen(len(text))
+	}
+	size := len(text)
+	for _, c := range text {
+		if c == '"' || c == '\\' {
+			size++
+		} else if c < ' ' {
+			size += len(`u0000`)
+		}
+	}
+	return size
+}
+
+// encodeItem returns an item with a comma before it.
+func encodeItem(item client.Change, size int) []byte {
+	b := append(make([]byte, 0, size), ",{"...)
 	b = append(appendField(b, "key", []byte(item.Key)), ',')
 	if item.Deleted {
 		b = append(b, `"deleted":true`...)
@@ -70,7 +116,7 @@ func appendField(b []byte, name string, text []byte) []byte {
 		case c == '"' || c == '\\':
 			b = append(b, '\\', c)
 		case c < ' ':
-			b = fmt.Appendf(b, `\u%04x`, c)
+			b = hex.AppendEncode(append(b, `\u00`...), []byte{c})
 		default:
 			b = append(b, c)
 		}

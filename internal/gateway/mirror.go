@@ -21,6 +21,8 @@ const (
 	// A mirror is charged for its keys, and for each node and ensemble that it watches. Those take
 	// processor time for as long as it lasts, here and on the nodes, which is why they are dear.
 	keyOverhead, nodeOverhead, ensembleOverhead = 96, 512 << 10, 2 << 10
+	// unpaidGrowth is how far a mirror may grow before its subscribers are charged. It is part of nodeOverhead.
+	unpaidGrowth = 128 << 10
 	// subscriptionOverhead is a subscription's goroutine, and the memory that it may use without borrowing.
 	subscriptionOverhead = 24 << 10
 	// perEnsembleOpened paces new mirrors, each of which has the nodes take a snapshot of every ensemble.
@@ -68,15 +70,19 @@ type mirror struct {
 	total       int
 	ensembles   map[int]*mirrored
 	subscribers map[*subscription]struct{}
-	// bytes is what its subscribers are charged together.
-	bytes int
+	// sharing is the subscribers that are being sent a snapshot which refers to the items.
+	sharing map[*subscription]struct{}
+	// bytes is what its subscribers are charged together, for the copy and for all that is on its way there.
+	// paid is what that was when they were last charged.
+	bytes, paid int
 }
 
 // mirrored is the watched keys of one ensemble, after its write version.
 type mirrored struct {
 	version client.Version
 	items   map[string][]byte // encoded
-	bytes   int
+	// bytes is the memory that the items take, and length that of their encodings.
+	bytes, length int
 }
 
 // Subscribe implements resp.Upstream.
@@ -115,6 +121,7 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 	m, known := all.known[id]
 	if !known {
 		m = &mirror{all: all, id: id, started: now, total: id.ensembles(), ensembles: make(map[int]*mirrored), subscribers: make(map[*subscription]struct{})}
+		m.sharing = make(map[*subscription]struct{})
 		m.bytes = min(m.total, len(id.cluster.Addrs()))*nodeOverhead + m.total*ensembleOverhead
 	}
 	m.mu.Lock()
@@ -130,6 +137,7 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 	}
 	m.subscribers[s] = struct{}{}
 	if !known {
+		m.paid = m.bytes
 		all.known[id] = m
 		ctx, stop := context.WithCancel(context.Background())
 		m.stop = stop
@@ -140,7 +148,7 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 
 // run follows the cluster until the last subscriber has left, or the client is closed.
 func (m *mirror) run(ctx context.Context) {
-	for event, err := range m.id.cluster.Watch(ctx, m.id.prefix) {
+	for event, err := range m.id.cluster.WatchWithin(ctx, m.id.prefix, m.grow) {
 		if err == nil && m.id.cluster.Ensembles() != m.id.count {
 			err = client.ErrNewCluster // It came before the watch had begun.
 		}
@@ -148,8 +156,30 @@ func (m *mirror) run(ctx context.Context) {
 			m.fail(err)
 			return
 		}
-		m.apply(event)
+		if !m.apply(event) {
+			m.fail(errMirrorSize)
+			return
+		}
 	}
+}
+
+// grow changes the mirror's size, before the memory is taken. If nobody can pay for that, it ends the
+// mirror and reports false.
+func (m *mirror) grow(more int) bool {
+	if more == 0 {
+		return true
+	}
+	m.mu.Lock()
+	m.bytes += more
+	paid := more < 0 || m.bytes <= m.paid+unpaidGrowth || m.shareOut()
+	if !paid {
+		m.bytes -= more
+	}
+	m.mu.Unlock()
+	if !paid {
+		m.fail(errMirrorSize)
+	}
+	return paid
 }
 
 func (m *mirror) fail(err error) {
@@ -161,6 +191,11 @@ func (m *mirror) fail(err error) {
 	for s := range m.subscribers {
 		s.fail(err)
 	}
+	// The subscribers may take long to leave, and they no longer pay for the copy.
+	for s := range m.sharing {
+		s.noteReplaced(s.shared.ensemble, s.shared.most)
+	}
+	m.ensembles = make(map[int]*mirrored)
 }
 
 // remove ends a subscription. A mirror ends with its last, since nobody would be left to pay for it.
@@ -170,6 +205,7 @@ func (m *mirror) remove(s *subscription) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.subscribers, s)
+	s.endSharing()
 	s.borrow(0)
 	m.all.memory.Cover(s.charged, &s.share, 0)
 	if len(m.subscribers) == 0 {
@@ -185,13 +221,24 @@ func (m *mirror) retire() {
 	}
 }
 
-func (m *mirror) apply(event client.Event) {
+// apply reports whether the mirror goes on.
+func (m *mirror) apply(event client.Event) bool {
+	sizes, length := make([]int, len(event.Items)), 0
+	for i, item := range event.Items {
+		sizes[i] = encodedSize(item)
+		length += sizes[i]
+	}
+	room := length + len(sizes)*keyOverhead
+	if !m.grow(room) {
+		return false
+	}
 	items := make([][]byte, len(event.Items))
 	for i, item := range event.Items {
-		items[i] = encodeItem(item)
+		items[i] = encodeItem(item, sizes[i])
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.bytes -= room
 	switch event.Kind {
 	case client.Snapshot:
 		m.store(event, items)
@@ -200,28 +247,50 @@ func (m *mirror) apply(event client.Event) {
 		}
 	case client.Changes:
 		m.store(event, items)
-		message := itemsMessage("changes", event.Ensemble, event.Version, slices.Values(items))
+		message := itemsMessage("changes", event.Ensemble, event.Version, slices.Values(items), len(items), length)
+		if message.Pieces == nil {
+			length = 0
+		}
 		for s := range m.subscribers {
-			s.noteChanges(event.Ensemble, message)
+			s.noteChanges(event.Ensemble, message, length)
 		}
 	case client.Progress:
-		m.shareOut()
+		if !m.shareOut() {
+			return false
+		}
 		for s := range m.subscribers {
 			s.noteProgress(event)
 		}
 	}
+	return true
 }
 
-// shareOut charges the subscribers equal parts. Parts shrink before any grows, or the mirror would count
-// twice for a moment, and somebody could be made to pay for a shortage that there is not.
-func (m *mirror) shareOut() {
-	part := m.bytes / max(len(m.subscribers), 1)
-	for s := range m.subscribers {
-		s.payFor(min(s.part, part))
-	}
-	for s := range m.subscribers {
-		if !s.over && !s.payFor(part) {
-			s.fail(errMirrorSize)
+// shareOut charges the subscribers equal parts, and reports whether any is left. Parts shrink before any grows,
+// or the mirror would count twice for a moment, and somebody could be made to pay for a shortage that there is not.
+func (m *mirror) shareOut() bool {
+	for {
+		payers := 0
+		for s := range m.subscribers {
+			if !s.over {
+				payers++
+			}
+		}
+		if payers == 0 {
+			return false
+		}
+		part, allPaid := m.bytes/payers, true
+		for s := range m.subscribers {
+			s.payFor(min(s.part, part))
+		}
+		for s := range m.subscribers {
+			if !s.over && !s.payFor(part) {
+				s.fail(errMirrorSize)
+				allPaid = false
+			}
+		}
+		if allPaid {
+			m.paid = m.bytes
+			return true
 		}
 	}
 }
@@ -232,26 +301,35 @@ func (m *mirror) store(event client.Event, items [][]byte) {
 		e = new(mirrored)
 		m.ensembles[event.Ensemble] = e
 	}
-	before := e.bytes
+	before, replaced := e.bytes, 0
 	if event.Kind == client.Snapshot {
+		replaced = e.bytes
 		*e = mirrored{items: make(map[string][]byte, len(items))}
 	}
 	e.version = event.Version
 	for i, item := range event.Items {
 		if old, ok := e.items[item.Key]; ok {
 			e.bytes -= len(item.Key) + cap(old) + keyOverhead
+			e.length -= len(old)
+			replaced += cap(old)
 		}
 		if item.Deleted {
 			delete(e.items, item.Key)
 		} else {
 			e.items[item.Key] = items[i]
 			e.bytes += len(item.Key) + cap(items[i]) + keyOverhead
+			e.length += len(items[i])
 		}
 	}
 	m.bytes += e.bytes - before
+	if replaced > 0 {
+		for s := range m.sharing {
+			s.noteReplaced(event.Ensemble, replaced)
+		}
+	}
 }
 
-func (m *mirror) snapshotMessage(ensemble int) []byte {
+func (m *mirror) snapshotMessage(ensemble int) resp.Message {
 	e := m.ensembles[ensemble]
-	return itemsMessage("snapshot", ensemble, e.version, maps.Values(e.items))
+	return itemsMessage("snapshot", ensemble, e.version, maps.Values(e.items), len(e.items), e.length)
 }

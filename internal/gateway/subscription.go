@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/resp"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -13,7 +14,7 @@ const (
 	// maxBehind is how many bytes of changes a subscriber may have waiting, if it can borrow them.
 	maxBehind = 32 << 20
 	// messageOverhead is what a message's place in a queue takes.
-	messageOverhead = 64
+	messageOverhead = 96
 	// snapshotBatch is about how many bytes of snapshots are made at a time.
 	snapshotBatch = 64 << 10
 	// sendGap is the least time between two packets of changes to one subscriber.
@@ -40,8 +41,16 @@ type subscription struct {
 	// due lists those that are owed a snapshot. It is made only when the caller is ready for it.
 	due []int
 
-	queue       [][]byte
+	// shared is the long snapshot that is being sent, if any. It is charged with the mirrors, for its list of
+	// pieces, and for those that the mirror has since let go.
+	shared struct {
+		ensemble, most int
+		loan           fair.Loan
+	}
+
+	queue       []resp.Message
 	queuedBytes int // including what is being sent
+	excused     int // the part of that which does not count towards maxBehind
 	greeted     bool
 	asOf        time.Time // in the last progress message
 	progressAt  time.Time
@@ -81,13 +90,18 @@ func (s *subscription) wake() {
 	}
 }
 
-func (s *subscription) enqueue(message []byte) {
+func (s *subscription) enqueue(message []byte) { s.enqueuePieces(resp.Message{Head: message}, 0) }
+
+// enqueuePieces is told what to charge for the message's pieces.
+func (s *subscription) enqueuePieces(message resp.Message, bytes int) {
 	if s.over {
 		return
 	}
-	// No message counts for more than half, or a large snapshot could never be sent.
-	s.queuedBytes += min(len(message), maxBehind/2) + messageOverhead
-	if s.queuedBytes > maxBehind || !s.borrow(s.queuedBytes) {
+	bytes += len(message.Head) + messageOverhead
+	s.queuedBytes += bytes
+	// No message counts for more than half, or the largest write could never be sent.
+	s.excused += max(bytes-maxBehind/2, 0)
+	if s.queuedBytes-s.excused > maxBehind || !s.borrow(s.queuedBytes) {
 		s.over = true
 		s.behind = true
 		s.queue = nil
@@ -129,10 +143,22 @@ func (s *subscription) noteSnapshot(ensemble int) {
 	}
 }
 
-func (s *subscription) noteChanges(ensemble int, message []byte) {
+func (s *subscription) noteChanges(ensemble int, message resp.Message, piecesBytes int) {
 	if s.stages[ensemble] == following {
-		s.enqueue(message)
+		s.enqueuePieces(message, piecesBytes+len(message.Pieces)*pieceBytes)
 	}
+}
+
+// noteReplaced follows the mirror's letting go of some items, which a shared snapshot may keep alive.
+func (s *subscription) noteReplaced(ensemble, bytes int) {
+	if shared := &s.shared; shared.ensemble == ensemble {
+		s.mirror.all.memory.Owe(s.charged, &shared.loan, min(int(shared.loan)+bytes, shared.most))
+	}
+}
+
+func (s *subscription) endSharing() {
+	delete(s.mirror.sharing, s)
+	s.mirror.all.memory.Cover(s.charged, &s.shared.loan, 0)
 }
 
 func (s *subscription) noteProgress(event client.Event) {
@@ -173,7 +199,7 @@ func (s *subscription) fail(err error) {
 }
 
 // Run implements resp.Subscription.
-func (s *subscription) Run(ctx context.Context, send func(messages [][]byte) bool) bool {
+func (s *subscription) Run(ctx context.Context, send func(messages []resp.Message) bool) bool {
 	defer s.mirror.remove(s)
 	for {
 		select {
@@ -184,7 +210,7 @@ func (s *subscription) Run(ctx context.Context, send func(messages [][]byte) boo
 		m := s.mirror
 		m.mu.Lock()
 		s.makeSnapshots()
-		messages, taken := s.queue, s.queuedBytes
+		messages, taken, excused := s.queue, s.queuedBytes, s.excused
 		over, behind, moreSnapshots := s.over, s.behind, len(s.due) > 0
 		s.queue = nil
 		m.mu.Unlock()
@@ -196,6 +222,8 @@ func (s *subscription) Run(ctx context.Context, send func(messages [][]byte) boo
 		}
 		m.mu.Lock()
 		s.queuedBytes -= taken
+		s.excused -= excused
+		s.endSharing()
 		s.borrow(s.queuedBytes)
 		m.mu.Unlock()
 		if moreSnapshots {
@@ -210,9 +238,19 @@ func (s *subscription) makeSnapshots() {
 	for made := 0; made < snapshotBatch && len(s.due) > 0 && !s.over; {
 		ensemble := s.due[0]
 		s.due = s.due[1:]
-		message := s.mirror.snapshotMessage(ensemble)
-		s.enqueue(message)
+		m, e := s.mirror, s.mirror.ensembles[ensemble]
+		if e.length > snapshotBatch {
+			list := len(e.items) * pieceBytes
+			if !m.all.memory.Cover(s.charged, &s.shared.loan, list) {
+				s.fail(errMirrorSize)
+				return
+			}
+			s.shared.ensemble, s.shared.most = ensemble, list+e.bytes
+			m.sharing[s] = struct{}{}
+		}
+		message := m.snapshotMessage(ensemble)
+		s.enqueuePieces(message, 0)
 		s.stages[ensemble] = following
-		made += len(message)
+		made += max(len(message.Head), e.length)
 	}
 }

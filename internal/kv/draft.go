@@ -29,6 +29,9 @@ func (d *Draft) Start(peek func(Op)) bool {
 	return d.led
 }
 
+// Detach lets go of the peek, once the draft is complete.
+func (d *Draft) Detach() { d.peek = nil }
+
 type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {

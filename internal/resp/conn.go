@@ -61,7 +61,8 @@ type conn struct {
 	input     []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan fair.Loan
 	parser    wire.Parser
-	filled    bool // the last read filled the buffer
+	argsLoan  fair.Loan // for the parser's list
+	filled    bool      // the last read filled the buffer
 	activity  activity
 	// held is for waited, and heldUntil is when the last of that time ended.
 	held      time.Duration
@@ -227,8 +228,10 @@ func (c *conn) serve() {
 	c.replies.settle()
 	c.executor.close()
 	c.endTransaction()
-	c.input = nil
+	// A timer that has been stopped can keep the connection alive for a while.
+	c.input, c.parser, c.call, c.op = nil, wire.Parser{}, command.Call{}, operation{}
 	c.budget.cover(&c.inputLoan, 0)
+	c.budget.cover(&c.argsLoan, 0)
 	if c.tunnel != nil {
 		c.tunnel.splice()
 	}
@@ -384,6 +387,7 @@ func (c *conn) afterReply() {
 // slim lets go of what an unusually large request left behind.
 func (c *conn) slim() {
 	c.parser.Release()
+	c.budget.cover(&c.argsLoan, 0)
 	c.call, c.op = command.Call{}, operation{}
 	c.executor.slim()
 	if cap(c.input) > busyInput && len(c.input) < busyInput {

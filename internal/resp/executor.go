@@ -74,6 +74,9 @@ type job struct {
 // local is the executor of a node. Its methods are beside the commands that they serve.
 type local struct {
 	conn *conn
+	// likelyReply is what the reply of a request that is about to be submitted held in its trial run,
+	// apart from its own loan.
+	likelyReply int
 	reader
 	submitter
 }

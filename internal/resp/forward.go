@@ -76,6 +76,8 @@ type Forwarded struct {
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
 
+	// reserved is what Reserve has added to its cost.
+	reserved int
 	// watch, unless nil, takes the reply, and the client is told OK.
 	watch *command.Watch
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
@@ -107,6 +109,7 @@ func newForwarded() *Forwarded {
 func (f *Forwarded) recycle() {
 	f.Encoded = nil
 	f.watch = nil
+	f.reserved = 0
 	spareForwarded.Put(f)
 }
 
@@ -166,6 +169,7 @@ func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 	defer r.mu.Unlock()
 	more := size - f.ReplyLimit
 	if more <= 0 || r.tryCharge(s, more) {
+		f.reserved += max(more, 0)
 		f.ReplyLimit = max(f.ReplyLimit, size)
 		go done(false, nil)
 		return

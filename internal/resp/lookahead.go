@@ -21,6 +21,9 @@ type lookahead struct {
 
 const aheadRequests, aheadArgs = 16, 256
 
+// argBytes is what an argument's place in a list takes. That is four times the shortest argument.
+const argBytes = 24
+
 var lookaheads = sync.Pool{New: func() any { return &lookahead{args: make(command.Args, 0, aheadArgs)} }}
 
 func newLookahead() *lookahead { return lookaheads.Get().(*lookahead) }
@@ -52,6 +55,7 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		c.activity.completed = true
 		if len(args) > cap(a.args)-len(a.args) {
 			a.requests = append(a.requests, args) // which last until the next Parse
+			c.budget.memory.Owe(c.budget.account, &c.argsLoan, max(argBytes*cap(args)-allowance, 0))
 			break
 		} else if len(args) > 0 {
 			a.args = append(a.args, args...)

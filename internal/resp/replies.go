@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -111,10 +112,37 @@ func (r *replies) finished(s *submitted) {
 	defer r.mu.Unlock()
 	s.done = true
 	r.anyFinished = true
+	if s.forwarded != nil && s.replyLoan == 0 {
+		// A gateway cannot know how long a reply will be, and room for the longest would keep pipelines shallow.
+		more := max(s.reply.Len()-len(s.forwarded.usualReply)-s.forwarded.reserved, 0)
+		s.cost += more
+		r.backlog += more
+		if more > 0 {
+			r.oweUpTo(math.MaxInt)
+		}
+	}
 	if s == r.first && !r.sending {
 		r.sending = true
 		go r.sendLater()
 	}
+}
+
+// oweUpTo has the loan cover a backlog that has outgrown it. It is called with mu held.
+func (r *replies) oweUpTo(most int) {
+	if size := min(r.backlog, most) - allowance; size > int(r.loan) {
+		b := &r.conn.budget
+		b.memory.Owe(b.account, &r.loan, size+size/8)
+	}
+}
+
+// stalledAfter is how long a client may take over a large reply before that is charged in any case. Until then
+// a stored value is free, but it may be replaced, and then only the reply keeps it alive.
+const stalledAfter = time.Second
+
+func (r *replies) chargeStalled() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.oweUpTo(maxBacklog)
 }
 
 // publish takes out, sends whatever is ready, and waits until there is room for more. It
@@ -170,13 +198,13 @@ func (r *replies) hasRoom() bool {
 	switch {
 	case r.backlog <= allowance:
 		return true
-	case r.conn.budget.account.Recalled():
+	case r.backlog > maxBacklog || r.conn.budget.account.Recalled():
 		return false
 	case r.backlog <= allowance+int(r.loan):
 		return true
 	}
 	b := &r.conn.budget
-	return r.backlog <= maxBacklog && b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
+	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.
@@ -205,7 +233,14 @@ func (r *replies) send() {
 		if out.Len() > 0 {
 			r.sentAt.Store(int64(now.Sub(r.conn.server.started)))
 		}
+		var stalled *time.Timer
+		if out.Len() > 2*batchOutput {
+			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
+		}
 		broken = broken || out.Send(r) != nil
+		if stalled != nil {
+			stalled.Stop()
+		}
 		freeOutput(out)
 		r.conn.budget.cover(&borrowed, 0)
 

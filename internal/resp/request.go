@@ -140,6 +140,8 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 	}
 	if !done || behind {
+		copied, shared := c.out.Since(c.op.start)
+		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
 		return false, nil
@@ -232,6 +234,8 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
 	s = spareSubmitted.Get().(*submitted)
 	s.fill(c, j)
+	s.cost += l.likelyReply
+	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)
 	if isCall {
 		// The arguments lie in the input buffer, which is about to be used again.
@@ -372,6 +376,7 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
+		s.op.body = nil // A script's draft has values that may since have been replaced.
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}

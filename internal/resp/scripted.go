@@ -387,6 +387,13 @@ func (s *scripted) run() *wire.Error {
 	if len(a.draft.Changes()) > 0 {
 		price += priceOfWrite(len(a.draft.Changes()), bytes)
 	}
+	if s.transaction != nil {
+		a.cost += s.transaction.cost // The draft's keys, and the watches, are parts of it.
+	}
+	// What the last slice allocated is kept while this waits.
+	if !c.budget.cover(&s.loan, max(int(s.loan)+allowance, s.compiledBytes+bytes+a.reply.Len())) {
+		return errNoBuffer
+	}
 	err := s.pay(c.budget.store, price-s.paidToStore)
 	s.paidToStore = max(s.paidToStore, price)
 	return err
@@ -454,6 +461,9 @@ func (s *scripted) submit(a *attempt) (room bool) {
 		s.turnstile.awaitGate()
 	}
 	a.decided = make(chan struct{})
+	// The attempt may be in line for long, and through these it would keep all the programs alive.
+	a.session = script.Session{}
+	a.draft.Detach()
 	guarded := s.transaction != nil && s.transaction.guarded
 	request, room := l.lineUp(job{slot: s.slot, body: a, writes: s.writes, cost: a.cost, guarded: guarded})
 	request.Waited = max(s.elapsed()-freeWait, 0)

@@ -31,8 +31,10 @@ type Watchable interface {
 
 const (
 	// snapshotWindow is how many snapshots a stream may have taken and not sent. Each keeps an old
-	// state of its ensemble in memory.
-	snapshotWindow = 64
+	// state of its ensemble in memory, so there are fewer if together they could keep over snapshotBytes,
+	// and at first, while their size is not known.
+	snapshotWindow, firstSnapshots, fewestSnapshots = 64, 8, 2
+	snapshotBytes                                   = 32 << 20
 	// pushGap is the least time between two packets of changes. It lets a busy stream's writes share them.
 	pushGap = 25 * time.Millisecond
 	// perPacket is about what it takes to send to a subscriber. That cannot be measured, since it may wait.
@@ -98,6 +100,7 @@ func (l *local) openStream(args command.Args) *wire.Error {
 		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1),
 	}
 	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.borrower())
+	s.subscriber.OnCutOff(c.cutOff)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stop = cancel
 	s.pushing.Go(func() { s.push(ctx) })
@@ -120,10 +123,12 @@ func (s *stream) push(ctx context.Context) {
 	pay := s.budget.payUntil(ctx)
 	write := func(chunk []byte) error {
 		out := newOutput()
-		out.Bulk(chunk)
+		out.Value(chunk)
 		m.suspend()
 		m.credit -= perPacket
-		if !s.replies.publish(out) || m.nextSlice(pay) != nil {
+		sent := s.replies.publish(out)
+		s.replies.settle() // The chunk has not been copied.
+		if !sent || m.nextSlice(pay) != nil {
 			return errGone
 		}
 		return nil
@@ -140,7 +145,7 @@ func (s *stream) push(ctx context.Context) {
 		answered, err := s.subscriber.Drain(&buffer, write)
 		if err == nil {
 			unanswered -= answered
-			unanswered += s.startWatches(snapshotWindow - unanswered)
+			unanswered += s.startWatches(max(s.window()-unanswered, 0))
 		}
 		m.settle()
 		if err != nil {
@@ -153,6 +158,14 @@ func (s *stream) push(ctx context.Context) {
 			wait.For(ctx, pushGap)
 		}
 	}
+}
+
+func (s *stream) window() int {
+	largest := s.subscriber.LargestSnapshot()
+	if largest == 0 {
+		return firstSnapshots
+	}
+	return min(max(snapshotBytes/largest, fewestSnapshots), snapshotWindow)
 }
 
 // startWatches starts up to so many of the wanted watches, and returns how many.

@@ -19,7 +19,13 @@ import (
 type Subscription interface {
 	// Run sends messages, which never change, until ctx ends or send reports false. It returns false
 	// if the caller has fallen too far behind, and must be cut off. It must be called exactly once.
-	Run(ctx context.Context, send func(messages [][]byte) bool) bool
+	Run(ctx context.Context, send func(messages []Message) bool) bool
+}
+
+// Message is Head followed by Pieces. Those let subscribers share the bytes of a large one.
+type Message struct {
+	Head   []byte
+	Pieces [][]byte
 }
 
 const (
@@ -75,14 +81,14 @@ func (g *forwarder) subscribe(args command.Args) *wire.Error {
 func (all *subscriptions) start(channel string, subscription Subscription, to outlet, resp3 bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	pay := to.budget.payUntil(ctx)
-	send := func(messages [][]byte) bool {
+	send := func(messages []Message) bool {
 		out := newOutput()
 		out.RESP3 = resp3
 		for _, message := range messages {
 			out.Push(3)
 			out.Text("message")
 			out.Text(channel)
-			out.Value(message)
+			out.Joined(message.Head, message.Pieces)
 		}
 		if pay(to.budget.processors, perPacket+time.Duration(out.Len()/sentBytesPerNanosecond)) != nil {
 			freeOutput(out)

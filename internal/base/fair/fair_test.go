@@ -152,6 +152,41 @@ func TestAClientThatDoesNotRepayCannotKeepBorrowingFromItself(t *testing.T) {
 	})
 }
 
+func TestThousandsOfSmallLoansCannotRecallWithoutEnd(t *testing.T) {
+	const limit, burst = 64_000, 3200
+	for _, clients := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			p := NewLedger().NewPool(limit, burst)
+			for i := range 1000 {
+				id := ann
+				id.Password[0] = byte(i % clients)
+				newHolder(p, id).hold(burst)
+				time.Sleep(10 * time.Millisecond)
+			}
+			if lent := p.Lent(); lent > 3*limit+burst {
+				t.Errorf("%d clients hold %d", clients, lent)
+			}
+			if clients == 1 && (!newHolder(p, bob).hold(burst) || !newHolder(p, ann).hold(burst/swampedShare)) {
+				t.Error("a modest loan was refused")
+			}
+		})
+	}
+}
+
+func TestWhatIsOwedCountsAndIsRecalledFromTheLargest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewLedger().NewPool(100, 0)
+		modest, greedy := newHolder(p, ann), newHolder(p, bob)
+		modest.hold(30)
+		p.Owe(greedy.account, &greedy.loan, 200)
+		p.Owe(greedy.account, &greedy.loan, 300)
+		synctest.Wait()
+		if p.Lent() != 330 || !greedy.recalled.Load() || modest.recalled.Load() {
+			t.Errorf("%d is lent; recalled: greedy %t, modest %t", p.Lent(), greedy.recalled.Load(), modest.recalled.Load())
+		}
+	})
+}
+
 func TestAskingForTooMuchRecallsNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewLedger().NewPool(1000, 5000)

@@ -38,6 +38,9 @@ func scale[T ~int | ~int64, F ~int | ~int64](x T, numerator, denominator F) T {
 // settleAfter is how long it takes until what has been borrowed counts in full.
 const settleAfter = time.Second
 
+// swampedShare is the part of a burst that an account can still count on when much has been recalled.
+const swampedShare = 32
+
 // NewPool returns a pool of the given size. Up to burst, what an account has only just borrowed counts
 // for little against it. So memory that is in use, such as that of one large request or of a subscriber that
 // keeps up, is safe from hoards that are smaller.
@@ -70,17 +73,42 @@ func (p *Pool) Stretch(a *Account, loan *Loan, size int) bool {
 	return size == int(*loan) || p.change(a, loan, size, 0)
 }
 
+// Owe is Cover for memory that is in use already, and so cannot be refused. If it is the account that
+// must pay, its loans are recalled.
+func (p *Pool) Owe(a *Account, loan *Loan, size int) {
+	if size == int(*loan) {
+		return
+	}
+	p.ledger.mu.Lock()
+	defer p.ledger.mu.Unlock()
+	now, h := p.ledger.Now(), p.holdingOf(a)
+	p.resize(h, size-int(*loan), now)
+	*loan = Loan(size)
+	for p.lent > p.limit {
+		p.recall(p.largest(h, now))
+	}
+}
+
+func (p *Pool) holdingOf(a *Account) *holding {
+	if h := p.holdings[a]; h != nil {
+		return h
+	}
+	return &holding{account: a, client: a.client}
+}
+
 // change may recall loans, which take a while to come back. That would be without bound if a client could
 // keep borrowing from itself. So one that owes much gets no more that way, beyond what an account needs.
+// It can have thousands of accounts, so when it owes still more, or all clients do, each gets only a little.
 func (p *Pool) change(a *Account, loan *Loan, size, needed int) bool {
 	p.ledger.mu.Lock()
 	defer p.ledger.mu.Unlock()
 	now, more := p.ledger.Now(), size-int(*loan)
-	h := p.holdings[a]
-	if h == nil {
-		h = &holding{account: a, client: a.client}
+	h := p.holdingOf(a)
+	swamped := p.owed[h.client] > p.limit/2 || p.leaving > 2*p.limit
+	if swamped {
+		needed /= swampedShare
 	}
-	overdrawn := p.lent+more > p.limit && p.owed[h.client] > p.limit/4 && h.size+more > needed
+	overdrawn := p.lent+more > p.limit && (swamped || p.owed[h.client] > p.limit/4) && h.size+more > needed
 	barred := h.recalled() || h.size+more > p.limit || overdrawn
 	if more > 0 && barred {
 		return false

@@ -44,10 +44,13 @@ type record struct {
 	// changes holds a write's entries, encoded, and ending the keys that it made expire.
 	changes []byte
 	ending  *kv.Ending
+	// retires is about how much memory the write leaves to the snapshots that were taken before it.
+	retires int
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
 	small    bool         // of that snapshot
+	pin      pin          // of that snapshot
 	differs  bool         // for a wait that starts: it is over already
 }
 
@@ -59,6 +62,10 @@ const (
 	queryEnds
 	feedEnds
 )
+
+// A snapshot copies a few words for each page of the table. A change then copies its page's index, and
+// in time the short entries that are packed around it.
+const snapshotBytesPerKey, copiedPerChange, longestPacked = 2, 1500, 1 << 10
 
 // size is about how much memory the record keeps alive.
 func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() }
@@ -80,6 +87,7 @@ func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq) 
 		snapshot := keys.Snapshot()
 		r.snapshot = &snapshot
 		r.small = keys.Bytes() <= chunkBytes
+		r.pin = pin{bytes: keys.Len() * snapshotBytesPerKey, most: keys.Footprint()}
 	}
 	f.uncommitted = append(f.uncommitted, r)
 }
@@ -87,9 +95,12 @@ func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq) 
 // Write notes a write that is about to be applied to keys, whose horizon is given.
 func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv.Horizon) {
 	const perEntry = 24
-	size := 0
+	// Applied takes off what the table then holds, which leaves the entries that were replaced.
+	size, retires := 0, keys.Bytes()
 	for _, change := range changes {
-		size += len(change.Key) + len(change.Value) + perEntry
+		n := len(change.Key) + len(change.Value)
+		size += n + perEntry
+		retires += n + copiedPerChange + 2*min(n, longestPacked)
 	}
 	encoded := make([]byte, 0, size)
 	for _, change := range changes {
@@ -97,7 +108,7 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 			encoded = change.Append(encoded)
 		}
 	}
-	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, changes: encoded})
+	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, changes: encoded, retires: retires})
 }
 
 // isVisible reports whether clients could tell that a change was made. They cannot see the horizon,
@@ -112,6 +123,7 @@ func isVisible(change kv.Entry, keys *kv.Table, horizon *kv.Horizon) bool {
 
 // Applied follows Write, once keys has the write. The horizons are those before and after it.
 func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon) {
+	f.uncommitted[len(f.uncommitted)-1].retires -= keys.Bytes()
 	if before != after {
 		f.uncommitted[len(f.uncommitted)-1].ending = keys.Ending(before, after)
 	}

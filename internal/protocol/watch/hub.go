@@ -41,6 +41,8 @@ type audience struct {
 	lengths  []int
 	waits    map[string]map[*Query]struct{} // by key
 	searched kv.Searched
+	// pinning is the watches whose snapshots may not have been sent yet.
+	pinning []*Query
 	// delivered is the last write that the hub has seen.
 	delivered kv.Seq
 	// vouchedAt is when the feed's leader was last seen to have its lease.
@@ -54,6 +56,9 @@ type topic struct {
 	recent *snapshot
 	// entries collects the topic's part of the write in hand.
 	entries []byte
+	// size is for a large write: how long those entries will be. Unwanted is set if nobody has room for them.
+	size     int
+	unwanted bool
 }
 
 // NewHub returns a hub that calls wake whenever Deliver has new work.
@@ -165,17 +170,39 @@ func (h *Hub) Mark(now mono.Time, leased func(*Feed) bool) {
 func (h *Hub) deliverWrite(r *record) {
 	r.feed.delivered = r.seq
 	for changes := codec.NewReader(r.changes); changes.More(); {
-		h.sort(r.feed, kv.ReadEntry(&changes))
+		r.feed.endWaits(h, kv.ReadEntry(&changes).Key)
 	}
-	r.ending.Visit(&r.feed.searched, func(key []byte) { h.sort(r.feed, kv.Entry{Key: key}) })
+	f, changes := r.feed, slices.Clip(r.changes)
+	r.ending.Visit(&f.searched, func(key []byte) {
+		f.endWaits(h, key)
+		if len(f.topics) > 0 {
+			changes = kv.Entry{Key: key}.Append(changes)
+		}
+	})
+	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
+	// A change is copied for each prefix that it has, and subscribers choose how many those are.
+	if len(changes)*len(f.lengths) > chunkBytes {
+		h.makeRoom(f, changes)
+	}
+	f.match(changes, func(t *topic, entry []byte) {
+		if t.unwanted {
+			return
+		}
+		if t.size == 0 && len(t.entries) == 0 {
+			h.touched = append(h.touched, t)
+		}
+		t.entries = append(t.entries, entry...)
+	})
 	for _, t := range h.touched {
-		changes := frame.Frame{Kind: frame.Changes, ID: uint64(r.feed.Ensemble), Number: uint64(r.seq), Entries: t.entries}
-		encoded := changes.Append(make([]byte, 0, len(t.entries)+frame.Overhead))
-		for _, q := range t.watches {
-			q.subscriber.push(item{frame: encoded})
+		if !t.unwanted {
+			changes := frame.Frame{Kind: frame.Changes, ID: uint64(f.Ensemble), Number: uint64(r.seq), Entries: t.entries}
+			encoded := changes.Append(make([]byte, 0, len(t.entries)+frame.Overhead))
+			for _, q := range t.watches {
+				q.subscriber.push(item{frame: encoded})
+			}
 		}
 		const keptBytes = 512
-		t.entries = t.entries[:0]
+		t.entries, t.size, t.unwanted = t.entries[:0], 0, false
 		if cap(t.entries) > keptBytes {
 			t.entries = nil
 		}
@@ -184,22 +211,49 @@ func (h *Hub) deliverWrite(r *record) {
 	h.touched = h.touched[:0]
 }
 
-// sort adds one change to the topics that it belongs to, and ends the waits for its key.
-func (h *Hub) sort(f *Feed, change kv.Entry) {
-	for _, length := range f.lengths {
-		if length > len(change.Key) {
-			continue
-		}
-		t := f.topics[string(change.Key[:length])]
-		if t == nil {
-			continue
-		}
-		if len(t.entries) == 0 {
+// makeRoom charges subscribers for their parts of a write before those are copied.
+func (h *Hub) makeRoom(f *Feed, changes []byte) {
+	f.match(changes, func(t *topic, entry []byte) {
+		if t.size == 0 {
 			h.touched = append(h.touched, t)
 		}
-		t.entries = change.Append(t.entries)
+		t.size += len(entry)
+	})
+	for _, t := range h.touched {
+		t.unwanted = true
+		for _, q := range t.watches {
+			if q.subscriber.expect(t.size) {
+				t.unwanted = false
+			}
+		}
+		if !t.unwanted {
+			t.entries = slices.Grow(t.entries, t.size)
+		}
 	}
-	for q := range f.waits[string(change.Key)] {
+}
+
+// match visits each of some encoded changes with each topic that it belongs to.
+func (a *audience) match(changes []byte, visit func(t *topic, entry []byte)) {
+	if len(a.lengths) == 0 {
+		return
+	}
+	for r, start := codec.NewReader(changes), 0; r.More(); {
+		key := kv.ReadEntry(&r).Key
+		end := len(changes) - r.Len()
+		for _, length := range a.lengths {
+			if length > len(key) {
+				continue
+			}
+			if t := a.topics[string(key[:length])]; t != nil {
+				visit(t, changes[start:end])
+			}
+		}
+		start = end
+	}
+}
+
+func (a *audience) endWaits(h *Hub, key []byte) {
+	for q := range a.waits[string(key)] {
 		h.drop(q)
 		q.end()
 	}
@@ -226,7 +280,10 @@ func (h *Hub) start(r *record) {
 	if t.recent == nil || t.recent.seq != r.seq {
 		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, small: r.small}
 	}
-	q.subscriber.push(item{answers: true, snapshot: t.recent})
+	q.pin = &pin{most: r.pin.bytes + r.pin.most}
+	f.pinning = append(f.pinning, q)
+	q.subscriber.grow(q.pin, r.pin.bytes)
+	q.subscriber.push(item{answers: true, snapshot: t.recent, pin: q.pin})
 }
 
 // cancel ends a query that its subscriber has given up or replaced.
@@ -245,6 +302,7 @@ func (h *Hub) drop(q *Query) {
 		f.removeWait(q)
 	} else {
 		f.removeWatch(q)
+		f.pinning = slices.DeleteFunc(f.pinning, func(other *Query) bool { return other == q })
 	}
 	if len(f.topics) == 0 {
 		delete(h.watched, f)

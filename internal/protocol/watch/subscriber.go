@@ -15,6 +15,8 @@ const (
 	MaxQueueBytes = 2*kv.MaxWriteBytes + 1<<20
 	// chunkBytes is how much Drain collects before it writes.
 	chunkBytes = 32 << 10
+	// usualBuffers is how much of Drain's buffers is part of what any connection costs.
+	usualBuffers = 3 * chunkBytes
 
 	// These are about what a query, each key of a wait, and a place in the queue take in memory.
 	queryBytes, keyBytes, itemBytes = 192, 256, 48
@@ -38,6 +40,13 @@ type Subscriber struct {
 	spare   []item // belongs to Drain
 	// queuedBytes includes what is being sent.
 	queuedBytes, queriesBytes int
+	// expectedBytes is for a frame that is about to be made, pinnedBytes is the sum of the pins, and
+	// bufferBytes is what Drain needs beyond usualBuffers.
+	expectedBytes, pinnedBytes, bufferBytes int
+	// largestPin is the most that one of its snapshots has been able to keep alive.
+	largestPin int
+	// onCutOff may be nil.
+	onCutOff func()
 	// over is set once it is closed or cut off.
 	over bool
 	// token is the last that the client sent, and tokenAt a time by which it had arrived.
@@ -51,8 +60,16 @@ type Subscriber struct {
 type item struct {
 	frame    []byte
 	snapshot *snapshot
+	pin      *pin // of that snapshot
 	// answers is set for the first thing that is sent about a watch.
 	answers bool
+}
+
+// pin is the memory that an unsent snapshot keeps alive. It grows with the writes that follow, until
+// it is a whole old state of the ensemble. It is under its subscriber's lock.
+type pin struct {
+	bytes, most int
+	sent        bool
 }
 
 type snapshot struct {
@@ -76,6 +93,7 @@ type Query struct {
 	seen       []Seen
 
 	feed *Feed // belongs to the hub; nil unless the query is in its audience
+	pin  *pin  // belongs to the hub; nil until a watch has started
 }
 
 // queryID is the client's number for a wait, or the ensemble of a watch.
@@ -95,6 +113,79 @@ func (h *Hub) NewSubscriber(wake func(), borrow func(bytes int) bool) *Subscribe
 	return &Subscriber{hub: h, wake: wake, borrow: borrow, queries: make(map[queryID]*Query)}
 }
 
+// OnCutOff has cut called, on a goroutine of its own, if the subscriber is cut off. A Drain that is waiting
+// to write still holds all that it has taken, so cut must make that write fail.
+func (s *Subscriber) OnCutOff(cut func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onCutOff = cut
+}
+
+// LargestSnapshot returns the most memory that any one of its snapshots so far could have kept alive.
+// It is zero only before the first.
+func (s *Subscriber) LargestSnapshot() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.largestPin
+}
+
+func (s *Subscriber) held() int {
+	return s.queuedBytes + s.queriesBytes + s.expectedBytes + s.pinnedBytes + s.bufferBytes
+}
+
+// cover borrows all that the subscriber holds, or else cuts it off. It reports whether it goes on.
+func (s *Subscriber) cover() bool {
+	if !s.over && (s.queuedBytes+s.expectedBytes > MaxQueueBytes || !s.borrow(s.held())) {
+		s.close()
+		if s.onCutOff != nil {
+			go s.onCutOff()
+		}
+	}
+	return !s.over
+}
+
+// expect makes room for the next frame that is pushed, and reports whether it could.
+func (s *Subscriber) expect(bytes int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expectedBytes = bytes
+	return s.cover()
+}
+
+// grow adds to a pin, and reports whether it may grow further.
+func (s *Subscriber) grow(p *pin, more int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.growLocked(p, more)
+}
+
+func (s *Subscriber) growLocked(p *pin, more int) bool {
+	if p.sent {
+		return false
+	}
+	more = min(max(more, 0), p.most-p.bytes)
+	p.bytes += more
+	s.pinnedBytes += more
+	s.largestPin = max(s.largestPin, p.most, 1)
+	return s.cover() && p.bytes < p.most
+}
+
+func (s *Subscriber) unpin(p *pin) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.sent = true
+	s.pinnedBytes -= p.bytes
+	s.cover()
+}
+
+// coverBuffers reports whether Drain's buffers may be so large in all.
+func (s *Subscriber) coverBuffers(bytes int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bufferBytes = max(bytes-usualBuffers, 0)
+	return s.cover()
+}
+
 // Watch returns a query to be given to the ensemble's leader, or refused. It takes the place of any
 // earlier watch of that ensemble.
 func (s *Subscriber) Watch(id quorum.EnsembleID, prefix string) *Query {
@@ -111,7 +202,7 @@ func (s *Subscriber) add(q *Query) *Query {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cancel(q.id)
-	if !s.over && s.borrow(s.queuedBytes+s.queriesBytes+q.size()) {
+	if !s.over && s.borrow(s.held()+q.size()) {
 		s.queries[q.id] = q
 		s.queriesBytes += q.size()
 	}
@@ -139,7 +230,9 @@ func (s *Subscriber) forget(q *Query) bool {
 	}
 	delete(s.queries, q.id)
 	s.queriesBytes -= q.size()
-	s.borrow(s.queuedBytes + s.queriesBytes)
+	if !s.over {
+		s.borrow(s.held())
+	}
 	return true
 }
 
@@ -206,6 +299,7 @@ func (s *Subscriber) mark(now mono.Time) {
 func (s *Subscriber) push(it item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.expectedBytes = 0
 	s.enqueue(it)
 }
 
@@ -214,8 +308,7 @@ func (s *Subscriber) enqueue(it item) {
 		return
 	}
 	s.queuedBytes += it.size()
-	if s.queuedBytes > MaxQueueBytes || !s.borrow(s.queuedBytes+s.queriesBytes) {
-		s.close()
+	if !s.cover() {
 		return
 	}
 	s.queue = append(s.queue, it)
@@ -228,6 +321,7 @@ func (it *item) size() int { return itemBytes + len(it.frame) }
 
 // Drain writes all that is queued, as chunks of whole frames, and returns how many watches that
 // answered for the first time. The chunks are built in buffer. It holds no lock while it encodes or writes.
+// Write must neither change a chunk nor keep it.
 func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answered int, err error) {
 	s.mu.Lock()
 	items, over := s.queue, s.over
@@ -236,7 +330,7 @@ func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answ
 	if over {
 		return 0, ErrCutOff
 	}
-	out := chunker{chunk: (*buffer)[:0], write: write}
+	out := chunker{chunk: (*buffer)[:0], write: write, cover: s.coverBuffers}
 	sent := 0
 	for i := 0; i < len(items) && out.err == nil; i++ {
 		it := items[i]
@@ -247,9 +341,9 @@ func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answ
 		}
 		if it.snapshot != nil {
 			out.addSnapshot(it.snapshot)
+			s.unpin(it.pin)
 		} else {
-			out.chunk = append(out.chunk, it.frame...)
-			out.flushFrom(chunkBytes)
+			out.addFrames(it.frame)
 		}
 	}
 	out.flushFrom(1)
@@ -264,17 +358,44 @@ func (s *Subscriber) Drain(buffer *[]byte, write func(chunk []byte) error) (answ
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.over {
-		s.queuedBytes -= sent
-		s.borrow(s.queuedBytes + s.queriesBytes)
-	}
+	s.queuedBytes -= sent
+	s.bufferBytes = 0
+	s.cover()
 	return answered, out.err
 }
 
 type chunker struct {
 	chunk, entries []byte
 	write          func([]byte) error
+	cover          func(bytes int) bool
 	err            error
+}
+
+// makeRoom lets one of the two buffers take so many more bytes, and reports whether it could.
+func (c *chunker) makeRoom(buffer *[]byte, more int) bool {
+	b := *buffer
+	if c.err != nil || more <= cap(b)-len(b) {
+		return c.err == nil
+	}
+	size := len(b) + more + min(len(b), chunkBytes/4)
+	if !c.cover(cap(c.chunk) + cap(c.entries) - cap(b) + size) {
+		c.err = ErrCutOff
+		return false
+	}
+	*buffer = append(make([]byte, 0, size), b...)
+	return true
+}
+
+func (c *chunker) addFrames(frames []byte) {
+	if len(frames) >= chunkBytes {
+		// They are paid for where they are.
+		if c.flushFrom(1); c.err == nil {
+			c.err = c.write(frames)
+		}
+	} else if c.makeRoom(&c.chunk, len(frames)) {
+		c.chunk = append(c.chunk, frames...)
+		c.flushFrom(chunkBytes)
+	}
 }
 
 func (c *chunker) flushFrom(size int) {
@@ -294,16 +415,21 @@ func (c *chunker) addSnapshot(s *snapshot) {
 			s.encoded = whole.Append(make([]byte, 0, len(c.entries)+frame.Overhead))
 			c.entries = c.entries[:0]
 		})
-		c.chunk = append(c.chunk, s.encoded...)
-		c.flushFrom(chunkBytes)
+		c.addFrames(s.encoded)
 		return
 	}
 	emit := func(kind frame.Kind) {
+		if !c.makeRoom(&c.chunk, len(c.entries)+frame.Overhead) {
+			return
+		}
 		c.chunk = frame.Frame{Kind: kind, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}.Append(c.chunk)
 		c.entries = c.entries[:0]
 		c.flushFrom(chunkBytes)
 	}
 	for e := range s.keys.WithPrefix(s.prefix) {
+		if !c.makeRoom(&c.entries, len(e.Key)+len(e.Value)+frame.Overhead) {
+			return
+		}
 		c.entries = e.Append(c.entries)
 		if len(c.entries) >= chunkBytes {
 			emit(frame.SnapshotPart)
@@ -360,6 +486,10 @@ func (q *Query) end() {
 	s := q.subscriber
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if q.pin != nil {
+		// The hub may hear of no more writes, so the snapshot must be taken to keep all that it can.
+		s.growLocked(q.pin, q.pin.most)
+	}
 	// A watch that has just been cancelled is told too. Its client must not take marks to cover it.
 	if s.forget(q) || !q.isWait() {
 		s.enqueue(item{frame: q.lastFrame()})

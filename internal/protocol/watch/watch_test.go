@@ -3,6 +3,8 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -31,6 +33,7 @@ func (l *leader) write(key string, size int) (taken bool) {
 	change := kv.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
 	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil)
 	l.keys.Apply(change)
+	l.feed.Applied(&l.keys, nil, nil)
 	return l.feed.Commit(l.seq)
 }
 
@@ -86,6 +89,28 @@ func TestOnlyTheSlowSubscriberIsCutOff(t *testing.T) {
 	}
 	if err := drain(slow); !errors.Is(err, ErrCutOff) || slowLoan != 0 {
 		t.Errorf("the slow subscriber has error %v and %d bytes", err, slowLoan)
+	}
+}
+
+func TestAWriteIsNotCopiedForSubscribersThatHaveNoRoomForIt(t *testing.T) {
+	const prefixes = 50
+	l, key := newLeader(), strings.Repeat("k", prefixes)
+	cut := make(chan struct{}, prefixes)
+	for i := range prefixes {
+		s := l.hub.NewSubscriber(func() {}, func(bytes int) bool { return bytes < kv.MaxValueBytes/2 })
+		s.OnCutOff(func() { cut <- struct{}{} })
+		l.admit(s.Watch(0, key[:i]))
+	}
+	l.write(key, kv.MaxValueBytes)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	l.hub.Deliver()
+	runtime.ReadMemStats(&after)
+	if taken := after.TotalAlloc - before.TotalAlloc; taken > kv.MaxValueBytes {
+		t.Fatalf("the hub took %d bytes", taken)
+	}
+	for range prefixes {
+		<-cut
 	}
 }
 

@@ -19,10 +19,11 @@ type Output struct {
 	sharedBytes int
 }
 
-// insert is a slice that belongs in the stream before bytes[at].
+// insert is a slice that belongs in the stream before bytes[at], and the pieces that follow it, if any.
 type insert struct {
-	at   int
-	data []byte
+	at     int
+	data   []byte
+	pieces *[][]byte
 }
 
 // MaxCopy is the longest value that Value copies.
@@ -47,7 +48,7 @@ func (o *Output) Rewind(m Mark) {
 
 // Reset empties o for reuse, and keeps at most about the given number of bytes allocated.
 func (o *Output) Reset(keep int) {
-	const insertSize = 32
+	const insertSize = 40
 	o.Rewind(Mark{})
 	if cap(o.bytes)+cap(o.shared)*insertSize > keep {
 		o.bytes, o.shared = nil, nil
@@ -110,9 +111,25 @@ func (o *Output) Value(b []byte) {
 	o.bytes = append(o.bytes, "\r\n"...)
 }
 
+// Joined writes head and then the pieces as one bulk string. Neither they nor their list may ever change.
+func (o *Output) Joined(head []byte, pieces [][]byte) {
+	if len(pieces) == 0 {
+		o.Value(head)
+		return
+	}
+	size := len(head)
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	o.number('$', int64(size))
+	o.shared = append(o.shared, insert{len(o.bytes), head, &pieces})
+	o.sharedBytes += size
+	o.bytes = append(o.bytes, "\r\n"...)
+}
+
 // Encoded writes b, which must never change, as it is.
 func (o *Output) Encoded(b []byte) {
-	o.shared = append(o.shared, insert{len(o.bytes), b})
+	o.shared = append(o.shared, insert{at: len(o.bytes), data: b})
 	o.sharedBytes += len(b)
 }
 
@@ -176,7 +193,7 @@ func (o *Output) Double(number string) {
 	}
 }
 
-// Share is Append without copying. From must never change again.
+// Share is Append without copying. From must never change again, and have nothing Joined.
 func (o *Output) Share(from *Output) {
 	shared := 0
 	for _, s := range from.shared {
@@ -190,7 +207,7 @@ func (o *Output) Share(from *Output) {
 // Append writes the replies in from.
 func (o *Output) Append(from *Output) {
 	for _, s := range from.shared {
-		o.shared = append(o.shared, insert{len(o.bytes) + s.at, s.data})
+		o.shared = append(o.shared, insert{len(o.bytes) + s.at, s.data, s.pieces})
 	}
 	o.bytes = append(o.bytes, from.bytes...)
 	o.sharedBytes += from.sharedBytes
@@ -211,6 +228,11 @@ func (o *Output) Send(w io.Writer) error {
 	for _, s := range o.shared {
 		stage.Write(o.bytes[sent:s.at])
 		stage.Write(s.data)
+		if s.pieces != nil {
+			for _, piece := range *s.pieces {
+				stage.Write(piece)
+			}
+		}
 		sent = s.at
 	}
 	stage.Write(o.bytes[sent:])

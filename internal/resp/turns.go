@@ -34,8 +34,8 @@ type turnstile struct {
 	turn *fair.Queue
 	// gate is nil while it is open.
 	gate atomic.Pointer[closedGate]
-	// openUntil belongs to whoever has the turn. A gate stays open for as long as it was closed, so that
-	// a write which is told to try again soon gets through.
+	// openUntil belongs to whoever has the turn. A gate stays open for as long as it was closed, up to
+	// longestRespite, so that a write which is told to try again soon gets through.
 	openUntil time.Duration
 }
 
@@ -62,6 +62,10 @@ func (t *turnstile) awaitGate() {
 
 // gateGrace is longer than a usual script needs.
 const gateGrace = time.Millisecond
+
+// longestRespite is ample for waiting writes to pass. A gate that was closed for longer has sat out a pause
+// of this node, and scripts must not make up for that.
+const longestRespite = 100 * time.Millisecond
 
 // gateOpensSoon is like awaitGate, but gives up once the gate has been closed for gateGrace. It reports
 // whether the gate has opened.
@@ -94,7 +98,7 @@ func (t *turnstile) openGate() {
 		return
 	}
 	if now := t.all.ledger.Now(); now-gate.since > gateGrace {
-		t.openUntil = now + (now - gate.since)
+		t.openUntil = now + min(now-gate.since, longestRespite)
 	}
 	t.all.closedGates.Add(-1)
 	close(gate.opened)

@@ -77,6 +77,12 @@ type conn struct {
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
+	// noticed is set while notice is at work.
+	notice  notice
+	noticed bool
+	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
+	watchLost atomic.Bool
+
 	// stream is nil until TUTTI.STREAM.
 	stream        *stream
 	subscriptions subscriptions
@@ -113,6 +119,8 @@ type session struct {
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
+	// wantsNotices is set if it has asked to hear of maintenance, and otherLibrary if it has said that it is not ioredis.
+	wantsNotices, otherLibrary bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
@@ -188,7 +196,9 @@ type outlet struct {
 func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} }
 
 // ending reports whether the connection must read nothing more.
-func (c *conn) ending() bool { return c.server.closing.Load() || c.budget.evicted() }
+func (c *conn) ending() bool {
+	return c.server.closing.Load() && time.Now().After(c.graceEnd()) || c.budget.evicted()
+}
 
 func (c *conn) serve() {
 	defer c.budget.account.Close()
@@ -205,6 +215,7 @@ func (c *conn) serve() {
 			runtime.Gosched()
 		}
 	}
+	c.endNotice()
 	if c.stream != nil {
 		c.stream.close()
 	}
@@ -311,8 +322,10 @@ func (c *conn) refuseUnread(err *wire.Error) {
 		c.evict()
 		return
 	}
+	c.beginBatch()
 	if len(args) > 0 && isWatch(args) {
 		c.transaction().failedWatches++
+		c.beginNotice()
 	}
 	if c.inMulti() {
 		c.multi.fail()
@@ -320,7 +333,6 @@ func (c *conn) refuseUnread(err *wire.Error) {
 			err = errNoRoom
 		}
 	}
-	c.beginBatch()
 	c.fail(err)
 	c.answered[Other]++
 	c.endBatch()

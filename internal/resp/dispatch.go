@@ -148,9 +148,13 @@ func (c *conn) handle(args command.Args) {
 	if isWatch(args) {
 		// This comes before every check, so that no way of failing can leave EXEC unguarded.
 		c.transaction().failedWatches++
+		c.beginNotice()
 	}
 	caching := c.caching
 	c.answer(args)
+	if !(c.watching() && c.resp3) && c.endNotice() && c.resp3 {
+		writeMigrated(c.out)
+	}
 	if caching && !c.inMulti() {
 		c.caching = false
 	}

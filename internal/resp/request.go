@@ -346,6 +346,8 @@ type submitted struct {
 	// guarded is set for the EXEC of a guarded transaction.
 	guarded  bool
 	audience audience
+	// watched is set if its connection is watching its slot.
+	watched bool
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -399,6 +401,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
 	s.audience = c.audience()
+	s.watched = c.multi != nil && c.multi.guarded && c.multi.slot == j.slot
 	s.cost = j.cost + submittedBytes
 }
 
@@ -429,6 +432,9 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		s.conn.counters.errors[err.Code].Add(1)
 		if s.outcome == kv.NoQuorum && s.audience == stockClient {
 			err = cmp.Or(s.conn.referral(s.Slot), err)
+		}
+		if err.Code == wire.Moved && s.watched && s.audience == stockClient && !s.conn.watchLost.Swap(true) {
+			err = errWatchLost
 		}
 		out.Error(s.audience.word(err))
 	}

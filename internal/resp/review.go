@@ -43,6 +43,9 @@ func (c *conn) setDeadline() {
 		deadline = time.Now().Add(c.server.reviewInterval())
 	}
 	c.socket.SetReadDeadline(deadline)
+	if c.server.closing.Load() && c.watching() {
+		c.socket.SetReadDeadline(c.graceEnd())
+	}
 }
 
 // review takes back what the connection's input and transaction have held for too long. It returns

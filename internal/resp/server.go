@@ -86,6 +86,7 @@ type Server struct {
 	turnstiles turnstiles
 	topology   atomic.Pointer[topology]
 	closing    atomic.Bool
+	closedAt   atomic.Pointer[time.Time] // set before closing
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
 	// life ends when the shutdown begins.
@@ -280,8 +281,10 @@ func (s *Server) reject(socket net.Conn, reply string) {
 }
 
 // Shutdown stops reading, answers every request that has been read, and closes the
-// connections. If ctx ends first, it closes them at once and returns ctx's error.
+// connections. One that has sent WATCH is first given watchGrace to end its transaction.
+// If ctx ends first, it closes them at once and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.closedAt.CompareAndSwap(nil, new(time.Now()))
 	s.closing.Store(true)
 	s.endLife()
 	s.mu.Lock()

@@ -96,7 +96,16 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 		out.Text(s.name)
 	case sub == "info" && n == 0:
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
-	case sub == "setinfo" && n == 2, sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
+	case sub == "setinfo" && n == 2:
+		if wire.Is(args[2], "lib-name") {
+			s.otherLibrary = !bytes.HasPrefix(args[3], []byte("ioredis"))
+		}
+		out.OK()
+	case sub == "maint_notifications" && n > 0:
+		// Maintenance is never announced in earnest, so no client should count on that.
+		s.wantsNotices = wire.Is(args[2], "on")
+		return errSubcommand(args)
+	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()
 	case sub == "tracking" && n > 0:
 		// rueidis will not connect without OPTIN. It promises nothing until the client opts

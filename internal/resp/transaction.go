@@ -136,6 +136,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		return err
 	}
 	t.guarded = true
+	c.watchLost.Store(false)
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)

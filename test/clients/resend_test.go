@@ -131,7 +131,7 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 			}
 			n.writes += min(len(tx.Changes()), 1)
 		}
-		req.Finish(outcome, 0)
+		req.Finish(outcome, n.routes.Leaders[0].Node)
 	}
 }
 

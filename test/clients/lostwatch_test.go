@@ -1,0 +1,117 @@
+//go:build clients
+
+package clients
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+)
+
+// brittlePath returns an address that leads to another, and a function that breaks its connections as a crash would.
+func brittlePath(t *testing.T, to string) (addr string, snap func()) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	devtest.Must(t, err)
+	t.Cleanup(func() { l.Close() })
+	var open sync.Map
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			open.Store(near, nil)
+			go func() { io.Copy(far, near); far.Close() }()
+			go func() { io.Copy(near, far); near.Close() }()
+		}
+	}()
+	return l.Addr().String(), func() {
+		for near := range open.Range {
+			near.(net.Conn).Close()
+		}
+	}
+}
+
+// fan takes steps through ioredis until one fails, and reports whether she has bought the seat.
+type fan func(steps ...string) (bought bool)
+
+func newFan(t *testing.T, addr, kind string) fan {
+	send := scriptSender(kind, "node", "testdata/watcher.mjs")(t, addr)
+	return func(steps ...string) bool {
+		var reply any
+		var err error
+		for i := 0; i < len(steps) && err == nil; i++ {
+			reply, err = send(devtest.Context(t), steps[i], "seat")
+		}
+		return err == nil && fmt.Sprint(reply) == "[[<nil> OK]]"
+	}
+}
+
+func TestIoredisRefusesATransactionWhoseWatchWasOnALostConnection(t *testing.T) {
+	addr, snap := brittlePath(t, startStubs(t, 1)[0].wayTo(t, "gateway"))
+	ann := newFan(t, addr, "")
+	if !ann("buy") || !ann("watch", "get", "buy") {
+		t.Fatal("an ordinary transaction failed")
+	}
+	ann("watch", "get")
+	snap()
+	if ann("get", "buy") {
+		t.Error("the transaction applied without its WATCH")
+	}
+	if !ann("watch", "get", "buy") {
+		t.Error("she cannot start again")
+	}
+	snap()
+	if !ann("get", "buy") {
+		t.Error("a transaction that needed no WATCH failed")
+	}
+}
+
+// fanWhoseLeaderChanges has watched the seat, whose ensemble has since moved.
+func fanWhoseLeaderChanges(t *testing.T) fan {
+	nodes := startStubs(t, 2)
+	old, heir := nodes[0], nodes[1]
+	ann := newFan(t, old.addr, "cluster")
+	if !ann("watch", "get", "buy") {
+		t.Fatal("an ordinary transaction failed")
+	}
+	ann("watch")
+	for _, n := range nodes {
+		n.with(func() {
+			n.routes = &meta.Routes{State: n.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}
+		})
+	}
+	old.with(func() { old.fate = func(int) kv.Outcome { return kv.Moved } })
+	return ann
+}
+
+func TestIoredisIsNotRedirectedBetweenWatchAndExec(t *testing.T) {
+	ann := fanWhoseLeaderChanges(t)
+	if ann("get", "buy") {
+		t.Error("the transaction applied without its WATCH")
+	}
+	if !ann("watch", "get", "buy") {
+		t.Error("she cannot start again")
+	}
+}
+
+// This is a known issue, so the test is expected to fail. The cluster client has reloaded its map for the sake of
+// another key, and what the new leader gets is byte for byte an honest transaction that needs no WATCH.
+func TestIoredisClusterKeepsAWatchWhenItReloadsItsMap(t *testing.T) {
+	ann := fanWhoseLeaderChanges(t)
+	if ann("elsewhere", "get", "buy") {
+		t.Skip("expected failure: the transaction applied without its WATCH")
+	}
+	t.Error("the known issue is gone: make this an ordinary test, and tell the README")
+}

@@ -1,0 +1,26 @@
+// Takes the steps of a transaction through ioredis at its default settings. A line in is a step and a
+// key, and a line out is JSON.
+
+import { createInterface } from "node:readline";
+import { Cluster, Redis } from "ioredis";
+
+const [address, kind] = process.argv.slice(2);
+const url = `redis://${address}`;
+const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
+tutti.on("error", () => {});
+const steps = {
+  watch: (key) => tutti.watch(key),
+  get: (key) => tutti.get(key),
+  // This reads some other key, and waits until any redirect has had its effect.
+  elsewhere: async () => {
+    await tutti.get("another");
+    await new Promise((resolve) => tutti.refreshSlotsCache(resolve));
+  },
+  buy: (key) => tutti.multi().set(key, "ann").exec(),
+};
+for await (const line of createInterface(process.stdin)) {
+  const [step, key] = line.split(" ");
+  const result = await steps[step](key).then((reply) => ({ reply }), (error) => ({ error: error.message }));
+  console.log(JSON.stringify(result));
+}
+process.exit();

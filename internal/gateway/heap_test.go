@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
@@ -164,6 +165,18 @@ func TestMirrorsArePaidForBeforeTheyAreMade(t *testing.T) {
 	// The keys do arrive, at a sixth of that size, and the node allocates too.
 	if each := (after.TotalAlloc - before.TotalAlloc) / prefixes; each > zerosAsJSON {
 		t.Errorf("each mirror took %d KiB before it was refused", each>>10)
+	}
+}
+
+// A mirror fails on the goroutine of whichever stream finds no room.
+func TestAMirrorThatHasFailedTakesNoMoreEvents(t *testing.T) {
+	for _, items := range [][]client.Change{nil, {{Key: "k", Version: 2}}} {
+		m := &mirror{all: newMirrors(fair.NewLedger()), stop: func() {}, ensembles: make(map[int]*mirrored)}
+		m.apply(client.Event{Kind: client.Snapshot, Version: 1})
+		m.fail(errMirrorSize)
+		if m.apply(client.Event{Kind: client.Changes, Version: 2, Items: items}) {
+			t.Error("it goes on")
+		}
 	}
 }
 

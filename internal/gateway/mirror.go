@@ -75,6 +75,8 @@ type mirror struct {
 	// bytes is what its subscribers are charged together, for the copy and for all that is on its way there.
 	// paid is what that was when they were last charged.
 	bytes, paid int
+	// failed is set once the copy has been given up. Events may still be on their way.
+	failed bool
 }
 
 // mirrored is the watched keys of one ensemble, after its write version.
@@ -171,7 +173,7 @@ func (m *mirror) grow(more int) bool {
 	}
 	m.mu.Lock()
 	m.bytes += more
-	paid := more < 0 || m.bytes <= m.paid+unpaidGrowth || m.shareOut()
+	paid := more < 0 || !m.failed && (m.bytes <= m.paid+unpaidGrowth || m.shareOut())
 	if !paid {
 		m.bytes -= more
 	}
@@ -195,7 +197,7 @@ func (m *mirror) fail(err error) {
 	for s := range m.sharing {
 		s.noteReplaced(s.shared.ensemble, s.shared.most)
 	}
-	m.ensembles = make(map[int]*mirrored)
+	m.ensembles, m.failed = nil, true
 }
 
 // remove ends a subscription. A mirror ends with its last, since nobody would be left to pay for it.
@@ -238,6 +240,9 @@ func (m *mirror) apply(event client.Event) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.failed {
+		return false
+	}
 	m.bytes -= room
 	switch event.Kind {
 	case client.Snapshot:

@@ -46,7 +46,7 @@ func (n *watchedNode) put(key string, value []byte) {
 		table.Apply(change)
 		n.feed.Applied(table, nil, nil)
 		n.feed.Commit(n.seq)
-		n.hub.Deliver()
+		n.hub.Mark(fakeNow, func(*watch.Feed) bool { return false })
 	})
 }
 

@@ -29,9 +29,9 @@ import (
 
 // Options configure a Client. Only Addrs is required.
 type Options struct {
-	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough. The client keeps
-	// to the cluster that most of them lead to at first, until that has stopped and they lead to one that
-	// has taken its place, as after a restore.
+	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough, provided that at
+	// least half are still members. The client keeps to the cluster that most of them lead to at first,
+	// until that has stopped and they lead to one that has taken its place, as after a restore.
 	Addrs []string
 	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new
 	// client uses whichever cluster that one does, and ignores Addrs.
@@ -81,11 +81,12 @@ const never instant = 1<<63 - 1
 
 // Client is a set of connections to one cluster.
 type Client struct {
-	options Options
-	born    time.Time
-	dialBy  instant         // when Dial gives up
-	life    context.Context // ends at Close
-	end     context.CancelFunc
+	options    Options
+	customDial bool
+	born       time.Time
+	dialBy     instant         // when Dial gives up
+	life       context.Context // ends at Close
+	end        context.CancelFunc
 
 	home *home
 	// cluster is the one that the routes are of, and breaks counts its changes that no watch outlives.
@@ -114,7 +115,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	if o.Password != "" && o.TLS == nil && o.Dial == nil {
 		return nil, errors.New("tutti: refusing to send a password in clear: set Options.TLS")
 	}
-	c := &Client{options: o.withDefaults(), born: time.Now(), nodes: map[string]*node{}}
+	c := &Client{options: o.withDefaults(), customDial: o.Dial != nil, born: time.Now(), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.poller.init(c)
 	if c.home = newHome(o.Addrs); o.SameCluster != nil {

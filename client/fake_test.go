@@ -275,8 +275,12 @@ func bulk(s string) string { return fmt.Sprintf("$%d\r\n%s", len(s), s) }
 func (n *fakeNode) run(args []string, startBy int64) string {
 	f := n.cluster
 	addrs := "*3"
-	for _, peer := range f.nodes {
-		addrs += "\r\n" + bulk(peer.addr)
+	for i, peer := range f.nodes {
+		addr := peer.addr
+		if peer.who != n.who {
+			addr = fmt.Sprintf("%s-%d:7379", n.who.id, i) // Another machine has its place in the list.
+		}
+		addrs += "\r\n" + bulk(addr)
 	}
 	switch {
 	case args[0] == "TUTTI.CLOCK":

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +17,7 @@ import (
 // connection begins by asking, and only those to the client's own cluster are used.
 //
 // That cluster can be replaced, by a restore or a new `tutti init`. The client moves to another only if
-// no node of its own answers, and an address in Options.Addrs leads to the other. The other must also
+// no node of its own answers, and Options.Addrs leads to the other. The other must also
 // have been restored from a backup of its own, or else have taken over most of its addresses.
 const (
 	// At first the client asks up to firstSample of the given addresses, and waits for most of them to
@@ -94,6 +96,12 @@ func (h *home) hasLeft(addr string) bool {
 	return once && !member
 }
 
+func (h *home) isMember(addr string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.members[addr]
+}
+
 // addrs returns the given addresses and those of the members.
 func (h *home) addrs() []string {
 	h.mu.Lock()
@@ -119,7 +127,7 @@ func (c *Client) admit(ctx context.Context, n *node, l *link) error {
 	if present := c.home.present.Load(); present != nil && *present == l.cluster && present == c.cluster.Load() {
 		return nil
 	}
-	if err := c.judge(ctx, n, l.cluster); err != nil {
+	if err := c.judge(ctx, n, l); err != nil {
 		return err
 	}
 	present := c.home.present.Load()
@@ -138,8 +146,8 @@ func (c *Client) admit(ctx context.Context, n *node, l *link) error {
 }
 
 // judge decides which cluster is the client's, now that a node has said which it belongs to.
-func (c *Client) judge(ctx context.Context, n *node, met identity) error {
-	h := c.home
+func (c *Client) judge(ctx context.Context, n *node, l *link) error {
+	h, met := c.home, l.cluster
 	select {
 	case h.judging <- struct{}{}:
 		defer func() { <-h.judging }()
@@ -148,7 +156,7 @@ func (c *Client) judge(ctx context.Context, n *node, met identity) error {
 	}
 	present := h.present.Load()
 	if present == nil {
-		return c.chooseFirst(n, met)
+		return c.chooseFirst(n, l)
 	}
 	if *present != met && !h.strangers[met] && !present.restoredAfter(met) && time.Since(h.judged) >= surveyEvery {
 		if c.isReplaced(*present, met) {
@@ -159,54 +167,118 @@ func (c *Client) judge(ctx context.Context, n *node, met identity) error {
 	return nil
 }
 
-// chooseFirst settles on the cluster to which most of the given addresses that answer lead.
-func (c *Client) chooseFirst(n *node, met identity) error {
-	others := slices.DeleteFunc(slices.Clone(c.home.given), func(addr string) bool { return addr == n.addr })
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(len(others), firstSample-1)]
-	at, best, answers := map[identity][]string{met: {n.addr}}, met, 1
-	c.survey(others, min(firstPatience, (c.dialBy-c.now())/2), func(addr string, who identity) (more bool) {
-		answers++
-		if at[who] = append(at[who], addr); len(at[who]) > len(at[best]) {
-			best = who
-		}
-		return 2*len(at[best]) <= len(others)+1
+// chooseFirst settles on the cluster to which most of the given addresses that answer lead. It must also
+// account for half of all that were asked, or else it may be a stranger while the right one is down.
+func (c *Client) chooseFirst(n *node, l *link) error {
+	met := l.cluster
+	silent := slices.DeleteFunc(slices.Clone(c.home.given), func(addr string) bool { return addr == n.addr })
+	rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+	silent = silent[:min(len(silent), firstSample-1)]
+	at, asked := map[identity][]string{met: {n.addr}}, 1+len(silent)
+	patience := min(firstPatience, (c.dialBy-c.now())/2)
+	refusers := c.survey(slices.Clone(silent), patience, func(addr string, who identity) (more bool) {
+		at[who] = append(at[who], addr)
+		silent = slices.DeleteFunc(silent, func(other string) bool { return other == addr })
+		return 2*len(at[who]) <= asked
 	})
-	if 2*len(at[best]) <= answers {
-		var groups [][]string
-		for _, addrs := range at {
-			groups = append(groups, addrs)
-		}
-		return fmt.Errorf("the addresses lead to different clusters, %v: give those of one only", groups)
+	backing := len(at[met])
+	if 2*backing <= asked-len(silent) {
+		return fmt.Errorf("the addresses lead to different clusters, %v: give those of one only", slices.Collect(maps.Values(at)))
 	}
-	c.home.settle(best)
+	// A node that refuses the credentials may belong to the right cluster, so then half is not enough.
+	needed := (asked + 1) / 2
+	if len(refusers) > 0 {
+		needed = asked/2 + 1
+	}
+	if backing < needed {
+		reply, err := l.ask("", "", "TUTTI.MAP")
+		if err != nil {
+			return err
+		}
+		if backing+c.countListed(silent, DecodeReply(reply)) < needed {
+			return fmt.Errorf("%v do not answer or refuse the login, and the cluster at %v does not know most of them, so it may be another: start them, or leave them out if they are gone", silent, at[met])
+		}
+	}
+	for who := range at {
+		c.home.strangers[who] = who != met
+	}
+	c.home.settle(met)
 	return nil
+}
+
+// countListed returns how many of the addresses a reply to TUTTI.MAP lists, perhaps by another name.
+func (c *Client) countListed(addrs []string, reply any) (count int) {
+	ctx, cancel := context.WithTimeout(c.life, firstPatience)
+	defer cancel()
+	resolve := func(addr string) []string {
+		if c.customDial {
+			return nil // It may mean something else by a name.
+		}
+		host, port, _ := net.SplitHostPort(addr)
+		found, _ := net.DefaultResolver.LookupHost(ctx, host)
+		for i := range found {
+			found[i] = net.JoinHostPort(found[i], port)
+		}
+		return found
+	}
+	listed := map[string]bool{}
+	if parts, _ := reply.([]any); len(parts) > 1 {
+		members, _ := parts[1].([]any)
+		for _, member := range members {
+			if addr, ok := member.(string); ok {
+				listed[addr] = true
+			}
+		}
+	}
+	resolved := sync.OnceValue(func() (all []string) {
+		for addr := range listed {
+			all = append(all, resolve(addr)...)
+		}
+		return all
+	})
+	isMember := func(addr string) bool { return slices.Contains(resolved(), addr) }
+	for _, addr := range addrs {
+		if listed[addr] || slices.ContainsFunc(resolve(addr), isMember) {
+			count++
+		}
+	}
+	return count
 }
 
 // isReplaced asks every address of the present cluster whether the newcomer has taken its place.
 func (c *Client) isReplaced(present, newcomer identity) bool {
 	h := c.home
 	addrs := h.addrs()
-	taken, pointedAt := 0, false
-	c.survey(addrs, gonePatience, func(addr string, who identity) (more bool) {
+	taken, takenGiven, takenMember := 0, 0, false
+	refusers := c.survey(addrs, gonePatience, func(addr string, who identity) (more bool) {
 		if who == present {
 			h.strangers[newcomer] = true
 		} else if who == newcomer && !h.hasLeft(addr) {
 			taken++
-			pointedAt = pointedAt || slices.Contains(h.given, addr)
+			if slices.Contains(h.given, addr) {
+				takenGiven++
+				takenMember = takenMember || h.isMember(addr)
+			}
 		}
 		return who != present
 	})
+	if slices.ContainsFunc(refusers, func(addr string) bool { return !h.hasLeft(addr) }) {
+		return false // Something runs there, and it may be the present cluster.
+	}
+	// An address that was given, and that no map lists, may have been stale from the start.
+	pointedAt := takenMember || 2*takenGiven > len(h.given)
 	return !c.closed() && !h.strangers[newcomer] && pointedAt && (newcomer.restoredAfter(present) || 2*taken > len(addrs))
 }
 
 // survey asks all the addresses at once which cluster they belong to, and reports those that answer in time.
-func (c *Client) survey(addrs []string, patience time.Duration, report func(addr string, who identity) (more bool)) {
+// It returns those that would not say, such as for a wrong password.
+func (c *Client) survey(addrs []string, patience time.Duration, report func(addr string, who identity) (more bool)) (refusers []string) {
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
 	type answer struct {
 		addr string
 		link *link
+		err  error
 	}
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
@@ -215,19 +287,25 @@ func (c *Client) survey(addrs []string, patience time.Duration, report func(addr
 			if err == nil {
 				l.raw.Close()
 			}
-			answers <- answer{addr, l}
+			answers <- answer{addr, l, err}
 		}()
 	}
 	for range addrs {
 		select {
 		case a := <-answers:
-			if a.link != nil && !report(a.addr, a.link.cluster) {
-				return
+			// CLUSTERDOWN is from a node that belongs to no cluster yet.
+			refusal, refused := errors.AsType[ServerError](a.err)
+			if refused && refusal.Code() != "CLUSTERDOWN" || incurable(a.err) {
+				refusers = append(refusers, a.addr)
+			}
+			if a.err == nil && !report(a.addr, a.link.cluster) {
+				return refusers
 			}
 		case <-ctx.Done():
-			return
+			return refusers
 		}
 	}
+	return refusers
 }
 
 // follow makes a cluster the client's, given a link to one of its nodes. Nothing that was learned from an

@@ -110,6 +110,64 @@ func TestDialGoesByMostOfItsAddresses(t *testing.T) {
 	})
 }
 
+func TestAStaleAddressNeverSpeaksForTheOthers(t *testing.T) {
+	stale := func(name string, test func(t *testing.T, f *fakeCluster)) {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(t *testing.T, f *fakeCluster) {
+				f.handOver(ours, 5, 0, 1)
+				f.handOver(restored, 9, 2)
+				test(t, f)
+			})
+		})
+	}
+	stale("before they have started", func(t *testing.T, f *fakeCluster) {
+		f.nodes[0].kill()
+		f.nodes[1].kill()
+		time.AfterFunc(2*time.Second, func() { f.handOver(ours, 5, 0, 1) })
+		if c := f.dial(Options{}); c.Leader("seat") != f.nodes[0].addr {
+			t.Fatal("Dial chose the other cluster")
+		}
+	})
+	stale("while they are silent", func(t *testing.T, f *fakeCluster) {
+		f.nodes[2].kill()
+		c := f.dial(Options{})
+		f.nodes[2].restart()
+		f.nodes[0].freeze()
+		f.nodes[1].freeze()
+		if _, err := c.Get(t.Context(), "seat"); err == nil {
+			t.Fatal("a rehearsal of a restore has answered")
+		}
+	})
+	stale("when only it knows a password", func(t *testing.T, f *fakeCluster) {
+		first, err := f.dialAt(0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		first.home.given = []string{f.nodes[2].addr} // as if the name that it was given had come to lead there
+		for i, reply := range []string{"-WRONGPASS no", "-WRONGPASS no", "+OK"} {
+			f.nodes[i].on("AUTH", func() string { return reply })
+		}
+		for range 20 {
+			if _, err := Dial(t.Context(), Options{Password: "other", SameCluster: first, Dial: f.connect}); err == nil {
+				t.Fatal("a login has moved all the clients of a proxy to another cluster")
+			}
+			if _, err := Dial(t.Context(), Options{Password: "other", Addrs: []string{f.nodes[1].addr, f.nodes[2].addr}, Dial: f.connect}); err == nil {
+				t.Fatal("a login has chosen between two clusters")
+			}
+			time.Sleep(time.Second)
+		}
+	})
+	stale("about a password", func(t *testing.T, f *fakeCluster) {
+		for i, reply := range []string{"+OK", "+OK", "-WRONGPASS no"} {
+			f.nodes[i].on("AUTH", func() string { return reply })
+		}
+		for range 20 {
+			first := f.dial(Options{Password: "right"})
+			f.dial(Options{Password: "right", SameCluster: first})
+		}
+	})
+}
+
 func TestClientsOfOneProxyKeepToOneCluster(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.handOver(ours, 5, 0, 1, 2)

@@ -48,7 +48,8 @@ type poller struct {
 	began               instant      // the present run of searches
 	last                instant
 	err                 error
-	moves               int // from one cluster to another
+	refusals            map[*node]error // of the credentials or the certificate, during Dial
+	moves               int             // from one cluster to another
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -65,12 +66,17 @@ type pollState struct {
 
 func (p *poller) init(c *Client) {
 	p.client, p.first, p.doubted = c, make(chan error, 1), map[int]bool{}
-	p.named = map[*node]bool{}
+	p.named, p.refusals = map[*node]bool{}, map[*node]error{}
 }
 
 func (p *poller) lastError() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.client.home.present.Load() == nil {
+		for _, err := range p.refusals {
+			return err // Nothing else has answered.
+		}
+	}
 	return p.err
 }
 
@@ -176,6 +182,9 @@ func (p *poller) pickGuide(now instant, suspect *node) *node {
 		return nil
 	}
 	candidates := p.client.allNodes()
+	if len(p.refusals) > 0 && p.client.routes.Load() == nil {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return p.refusals[n] != nil })
+	}
 	if usable && now-g.poll.asked < p.client.options.Quiet {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.poll.etag == "" || n == suspect })
 	}
@@ -234,8 +243,18 @@ func (p *poller) failed(n *node, err error) {
 	if p.err = err; p.guide == n {
 		p.guide = nil
 	}
-	if incurable(err) {
+	if !incurable(err) || p.client.routes.Load() != nil {
+		return
+	}
+	// An address may lead to another cluster, which has other credentials. So Dial gives up only on the
+	// word of a member, or of most of the first few addresses.
+	const few = 5
+	h := p.client.home
+	p.refusals[n] = err
+	if h.isMember(n.addr) || 2*len(p.refusals) > min(len(p.client.allNodes()), few) {
 		p.settleDial(err)
+	} else if h.present.Load() != nil {
+		p.err = errors.New(err.Error()) // It is no verdict on the credentials.
 	}
 }
 

@@ -190,3 +190,24 @@ func TestAGatewayAndItsSubscribersFollowAClusterThatIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchedKeyOfAnEarlierClusterCountsAsChanged(t *testing.T) {
+	t.Parallel()
+	cfg := devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1, Port: firstPort(t)}
+	old := devtest.Start(t, cfg)
+	ctx, c := devtest.Context(t), behindGateway(t, old.Addrs()...)
+	// The seat gets the first version of each cluster.
+	take := func(owner string) {
+		devtest.Must(t, devcluster.Until(ctx, 10*time.Millisecond, func() error { return c.SetNX(ctx, "{row}seat", owner, 0).Err() }))
+	}
+	take("free")
+	watching := c.Conn()
+	defer watching.Close()
+	devtest.Must(t, watching.Do(ctx, "WATCH", "{row}seat").Err())
+	old.Kill()
+	devtest.Start(t, cfg)
+	take("ann")
+	if err := transact(ctx, watching); !errors.Is(err, redis.TxFailedErr) {
+		t.Errorf("EXEC gave %v", err)
+	}
+}

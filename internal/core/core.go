@@ -137,6 +137,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
+		Cluster: uint64(state.Cluster.ID),
 		Leases:  lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},

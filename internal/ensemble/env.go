@@ -64,6 +64,8 @@ type Env struct {
 	Self   quorum.NodeID
 	Boot   quorum.Boot
 	Leases *lease.Table
+	// Cluster is the id of the cluster.
+	Cluster uint64
 
 	// Now is when the current event began. Wall is the time of day then, or zero if the
 	// clock is not trusted.

@@ -14,6 +14,8 @@ type Basis struct {
 	Keys *Table
 	// Erasures dates the absence of keys.
 	Erasures *Erasures
+	// Cluster is the id of the cluster.
+	Cluster uint64
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// Replaced, unless empty, is what every uncommitted write replaced, oldest first. The
@@ -152,7 +154,10 @@ func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 
 // Stamp returns a number that differs between two transactions if the key was written
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
-func (tx *Txn) Stamp(key []byte) Seq {
+// It differs between clusters too, since a gateway keeps it, and a new cluster's versions start afresh.
+func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key) ^ Seq(tx.basis.Cluster) }
+
+func (tx *Txn) stamp(key []byte) Seq {
 	if e, ok := tx.Get(key); ok {
 		return e.Version
 	}

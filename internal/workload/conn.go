@@ -42,15 +42,16 @@ type Sent struct {
 
 // Connect opens a plain connection. A frozen node's kernel still accepts it.
 func (r *Recorder) Connect(addr string) (*Conn, error) {
-	return r.connect(dialAtFirstTry, addr)
+	return r.connect(r.dialAtFirstTry, addr)
 }
 
 // dialAtFirstTry fails unless the connection is made within a second, which is when the kernel would try
 // again. It asks the kernel whether it had to. A deadline would also count the time for which this
 // goroutine has waited for a processor, with the connection long made.
-func dialAtFirstTry(_ context.Context, network, addr string) (net.Conn, error) {
+func (r *Recorder) dialAtFirstTry(_ context.Context, network, addr string) (net.Conn, error) {
 	const hung = 20 * time.Second
-	conn, err := net.DialTimeout(network, addr, hung)
+	dialer := net.Dialer{Timeout: hung, Control: r.beforeDial}
+	conn, err := dialer.Dial(network, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,11 @@
 package workload
 
 import (
-	"context"
+	"fmt"
 	"net"
+	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,14 +23,15 @@ func listen(t *testing.T) net.Listener {
 
 // The delay stands for a goroutine that waits for a processor until the dial's second is over.
 func TestADialDoesNotCountTheDiallersOwnDelay(t *testing.T) {
-	addr := listen(t).Addr().String()
-	late := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		<-ctx.Done()
-		return dialAtFirstTry(ctx, network, addr)
-	}
-	c, err := new(Recorder).connect(late, addr)
-	if err != nil {
-		t.Fatal(err)
+	delayed := false
+	r := Recorder{beforeDial: func(string, string, syscall.RawConn) error {
+		time.Sleep(1100 * time.Millisecond)
+		delayed = true
+		return nil
+	}}
+	c, err := r.Connect(listen(t).Addr().String())
+	if err != nil || !delayed {
+		t.Fatalf("Connect gave %v; it was delayed: %v", err, delayed)
 	}
 	c.Close()
 }
@@ -35,10 +39,25 @@ func TestADialDoesNotCountTheDiallersOwnDelay(t *testing.T) {
 func TestAConnectionThatTookASecondTryIsAFailure(t *testing.T) {
 	l := listen(t)
 	hear := tcptest.Deafen(t, l)
-	// The listener hears again long after the first try, however late this goroutine runs, and in time for a later one.
-	defer time.AfterFunc(2500*time.Millisecond, hear).Stop()
-	if c, err := new(Recorder).Connect(l.Addr().String()); err == nil {
-		c.Close()
+	failure := make(chan error, 1)
+	go func() {
+		c, err := new(Recorder).Connect(l.Addr().String())
+		if err == nil {
+			c.Close()
+		}
+		failure <- err
+	}()
+	// The kernel lists a socket whose first try is unanswered by its far end and the state 02.
+	unanswered := fmt.Sprintf(":%04X 02 ", l.Addr().(*net.TCPAddr).Port)
+	for len(failure) == 0 {
+		if sockets, _ := os.ReadFile("/proc/net/tcp"); strings.Contains(string(sockets), unanswered) {
+			time.Sleep(200 * time.Millisecond)
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	hear()
+	if <-failure == nil {
 		t.Error("a connection that the listener ignored at first has passed")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -33,6 +34,8 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	replies history.Verdict
+	// beforeDial lets a test hold up Connect.
+	beforeDial func(network, addr string, c syscall.RawConn) error
 }
 
 // clientTimeout is short so that more writes end in doubt, since those are the interesting ones.

@@ -43,7 +43,7 @@ func startCluster(ctx context.Context, dir string) (*localCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.dev.Start(); err != nil {
+	if err := spawn(cluster.dev); err != nil {
 		return nil, err
 	}
 	if err := cluster.awaitReady(stdout, data); err != nil {

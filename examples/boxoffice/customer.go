@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"slices"
 	"time"
 )
@@ -11,6 +12,7 @@ import (
 type Customer struct {
 	Order  *Order // the open order, if there is one
 	Bought []Order
+	Wishes []Wish `json:",omitempty"` // her latest requests for seats
 }
 
 // Order is holds in any rows and blocks, of which all will be sold or none.
@@ -75,23 +77,50 @@ func (c Customer) hasBought(orderID string) bool {
 }
 
 func (c Customer) hasHold(hold Hold) bool {
-	return slices.ContainsFunc(c.orders(), func(o Order) bool { return slices.Contains(o.Holds, hold) })
+	isIt := func(h Hold) bool { return h.ID == hold.ID }
+	return slices.ContainsFunc(c.orders(), func(o Order) bool { return slices.ContainsFunc(o.Holds, isIt) })
 }
 
-// mayAdd says why the customer cannot have count more seats, or returns nil.
-func (c Customer) mayAdd(count int) error {
-	if c.Order != nil && c.Order.State != choosing {
+// hasSeatOf reports whether another of the customer's holds has one of these chosen seats.
+func (c Customer) hasSeatOf(hold Hold) bool {
+	return !hold.wantsBest() && slices.ContainsFunc(c.holds(), func(h Hold) bool {
+		overlaps := h.First < hold.First+hold.Count && hold.First < h.First+h.Count
+		return h.ID != hold.ID && h.Block == hold.Block && h.Row == hold.Row && overlaps
+	})
+}
+
+// mayAdd says why the customer cannot have these seats too, or returns nil.
+func (c Customer) mayAdd(hold Hold) error {
+	count := hold.Count
+	for _, other := range c.holds() {
+		count += other.Count
+	}
+	switch {
+	case c.Order != nil && c.Order.State != choosing:
 		return errBusy
-	}
-	for _, order := range c.orders() {
-		for _, hold := range order.Holds {
-			count += hold.Count
-		}
-	}
-	if count > seatLimit {
+	case c.hasSeatOf(hold):
+		return errOwnSeat
+	case count > seatLimit:
 		return errLimit
 	}
 	return nil
+}
+
+// value is what is stored. A full cluster refuses any write that takes more room, and a payment must not
+// stop there with its seats pinned. So an order that may yet be confirmed has spaces after it, which keep
+// the room for its confirmation and its outbox key.
+func (c Customer) value(name string) []byte {
+	value := encode(c)
+	if c.Order == nil || c.Order.State == confirmed || c.Order.State == cancelled {
+		return value
+	}
+	const keyOverhead = 256 // more than Tutti counts for a key, beside its name and value
+	order := *c.Order
+	order.State = confirmed
+	c.Order, c.Bought = &order, append(slices.Clone(c.Bought), order)
+	entry := outboxEntry(order.sale(name))
+	room := len(encode(c)) + len(entry.Key) + len(entry.Value) + keyOverhead
+	return append(value, bytes.Repeat([]byte(" "), room-len(value))...)
 }
 
 // Sale is a confirmed order, as the outbox and the database have it.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"strings"
+	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite"
@@ -38,11 +39,24 @@ const (
 	INSERT INTO tickets SELECT value, orders.id FROM orders, json_each('["' || replace(seats, ' ', '","') || '"]');`
 )
 
-// openDatabase connects to PostgreSQL, or if none is named opens an SQLite file.
+// openDatabase is connect, and makes the tables if they are missing.
 func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
-	driver, source, connections, trigger := "pgx", postgres, workers, postgresTrigger
+	db, err := connect(postgres, file)
+	if err != nil {
+		return nil, err
+	}
+	if err := ensureSchema(ctx, db, postgres != ""); err != nil {
+		db.Close()
+		return nil, err
+	}
+	return db, nil
+}
+
+// connect prepares to use PostgreSQL, or if none is named an SQLite file. The database need not be up.
+func connect(postgres, file string) (*sql.DB, error) {
+	driver, source, connections := "pgx", postgres, workers
 	if postgres == "" {
-		driver, source, connections, trigger = "sqlite", file+"?_pragma=busy_timeout(5000)", 1, sqliteTrigger
+		driver, source, connections = "sqlite", file+"?_pragma=busy_timeout(5000)", 1
 	}
 	db, err := sql.Open(driver, source)
 	if err != nil {
@@ -50,15 +64,36 @@ func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
 	}
 	db.SetMaxOpenConns(connections)
 	db.SetMaxIdleConns(connections)
-	if hasSchema(ctx, db) {
-		return db, nil
-	}
-	err = createSchema(ctx, db, tables+trigger)
-	if err != nil && !hasSchema(ctx, db) { // another process may have been quicker
-		db.Close()
-		return nil, fmt.Errorf("opening the database of orders: %w", err)
-	}
 	return db, nil
+}
+
+func ensureSchema(ctx context.Context, db *sql.DB, isPostgres bool) error {
+	if hasSchema(ctx, db) {
+		return nil
+	}
+	trigger := sqliteTrigger
+	if isPostgres {
+		trigger = postgresTrigger
+	}
+	err := createSchema(ctx, db, tables+trigger)
+	if err != nil && !hasSchema(ctx, db) { // another process may have been quicker
+		return fmt.Errorf("opening the database of orders: %w", err)
+	}
+	return nil
+}
+
+// awaitSchema tries ensureSchema until it succeeds or ctx ends, and reports which.
+func awaitSchema(ctx context.Context, db *sql.DB, isPostgres bool) bool {
+	for pause := time.Duration(0); sleep(ctx, pause); pause = min(2*pause+100*time.Millisecond, 5*time.Second) {
+		bounded, cancel := context.WithTimeout(ctx, time.Minute)
+		err := ensureSchema(bounded, db, isPostgres)
+		cancel()
+		if err == nil {
+			return true
+		}
+		log.Printf("sales wait in the outbox, and this will be tried again: %v", err)
+	}
+	return false
 }
 
 func hasSchema(ctx context.Context, db *sql.DB) bool {

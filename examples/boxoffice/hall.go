@@ -46,7 +46,7 @@ func newBlock(tag, title string, rows, rowSeats, price int) Block {
 }
 
 // Hold is adjacent seats of one row. Its id is random and is used once, so a seat whose value
-// has that id can belong to nobody else.
+// has that id can belong to nobody else. In a request, the id is that of the Wish instead.
 type Hold struct {
 	ID                       string
 	Block, Row, First, Count int
@@ -62,6 +62,9 @@ func (h Hold) wantsBest() bool { return h.Row == 0 }
 func (h Hold) check() error {
 	if h.Block < 0 || h.Block >= len(hall) || h.Count < 1 {
 		return Refusal("There are no such seats.")
+	}
+	if h.ID != "" && !validName.MatchString(h.ID) {
+		return Refusal("A request's id is up to 64 letters, digits and hyphens.")
 	}
 	if h.Count > seatLimit {
 		return errLimit
@@ -82,6 +85,9 @@ func (r Refusal) Error() string { return string(r) }
 var (
 	errLimit   = Refusal(fmt.Sprintf("The limit is %d seats for each customer.", seatLimit))
 	errTaken   = Refusal("Somebody else has that seat.")
+	errOwnSeat = Refusal("An order of your own already has that seat.")
+	errTooSlow = Refusal("That took too long, and no seats were held.")
+	errFull    = Refusal("No more seats can be held just now.")
 	errSoldOut = Refusal("That block does not have so many seats together.")
 	errBusy    = Refusal("Your last order is still being completed.")
 	errChanged = Refusal("Your order has changed since you saw it, so this payment bought nothing. Please look at it again.")

@@ -77,12 +77,16 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer tutti.Close()
-	db, err := openDatabase(ctx, *postgres, filepath.Join(dir, "orders.db"))
+	db, err := connect(*postgres, filepath.Join(dir, "orders.db"))
 	if err != nil {
 		return err
 	}
 	defer db.Close()
 	if *addrs == "" {
+		// A new cluster must not sell until it is known that no seat has been sold.
+		if err := ensureSchema(ctx, db, *postgres != ""); err != nil {
+			return err
+		}
 		recorded, _, err := countOrders(ctx, db)
 		if err != nil {
 			return err
@@ -106,9 +110,12 @@ func run(ctx context.Context) error {
 		go crowd.Run(ctx)
 		fmt.Println("ready: open", crowd.URL)
 	}
-	if *only != "web" {
-		consumer := Consumer{store: store{tutti: tutti}, db: db}
-		group.Go(func() error { return consumer.Run(ctx) })
-	}
+	group.Go(func() error {
+		// Selling does not wait for this.
+		if !awaitSchema(ctx, db, *postgres != "") || *only == "web" {
+			return nil
+		}
+		return Consumer{store: store{tutti: tutti}, db: db}.Run(ctx)
+	})
 	return group.Wait()
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,50 +19,94 @@ type Office struct {
 	holdTime time.Duration
 }
 
-// Hold takes the wanted seats and adds them to the customer's order, which it opens if need be.
-// If it crashes or fails between the two, the seats' own timer frees them.
-func (o *Office) Hold(ctx context.Context, name string, hold Hold) error {
-	if err := hold.check(); err != nil {
+// Hold takes the wanted seats and adds them to the customer's order, which it opens if need be. It is
+// safe to repeat if the request has an id. If it crashes half way, the seats' own timer frees them.
+func (o *Office) Hold(ctx context.Context, name string, request Hold) error {
+	if err := request.check(); err != nil {
 		return err
 	}
-	customer, err := o.Settle(ctx, name)
+	wish, err := o.makeWish(ctx, name, request)
 	if err != nil {
-		return err
+		return refusalIfFull(err)
 	}
-	// This check only spares the seats. The one that counts is part of the update below.
-	if err := customer.mayAdd(hold.Count); err != nil {
-		return err
+	if !wish.isOpen() {
+		return wish.answer()
 	}
 
-	hold.ID = rand.Text()
-	ends := time.Now().Add(o.holdTime)
+	hold := wish.Hold
 	if hold.wantsBest() {
 		err = o.takeBest(ctx, &hold)
 	} else {
 		err = o.take(ctx, hold)
 	}
-	if err != nil {
+	var refusal Refusal
+	if err != nil && !errors.As(refusalIfFull(err), &refusal) {
 		return err
 	}
 
-	err = o.update(ctx, name, func(c *Customer) error {
-		if c.hasHold(hold) {
-			return nil // an earlier attempt applied
-		}
-		if err := c.mayAdd(hold.Count); err != nil {
-			return err
-		}
-		if c.Order == nil {
-			c.Order = &Order{ID: rand.Text(), State: choosing, Ends: ends}
-		}
-		c.Order.Holds = append(c.Order.Holds, hold)
-		c.Order.Price += hold.Count * hall[hold.Block].Price
-		return nil
-	})
-	if errors.As(err, new(Refusal)) {
+	err = o.answerWish(ctx, name, wish.ID, hold, refusal)
+	if refusalIfFull(err) == errFull {
+		err = o.answerWish(ctx, name, wish.ID, hold, errFull)
+	}
+	if refusal == "" && errors.As(err, new(Refusal)) {
 		_ = o.free(ctx, hold) // if this fails, the timer does it
 	}
 	return err
+}
+
+// makeWish counts a request against the customer's limit, unless an earlier copy of it has been.
+func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish Wish, err error) {
+	if _, err := o.Settle(ctx, name); err != nil {
+		return wish, err
+	}
+	id := cmp.Or(request.ID, rand.Text())
+	request.ID = rand.Text()
+	err = o.update(ctx, name, func(c *Customer) error {
+		c.tidyWishes()
+		if earlier := c.wish(id); earlier != nil {
+			wish = *earlier
+			return nil
+		}
+		if err := c.mayAdd(request); err != nil {
+			return err
+		}
+		wish = Wish{ID: id, Hold: request, Ends: time.Now().Add(o.holdTime)}
+		c.Wishes = append(c.Wishes, wish)
+		return nil
+	})
+	return wish, err
+}
+
+// answerWish grants a wish whose seats have been taken, or else notes why they were not. Only the first
+// answer counts. If it returns a refusal, the hold is in no order and never will be.
+func (o *Office) answerWish(ctx context.Context, name, id string, hold Hold, refusal Refusal) error {
+	var answer error
+	err := o.update(ctx, name, func(c *Customer) error {
+		w := c.wish(id)
+		switch {
+		case c.hasHold(hold):
+			answer = nil
+			return nil
+		case w == nil || w.Hold.ID != hold.ID || !w.isOpen():
+			if answer = errEnded; w != nil && w.Refusal != "" {
+				answer = w.Refusal
+			}
+			return nil
+		case refusal == errTaken && c.hasSeatOf(hold):
+			w.refuse(errOwnSeat)
+		case refusal != "":
+			w.refuse(refusal)
+		case time.Now().After(w.Ends):
+			w.refuse(errTooSlow)
+		case c.Order != nil && c.Order.State != choosing:
+			w.refuse(errBusy)
+		default:
+			c.grant(w, hold, rand.Text())
+		}
+		answer = w.answer()
+		return nil
+	})
+	return cmp.Or(err, answer)
 }
 
 // Pay buys all the seats of an order at the price that was shown, or none. It is safe to repeat.
@@ -199,6 +244,9 @@ func (o *Office) takeBest(ctx context.Context, hold *Hold) error {
 		})
 		if errors.Is(err, seating.ErrSoldOut) {
 			return errSoldOut
+		}
+		if errors.Is(err, seating.ErrOrderUsed) { // another copy of the request has got further
+			return errEnded
 		}
 		if !errors.Is(err, client.ErrUnknown) { // asked again, the script gives the same seats
 			return err

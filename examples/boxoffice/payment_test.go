@@ -76,6 +76,7 @@ func TestAPageThatIsOutOfDateBuysNothing(t *testing.T) {
 	b.shows("#message", "has changed")
 	b.shows("#pay", "£315")
 	b.shows("#bought", "^$")
+	b.click("#agree")
 	b.click("#pay")
 	b.shows("#recorded", "^1$")
 	w.audit()

@@ -31,6 +31,14 @@ func shouldReadAgain(err error) bool {
 	return errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown)
 }
 
+// refusalIfFull turns the error of a write for which the cluster has no room into words for the customer.
+func refusalIfFull(err error) error {
+	if refusal, ok := errors.AsType[client.ServerError](err); ok && refusal.Code() == "OOM" {
+		return errFull
+	}
+	return err
+}
+
 func (s store) read(ctx context.Context, keys ...string) (items []client.Item, err error) {
 	err = s.step("read "+keys[0], func() error {
 		items, err = s.tutti.MGet(ctx, keys...)
@@ -66,7 +74,7 @@ func (s store) load(ctx context.Context, name string) (Customer, client.Version,
 
 // save writes a customer and any other keys, all or nothing, if the customer still has the version.
 func (s store) save(ctx context.Context, name string, c Customer, version client.Version, others ...client.Item) error {
-	record := client.Item{Key: customerKey(name), Value: encode(c), Version: version}
+	record := client.Item{Key: customerKey(name), Value: c.value(name), Version: version}
 	return s.write(ctx, 0, append([]client.Item{record}, others...)...)
 }
 

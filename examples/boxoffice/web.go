@@ -7,7 +7,6 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log"
 	"net"
@@ -25,7 +24,7 @@ import (
 //go:embed page
 var page embed.FS
 
-// frameInterval is how often browsers may get a new picture of the hall.
+// frameInterval is how often the picture of the hall is drawn.
 const frameInterval = 100 * time.Millisecond
 
 // Web serves the page. However many browsers it has, it costs the cluster one watch of the hall.
@@ -33,7 +32,7 @@ type Web struct {
 	office *Office
 	db     *sql.DB
 
-	frame             atomic.Pointer[string] // the latest Frame, encoded
+	frame             atomic.Pointer[[]byte] // the latest Frame, encoded; nil while the hall is not known
 	recorded, refused atomic.Int64
 }
 
@@ -64,7 +63,7 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	mux.HandleFunc("GET /frames", w.sendFrames)
+	mux.HandleFunc("GET /frame", w.sendFrame)
 	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, _ *http.Request) {
 		_, _ = out.Write(encode(map[string]any{"Blocks": hall, "Limit": seatLimit, "HoldTime": w.office.holdTime.Milliseconds()}))
 	})
@@ -72,7 +71,7 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("POST /hold", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Hold(ctx, name, r.Hold) }))
 	mux.Handle("POST /pay", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Pay(ctx, name, r.Quote) }))
 	mux.Handle("POST /cancel", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Cancel(ctx, name, r.Order) }))
-	server := http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: patience}
+	server := http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadTimeout: patience, WriteTimeout: 3 * patience}
 
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -92,7 +91,8 @@ func (w *Web) action(act func(ctx context.Context, name string, r Request) error
 			http.Error(out, err.Error(), http.StatusBadRequest)
 			return
 		}
-		ctx, cancel := context.WithTimeout(in.Context(), patience)
+		// A step is finished whether or not the customer stays for the answer.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(in.Context()), patience)
 		defer cancel()
 		name := identify(out, in)
 
@@ -102,9 +102,7 @@ func (w *Web) action(act func(ctx context.Context, name string, r Request) error
 			account.Customer, err = w.office.Settle(ctx, name)
 		}
 		if err != nil {
-			if in.Context().Err() == nil {
-				log.Printf("%s for %s: %v", in.URL.Path, name, err)
-			}
+			log.Printf("%s for %s: %v", in.URL.Path, name, err)
 			http.Error(out, "The outcome is not known yet. Ask again.", http.StatusServiceUnavailable)
 			return
 		}
@@ -127,6 +125,7 @@ func identify(out http.ResponseWriter, in *http.Request) string {
 
 func (w *Web) draw(seats map[string]client.Change, asOf time.Time) {
 	if asOf.IsZero() {
+		w.frame.Store(nil)
 		return // until every snapshot has come, sold seats would look free
 	}
 	var letters []byte
@@ -137,7 +136,7 @@ func (w *Web) draw(seats map[string]client.Change, asOf time.Time) {
 			}
 		}
 	}
-	frame := string(encode(Frame{Seats: string(letters), Stale: time.Since(asOf) > time.Second, Recorded: w.recorded.Load(), Refused: w.refused.Load()}))
+	frame := encode(Frame{Seats: string(letters), Stale: time.Since(asOf) > time.Second, Recorded: w.recorded.Load(), Refused: w.refused.Load()})
 	w.frame.Store(&frame)
 }
 
@@ -152,28 +151,16 @@ func letter(value string) byte {
 	}
 }
 
-// sendFrames sends server-sent events: each new frame, and the same one every second as a sign of life.
-func (w *Web) sendFrames(out http.ResponseWriter, in *http.Request) {
-	out.Header().Set("Content-Type", "text/event-stream")
-	control := http.NewResponseController(out)
-	var sent string
-	var sentAt time.Time
-	for sleep(in.Context(), frameInterval) {
-		frame := w.frame.Load()
-		if frame == nil {
-			continue
-		}
-		if *frame == sent && time.Since(sentAt) < time.Second {
-			continue
-		}
-		sent = *frame
-		sentAt = time.Now()
-		_ = control.SetWriteDeadline(sentAt.Add(patience))
-		fmt.Fprintf(out, "retry: 500\ndata: %s\n\n", sent)
-		if control.Flush() != nil {
-			return
-		}
+// sendFrame answers a page's poll. A stream would keep one of the six connections that a browser allows
+// to a host, and with six tabs open none would be left for a payment.
+func (w *Web) sendFrame(out http.ResponseWriter, _ *http.Request) {
+	out.Header().Set("Cache-Control", "no-store")
+	frame := w.frame.Load()
+	if frame == nil {
+		http.Error(out, "The hall is not known yet. Ask again.", http.StatusServiceUnavailable)
+		return
 	}
+	_, _ = out.Write(*frame)
 }
 
 // followOrders is only for show. Selling goes on while the database is down.

@@ -5,8 +5,8 @@ const seats = [];  // in the order of a frame's letters
 let letters = '';  // f for free, h for held and s for sold
 let account = {};  // as the server last described it
 let endsAt = 0;    // when the open order runs out, on this browser's clock
-let isAsking = false;
-let isInDoubt = true; // the account may have changed since it was described
+let quote;         // what the Pay button pays for, while it is shown
+const unanswered = []; // the actions that have been asked for, of which the first is under way
 
 // The blocks fan out round the stage, in two tiers of three.
 hall.Blocks.forEach((block, index) => {
@@ -24,7 +24,7 @@ hall.Blocks.forEach((block, index) => {
       circle.setAttribute('r', 6);
       const hold = {Block: index, Row: row, First: seat, Count: 1};
       circle.innerHTML = `<title>${describe(hold)}</title>`;
-      circle.onclick = () => ask('hold', {Hold: hold});
+      onSingleClick(circle, () => askForSeats(hold));
       $('hall').append(circle);
       seats.push(circle);
     }
@@ -35,8 +35,25 @@ for (let count = 1; count <= hall.Limit; count++) {
   $('count').add(new Option(count === 1 ? '1 seat' : `${count} seats`, count, false, count === 2));
 }
 $('limit').textContent = hall.Limit;
-$('best').onclick = () => ask('hold', {Hold: {Block: Number($('block').value), Count: Number($('count').value)}});
-$('cancel').onclick = () => ask('cancel', {Order: account.Order.ID});
+onSingleClick($('best'), () => askForSeats({Block: Number($('block').value), Count: Number($('count').value)}));
+onSingleClick($('cancel'), () => ask('cancel', {Order: quote.Order}));
+onSingleClick($('pay'), () => ask('pay', {Quote: quote}));
+$('agree').onchange = drawButtons;
+
+// The second half of a double-click is no new wish, and the page may have changed since the first.
+function onSingleClick(element, act) {
+  element.onclick = event => event.detail > 1 || element.disabled || act();
+}
+
+function pause(milliseconds) {
+  return new Promise(resolve => setTimeout(resolve, milliseconds));
+}
+
+// The id lets the server tell a second copy of this request from a second request.
+function askForSeats(hold) {
+  const id = crypto.getRandomValues(new Uint32Array(4)).join('-');
+  ask('hold', {Hold: {...hold, ID: id}});
+}
 
 function describe({Block, Row, First, Count}) {
   const which = Count === 1 ? `seat ${First}` : `seats ${First}–${First + Count - 1}`;
@@ -46,24 +63,63 @@ function describe({Block, Row, First, Count}) {
 // Requests go one at a time, so that an old account never replaces a newer one.
 let queue = Promise.resolve();
 function ask(action, request = {}) {
-  queue = queue.then(() => send(action, request));
+  unanswered.push(action);
+  drawButtons();
+  queue = queue.then(async () => {
+    const answer = await send(action, request);
+    unanswered.shift();
+    if (answer) drawAnswer(action, request, answer);
+    drawButtons();
+  });
 }
 
+// Every request is safe to repeat, and so is sent until it is answered. Only the answer tells what it did.
 async function send(action, request) {
-  isAsking = true;
-  try {
-    const response = await fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
-    const before = account.Order;
-    account = await response.json();
-    isInDoubt = false;
-    const hasRunOut = action === 'account' && before && !account.Order && !account.Bought?.some(order => order.ID === before.ID);
-    $('message').textContent = hasRunOut ? 'Your order has ended, and its seats are on sale again.' : account.Refusal;
-    drawAccount();
-  } catch {
-    isInDoubt = true;
-    $('message').textContent = 'The box office did not answer. Finding out what happened…';
+  const message = $('message').textContent;
+  for (;;) {
+    try {
+      const response = await fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
+      if (response.ok) {
+        const answer = await response.json();
+        $('message').textContent = message;
+        return answer;
+      }
+      if (response.status === 400 || response.status === 403) {
+        $('message').textContent = 'The box office would not take that request. Please load the page again.';
+        return null;
+      }
+    } catch {
+      // No answer came, and the request may or may not have arrived.
+    }
+    const what = action === 'pay' ? 'It is not known yet whether your payment went through.' : 'The box office has not answered.';
+    $('message').textContent = `${what} Asking again…`;
+    await pause(500);
   }
-  isAsking = false;
+}
+
+function drawAnswer(action, request, answer) {
+  const shown = quote;
+  account = answer;
+  drawAccount();
+  const hasEnded = shown && shown.Order !== quote?.Order && !account.Bought?.some(order => order.ID === shown.Order);
+  if (action !== 'account' || hasEnded) {
+    const ended = hasEnded && action !== 'cancel' ? 'Your order has ended, and its seats are on sale again.' : '';
+    $('message').textContent = account.Refusal || ended;
+  }
+
+  // A click may be on its way to the button as it was. So if the order has changed in any other way than by
+  // the seats that were just asked for here, paying takes a second, different gesture.
+  const asked = account.Wishes?.find(wish => wish.ID === request.Hold?.ID)?.Hold?.ID;
+  const hasChanged = JSON.stringify(quote) !== JSON.stringify(shown);
+  const isSurprise = quote && quote.Holds.some(id => id !== asked && !shown?.Holds.includes(id));
+  if (hasChanged) $('agree').checked = false;
+  if (!quote) $('consent').hidden = true;
+  else if (isSurprise && (shown || action !== 'account')) $('consent').hidden = false;
+}
+
+function drawButtons() {
+  const isBusy = unanswered.some(action => action !== 'account');
+  $('pay').disabled = isBusy || (!$('consent').hidden && !$('agree').checked);
 }
 
 function drawAccount() {
@@ -75,9 +131,8 @@ function drawAccount() {
   $('order').hidden = holds.length === 0;
   $('bought').hidden = tickets.length === 0;
   // The button pays for what is drawn here, whatever has happened to the order since.
-  const quote = {Order: account.Order?.ID, Holds: holds.map(hold => hold.ID), Price: account.Order?.Price};
-  $('pay').textContent = `Pay £${quote.Price}`;
-  $('pay').onclick = () => ask('pay', {Quote: quote});
+  quote = account.Order ? {Order: account.Order.ID, Holds: holds.map(hold => hold.ID), Price: account.Order.Price} : undefined;
+  $('pay').textContent = `Pay £${quote?.Price}`;
   endsAt = performance.now() + Date.parse(account.Order?.Ends) - Date.parse(account.Now);
   seats.forEach(seat => seat.classList.remove('mine'));
   for (const hold of [...holds, ...tickets]) {
@@ -94,7 +149,6 @@ function drawTimer() {
   const seconds = Math.ceil(left / 1000);
   $('timer').textContent = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, '0')}`;
   $('left').value = left / hall.HoldTime;
-  isInDoubt ||= left === 0;
 }
 
 function drawFrame(frame) {
@@ -119,18 +173,20 @@ function drawStatus(status) {
   document.body.classList.toggle('live', status === 'Live');
 }
 
-// The server sends a frame every second at least, so silence means that it is frozen or gone.
-let heardAt = performance.now();
-const frames = new EventSource('frames');
-frames.onerror = () => drawStatus('Reconnecting');
-frames.onmessage = event => {
-  heardAt = performance.now();
-  drawFrame(JSON.parse(event.data));
-};
+async function followHall() {
+  for (;; await pause(200)) {
+    try {
+      const response = await fetch('frame', {signal: AbortSignal.timeout(3000)});
+      drawFrame(await response.json());
+    } catch {
+      if (letters) drawStatus('Reconnecting');
+    }
+  }
+}
 
+followHall();
 ask('account');
 setInterval(() => {
   drawTimer();
-  if (performance.now() - heardAt > 3000) drawStatus('Reconnecting');
-  if (isInDoubt && !isAsking) ask('account');
+  if (account.Order && performance.now() >= endsAt && unanswered.length === 0) ask('account');
 }, 250);

@@ -1,0 +1,14 @@
+# W12: the box office held seats twice, and misled the fan
+
+**How it showed.** When the reply to a click was lost, Chromium sent the request again, and the fan got twice the seats. A payment that failed was not repeated, and its message vanished within a second.
+A click on her own seat said that somebody else had it.
+
+**The cause.** A request for seats had no id, so it was not safe to repeat. The page therefore repeated nothing itself, and guessed from the account instead.
+
+**The fix.** The page gives each request an id, and the server writes it to the customer as a *wish* before it takes any seat (`examples/boxoffice/wish.go`). A copy carries on with the same hold, or gets the same answer.
+The hold's own id is still chosen by the server, since whoever knows it could claim or free the seats. All requests are now safe to repeat, so the page sends each until it is answered, and says so meanwhile.
+A seat that is among the customer's own gets a refusal that says that.
+
+**Tests.** `TestThePageTellsTheTruthThroughABadProxy` and `TestCopiesOfARequestHoldItsSeatsOnce` fail without the fix. `TestAFaultAtEveryStep` strikes the new steps too.
+
+**The cost.** A hold takes three writes instead of two, and a refused one takes two instead of none. A customer's key keeps her last 16 answers, so a copy that is later than 16 further requests counts as a new one.

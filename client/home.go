@@ -271,7 +271,7 @@ func (c *Client) isReplaced(present, newcomer identity) bool {
 }
 
 // survey asks all the addresses at once which cluster they belong to, and reports those that answer in time.
-// It returns those that would not say, such as for a wrong password.
+// It returns those that would not say, as when the password is wrong or the node is still starting.
 func (c *Client) survey(addrs []string, patience time.Duration, report func(addr string, who identity) (more bool)) (refusers []string) {
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
@@ -293,9 +293,7 @@ func (c *Client) survey(addrs []string, patience time.Duration, report func(addr
 	for range addrs {
 		select {
 		case a := <-answers:
-			// CLUSTERDOWN is from a node that belongs to no cluster yet.
-			refusal, refused := errors.AsType[ServerError](a.err)
-			if refused && refusal.Code() != "CLUSTERDOWN" || incurable(a.err) {
+			if _, refused := errors.AsType[ServerError](a.err); refused || incurable(a.err) {
 				refusers = append(refusers, a.addr)
 			}
 			if a.err == nil && !report(a.addr, a.link.cluster) {

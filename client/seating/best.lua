@@ -1,7 +1,7 @@
 -- Holds the best adjacent free seats of a block: in the first row that has room, as near its middle as
 -- they can be.
 --
---   KEYS  block, order           such as {gig:stalls} and {gig:stalls}:order:ann-1
+--   KEYS  block, order           such as {gig:stalls} and order:{gig:stalls}:ann-1
 --   ARGV  rows, seats in a row, seats wanted, value, milliseconds [, version of the block's key]
 --
 -- It replies {row, first seat, version}, or null if no such seats are free. Rows and seats count from 1,
@@ -9,7 +9,8 @@
 -- CAS.SET would do it. So they end together, and are confirmed or released by their version.
 --
 -- The order's key is a receipt, which lasts as long as the hold would. The same request gets the same
--- reply for as long as the hold is untouched. Any other use of the order gets the error ORDERUSED.
+-- reply for as long as the hold is untouched. Any other use of the order gets the error ORDERUSED. If the caller
+-- has closed the order, by setting that key to "closed", the reply is null.
 --
 -- With five arguments, it searches the seats themselves from the first row. The sixth lets a crowd share
 -- that work. Read it with CAS.GET, afresh for every request, and after freeing any seats of your own.
@@ -49,8 +50,8 @@ elseif sharesSearches and not versionRead then
   return refuse("the last argument is the version of the block's key, as CAS.GET has just given it")
 elseif #block > maxNameBytes or #value > maxValueBytes then
   return refuse("a block's name may have " .. maxNameBytes .. ' bytes, and the value ' .. maxValueBytes)
-elseif string.sub(order, 1, #block + 7) ~= block .. ':order:' then
-  return refuse("an order's key is the block's, then :order: and its id")
+elseif string.sub(order, 1, #block + 7) ~= 'order:' .. block .. ':' then
+  return refuse("an order's key is order:, the block's key, a colon and its id")
 end
 
 local shape = ARGV[1] .. 'x' .. ARGV[2]
@@ -60,6 +61,10 @@ local receipt, receiptVersion = remembered[1][1], remembered[1][2]
 local note, noteVersion = remembered[2][1], remembered[2][2]
 
 local function seatKey(row, seat) return block .. ':' .. row .. ':' .. seat end
+
+if receipt == 'closed' then
+  return false
+end
 
 -- The receipt was written together with its seats, so any seat with another version has changed since.
 if receipt then

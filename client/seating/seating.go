@@ -45,6 +45,10 @@ func (b Block) Seat(row, seat int) string {
 	return b.Name + ":" + strconv.Itoa(row) + ":" + strconv.Itoa(seat)
 }
 
+// OrderKey returns the key that remembers an order for as long as its hold could last. It has the block's
+// hash tag, but not its prefix, so a seat map does not see it.
+func (b Block) OrderKey(order string) string { return "order:" + b.Name + ":" + order }
+
 // Hold is adjacent seats of one row, which all have one version.
 type Hold struct {
 	Row, First, Count int
@@ -69,7 +73,7 @@ func (b Block) HoldBest(ctx context.Context, c *client.Client, order string, cou
 		return Hold{}, err
 	}
 	milliseconds := (ttl + time.Millisecond - 1).Milliseconds() // rounded up: a hold never ends early
-	reply, err := best.run(ctx, c, []string{b.Name, b.Name + ":order:" + order},
+	reply, err := best.run(ctx, c, []string{b.Name, b.OrderKey(order)},
 		strconv.Itoa(b.Rows), strconv.Itoa(b.RowSeats), strconv.Itoa(count), "hold:"+order,
 		strconv.FormatInt(milliseconds, 10), strconv.FormatUint(uint64(note.Version), 10))
 	if refusal, ok := errors.AsType[client.ServerError](err); ok && refusal.Code() == "ORDERUSED" {

@@ -27,6 +27,7 @@ func TestBestAvailable(t *testing.T) {
 	t.Run("offers seats however they were freed", func(t *testing.T) { testFreeing(t, c) })
 	t.Run("shares only searches made since the caller's read", func(t *testing.T) { testSharing(t, c) })
 	t.Run("refuses a used order", func(t *testing.T) { testUsedOrder(t, c) })
+	t.Run("puts only seats under the seats' prefix", func(t *testing.T) { testSeatMap(t, c) })
 	t.Run("refuses bad arguments", func(t *testing.T) { testBadArguments(t, c) })
 	t.Run("reads the largest block", func(t *testing.T) { testLargestBlock(t, c) })
 }
@@ -48,7 +49,7 @@ func version(t *testing.T, c *client.Client, key string) string {
 // ask sends the script as any Redis client would. It returns "row:seat", "sold out", or the error's code.
 func ask(t *testing.T, c *client.Client, block, order string, args ...string) string {
 	t.Helper()
-	reply, err := best.run(t.Context(), c, []string{block, block + ":order:" + order}, args...)
+	reply, err := best.run(t.Context(), c, []string{block, Block{Name: block}.OrderKey(order)}, args...)
 	if refusal, ok := errors.AsType[client.ServerError](err); ok {
 		if strings.Contains(err.Error(), "script:") {
 			t.Errorf("%q: the script failed, and did not refuse: %v", args, err)
@@ -278,5 +279,20 @@ func testLargestBlock(t *testing.T, c *client.Client) {
 	// Only a party of one has every seat read.
 	if h, err := b.HoldBest(ctx, c, "too late", 1, time.Hour); !errors.Is(err, ErrSoldOut) {
 		t.Errorf("got %+v, %v", h, err)
+	}
+}
+
+func testSeatMap(t *testing.T, c *client.Client) {
+	b := Block{Name: "{map}", Rows: 1, RowSeats: 2}
+	_, err := b.HoldBest(t.Context(), c, "ann", 2, time.Hour)
+	devtest.Must(t, err)
+	for event, err := range c.Watch(devtest.Context(t), b.Name+":") {
+		devtest.Must(t, err)
+		if event.Kind == client.Snapshot {
+			if len(event.Items) != 2 {
+				t.Errorf("a map of two seats gets %+v", event.Items)
+			}
+			return
+		}
 	}
 }

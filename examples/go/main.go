@@ -35,7 +35,10 @@ type BoxOffice struct {
 
 // Hold takes all the seats for an order, whose id must be unique, or returns client.ErrRefused.
 func (b BoxOffice) Hold(ctx context.Context, order string, seats ...string) (Hold, error) {
-	version, err := b.swap(ctx, seats, 0, "hold:"+order, holdFor)
+	// The order's key outlasts a release, so that repeating this step never takes the seats again. Unlike
+	// other clients, this one need not close a refused order: once a call has an outcome, no copy of it applies.
+	used := client.Item{Key: b.block.OrderKey(order), Value: []byte("held")}
+	version, err := b.swap(ctx, seats, 0, "hold:"+order, holdFor, used)
 	if err != nil {
 		return Hold{}, err
 	}
@@ -68,9 +71,9 @@ func (b BoxOffice) Release(ctx context.Context, h Hold) error {
 	return err
 }
 
-func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version, value string, ttl time.Duration) (client.Version, error) {
+func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version, value string, ttl time.Duration, more ...client.Item) (client.Version, error) {
 	for {
-		version, err := b.tutti.CompareAndSet(ctx, ttl, items(seats, from, value)...)
+		version, err := b.tutti.CompareAndSet(ctx, ttl, append(items(seats, from, value), more...)...)
 		isRefused := errors.Is(err, client.ErrRefused)
 		if !isRefused && !errors.Is(err, client.ErrUnknown) {
 			return version, err

@@ -27,6 +27,12 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 		devtest.Must(t, err)
 		return h
 	}
+	// An id can be used again once its order's key has ended.
+	reuse := func(order string, seats ...string) Hold {
+		_, err := tutti.Do(ctx, "DEL", block.OrderKey(order))
+		devtest.Must(t, err)
+		return hold(order, seats...)
+	}
 	wantRefused := func(what string, err error) {
 		if !errors.Is(err, client.ErrRefused) {
 			t.Errorf("%s gave %v", what, err)
@@ -35,9 +41,11 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 
 	pair := hold("ann", one, two)
 	devtest.Must(t, office.Release(ctx, pair))
-	released := hold("ann", one)
+	_, err = office.Hold(ctx, "ann", one, two)
+	wantRefused("a copy of a hold that was released", err)
+	released := reuse("ann", one)
 	devtest.Must(t, office.Release(ctx, released))
-	single := hold("ann", one)
+	single := reuse("ann", one)
 	hold("bob", two)
 	_, err = office.Hold(ctx, "ann", one, two)
 	wantRefused("a hold of her own seat and another's", err)

@@ -23,7 +23,12 @@ export class BoxOffice {
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
-    const version = await this.#swap(seats, 0, `hold:${order}`, "PX", HOLD_MS);
+    // The order's key outlasts a release, so a late copy of this request is refused.
+    let version = await this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), 0, "held", "PX", HOLD_MS);
+    if (!version) {
+      await this.#close(order);
+      version = await this.#find(seats, `hold:${order}`);
+    }
     return version && { order, seats, version };
   }
 
@@ -32,7 +37,9 @@ export class BoxOffice {
     const { block, rows, rowSeats } = this;
     // This version tells the script which searches, made for other fans, are recent enough to answer this one.
     const [[, searched]] = await this.tutti.call("CAS.GET", block);
-    const best = await this.tutti.holdBest(2, block, `${block}:order:${order}`, rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched);
+    const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched);
+    let best = await ask();
+    if (!best && !(await this.#close(order))) best = await ask(); // Another copy of the request may just have found seats.
     if (!best) return null;
     const [row, first, version] = best;
     return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };
@@ -41,7 +48,8 @@ export class BoxOffice {
   /** Makes a hold permanent, or returns false if it has ended. */
   async confirm({ order, seats, version }) {
     // With the version and the count in it, this value can come only from a confirm of this very hold.
-    return Boolean(await this.#swap(seats, version, `sold:${order}:${version}:${seats.length}`));
+    const sold = `sold:${order}:${version}:${seats.length}`;
+    return Boolean((await this.#swap(seats, version, sold)) || (await this.#find(seats, sold)));
   }
 
   /** Frees the seats, unless the hold has ended. */
@@ -49,11 +57,21 @@ export class BoxOffice {
     await this.tutti.call("CAS.DEL", ...seats.flatMap((seat) => [seat, version]));
   }
 
-  async #swap(seats, version, value, ...expiry) {
-    const written = await this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...expiry);
-    if (written) return written;
-    // If this step is being repeated, what refused it may be its own first attempt.
-    // Then every seat has this value, from one write.
+  #orderKey(order) {
+    return `order:${this.block}:${order}`;
+  }
+
+  /** Sees to it that no copy of a refused hold, which may still be on its way, takes seats later. */
+  #close(order) {
+    return this.tutti.call("CAS.SET", this.#orderKey(order), 0, "closed", "PX", HOLD_MS);
+  }
+
+  #swap(seats, version, value, ...more) {
+    return this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...more);
+  }
+
+  /** What refused a step may be another copy of it. Then every seat has its value, from one write. */
+  async #find(seats, value) {
     const found = await this.tutti.call("CAS.GET", ...seats);
     const [[, current]] = found;
     return found.every((seat) => seat[0] === value && seat[1] === current) ? current : null;

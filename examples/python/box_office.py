@@ -29,15 +29,22 @@ class BoxOffice:
 
     def hold(self, order, seats):
         """Takes all the seats for an order, whose id must be unique, or returns None."""
-        version = self._swap(seats, 0, f"hold:{order}", "PX", HOLD_MS)
+        # The order's key outlasts a release, so a late copy of this request is refused.
+        version = self._swap(seats, 0, f"hold:{order}", self._order_key(order), 0, "held", "PX", HOLD_MS)
+        if not version:
+            self._close(order)
+            version = self._find(seats, f"hold:{order}")
         return Hold(order, seats, version) if version else None
 
     def hold_best(self, order, count):
         """Takes the best adjacent seats that are free, or returns None. An order that has been used raises ORDERUSED."""
         # This version tells the script which searches, made for other fans, are recent enough to answer this one.
         [(_, searched)] = self.tutti.execute_command("CAS.GET", self.block)
-        keys = [self.block, f"{self.block}:order:{order}"]
-        best = self._best(keys, [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched])
+        keys = [self.block, self._order_key(order)]
+        args = [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched]
+        best = self._best(keys, args)
+        if not best and not self._close(order):
+            best = self._best(keys, args)  # Another copy of the request may just have found seats.
         if not best:
             return None
         row, first, version = best
@@ -46,18 +53,25 @@ class BoxOffice:
     def confirm(self, hold):
         """Makes a hold permanent, or returns False if it has ended."""
         # With the version and the count in it, this value can come only from a confirm of this very hold.
-        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}:{hold.version}:{len(hold.seats)}"))
+        sold = f"sold:{hold.order}:{hold.version}:{len(hold.seats)}"
+        return bool(self._swap(hold.seats, hold.version, sold) or self._find(hold.seats, sold))
 
     def release(self, hold):
         """Frees the seats, unless the hold has ended."""
         self.tutti.execute_command("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, hold.version)))
 
-    def _swap(self, seats, version, value, *expiry):
-        written = self.tutti.execute_command("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *expiry)
-        if written:
-            return written
-        # If this step is being repeated, what refused it may be its own first attempt.
-        # Then every seat has this value, from one write.
+    def _order_key(self, order):
+        return f"order:{self.block}:{order}"
+
+    def _close(self, order):
+        """Sees to it that no copy of a refused hold, which may still be on its way, takes seats later."""
+        return self.tutti.execute_command("CAS.SET", self._order_key(order), 0, "closed", "PX", HOLD_MS)
+
+    def _swap(self, seats, version, value, *more):
+        return self.tutti.execute_command("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *more)
+
+    def _find(self, seats, value):
+        """What refused a step may be another copy of it. Then every seat has its value, from one write."""
         found = self.tutti.execute_command("CAS.GET", *seats)
         current = found[0][1]
         return current if all(seat == [value, current] for seat in found) else None

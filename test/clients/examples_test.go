@@ -9,7 +9,8 @@ import (
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 )
 
-// These tell the story of the Go example's TestAReusedOrderBuysOnlyWhatItHolds.
+// These tell the story of the Go example's TestAReusedOrderBuysOnlyWhatItHolds. An id can be used again once
+// its order's key has ended, which reuse brings about.
 const (
 	reusedOrderInPython = `
 import sys
@@ -18,11 +19,14 @@ sys.path.insert(0, "../../examples/python")
 from box_office import BoxOffice
 office = BoxOffice(sys.argv[1], "{python}", 1, 2)
 one, two = office.seat(1, 1), office.seat(1, 2)
+def reuse(order, seats):
+    office.tutti.delete("order:{python}:" + order)
+    return office.hold(order, seats)
 pair = office.hold_best("ann", 2)
 office.release(pair)
-released = office.hold("ann", [one])
+released = reuse("ann", [one])
 office.release(released)
-single = office.hold("ann", [one])
+single = reuse("ann", [one])
 office.hold("bob", [two])
 answers = [office.hold("ann", [one, two]), *map(office.confirm, [single, single, pair, released])]
 more = [office.seat(2, 1), office.seat(2, 2)]
@@ -37,11 +41,15 @@ except Exception as error:
 import { BoxOffice } from "../../examples/javascript/box-office.js";
 const office = new BoxOffice(process.argv[1], "{javascript}", 1, 2);
 const [one, two] = [office.seat(1, 1), office.seat(1, 2)];
+async function reuse(order, seats) {
+  await office.tutti.del("order:{javascript}:" + order);
+  return office.hold(order, seats);
+}
 const pair = await office.holdBest("ann", 2);
 await office.release(pair);
-const released = await office.hold("ann", [one]);
+const released = await reuse("ann", [one]);
 await office.release(released);
-const single = await office.hold("ann", [one]);
+const single = await reuse("ann", [one]);
 await office.hold("bob", [two]);
 const answers = [await office.hold("ann", [one, two])];
 for (const hold of [single, single, pair, released]) answers.push(await office.confirm(hold));
@@ -60,6 +68,50 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 		{"node", "--input-type=module", "-e", reusedOrderInJavaScript, gateway},
 	} {
 		if out := run(t, argv...); out != "no yes yes no no yes no\nORDERUSED\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
+	}
+}
+
+// In these, a second call with the same arguments stands for a copy of the first that arrives late.
+const (
+	lateCopiesInPython = `
+import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from box_office import BoxOffice
+office = BoxOffice(sys.argv[1], "{python}", 1, 1)
+seats = [office.seat(1, 1)]
+office.release(office.hold("ann", seats))
+answers = [office.hold("ann", seats)]
+bob = office.hold("bob", seats)
+answers += [bob, office.hold("cy", seats), office.hold_best("di", 1)]
+office.release(bob)
+answers += [office.hold("cy", seats), office.hold_best("di", 1), office.hold("ed", seats)]
+print(*("yes" if answer else "no" for answer in answers))
+`
+	lateCopiesInJavaScript = `
+import { BoxOffice } from "../../examples/javascript/box-office.js";
+const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
+const seats = [office.seat(1, 1)];
+await office.release(await office.hold("ann", seats));
+const answers = [await office.hold("ann", seats)];
+const bob = await office.hold("bob", seats);
+answers.push(bob, await office.hold("cy", seats), await office.holdBest("di", 1));
+await office.release(bob);
+answers.push(await office.hold("cy", seats), await office.holdBest("di", 1), await office.hold("ed", seats));
+console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "));
+office.tutti.disconnect();
+`
+)
+
+func TestALateCopyOfAHoldTakesNoSeat(t *testing.T) {
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{
+		{python, "-c", lateCopiesInPython, gateway},
+		{"node", "--input-type=module", "-e", lateCopiesInJavaScript, gateway},
+	} {
+		if out := run(t, argv...); out != "no yes no no no no yes\n" {
 			t.Errorf("%s printed:\n%s", argv[0], out)
 		}
 	}

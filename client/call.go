@@ -69,6 +69,8 @@ type attempt struct {
 	pauses   uint8
 	late     uint8 // refusals so slow that it may have missed startBy
 	obstacle error // why the last attempt failed
+	// downAt is its route when its last refusal was for want of a majority, and otherwise zero.
+	downAt route
 }
 
 // window is how long a node has to start the write.

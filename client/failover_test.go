@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -277,6 +278,39 @@ func TestLeavesACutOffNodeThatClaimedToLead(t *testing.T) {
 		}
 		if _, err := c.Get(t.Context(), "seat"); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestARefusedWriteIsNotSentFromAQueueAtTheLastMoment(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		deadline := time.Now().Add(time.Second)
+		retried := false
+		f.with(func() {
+			f.nodes[0].script = func(args []string) string {
+				if args[0] == "CAS.SET" {
+					time.Sleep(30 * ms)
+					return "-CLUSTERDOWN no majority"
+				}
+				if args[0] != "INCR" {
+					return ""
+				}
+				var again bool
+				if f.with(func() { again, retried = retried, true }); !again {
+					return "-TRYAGAIN electing"
+				}
+				// The hold's retry is queued behind this one, until just before its deadline.
+				time.Sleep(time.Until(deadline) - 15*ms)
+				return ":1"
+			}
+		})
+		go c.Do(t.Context(), "INCR", "other")
+		time.Sleep(100 * ms)
+		ctx, cancel := context.WithDeadline(t.Context(), deadline)
+		defer cancel()
+		if err := hold(ctx, c, "seat"); !errors.Is(err, ErrNotApplied) {
+			t.Errorf("a write that was only ever refused gave %v", err)
 		}
 	})
 }

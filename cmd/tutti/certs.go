@@ -21,8 +21,8 @@ func certsCommand() *cobra.Command {
 		Short: "Make the certificates and passwords of a cluster",
 		Long: `Make a certificate authority, a certificate for nodes, and a password for each role.
 
-An authority and passwords that are already in the directory are kept, so running
-this again renews the nodes' certificate, or makes one for other hosts.`,
+Running this again renews the nodes' certificate for the same hosts, or makes one for
+other --hosts. It keeps the authority, and neither changes nor adds a password.`,
 		Example: "  tutti certs --dir credentials --hosts '*.tutti.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,7 +47,7 @@ this again renews the nodes' certificate, or makes one for other hosts.`,
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "credentials", "`directory` to write to")
-	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "names, wildcards and IP addresses that the nodes advertise")
+	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "names, wildcards and IP addresses that the nodes advertise (default: those of the certificate that is renewed, or else loopback)")
 	cmd.Flags().Uint16Var(&days, "days", 730, "how long the nodes' certificate lasts")
 	cmd.Flags().BoolVar(&forGateway, "for-gateway", false, "make only a certificate for gateways, which are reached at --hosts")
 	return cmd

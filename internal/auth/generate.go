@@ -20,9 +20,9 @@ import (
 
 const authorityLife = 10 * 365 * 24 * time.Hour
 
-// Generate fills dir with a cluster's credentials: an authority, a password for each role,
-// and a node's certificate for the given hosts. It keeps an authority and passwords that
-// are already there, so running it again renews the node's certificate or makes another's.
+// Generate fills dir with a cluster's credentials: an authority, a password for each role, and a
+// node's certificate for the given hosts. Running it again renews that certificate or makes another
+// node's, and changes nothing else. Without hosts, it keeps those that the certificate had.
 func Generate(dir string, hosts []string, life time.Duration) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -30,12 +30,15 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 	if err := hideFromGit(dir); err != nil {
 		return fmt.Errorf("keeping the credentials out of Git: %w", err)
 	}
+	// A password that is missing from a directory in use may be in the nodes' environment, which a file would override.
+	used := []string{filepath.Join(dir, nodeFile), Read.passwordFile(dir), Write.passwordFile(dir), Admin.passwordFile(dir)}
+	inUse := exists(filepath.Join(dir, authorityFile)) && slices.ContainsFunc(used, exists)
 	authority, err := ensureAuthority(dir)
 	if err != nil {
 		return err
 	}
 	for role := Read; role <= Admin; role++ {
-		if _, err := os.Stat(role.passwordFile(dir)); errors.Is(err, os.ErrNotExist) {
+		if !inUse && !exists(role.passwordFile(dir)) {
 			if err := os.WriteFile(role.passwordFile(dir), []byte(rand.Text()+"\n"), 0o600); err != nil {
 				return err
 			}
@@ -46,7 +49,9 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	addHosts(node, hosts)
+	if err := addHosts(node, hosts, filepath.Join(dir, nodeFile)); err != nil {
+		return err
+	}
 	return issue(node, life, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
 }
 
@@ -65,11 +70,30 @@ func GenerateGateway(dir string, hosts []string, life time.Duration) error {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	addHosts(gateway, hosts)
+	if err := addHosts(gateway, hosts, filepath.Join(dir, gatewayFile)); err != nil {
+		return err
+	}
 	return issue(gateway, life, &authority, filepath.Join(dir, gatewayFile), filepath.Join(dir, gatewayKeyFile))
 }
 
-func addHosts(certificate *x509.Certificate, hosts []string) {
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// addHosts gives a certificate the hosts, or else those of the one that it replaces, or else this machine's loopback.
+func addHosts(certificate *x509.Certificate, hosts []string, replaced string) error {
+	if len(hosts) == 0 && exists(replaced) {
+		old, err := readCertificate(replaced)
+		if err != nil {
+			return fmt.Errorf("cannot tell which hosts %s is for, so give --hosts: %w", replaced, err)
+		}
+		certificate.DNSNames, certificate.IPAddresses = old.DNSNames, old.IPAddresses
+		return nil
+	}
+	if len(hosts) == 0 {
+		hosts = []string{"localhost", "127.0.0.1", "::1"}
+	}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			certificate.IPAddresses = append(certificate.IPAddresses, ip)
@@ -77,6 +101,19 @@ func addHosts(certificate *x509.Certificate, hosts []string) {
 			certificate.DNSNames = append(certificate.DNSNames, host)
 		}
 	}
+	return nil
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, errors.New("it holds no certificate")
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 // hideFromGit lists the credentials in dir's own .gitignore, which works in whatever repository

@@ -104,6 +104,14 @@ func (n Node) HasTLS() bool { return n.authority != nil }
 // Expiry returns when the node's certificate ends. The node must have one.
 func (n Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
 
+// Covers returns an error if clients that dial the host would refuse the node's certificate.
+func (n Node) Covers(host string) error {
+	if !n.HasTLS() {
+		return nil
+	}
+	return n.certificate.Leaf.VerifyHostname(host)
+}
+
 // Authenticate returns the role that a password grants. The user, if there is one, must be
 // that role's name or Redis's "default".
 func (n Node) Authenticate(user, password string) Role {
@@ -144,12 +152,28 @@ func (n Node) PeerTLS() *tls.Config {
 	}
 }
 
+// timeFor returns the time by which to check another node's certificates. The system clock may be wrong in any
+// way, and must not cut the node off. So it is believed only within the life of the node's own certificate, and
+// whatever the authority has signed shows that its start has come.
+func (n Node) timeFor(chain []*x509.Certificate) time.Time {
+	own := n.certificate.Leaf
+	times := []time.Time{own.NotBefore}
+	if now := time.Now(); now.Before(own.NotAfter) {
+		times = append(times, now)
+	}
+	for _, cert := range chain {
+		times = append(times, cert.NotBefore)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
 func (n Node) verifyNode(c tls.ConnectionState) error {
 	if len(c.PeerCertificates) == 0 {
 		return errors.New("no certificate")
 	}
 	leaf := c.PeerCertificates[0]
 	options := x509.VerifyOptions{
+		CurrentTime:   n.timeFor(c.PeerCertificates),
 		Roots:         n.authority,
 		Intermediates: x509.NewCertPool(),
 		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

@@ -256,6 +256,13 @@ func TestNoListeningBeyondLoopbackWithoutCredentials(t *testing.T) {
 	wantRefusal(t, "--advertise", serveArgs("n0", newData(t), everywhere, "--insecure")...)
 }
 
+func TestACertificateMustCoverTheAdvertisedHost(t *testing.T) {
+	t.Parallel()
+	credentials := t.TempDir()
+	must(t, auth.Generate(credentials, []string{"elsewhere.example.com"}, time.Hour))
+	wantRefusal(t, "--hosts", serveArgs("n0", newData(t), spareAddrs(t)[0], "--credentials", credentials)...)
+}
+
 func TestWebPagesCannotUseANodeOnLoopback(t *testing.T) {
 	t.Parallel()
 	n := devtest.Start(t, devcluster.Config{Nodes: 1}).Node("n0")

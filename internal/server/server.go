@@ -70,6 +70,12 @@ func (c Config) check() error {
 	case c.Advertise.Wildcard():
 		return refusal("other nodes and clients cannot be sent to %s: give --advertise HOST:PORT", c.Advertise)
 	}
+	if err := c.Credentials.Covers(c.Advertise.Host); err != nil {
+		return refusal("clients would refuse this node's certificate: %v; make one with `tutti certs --hosts`, and name every node's host", err)
+	}
+	if c.Credentials.HasTLS() && time.Now().After(c.Credentials.Expiry()) {
+		c.Log.Error("either the node's certificate has ended, and must be renewed with `tutti certs`, or the system clock is wrong", "ended", c.Credentials.Expiry())
+	}
 	return nil
 }
 

@@ -1,0 +1,85 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const year = 365 * 24 * time.Hour
+
+func generated(t *testing.T, dir string, life time.Duration, hosts ...string) Node {
+	t.Helper()
+	if err := Generate(dir, hosts, life); err != nil {
+		t.Fatal(err)
+	}
+	n, err := LoadNode(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func (n Node) accepts(other Node) error {
+	return n.PeerTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{other.certificate.Leaf}})
+}
+
+func TestARenewalKeepsTheHostsAndThePasswords(t *testing.T) {
+	dir := t.TempDir()
+	generated(t, dir, year, "*.tutti.example.com", "10.0.0.7")
+	os.Remove(Read.passwordFile(dir))
+	t.Setenv("TUTTI_READ_PASSWORD", "from the vault")
+	renewed := generated(t, dir, year)
+	for _, host := range []string{"n1.tutti.example.com", "10.0.0.7"} {
+		if err := renewed.Covers(host); err != nil {
+			t.Error(err)
+		}
+	}
+	if renewed.Authenticate("", "from the vault") != Read {
+		t.Error("the password in the environment no longer works")
+	}
+
+	for _, hosts := range [][]string{{"gateway.example.com"}, nil} {
+		err := GenerateGateway(dir, hosts, year)
+		if made, _ := readCertificate(filepath.Join(dir, gatewayFile)); err != nil || made.VerifyHostname("gateway.example.com") != nil {
+			t.Errorf("with the hosts %v, the gateway's certificate lacks its name: %v", hosts, err)
+		}
+	}
+}
+
+// A bubble's clock starts in the year 2000.
+func TestAWrongClockCutsNoNodeOff(t *testing.T) {
+	dir := t.TempDir()
+	older, renewed := generated(t, dir, year), generated(t, dir, 2*year)
+	for _, wrongBy := range []time.Duration{0, 100 * year} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(wrongBy)
+			if _, err := LoadNode(dir); err != nil {
+				t.Errorf("in %d it cannot start: %v", time.Now().Year(), err)
+			}
+			if err := errors.Join(older.accepts(renewed), renewed.accepts(older)); err != nil {
+				t.Errorf("in %d it refuses the others: %v", time.Now().Year(), err)
+			}
+		})
+	}
+}
+
+func TestACertificateThatEndedBeforeARenewalIsRefusedByAnyClock(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		ended := generated(t, dir, year)
+		time.Sleep(2 * year)
+		current := generated(t, dir, year)
+		for range 2 {
+			if current.accepts(ended) == nil {
+				t.Errorf("in %d it is accepted", time.Now().Year())
+			}
+			time.Sleep(2 * year)
+		}
+	})
+}

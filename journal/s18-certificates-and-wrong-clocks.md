@@ -1,0 +1,13 @@
+# S18: with TLS, a wrong clock kept a node out
+
+**How it showed.** A node whose clock had fallen back, as with a flat battery, refused its own certificate and exited with status 78. After a power cut every ensemble with a peer there waited for it.
+A clock that was years ahead did the same.
+
+**The cause.** A minority of system clocks may be wrong in any way, but certificates were checked by the system clock. The fleet's time cannot be used, since it comes over the very connections that are being checked.
+
+**The fix.** A node believes its clock only within the life of its own certificate (`auth.Node.timeFor`). Otherwise it goes by the latest start among its own certificate and those that it is shown, which the authority has signed.
+
+**Tests.** `auth.TestAWrongClockCutsNoNodeOff` fails without the fix. `auth.TestACertificateThatEndedBeforeARenewalIsRefusedByAnyClock` shows what is still refused.
+
+**The cost.** A node cannot tell that its own certificate has ended from a clock that is far ahead. So it now starts and logs an error, and nodes whose certificates have all ended go on talking to each other.
+Clients still refuse them. A clock that is ahead to a day between the end of another node's certificate and the end of its own still refuses that node, as it must if that day had really come.

@@ -1,0 +1,283 @@
+//go:build audit
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+type scenario struct {
+	name          string
+	nodes, ens    int
+	hooks, tokens bool // nodes have the fault channel; a runtime directory
+	ease          int  // divides the load
+	cores, busy   int  // fewer cores than a lane has; busy loops on them
+	tls, bulk     bool // credentials; large values among the load
+	flags         string
+	disk          string // the size of a disk in memory for each node
+	episodes      string // in an order that the seed picks, but for those before a "|"
+	after         func(*X)
+	instead       func(*Cluster)
+}
+
+// The longest come first.
+var scenarios = []scenario{
+	{name: "moves", nodes: 7, ens: 64, hooks: true, tokens: true, ease: 2, bulk: true, after: restoreBackups,
+		episodes: "drain+kill2 drain+powercut rebalance+freeze rebalance+isolate2 rebalance+dead drain+old remove+reboot drainwipe oldviews lost heal backup+freeze backup+kill"},
+	{name: "crashes", nodes: 5, ens: 32, hooks: true, ease: 1,
+		episodes: "calm rolling | kill kill2 reboot reboot2 term freeze freeze2 hiccups crashloop prefer killall powercut powercut kill3 freeze3 freezeall dead failedsync slowsyncs+kill slowsyncs+freeze"},
+	{name: "network", nodes: 5, ens: 32, hooks: true, ease: 1,
+		episodes: "isolate isolate2 mute deaf halfcut bridge flap shatter mtu misleading clientcut gatewaycut droprequests dropreplies proxies proxies+freeze proxies+reboot slowsyncs+isolate"},
+	{name: "disks", nodes: 5, ens: 32, hooks: true, tokens: true, ease: 1, bulk: true, after: loseMostDisks,
+		episodes: "old empty damaged sharp sharp sharpcut powercutbad powercutbad dead2 hungdisk hungdisks3"},
+	{name: "pairs", nodes: 5, ens: 32, hooks: true, tokens: true, ease: 2,
+		episodes: "pair pair pair pair pair pair pair"},
+	{name: "scale", nodes: 10, ens: 4096, hooks: true, tokens: true, ease: 3,
+		episodes: "idle rolling freeze8s grow+kill reboot2 powercut |"},
+	{name: "flood", nodes: 5, ens: 32, tokens: true, ease: 2,
+		episodes: "calm flood floodnodes flood+freeze wideflood wideflood+freeze |"},
+	{name: "starved", nodes: 5, ens: 32, hooks: true, ease: 3, cores: 2, busy: 4,
+		episodes: "clientcut mtu starved clientcut kill freeze gatewaycut kill3"},
+	{name: "slow", nodes: 5, ens: 32, hooks: true, ease: 2,
+		episodes: "late thin slowdisk lossy starved pauses"},
+	{name: "clocks", nodes: 5, ens: 32, hooks: true, ease: 1,
+		episodes: "ahead+apart behind+apart skewed+kill2 ahead+powercut behind+prefer resume"},
+	{name: "gateways", nodes: 5, ens: 32, hooks: true, tokens: true, ease: 1, tls: true,
+		episodes: "gatewaykill gatewayterm gatewayfreeze gatewayfreeze+kill gatewayfreeze+prefer gatewaykill+freeze slowsyncs+gatewaykill slowsyncs+gatewayfreeze slowsyncs+gatewayterm slowsyncs+term killall"},
+	{name: "hoarders", nodes: 5, ens: 32, ease: 2, flags: "--memory-limit 64MiB", disk: "600m",
+		episodes: "calm halfsent unread unfinished longscripts slowsubscribers full diskfull |"},
+	{name: "storms", nodes: 7, ens: 32, hooks: true, tokens: true, ease: 2, tls: true, bulk: true,
+		episodes: "storm storm drain+storm rebalance+storm"},
+	{name: "contract", nodes: 5, ens: 16, instead: contract},
+}
+
+var nodeFlags []string
+
+func (s scenario) create(dir string, base int) *Cluster {
+	c := &Cluster{dir: dir, ens: s.ens, base: base, hooks: s.hooks, tokens: s.tokens, flags: append(strings.Fields(s.flags), nodeFlags...)}
+	sh("mkdir -p %s/run; mount -t tmpfs -o mode=700 none %[1]s/run", dir)
+	for range s.nodes {
+		if n := c.addNode(); s.disk != "" {
+			sh("mount -t tmpfs -o size=%s none %s", s.disk, filepath.Dir(n.dir))
+		}
+	}
+	start(c.nodes...)
+	return c
+}
+
+func (s scenario) play(dir string) {
+	selftest()
+	watchTheMachine(dir)
+	var gateFlags []string
+	if (s.tls || *secure) && s.instead == nil {
+		keys := filepath.Join(dir, "credentials")
+		trust, password := credentials(keys)
+		login.tls, login.password, web.Transport = trust, password["write"], &http.Transport{TLSClientConfig: trust.Clone()}
+		gateFlags = []string{"--ca", keys + "/ca.crt"}
+		nodeFlags, operatorFlags = []string{"--credentials", keys}, []string{"--ca", keys + "/ca.crt", "--password-file", keys + "/admin.password"}
+	}
+	c := s.create(filepath.Join(dir, "cluster"), 14000)
+	start(c.addGateway(gateFlags...), c.addGateway(gateFlags...)) // before the cluster exists
+	if out, code := c.cli(3*time.Minute, "init", "--expect", itoa(s.nodes), "--ensembles", itoa(s.ens)); code != 0 {
+		must(fmt.Errorf("init: %s", out))
+	}
+	c.cli(3*time.Minute, "status", "--healthy", "--wait", "2m")
+	if s.instead != nil {
+		s.instead(c)
+		return
+	}
+	for i := range s.nodes + 4 {
+		proxy(c.base + 10*i)
+	}
+	for _, g := range c.gates {
+		proxy(g.port)
+	}
+	x := &X{r: rand.New(rand.NewPCG(*seed, uint64(slotOf(s.name)))), v: newViews(), name: "the start"}
+	for _, n := range c.nodes {
+		x.v.watch(n, d(25+s.ens/8))
+	}
+	x.load = startLoad(c, s.ease)
+	if s.bulk {
+		x.bulk()
+	}
+	subscribers := startWatching(x.load)
+	x.p = startProbes(c, "the Go client", 64, 10, dialGo(c, "127.0.0.1", false).probe)
+	var busy []*exec.Cmd
+	for range cmp.Or(*busyLoops, s.busy) {
+		busy = append(busy, exec.Command("timeout", "1800", "sh", "-c", "while :; do :; done"))
+		must(busy[len(busy)-1].Start())
+	}
+	time.Sleep(time.Second)
+
+	if *only != "" {
+		s.episodes = strings.ReplaceAll(*only, ",", " ") + " |"
+	}
+	healthy := true
+	for range *rounds {
+		first, rest, ok := strings.Cut(s.episodes, "|")
+		if !ok {
+			first, rest = "", first
+		}
+		shuffled := strings.Fields(rest)
+		x.r.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+		for _, name := range append(strings.Fields(first), shuffled...) {
+			if healthy {
+				logf("episode %s", name)
+				x.name = name
+				e := begin("episode", name)
+				x.run(strings.Split(name, "+"))
+				ended := now()
+				healthy = x.settle()
+				e.end()
+				gap, _ := x.p.outage(e.from, now())
+				logf("longest outage %d ms; healthy after %d ms more", gap/ms, (now()-ended)/ms)
+			}
+		}
+	}
+
+	// Every timer ends. The subscribers must then have the store's state, and the disks must have all of it.
+	for _, b := range busy {
+		b.Process.Signal(os.Interrupt)
+	}
+	begin("episode", "the end")
+	stopping.Store(true)
+	workers.Wait()
+	time.Sleep(d(1000))
+	quiet = now()
+	if time.Sleep(d(2600)); healthy {
+		subscribers.converge()
+	}
+	powerCut(c.nodes...)
+	start(c.nodes...)
+	lastRead := never
+	for t := now(); lastRead == never && now()-t < int64(patience); x.mend() {
+		if _, code := c.cli(20*time.Second, "status", "--wait", "2s"); code == 0 {
+			lastRead = now()
+		}
+	}
+	if lastRead == never {
+		out, _ := c.cli(20*time.Second, "status")
+		broken("P1 P63", "no service %v after the last power cut: %s", patience, oneLine(out))
+	} else {
+		parallel(len(groups), 32, func(i int) {
+			if g := groups[i]; x.steady.do(g, "", readAll).Out != OK && x.steady.do(g, "", readAll).Out != OK {
+				broken("P63", "the last read of %s failed", g.tag)
+			}
+		})
+		parallel(len(x.finals), 32, func(i int) { x.finals[i]() })
+		if closing.Store(true); s.after != nil && healthy {
+			s.after(x)
+		}
+	}
+	closing.Store(true)
+	kill(append(x.but(), c.gates...)...)
+	logf("checking %d answers and %d histories", len(answers), len(groups))
+	judgeHistories(lastRead)
+	subscribers.verdict()
+	judgeAnswers()
+	if len(result.Broken["B1"])+len(result.Broken["B2"]) > 0 {
+		broken(strings.Join(slices.Compact(slices.Sorted(slices.Values(x.rests))), " "), "data was lost or wrong in a scenario with this kind of fault; see B1 and B2")
+	}
+	for _, p := range procs {
+		if b, _ := os.ReadFile(p.logPath()); strings.Contains(string(b), "WARNING: DATA RACE") { // if TUTTI was built with -race
+			broken("P63", "a data race; see %s", p.logPath())
+		}
+	}
+	logf("the harness stalled for %.1f s in all, and its disk for %.1f s", secs(overlap("stall", "", 0, now())), secs(overlap("disk", "", 0, now())))
+	if *record || len(result.Broken) > 0 {
+		saveRecord()
+	}
+}
+
+func highestVersion() (top int64) {
+	for _, g := range groups {
+		top = max(top, slices.Max(g.ver[:]))
+	}
+	return top
+}
+
+// restoreBackups restores each backup to a new cluster, interrupts that, and adds what it holds to the histories as a read.
+func restoreBackups(x *X) {
+	kill(x.nodes...)
+	top := highestVersion()
+	for i, b := range x.backups[:min(len(x.backups), 2)] {
+		s := scenario{nodes: 5, ens: []int{7, 200}[i]}
+		c := s.create(filepath.Join(x.dir, fmt.Sprint("restored", i)), 15000+1000*i)
+		args := []string{"restore", b.dir, "--expect", "5", "--ensembles", itoa(s.ens)}
+		if _, code := c.cli(d(900+x.r.IntN(900)), args...); code != 0 {
+			if out, code := c.cli(2*time.Minute, args...); code != 0 {
+				if _, served := c.cli(patience, "status"); !expect("P80", served == 0, "an interrupted restore could not be finished: %s", oneLine(out)) {
+					continue
+				}
+			}
+		}
+		w := dialGo(c, "127.0.0.1", false, d(10000))
+		w.at = "~"
+		var mu sync.Mutex
+		newestIn, oldestOut := map[int]int64{}, map[int]int64{}
+		parallel(len(groups), 32, func(j int) {
+			g := groups[j]
+			o := w.do(&Group{tag: g.tag}, "", readAll)
+			if o.Out != OK {
+				broken("P80", "the restored %s cannot be read: %s", g.tag, o.Err)
+				return
+			}
+			r := o.R[0]
+			if slices.ContainsFunc(r.Vers, func(v int64) bool { return v != 0 && v <= top }) {
+				broken("P7 P80", "restored versions %v are not above %d", r.Vers, top)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if e := x.ensembleOf(g.tag); g.kind == "ledger" && len(g.ops) > 0 && g.ops[0].Out == OK && g.ops[0].writes() {
+				if t, ok := oldestOut[e]; r.Vals[0] != 0 {
+					newestIn[e] = max(newestIn[e], g.ops[0].Call)
+				} else if !ok || g.ops[0].Ret < t {
+					oldestOut[e] = g.ops[0].Ret
+				}
+			}
+			g.add(&Op{Who: "backup", Call: b.from, Ret: b.to, From: o.Call, To: o.Ret, M: []Micro{{Op: "snap", K: allKeys}}, R: []Res{{Vals: r.Vals}}})
+		})
+		checked("P79 P80", "groups read from restored backups", len(groups))
+		for e, t := range oldestOut {
+			if t < newestIn[e] {
+				broken("P79", "ensemble %d of a backup lacks a write that was acknowledged at %.3f s, and has one sent at %.3f s", e, secs(t), secs(newestIn[e]))
+			}
+		}
+		w.Close()
+		kill(c.nodes...)
+	}
+}
+
+// loseMostDisks goes beyond what is tolerated, once the histories are complete.
+func loseMostDisks(x *X) {
+	x.admin("status", "--healthy", "--wait", "30s")
+	ns := x.some(3)
+	kill(ns...)
+	for _, n := range ns {
+		n.wipe()
+		n.mayExit.Store(true)
+	}
+	start(ns...)
+	time.Sleep(d(2500))
+	x.cli(patience, "recover", "--accept-data-loss")
+	_, err := x.steady.call(d(1500), "SET", "after", "1")
+	expect("P72", err != nil, "with three disks of five empty, and no --yes, a write was acknowledged")
+	x.insist("P72", "recover", "--lost", fmt.Sprintf("%s,%s,%s", ns[0], ns[1], ns[2]))
+	x.insist("P72", "recover", "--accept-data-loss", "--yes")
+	x.steady.insist("SET", "after", "1")
+	v, err := x.steady.insist("CAS.GET", "after")
+	if expect("P72", err == nil, "no service after the loss was accepted: %v", err) {
+		version := atoi(v.([]any)[0].([]any)[1])
+		expect("P7", version > highestVersion(), "version %d after a loss of data is not above %d", version, highestVersion())
+	}
+}

@@ -394,7 +394,7 @@ func (w *plain) close() {
 func (w *plain) learn(tag string, reply any) {
 	if e, ok := reply.(respErr); ok && w.who == "direct" && e.code() == "MOVED" {
 		w.route[w.routeOf(tag)] = strings.Fields(string(e))[2]
-	} else if ok && w.who == "direct" && e.code() == "CLUSTERDOWN" {
+	} else if ok && w.who == "direct" && (e.code() == "CLUSTERDOWN" || e.code() == "NOTAPPLIED") {
 		delete(w.route, w.routeOf(tag))
 	}
 }
@@ -480,7 +480,7 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 	case refused:
 		if o.Err = e.code(); o.Err == "TIMEOUT" {
 			o.Out = Final
-		} else if m[0].Op == "guard" && slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, o.Err) {
+		} else if m[0].Op == "guard" && slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED"}, o.Err) {
 			broken("P5", "EXEC after WATCH was answered %q by %s", e, o.At)
 		} else if o.Err == "ERR" {
 			logf("%s answered %.150q to %v", o.At, e, o.M)

@@ -30,8 +30,10 @@ type faults struct {
 	SyncDelay, WallOffset time.Duration
 	Stalled, FailSyncs    bool
 	From                  map[string]link
+	To                    map[string]filter
 	Gossip                link // what it sends
 }
+type filter struct{ Over int } // longer messages are lost
 type link struct {
 	Loss, Resent   float64
 	Delay, Jitter  time.Duration
@@ -40,25 +42,26 @@ type link struct {
 
 // Proc is a node or a gateway. Each runs with a group id of its own, by which nftables knows its packets.
 type Proc struct {
-	name, dir string
-	port, gid int
-	args      []string
-	hooked    bool
-	cmd       *exec.Cmd
-	done      chan struct{}
-	killed    atomic.Bool // the harness has ended it
-	mayExit   atomic.Bool // it has a reason to exit by itself
-	code      int
-	snaps     []string // old copies of its directory
-	hook      net.Conn
-	acks      *json.Decoder
-	orders    int
-	faults    faults
-	frozen    *span
+	name, dir, host string
+	port, gid       int
+	args, env       []string
+	log             *os.File // takes its output in place of the usual file
+	hooked          bool
+	cmd             *exec.Cmd
+	done            chan struct{}
+	killed          atomic.Bool // the harness has ended it
+	mayExit         atomic.Bool // it has a reason to exit by itself
+	code            int
+	snaps           []string // old copies of its directory
+	hook            net.Conn
+	acks            *json.Decoder
+	orders          int
+	faults          faults
+	frozen          *span
 }
 
 type Cluster struct {
-	dir           string
+	dir, host     string // the host is that of the nodes, if it is not 127.0.0.1
 	nodes, gates  []*Proc
 	ens, base     int
 	hooks, tokens bool
@@ -80,13 +83,16 @@ func nameAt(addr string) string {
 	return addr
 }
 
-func (p *Proc) addr() string       { return fmt.Sprintf("127.0.0.1:%d", p.port) }
+func (p *Proc) addr() string       { return fmt.Sprintf("%s:%d", p.host, p.port) }
 func (p *Proc) String() string     { return p.name }
 func (p *Proc) runtimeDir() string { return filepath.Join(p.dir, "../../run", p.name) }
 func (p *Proc) logPath() string    { return outPath(fmt.Sprintf("%s-%d.log", p.name, p.port)) }
 
 func (c *Cluster) newProc(name string, port int) *Proc {
-	p := &Proc{name: name, dir: filepath.Join(c.dir, name, "data"), port: port, gid: port}
+	p := &Proc{name: name, host: "127.0.0.1", dir: filepath.Join(c.dir, name, "data"), port: port, gid: port}
+	if c.host != "" && name[0] == 'n' {
+		p.host = c.host
+	}
 	must(os.MkdirAll(filepath.Dir(p.dir), 0o755))
 	procsMu.Lock()
 	procs[p.addr()] = p
@@ -99,7 +105,7 @@ func (c *Cluster) addNode() *Proc {
 	i := len(c.nodes)
 	p := c.newProc(fmt.Sprint("n", i), c.base+10*i)
 	p.hooked = c.hooks
-	join := fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", c.base, c.base+10, c.base+20, c.base+30, c.base+40)
+	join := fmt.Sprintf("%s:%d,%[1]s:%[3]d,%[1]s:%[4]d,%[1]s:%[5]d,%[1]s:%[6]d", p.host, c.base, c.base+10, c.base+20, c.base+30, c.base+40)
 	p.args = append([]string{"serve", "--name", p.name, "--data", p.dir, "--listen", p.addr(), "--join", join}, c.flags...)
 	if c.tokens {
 		p.args = append(p.args, "--runtime-dir", p.runtimeDir())
@@ -170,7 +176,10 @@ func start(ps ...*Proc) {
 		must(err)
 		fmt.Fprintf(log, "---- start at %.3f\n", secs(now()))
 		cmd := exec.Command(*bin, p.args...)
-		cmd.Stdout, cmd.Stderr = log, log
+		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), p.env...)
+		if p.log != nil {
+			cmd.Stderr = p.log
+		}
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(p.gid), NoSetGroups: true}}
 		if p.hooked {
 			fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
@@ -184,7 +193,7 @@ func start(ps ...*Proc) {
 			ours.Close()
 			defer theirs.Close()
 			p.acks = json.NewDecoder(p.hook)
-			cmd.ExtraFiles, cmd.Env = []*os.File{theirs}, append(os.Environ(), "TUTTI_FAULT_FD=3")
+			cmd.ExtraFiles, cmd.Env = []*os.File{theirs}, append(cmd.Env, "TUTTI_FAULT_FD=3")
 			p.order(false)
 		}
 		must(cmd.Start())
@@ -318,7 +327,7 @@ func sh(f string, a ...any) {
 var web = http.Client{Timeout: 2 * time.Second}
 
 func (p *Proc) get(path string) (int, []byte) {
-	q, _ := http.NewRequest("GET", fmt.Sprintf("http://127.0.0.1:%d%s", p.port+2, path), nil)
+	q, _ := http.NewRequest("GET", fmt.Sprintf("http://%s:%d%s", p.host, p.port+2, path), nil)
 	if login.tls != nil {
 		q.URL.Scheme = "https"
 		q.Header.Set("Authorization", "Bearer "+login.password)

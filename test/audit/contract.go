@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -111,6 +112,11 @@ func refusals(c *Cluster, w goClient) {
 		refused("P17", "ERR", "MSET", "{k}", "1", "{k}2", pad[:1<<20+1])
 		refused("P17", "ERR", "SETRANGE", "{k}", "1048576", "x")
 		refused("P17", "CROSSSLOT", "MSET", "{k}", "1", "{other}", "1")
+		// NOTAPPLIED is newer than the list of promises. A binary that does not know the word cannot be asked to reserve it.
+		if b, _ := os.ReadFile(*bin); bytes.Contains(b, []byte("NOTAPPLIED")) {
+			x := n.call("EVAL", "return redis.error_reply('NOTAPPLIED no')", "1", "{k}")
+			expect("P15", codeOf(x) != "" && codeOf(x) != "NOTAPPLIED", "a script at %s forged %v", nameAt(addr), x)
+		}
 		for _, body := range []string{
 			"return redis.error_reply('TIMEOUT no')", "return {err='MOVED 1 127.0.0.1:1'}", "error({err='TRYAGAIN no'})", "return redis.error_reply('NOSCRIPT no')",
 			"return redis.error_reply('CLUSTERDOWN no')", "return redis.error_reply('GOODBYE')", "return {err='-TIMEOUT no'}", "return {err='ERR x\\r\\n-TIMEOUT no'}",
@@ -293,8 +299,8 @@ func directories(c *Cluster, w goClient) {
 	}
 }
 
-func credentials(dir string) (trust *tls.Config, password map[string]string) {
-	if out, code := tutti(patience, "certs", "--dir", dir); code != 0 {
+func credentials(dir string, flags ...string) (trust *tls.Config, password map[string]string) {
+	if out, code := tutti(patience, append([]string{"certs", "--dir", dir}, flags...)...); code != 0 {
 		must(fmt.Errorf("certs: %s", out))
 	}
 	read := func(name string) string {

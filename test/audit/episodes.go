@@ -394,8 +394,9 @@ func (x *X) moving(ids string, args ...string) {
 func (p *Proc) isIn(v view) bool { return slices.Contains(slices.Concat(v.Lists...), p.name) }
 
 type status struct {
-	Ensembles struct{ Moving, Queued int }
-	Nodes     []struct {
+	RootLeader string `json:"root_leader"`
+	Ensembles  struct{ Moving, Queued int }
+	Nodes      []struct {
 		Name, State string
 		Peers       int
 	}
@@ -571,6 +572,31 @@ func pair(x *X) {
 		start(ns...)
 	})
 	x.inner = nil
+}
+
+// slowElection kills a minority while some of the other disks take just over a lease to sync. Leaders can commit with such disks,
+// so new ones must be elected. Each step of an election waits for them, which is why it is given 15 s.
+func slowElection(slow, dead int) func(*X) {
+	return func(x *X) {
+		ns, delay := x.two()[:dead], d(380+x.r.IntN(60))
+		x.outage(func() {
+			for _, n := range append(x.but(ns...), ns...)[:slow] {
+				n.afflict(func(f *faults) { f.SyncDelay = delay })
+			}
+			x.wait(4000, 4000)
+			kill(ns...)
+			x.wait(1500, 1500)
+			// A write may time out on such disks, so it is enough that each ensemble answers a read.
+			var down atomic.Int64
+			parallel(x.ens, x.ens, func(e int) {
+				served := until(15*time.Second, func() bool { _, err := x.steady.call(d(2000), "GET", "{"+x.tagIn("s", e)+"}"); return err == nil })
+				down.Add(b2i(!served))
+			})
+			expect("P52", down.Load() == 0, "in %s, %d of %d ensembles had no leader 15 s after %v died, with syncs of %v", x.name, down.Load(), x.ens, ns, delay)
+			x.healHooks()
+			start(ns...)
+		})
+	}
 }
 
 func (x *X) sends(n *Proc, l link) {
@@ -894,6 +920,24 @@ func init() {
 		"starved": lag(func(x *X, n *Proc, ctx context.Context) { stutter(ctx, n, 90, 10) }), // a tenth of the CPU, as under a quota
 		"pauses":  lag(func(x *X, n *Proc, ctx context.Context) { stutter(ctx, n, 100, 230) }),
 		"pair":    pair,
+		"latelist": func(x *X) { // all five peers of an ensemble are late, and are a minority of the nodes
+			doc, _ := x.v.poll(x.nodes[0])
+			late, l := map[string]link{}, link{Delay: d(30 + x.r.IntN(40))}
+			for _, name := range doc.Ensembles[1+x.r.IntN(x.ens)].Lists[0] {
+				late[name] = l
+			}
+			x.serving("P52", 3*time.Second+time.Second, x.p, func() {
+				for _, n := range x.nodes {
+					n.afflict(func(f *faults) { f.From = late })
+				}
+				x.in(14000, 14000)
+				x.healHooks()
+			})
+		},
+
+		// Elections that are hard to win.
+		"slowelection":  slowElection(5, 1),
+		"slowelection2": slowElection(1, 2),
 
 		// The network between clients and servers.
 		"droprequests": clientFault("tcp dport %s"),

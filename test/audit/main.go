@@ -29,7 +29,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "picks the order of the faults, their victims and their lengths")
 	seeds     = flag.Int("seeds", 1, "run this many seeds, from -seed on")
 	rounds    = flag.Int("rounds", 1, "go through each scenario's episodes this many times")
-	only      = flag.String("episodes", "", "run these episodes, comma-separated, in place of the scenario's own")
+	only      = flag.String("episodes", "", "run these episodes or stories, comma-separated, in place of the scenario's own")
 	lanes     = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 4)")
 	secure    = flag.Bool("tls", false, "give every scenario credentials, and not just some")
 	narrow    = flag.Int("cores", 0, "run each scenario on this many cores, up to 4, in place of its own number")
@@ -62,7 +62,11 @@ func main() {
 	switch {
 	case *list:
 		for _, s := range scenarios {
-			fmt.Printf("%-9s %2d nodes, %4d ensembles: %s\n", s.name, s.nodes, s.ens, s.episodes)
+			if s.stories != "" {
+				fmt.Printf("%-9s stories: %s\n", s.name, s.stories)
+			} else {
+				fmt.Printf("%-9s %2d nodes, %4d ensembles: %s\n", s.name, s.nodes, s.ens, s.episodes)
+			}
 		}
 	case len(chosen) == 0 || *which != "" && len(chosen) != len(strings.Split(*which, ",")):
 		giveUp("no such scenario; see -list")

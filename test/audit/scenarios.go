@@ -26,6 +26,7 @@ type scenario struct {
 	flags         string
 	disk          string // the size of a disk in memory for each node
 	episodes      string // in an order that the seed picks, but for those before a "|"
+	stories       string // in place of all the above
 	after         func(*X)
 	instead       func(*Cluster)
 }
@@ -34,6 +35,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{name: "moves", nodes: 7, ens: 64, hooks: true, tokens: true, ease: 2, bulk: true, after: restoreBackups,
 		episodes: "drain+kill2 drain+powercut rebalance+freeze rebalance+isolate2 rebalance+dead drain+old remove+reboot drainwipe oldviews lost heal backup+freeze backup+kill"},
+	{name: "badlinks", stories: "drainlink drainmtu repairlink"},
 	{name: "crashes", nodes: 5, ens: 32, hooks: true, ease: 1,
 		episodes: "calm rolling | kill kill2 reboot reboot2 term freeze freeze2 hiccups crashloop prefer killall powercut powercut kill3 freeze3 freezeall dead failedsync slowsyncs+kill slowsyncs+freeze"},
 	{name: "network", nodes: 5, ens: 32, hooks: true, ease: 1,
@@ -58,6 +60,15 @@ var scenarios = []scenario{
 		episodes: "calm halfsent unread unfinished longscripts slowsubscribers full diskfull |"},
 	{name: "storms", nodes: 7, ens: 32, hooks: true, tokens: true, ease: 2, tls: true, bulk: true,
 		episodes: "storm storm drain+storm rebalance+storm"},
+	{name: "advice", stories: "advice advice2 adviceconsole advicecutoff advicepause survivors novolumes"},
+	{name: "addresses", stories: "reused reuseddead restoresame restoremore restorefewer initagain tickets resend"},
+	{name: "upkeep", stories: "stalledlogs closedlogs renewal twobackups pausedjoiner drainedoff replaceidle"},
+	{name: "brinks", stories: "confirms overwrites doomed mtureboots"},
+	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
+	{name: "elections", nodes: 5, ens: 64, hooks: true, ease: 3,
+		episodes: "slowelection slowelection2"},
+	{name: "lists", nodes: 12, ens: 64, hooks: true, tokens: true, ease: 4,
+		episodes: "latelist latelist"},
 	{name: "contract", nodes: 5, ens: 16, instead: contract},
 }
 
@@ -78,6 +89,10 @@ func (s scenario) create(dir string, base int) *Cluster {
 func (s scenario) play(dir string) {
 	selftest()
 	watchTheMachine(dir)
+	if s.stories != "" {
+		s.tell(dir)
+		return
+	}
 	var gateFlags []string
 	if (s.tls || *secure) && s.instead == nil {
 		keys := filepath.Join(dir, "credentials")

@@ -96,7 +96,7 @@ func (t tally) add(ids, what string, a *Answer) {
 }
 
 func judgeAnswers() {
-	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN OOM CROSSSLOT ERR EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
+	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN NOTAPPLIED OOM CROSSSLOT ERR EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
 	during := func(kind string) func(*Answer, int64) bool {
 		all := spansOf(kind)
 		return func(a *Answer, after int64) bool {

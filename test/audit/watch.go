@@ -215,6 +215,11 @@ func (w *watching) goWatch(s *subscriber, c goClient) {
 	}
 }
 
+// kindOf names an event as a gateway would. A kind that the audit does not know has no name, and only its items count.
+func kindOf(e client.Event) string {
+	return map[int]string{1: "snapshot", 2: "changes", 3: "progress"}[int(e.Kind)]
+}
+
 func (s *subscriber) follow(c goClient) {
 	for e, err := range c.Watch(context.Background(), "w:") {
 		if closing.Load() || !watched() {
@@ -224,7 +229,7 @@ func (s *subscriber) follow(c goClient) {
 			time.Sleep(time.Second)
 			return
 		}
-		m := message{kind: []string{"", "snapshot", "changes", "progress"}[e.Kind], ens: e.Ensemble, ver: int64(e.Version), items: map[string]cell{}}
+		m := message{kind: kindOf(e), ens: e.Ensemble, ver: int64(e.Version), items: map[string]cell{}}
 		for _, it := range e.Items {
 			m.items[it.Key] = cell{n: atoi(string(it.Value)), ver: int64(it.Version)}
 		}

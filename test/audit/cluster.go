@@ -468,6 +468,7 @@ func between(a, b []*Proc) []string { return append(toward(a, b), toward(b, a)..
 type view struct {
 	ID, Version int64
 	Lists       [][]string
+	Next        []string // the list that is being prepared
 	Leader      string
 }
 type viewsDoc struct {

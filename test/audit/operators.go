@@ -105,7 +105,7 @@ func survivors(s *story) {
 	left := slices.Concat(ns[:2], added)
 	// A node that has only just fallen silent may be refused for a while.
 	need(until(2*patience, func() bool {
-		_, code := tutti(patience, "recover", "--lost", joined(ns[2:], (*Proc).String), "--addr", joined(left, (*Proc).addr))
+		_, code := tutti(patience, "recover", "--lost", joined(ns[2:], (*Proc).String), "--yes", "--addr", joined(left, (*Proc).addr))
 		return code == 0
 	}), "recover --lost was refused")
 	need(until(2*patience, func() bool {
@@ -153,7 +153,7 @@ func (s *story) moved(from *Proc, via *Proc, what string) {
 			v.see(via.name, doc)
 			left, joint = 0, 0
 			for _, e := range doc.Ensembles {
-				left, joint = left+int(b2i(from.isIn(e))), joint+len(e.Lists)-1
+				left, joint = left+int(b2i(from.isIn(e))), joint+int(b2i(len(e.Lists) > 1 || len(e.Next) > 0))
 			}
 		}
 		return ok && left+joint == 0
@@ -195,7 +195,7 @@ func repairOverBadLink(s *story) {
 	drop(between(ns[:1], s.join(1))...)
 	kill(ns[1])
 	need(until(2*patience, func() bool {
-		_, code := tutti(patience, "recover", "--lost", ns[1].name, "--addr", ns[4].addr())
+		_, code := tutti(patience, "recover", "--lost", ns[1].name, "--yes", "--addr", ns[4].addr())
 		return code == 0
 	}), "recover --lost was refused")
 	s.moved(ns[1], ns[4], "with the spare node cut off from one leader")

@@ -40,8 +40,8 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender, outstanding, tunnelled and a forwarder's
-// overdue, it belongs to the goroutine in serve.
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, withoutMajority, tunnelled
+// and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
 	socket   net.Conn
@@ -53,14 +53,20 @@ type conn struct {
 	sender   kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
+	// withoutMajority counts the requests of a stock client that have been refused for want of one.
+	withoutMajority atomic.Uint32
 
 	executor executor
 
 	input     []byte // read and not yet parsed; its capacity is the buffer
 	inputLoan fair.Loan
 	parser    wire.Parser
-	filled    bool // the last read filled the buffer
+	argsLoan  fair.Loan // for the parser's list
+	filled    bool      // the last read filled the buffer
 	activity  activity
+	// held is for waited, and heldUntil is when the last of that time ended.
+	held      time.Duration
+	heldUntil time.Time
 
 	// visit is nil exactly while the connection has a role.
 	visit          *visit
@@ -90,6 +96,9 @@ type conn struct {
 	kind        Kind
 	replyLoan   fair.Loan // for a large reply that was made on the spot
 	queued      bool      // it was submitted, and will be counted when it finishes
+	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
+	// may have got stuck behind unread requests, and only a reply brings it to light.
+	replyFirst bool
 
 	session
 }
@@ -100,6 +109,7 @@ type session struct {
 	name     string
 	resp3    bool
 	hasClock bool // it has read the clock, and so understands GOODBYE
+	smart    bool // it has sent a command that only nodes serve, as no stock client does
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
@@ -218,8 +228,10 @@ func (c *conn) serve() {
 	c.replies.settle()
 	c.executor.close()
 	c.endTransaction()
-	c.input = nil
+	// A timer that has been stopped can keep the connection alive for a while.
+	c.input, c.parser, c.call, c.op = nil, wire.Parser{}, command.Call{}, operation{}
 	c.budget.cover(&c.inputLoan, 0)
+	c.budget.cover(&c.argsLoan, 0)
 	if c.tunnel != nil {
 		c.tunnel.splice()
 	}
@@ -244,9 +256,15 @@ func (c *conn) read() *wire.Error {
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
 		size = min(2*size, memberLimits.Bytes+idleInput)
-		c.budget.paceInput(size, c.ending)
-		if !c.resize(size) && full {
-			c.evict()
+		var refusal *wire.Error
+		if !c.paceInput(size) {
+			refusal = errNoTime
+		} else if !c.resize(size) {
+			refusal = errNoBuffer
+		}
+		if refusal != nil && full && !c.ending() {
+			c.refuseUnread(refusal)
+			return nil
 		}
 	}
 	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
@@ -283,6 +301,29 @@ func (c *conn) read() *wire.Error {
 		return c.review()
 	}
 	return nil
+}
+
+// refuseUnread answers the request that fills the input, and has the rest of it thrown away as it comes.
+// Closing the connection would make stock clients send again the writes that came before it.
+func (c *conn) refuseUnread(err *wire.Error) {
+	args, abandoned := c.parser.Abandon(c.input, memberLimits)
+	if !abandoned {
+		c.evict()
+		return
+	}
+	if len(args) > 0 && isWatch(args) {
+		c.transaction().failedWatches++
+	}
+	if c.inMulti() {
+		c.multi.fail()
+		if c.multi.followsWatch() {
+			err = errNoRoom
+		}
+	}
+	c.beginBatch()
+	c.fail(err)
+	c.answered[Other]++
+	c.endBatch()
 }
 
 // resize replaces the input buffer, if the budget allows.
@@ -334,7 +375,8 @@ func (c *conn) runBatch() *wire.Error {
 
 // afterReply sends what has been collected, if that is much.
 func (c *conn) afterReply() {
-	if c.replyLoan > 0 {
+	if c.replyLoan > 0 || c.replyFirst {
+		c.replyFirst = false
 		c.settle()
 		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {
@@ -345,6 +387,7 @@ func (c *conn) afterReply() {
 // slim lets go of what an unusually large request left behind.
 func (c *conn) slim() {
 	c.parser.Release()
+	c.budget.cover(&c.argsLoan, 0)
 	c.call, c.op = command.Call{}, operation{}
 	c.executor.slim()
 	if cap(c.input) > busyInput && len(c.input) < busyInput {
@@ -388,5 +431,5 @@ func (c *conn) settle() {
 
 func (c *conn) fail(err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(err)
+	c.out.Error(c.audience().word(err))
 }

@@ -78,9 +78,11 @@ func (p *Peer) onPoll(from quorum.NodeID) {
 }
 
 // candidate returns the heir or candidate that must be left to finish, and for how long, or zero.
+// One that is set aside is disturbed only while its polls would be refused too. Otherwise members
+// that are all set aside would outbid each other for ever.
 func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
 	id, until := p.turns.Holder()
-	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside {
+	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside && p.field().PassesOver(n) {
 		return 0, 0
 	}
 	return id, until

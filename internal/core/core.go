@@ -150,6 +150,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
+	c.env.SyncTime = c.monitor.syncTime
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now

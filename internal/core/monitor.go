@@ -65,6 +65,14 @@ func (f fleet) ZoneOf(id quorum.NodeID) string {
 
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
+// syncTime implements ensemble.Env.SyncTime.
+func (m *monitor) syncTime(id quorum.NodeID) time.Duration {
+	if id == m.core.cfg.Self {
+		return m.judge.OwnFigures().SyncTime
+	}
+	return m.judge.FiguresOf(id).SyncTime
+}
+
 func (m *monitor) tick() {
 	m.listStalls()
 	if m.judge.RoundIsOver(m.core.env.Now) {

@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"maps"
+	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
@@ -58,7 +59,7 @@ func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.
 
 func (c *campaign) tick() mono.Time {
 	p, env := c.peer, c.peer.env
-	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(env.stall()) {
+	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
 		c.concede()
 		return env.Now
 	}
@@ -70,6 +71,19 @@ func (c *campaign) tick() mono.Time {
 		c.ask()
 	}
 	return c.askAt
+}
+
+// electionPatience is how long an election may go without progress. An answer waits for the sync that
+// is under way and then for its own, and a step of a fetch may do so on this peer's disk as well.
+func (p *Peer) electionPatience() time.Duration {
+	env := p.env
+	var slowest time.Duration
+	for _, id := range p.members {
+		if id != env.Self && env.neighbour(id).Up {
+			slowest = max(slowest, env.SyncTime(id))
+		}
+	}
+	return env.stall() + env.diskWait(slowest) + env.diskWait(env.SyncTime(env.Self))
 }
 
 // concede ends a campaign. This peer has had its turn, so it stands again only after all the others.

@@ -101,6 +101,8 @@ type Env struct {
 	RepairedBytes uint64
 	// DiskLags, unless it is nil, reports whether the store is taking in more than it can keep up.
 	DiskLags func() bool
+	// SyncTime returns how long the syncs of this node or a neighbour have lately taken.
+	SyncTime func(quorum.NodeID) time.Duration
 
 	// Hub takes the news of ensembles that are watched.
 	Hub *watch.Hub
@@ -136,8 +138,12 @@ func (e *Env) tokenWait(first bool) time.Duration {
 	return e.retry()
 }
 
-// stall is how long an election may go without progress.
+// stall is how long an election may go without progress, where the disks are quick.
 func (e *Env) stall() time.Duration { return 2 * e.Leases.Period() }
+
+// diskWait is how long an answer may wait for a disk with the given time for a sync. Nobody waits for
+// a disk that is slower still, since its node counts as down.
+func (e *Env) diskWait(sync time.Duration) time.Duration { return 2 * min(max(sync, 0), e.stall()) }
 
 // patience is how long a request may wait: long enough to sit out a failover.
 func (e *Env) patience() time.Duration {

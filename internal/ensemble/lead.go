@@ -400,7 +400,7 @@ func (l *leadership) tick() mono.Time {
 			l.worriedAt = env.Now
 		}
 		if due = l.worriedAt.Add(env.Leases.Period()); !l.established {
-			due = l.worriedAt.Add(env.stall())
+			due = l.worriedAt.Add(p.electionPatience())
 		}
 		if env.Now >= due {
 			p.stop(0)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,5 +58,35 @@ func TestPeersThatAreAllSetAsideElectALeader(t *testing.T) {
 				s.recoverAndAudit()
 			})
 		})
+	}
+}
+
+// A sync of less than two leases is no stall. But on a disk that is in use, an answer waits for two.
+func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
+	for _, sync := range []time.Duration{400 * time.Millisecond, 680 * time.Millisecond} {
+		for name, c := range map[string]struct{ slow, dead int }{
+			"one is slow and two die":   {1, 2},
+			"all are slow and one dies": {4, 1},
+			"all are slow and two die":  {4, 2},
+		} {
+			t.Run(fmt.Sprint(name, ", ", sync), func(t *testing.T) {
+				tell(t, fleetOf(5, 5, 10), func(s *story) {
+					s.settle()
+					leader := s.leader(0)
+					cast := append(s.nodesWhere(func(n *node) bool { return n != leader }), leader)
+					for _, n := range cast[:c.slow] {
+						n.limp.sync = sync
+					}
+					s.longestWithoutLeader(5 * time.Second)
+					for _, n := range cast[len(cast)-c.dead:] {
+						n.crash()
+					}
+					// The promise and the seal wait for two syncs each, and a fetch for two more.
+					outage := s.longestWithoutLeader(15 * time.Second)
+					s.require(outage < 2*time.Second+6*sync, "there was no leader for %v", outage)
+					s.recoverAndAudit()
+				})
+			})
+		}
 	}
 }

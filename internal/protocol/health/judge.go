@@ -171,6 +171,17 @@ func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp
 // Synced takes in how long a sync of this node's disk took.
 func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
 
+// OwnFigures returns what this node says of itself.
+func (j *Judge) OwnFigures() Figures { return j.own }
+
+// FiguresOf returns what a neighbour last said of itself, which is nothing if it is silent.
+func (j *Judge) FiguresOf(id quorum.NodeID) Figures {
+	if n := j.byID[id]; n != nil {
+		return n.last.Figures
+	}
+	return Figures{}
+}
+
 // round is the time over which round trips are averaged. It holds four heartbeats.
 func (j *Judge) round() time.Duration { return j.period / 2 }
 

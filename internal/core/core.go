@@ -70,6 +70,7 @@ const (
 
 	repairBytesPerSecond = 96 << 20
 	choresPerSecond      = 1500
+	reachesPerSecond     = 100
 )
 
 // hosted is one of this node's peers. Its lock is held for every call that changes the peer,
@@ -141,6 +142,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},
 		Probes:  ensemble.Throttle{PerSecond: probeBytesPerSecond},
+		Reaches: ensemble.Throttle{PerSecond: reachesPerSecond},
 
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),

@@ -166,6 +166,10 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			return
 		}
 		if !p.catchUp(from, m) {
+			if p.repair.askedAt == 0 {
+				// The repair waits for this node's throttle or disk, which another leader could not help.
+				p.reply(from, m, &Message{Kind: Gap})
+			}
 			return
 		}
 		p.setMark(Mark{m.Epoch, m.Seq})

@@ -122,6 +122,9 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	if env.Now < l.keepUntil {
 		return 0, l.keepUntil
 	}
+	if heir := h.rescuer(); heir != 0 {
+		return heir, 0
+	}
 	if p.preferred == env.Self || !h.ready(p.preferred) || !p.stays(p.preferred) {
 		return 0, mono.Never
 	}

@@ -83,6 +83,7 @@ type follower struct {
 	asked     int // times since it last answered
 
 	pace
+	stranding stranding
 }
 
 type progress struct {
@@ -245,7 +246,12 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	switch m.Kind {
 	case Ack:
 		l.onAck(f, m)
+	case Reached:
+		l.onReached(from, m)
 	case Gap:
+		if m.Seq == 0 {
+			f.stranding = stranding{}
+		}
 		wasSentWrites := f.streaming || f.pulling
 		if wasSentWrites && m.Seq > f.sealedSeq {
 			f.streaming, f.pulling = false, false
@@ -255,6 +261,9 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		// A request that is repeated shows that the reply did not arrive, which is no progress.
 		if !l.established && m.Request.ID != f.requestID {
 			l.worriedAt = p.env.Now
+		}
+		if m.Request.ID != f.requestID {
+			f.stranding = stranding{}
 		}
 		f.requestID = m.Request.ID
 		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
@@ -280,6 +289,7 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	f.acked.advance(m)
+	f.stranding = stranding{}
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
 		f.counted.advance(m)
@@ -423,6 +433,7 @@ func (l *leadership) chase(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
+		f.stranding = stranding{}
 		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
 		// it missed meanwhile would cost another pass, so they are sent for a while longer.
 		giveUp := f.pulledAt.Add(env.repairPatience())
@@ -444,5 +455,5 @@ func (l *leadership) chase(f *follower) mono.Time {
 	if env.Now >= again() {
 		l.seal(f)
 	}
-	return again()
+	return min(again(), l.checkStranded(f))
 }

@@ -53,7 +53,7 @@ const (
 	// the leader's empty message, with which it starts rounds. Ack or Pull answers.
 	Seal
 	Pull
-	// Write carries one write. Ack or Gap answers.
+	// Write carries one write. Ack or Gap answers. A Gap with no Seq answers a seal whose Pull must wait.
 	Write
 	Ack
 	Gap
@@ -64,12 +64,15 @@ const (
 	Release
 	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
 	Stand
+	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says that it got through.
+	Reach
+	Reached
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -105,6 +108,8 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
+	// Member is the one to reach.
+	Member quorum.NodeID
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -133,6 +138,7 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fExcuses
+	fMember
 )
 
 var fieldsOf = [kinds]fields{
@@ -153,6 +159,8 @@ var fieldsOf = [kinds]fields{
 	Refuse:    fPromised,
 	Query:     fPromised,
 	Release:   fReleased,
+	Reach:     fMember,
+	Reached:   fMember,
 }
 
 // HasLists reports whether the message carries its view whole.
@@ -191,6 +199,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
+	}
+	if f&fMember != 0 {
+		b = codec.AppendFixed(b, m.Member)
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
@@ -243,6 +254,9 @@ func (m *Message) Read(r *codec.Reader) {
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
 	}
+	if f&fMember != 0 {
+		m.Member = quorum.NodeID(r.Fixed())
+	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)
 	}
@@ -266,6 +280,9 @@ func (m *Message) String() string {
 	}
 	if f&fSender != 0 {
 		s += fmt.Sprintf(" proven=%t", m.Proven)
+	}
+	if f&fMember != 0 {
+		s += fmt.Sprintf(" member=%v", m.Member)
 	}
 	if f&fMark != 0 {
 		s += fmt.Sprintf(" mark=%v/%d", m.Mark.Epoch, m.Mark.Seq)

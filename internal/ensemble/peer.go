@@ -125,7 +125,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRequest(from, m)
 	case Willing, Unwilling, Promise, Confirmed, State:
 		p.onVote(from, m)
-	case Ack, Gap, Pull:
+	case Ack, Gap, Pull, Reached:
 		p.onFollower(from, m)
 	case Refuse:
 		p.onOutbid(m)
@@ -135,6 +135,8 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRelease(m.Released, m.Heir)
 	case Stand:
 		p.onStand()
+	case Reach:
+		p.onReach(m)
 	}
 	switch {
 	case steady && m.Kind == Write && p.Draft == nil:

@@ -50,15 +50,20 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 		pr.timedFrom = env.Now
 	}
 	pr.sentAt = env.Now
-	m := &Message{Kind: Write, Round: uint64(pr.began)}
-	for left := bytes; left > 0; left -= len(padding) {
-		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
-	}
+	m := newProbe(uint64(pr.began), bytes)
 	for _, id := range p.members {
 		if id != pr.without && !pr.answered.Has(id) && env.neighbour(id).Up {
 			p.send(id, m)
 		}
 	}
+}
+
+func newProbe(round uint64, bytes int) *Message {
+	m := &Message{Kind: Write, Round: round}
+	for left := bytes; left > 0; left -= len(padding) {
+		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
+	}
+	return m
 }
 
 // isProbe reports whether m is a probe or its answer.
@@ -69,6 +74,8 @@ func (m *Message) isProbe() bool {
 func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	p := w.peer
 	switch {
+	case m.Kind != Write && m.Round == reachRound:
+		p.onReachAnswer(from, m)
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

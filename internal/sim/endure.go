@@ -53,7 +53,7 @@ const (
 	// whose fault no probe can see is tried again, with pauses that double, at two changes a try.
 	changesPerVictim = 9
 
-	lastKind = ensemble.Stand
+	lastKind = ensemble.Reached
 )
 
 // lose drops the matching packets between a node and all or some others, one way or both.

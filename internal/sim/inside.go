@@ -149,7 +149,7 @@ func (w *world) checkMessage(n, to *node, m *ensemble.Message) {
 		}
 	case ensemble.Seal, ensemble.State:
 		w.checkPart(n, m)
-	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch, ensemble.Stand:
+	case ensemble.Gap, ensemble.Refuse, ensemble.Query, ensemble.Fetch, ensemble.Stand, ensemble.Reached:
 		w.reach(m.Kind.String())
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 // Scripts about majorities that run and hear each other, and so must serve, however slow they are.
@@ -88,5 +90,76 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// writeSmall writes ten small values a second to ensemble 0 until done holds, and reports whether it did in time.
+func (s *story) writeSmall(limit time.Duration, done func() bool) bool {
+	for end := s.now + limit; s.now < end && !done(); s.pass(100 * time.Millisecond) {
+		if n := s.leader(0); n != nil {
+			submit(n, bulk{first: int(s.now / time.Millisecond), count: 1, value: make([]byte, 100)}, map[kv.Outcome]int{})
+		}
+	}
+	return done()
+}
+
+// The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
+// stay unproven, and no election could do without the first large write, which it can send to nobody.
+func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
+	for name, lost := range map[string]func(cast []*node) filter{
+		"large packets":  func(cast []*node) filter { return all(large, touching(cast[0])) },
+		"large ones out": func(cast []*node) filter { return all(large, from(cast[0])) },
+		"two bad links":  func(cast []*node) filter { return all(data, between(cast[0], cast[1], cast[2])) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				s.drop(lost(cast))
+				for _, n := range cast[1:3] {
+					s.require(s.writeSmall(time.Minute, func() bool { return cast[0].serves(0) }), "the story needs the faulty leader")
+					n.crash()
+					s.writeSmall(5*time.Second, notYet)
+					s.powerCut([]*node{n})
+					s.require(s.writeSmall(3*time.Second, n.peer(0).Proven), "%v is still not proven", n)
+				}
+				s.writeSmall(time.Minute, func() bool { return cast[0].serves(0) })
+				submit(s.awaitLeader(), largeWrite, map[kv.Outcome]int{})
+				outcomes := map[kv.Outcome]int{}
+				served := s.writeSmall(3*time.Second, func() bool {
+					if n := s.leader(0); n != nil {
+						submit(n, bulk{count: 1}, outcomes)
+					}
+					return outcomes[kv.Done] > 0
+				})
+				s.require(served, "the ensemble takes no more writes")
+			})
+		})
+	}
+}
+
+func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(data, between(cast[0], cast[5])))
+		s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
+	})
+}
+
+func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
+	for name, fault := range map[string]func(s *story, behind *node){
+		"the peer gets no large packets": func(s *story, behind *node) { s.drop(all(large, to(behind))) },
+		"the peer gets no data":          func(s *story, behind *node) { s.drop(all(data, to(behind))) },
+		"the peer has no room":           func(_ *story, behind *node) { behind.core.SetDiskRoom(room.None) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				behind, epoch := cast[1], cast[0].peer(0).Promised
+				behind.crash()
+				s.writeSmall(5*time.Second, notYet)
+				s.powerCut([]*node{behind})
+				fault(s, behind)
+				s.writeSmall(30*time.Second, notYet)
+				s.require(!behind.peer(0).Proven(), "the story needs a peer that stays behind")
+				s.require(cast[0].peer(0).Committed().Epoch == epoch, "the leadership has moved")
+			})
+		})
 	}
 }

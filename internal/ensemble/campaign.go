@@ -115,7 +115,7 @@ func (c *campaign) ask() {
 		switch {
 		case !env.neighbour(id).Up:
 		case c.phase == polling:
-			p.send(id, &Message{Kind: Poll, Released: p.released, Heir: p.heir})
+			p.send(id, &Message{Kind: Poll, Proven: p.proven, Released: p.released, Heir: p.heir})
 		case !answered:
 			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
 		case c.phase == confirming && b.confirmed < c.round, c.phase == fetching:

@@ -44,6 +44,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	switch {
 	case m.Kind == Poll:
 		p.onPoll(from)
+		p.passOn(from, m)
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
 	case p.retired() || m.Epoch.Less(p.Promised):

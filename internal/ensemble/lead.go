@@ -79,6 +79,7 @@ type follower struct {
 	requestID uint64 // of its last pull
 	sealedSeq kv.Seq // of the last seal sent
 	served    uint64 // the serial of the last seal that answered a pull
+	restarts  int    // of its repair, since it last acknowledged
 	askedAt   mono.Time
 	asked     int // times since it last answered
 
@@ -262,9 +263,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		if !l.established && m.Request.ID != f.requestID {
 			l.worriedAt = p.env.Now
 		}
-		if m.Request.ID != f.requestID {
-			f.stranding = stranding{}
-		}
+		f.notePull(m.Request.ID)
 		f.requestID = m.Request.ID
 		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
 		// Otherwise it is still on its way, and a second copy would slow the network further.
@@ -289,7 +288,7 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	f.acked.advance(m)
-	f.stranding = stranding{}
+	f.stranding, f.restarts = stranding{}, 0
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
 		f.counted.advance(m)
@@ -433,7 +432,8 @@ func (l *leadership) chase(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
-		f.stranding = stranding{}
+		f.restarts = 0
+		l.checkStranded(f)
 		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
 		// it missed meanwhile would cost another pass, so they are sent for a while longer.
 		giveUp := f.pulledAt.Add(env.repairPatience())

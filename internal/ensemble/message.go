@@ -85,7 +85,7 @@ type Message struct {
 	// Epoch is the candidate's or leader's, in both directions.
 	Epoch quorum.Epoch
 
-	// Boot and Proven describe the sender of an answer, and Count is its lease generation.
+	// Boot and Proven describe the sender of an answer or a poll, and Count is its lease generation.
 	Boot   quorum.Boot
 	Proven bool
 	Count  uint64
@@ -108,8 +108,9 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
-	// Member is the one to reach.
+	// Member is the one to reach. Polled is set if it was not probed, but has polled the sender.
 	Member quorum.NodeID
+	Polled bool
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -138,11 +139,11 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fExcuses
-	fMember
+	fMember // Member, Polled
 )
 
 var fieldsOf = [kinds]fields{
-	Poll:      fReleased,
+	Poll:      fSender | fReleased,
 	Willing:   fSender | fPromised | fMark | fSummary | fExcuses,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
@@ -201,7 +202,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
 	}
 	if f&fMember != 0 {
-		b = codec.AppendFixed(b, m.Member)
+		b = codec.AppendBool(codec.AppendFixed(b, m.Member), m.Polled)
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
@@ -255,7 +256,7 @@ func (m *Message) Read(r *codec.Reader) {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
 	}
 	if f&fMember != 0 {
-		m.Member = quorum.NodeID(r.Fixed())
+		m.Member, m.Polled = quorum.NodeID(r.Fixed()), r.Bool()
 	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)

@@ -75,7 +75,9 @@ func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	p := w.peer
 	switch {
 	case m.Kind != Write && m.Round == reachRound:
-		p.onReachAnswer(from, m)
+		if m.Kind == Ack {
+			p.passOn(from, m)
+		}
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

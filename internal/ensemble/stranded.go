@@ -13,18 +13,24 @@ import (
 //
 // The leader cannot tell which of the two is at fault. So it asks its followers, one at a time, to
 // probe that member (Reach), and hands over to one that gets through (Reached). If the fault is the
-// member's, none does, and nothing moves.
+// member's, none does, and nothing moves. A member that the leader cannot even hear is probably dead,
+// so nobody is asked about it. But if it lives it polls the others, and they pass that on.
 //
 // None of this bears on safety: it only decides when a leader hands over.
 
 // stranding is what a leader knows of a member that it needs an answer from, and gets nowhere with.
 type stranding struct {
-	// since is when that began, or zero, and boot is the member's at that time.
+	// since is when that began, or zero. All along, the member has had this boot, and has been up or not.
 	since mono.Time
 	boot  quorum.Boot
+	up    bool
 	// asks counts the followers that have been asked to reach it, and askAt is when to ask the next.
-	asks  int
-	askAt mono.Time
+	// booked is set if the node's pace has allowed for that already.
+	asks   int
+	askAt  mono.Time
+	booked bool
+	// While it is not up, followers have been passing on its polls from firstPoll to lastPoll.
+	firstPoll, lastPoll mono.Time
 	// reachedBy is a follower that has done so, or zero.
 	reachedBy quorum.NodeID
 }
@@ -35,18 +41,21 @@ const reachRound = 1
 // maxReachDoublings bounds the pause between two requests to reach a member, which begins at one lease.
 const maxReachDoublings = 4
 
-// checkStranded follows a member that is up and owes an answer, and returns when to call it again.
+// checkStranded follows a member that is down or owes an answer, and returns when to call it again.
 func (l *leadership) checkStranded(f *follower) mono.Time {
 	p, env := l.peer, l.peer.env
 	n, s := env.neighbour(f.id), &f.stranding
-	knownProven := f.proven && f.grant == n.Grant
+	knownProven := n.Up && f.proven && f.grant == n.Grant
 	// One that is overfull stays behind on purpose.
 	if !l.established || f.id == env.Self || knownProven || n.Room >= room.Overfull {
 		*s = stranding{}
 		return mono.Never
 	}
-	if s.since == 0 || s.boot != n.Boot {
-		*s = stranding{since: env.Now, boot: n.Boot}
+	if s.since == 0 || s.boot != n.Boot || s.up != n.Up {
+		*s = stranding{since: env.Now, boot: n.Boot, up: n.Up}
+	}
+	if !n.Up {
+		return mono.Never
 	}
 	if due := max(s.since.Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
 		return due
@@ -60,12 +69,14 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	if len(helpers) == 0 {
 		return env.Now.Add(env.Leases.Period())
 	}
-	if !env.Reaches.take(env.Now, 1) {
-		return env.Now
+	if !s.booked {
+		s.askAt, s.booked = env.Reaches.book(env.Now)
+		return s.askAt
 	}
 	p.send(helpers[s.asks%len(helpers)], &Message{Kind: Reach, Epoch: l.epoch, Member: f.id})
 	s.askAt = env.Now.Add(env.Leases.Period() << min(s.asks/len(helpers), maxReachDoublings))
 	s.asks++
+	s.booked = false
 	return s.askAt
 }
 
@@ -76,18 +87,49 @@ func (p *Peer) onReach(m *Message) {
 	}
 }
 
-// onReachAnswer tells the leader that a member has answered such a probe, if anything waits for that
-// member. One that is proven and merely behind can vote, and is not worth a handover.
-func (p *Peer) onReachAnswer(from quorum.NodeID, m *Message) {
+// passOn tells the leader that a member has answered such a probe, or has polled, if anything waits for
+// that member. One that is proven and merely behind can vote, and is not worth a handover.
+func (p *Peer) passOn(from quorum.NodeID, m *Message) {
 	awaited := !m.Proven || !p.View.Old.Has(from)
-	if m.Kind == Ack && awaited && p.led() {
-		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: from})
+	if awaited && p.led() && from != p.leader.Node && from != p.env.Self {
+		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: from, Polled: m.Kind == Poll})
 	}
 }
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {
-	if f := l.follower(m.Member); f != nil && f.stranding.asks > 0 {
-		f.stranding.reachedBy = by
+	env, f := l.peer.env, l.follower(m.Member)
+	if f == nil || f.stranding.since == 0 {
+		return
+	}
+	s := &f.stranding
+	better := !m.Polled && s.asks > 0
+	if m.Polled && !s.up {
+		// A node that has just started may take a moment longer to connect to one neighbour than to another.
+		if s.firstPoll == 0 || env.Now.Sub(s.lastPoll) > env.settling() {
+			s.firstPoll = env.Now
+		}
+		s.lastPoll = env.Now
+		better = env.Now.Sub(s.firstPoll) >= env.settling()
+	}
+	if better && l.handover.willing(by) {
+		s.reachedBy = by
+	}
+}
+
+// maxRestarts is how often a member may begin its repair anew, and never acknowledge, before its
+// pulls no longer count as progress.
+const maxRestarts = 3
+
+// notePull ends a stranding if the member has gone on to the next step of its repair.
+func (f *follower) notePull(requestID uint64) {
+	if requestID == f.requestID {
+		return
+	}
+	if requestID != f.requestID+1 {
+		f.restarts++
+	}
+	if f.restarts <= maxRestarts {
+		f.stranding = stranding{}
 	}
 }
 

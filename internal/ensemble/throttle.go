@@ -30,3 +30,15 @@ func (t *Throttle) take(now mono.Time, n int) bool {
 func (t *Throttle) charge(n int) {
 	t.paidUntil = t.paidUntil.Add(time.Duration(n) * time.Second / time.Duration(t.PerSecond))
 }
+
+// book spends a token that may be yet to come, and returns when it will have. If that is more than a
+// second away it spends none, and returns when to try again.
+func (t *Throttle) book(now mono.Time) (at mono.Time, booked bool) {
+	at = max(t.paidUntil, now)
+	if at.Sub(now) > time.Second {
+		return at, false
+	}
+	t.paidUntil = max(t.paidUntil, now.Add(-burst))
+	t.charge(1)
+	return at, true
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 )
 
@@ -107,9 +108,14 @@ func (s *story) writeSmall(limit time.Duration, done func() bool) bool {
 // stay unproven, and no election could do without the first large write, which it can send to nobody.
 func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 	for name, lost := range map[string]func(cast []*node) filter{
-		"large packets":  func(cast []*node) filter { return all(large, touching(cast[0])) },
-		"large ones out": func(cast []*node) filter { return all(large, from(cast[0])) },
-		"two bad links":  func(cast []*node) filter { return all(data, between(cast[0], cast[1], cast[2])) },
+		"large packets":     func(cast []*node) filter { return all(large, touching(cast[0])) },
+		"large ones out":    func(cast []*node) filter { return all(large, from(cast[0])) },
+		"two cut links":     func(cast []*node) filter { return between(cast[0], cast[1], cast[2]) },
+		"two one-way links": func(cast []*node) filter { return all(from(cast[1], cast[2]), to(cast[0])) },
+		"writes and acknowledgements": func(cast []*node) filter {
+			return all(kind(ensemble.Write, ensemble.Ack), between(cast[0], cast[1], cast[2]))
+		},
+		"two bad links": func(cast []*node) filter { return all(data, between(cast[0], cast[1], cast[2])) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDefaultLease(t, func(s *story, cast []*node) {
@@ -137,10 +143,12 @@ func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 }
 
 func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
-	atDefaultLease(t, func(s *story, cast []*node) {
-		s.drop(all(data, between(cast[0], cast[5])))
-		s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
-	})
+	for _, lost := range []filter{data, all()} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			s.drop(all(lost, between(cast[0], cast[5])))
+			s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
+		})
+	}
 }
 
 func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {

@@ -30,7 +30,7 @@ type following struct {
 	queriedAt  mono.Time
 	// highest is the highest epoch number heard of, which a campaign must beat.
 	highest uint64
-	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
+	// gaveWay is set if this peer has let another stand in its place since it was last sealed, or had a leader with a quorum.
 	gaveWay bool
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
@@ -160,6 +160,8 @@ func (p *Peer) court() {
 func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	p.promise(m.Epoch)
 	p.follow(m.Epoch)
+	// A leader whose seals every other member sits out will never serve, so giving way to it was in vain.
+	p.gaveWay = p.gaveWay && m.Urgent
 	// Within an epoch a peer never goes backwards: it may have acknowledged what it holds.
 	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
 		if p.sitsOutSeal(m) {
@@ -177,7 +179,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	} else {
 		p.endLeftoverRepair()
 	}
-	p.urgedSince = 0
+	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {
 		p.setProven(true)
 	}
@@ -232,7 +234,6 @@ func (p *Peer) follow(e quorum.Epoch) {
 		p.heir = 0
 		p.orphanedAt = 0
 		p.campaign = nil
-		p.gaveWay = false
 		p.giveTurn(e.Node, 0)
 	}
 }

@@ -171,3 +171,23 @@ func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 		})
 	}
 }
+
+// The last write is on one disk alone, and no election can do without it. So the others must copy it, room or not.
+func TestFullDisksElectALeaderAfterAPowerCut(t *testing.T) {
+	for _, level := range []room.Level{room.Overfull, room.Exhausted, room.None} {
+		onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
+			lost := s.drop(all(kind(ensemble.Write), from(cast[0])))
+			s.start(cast[0], erase, 1)
+			s.pass(2 * time.Millisecond)
+			s.powerCut(cast)
+			s.mend(lost)
+			for _, n := range cast {
+				n.core.SetDiskRoom(level)
+			}
+			began := s.now
+			s.require(s.within(15*time.Second, anyServes(cast)), "at level %d there is no leader", level)
+			t.Logf("at level %d there was a leader after %v", level, s.now-began)
+			s.require(s.call(s.leader(0), 0, get, 0).done(), "at level %d a read is refused", level)
+		})
+	}
+}

@@ -53,6 +53,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "needed && env.Health.Room < room.None", "needed && false"}}},
 	{"overfull-follower-copies", "an overfull follower takes every election for a sign that it is needed",
 		[]edit{{"ensemble", "env.Now >= p.urgedSince.Add(env.stall())", "true"}}},
+	{"overfull-gives-way-for-ever", "overfull peers keep giving way to a leader whose seals they all sit out",
+		[]edit{{"ensemble", "p.gaveWay = p.gaveWay && m.Urgent", "p.gaveWay = false"}}},
 	{"overfull-candidate-copies", "an overfull peer that is behind copies the state in order to lead",
 		[]edit{{"ensemble", "if p.declinesFetch() {", "if false {"}}},
 

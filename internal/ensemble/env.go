@@ -96,6 +96,8 @@ type Env struct {
 	Chores Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
+	// Congested is health.Judge.Congested.
+	Congested bool
 	// Reaches paces the requests to probe a stranded member.
 	Reaches Throttle
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.

@@ -34,11 +34,12 @@ type probe struct {
 	passedAt mono.Time
 }
 
-// sendProbe asks the members that have not answered yet, twice in each lease at most.
+// sendProbe asks the members that have not answered yet, twice in each lease at most. A congested node
+// could not commit in time either, and its probes would hold up the very answers that a leader is waiting for.
 func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 	p, env := w.peer, w.peer.env
 	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period()/2)
-	if pr.passedAt != 0 || askedLately {
+	if pr.passedAt != 0 || askedLately || env.Congested {
 		return
 	}
 	bytes = max(bytes, MinProbeBytes)

@@ -191,3 +191,26 @@ func TestFullDisksElectALeaderAfterAPowerCut(t *testing.T) {
 		})
 	}
 }
+
+// Each link carries the ensembles' own traffic with ease, but not the probes of every follower as well.
+func TestProbesDoNotChokeAMajorityOfThinLinks(t *testing.T) {
+	tell(t, fleetOf(5, 5, 10), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		for _, n := range s.nodes {
+			lags["thin link with a fair queue"](n)
+		}
+		s.drop(all(data, from(leader)))
+		s.longestWithoutLeader(10 * time.Second)
+		outcomes := map[kv.Outcome]int{}
+		const writes = 100
+		for range writes {
+			if n := s.leader(0); n != nil {
+				submit(n, bulk{count: 1}, outcomes)
+			}
+			s.longestWithoutLeader(200 * time.Millisecond)
+		}
+		s.require(outcomes[kv.Done] > writes*4/5, "only %d of %d writes were acknowledged", outcomes[kv.Done], writes)
+		s.recoverAndAudit()
+	})
+}

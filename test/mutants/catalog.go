@@ -394,6 +394,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "if f.restarts <= maxRestarts {", "if true {"}}},
 	{"stranded-by-own-fault", "a leader hands over although no other could reach the peer either",
 		[]edit{{"ensemble", "p.send(m.Member, newProbe(reachRound, MinProbeBytes))", "p.send(m.Member, newProbe(reachRound, 1))"}}},
+	{"probes-choke-links", "nodes whose links are congested go on probing",
+		[]edit{{"ensemble", "|| env.Congested", ""}}},
 	{"sweep-without-room", "sweeps use up the room that is kept for elections",
 		[]edit{{"ensemble", "env.AnyFull && !p.quorumBelow(room.None)", "env.AnyFull && !p.quorumBelow(room.None+1)"}}},
 	{"lone-peer-piles-up", "a lone peer takes writes for as long as its disk is stalled",

@@ -34,6 +34,8 @@ const (
 	normRounds = 64
 	// queueingRounds is about how long Queueing remembers.
 	queueingRounds = 4
+	// congestionPeriods is how long a node counts as congested after it last was.
+	congestionPeriods = 8
 	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
 	// the leader's own disk.
 	syncDivisor = 8
@@ -59,6 +61,7 @@ type Judge struct {
 
 	lagNorm, lossNorm norm
 	queueing          time.Duration
+	congestedUntil    mono.Time
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -210,6 +213,9 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 	})
 	queueing := median(j.neighbours, func(n *neighbour) float64 { return float64(n.heartbeats.trips.valueOr(0)) })
 	j.queueing += (time.Duration(queueing) - j.queueing) / queueingRounds
+	if median(j.neighbours, func(n *neighbour) float64 { return float64(n.data.trips.valueOr(j.overdue(now, n))) }) > float64(j.period) {
+		j.congestedUntil = now.Add(congestionPeriods * j.period)
+	}
 	for _, n := range j.neighbours {
 		n.lag.push(j.takeLag(now, n).Seconds())
 		n.lossTo = j.fleet.LossTo(n.id)
@@ -233,11 +239,17 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 // takeLag returns a neighbour's lag in the round that is ending: its round trip, in which both
 // connections weigh the same, and a part of its time for a sync.
 func (j *Judge) takeLag(now mono.Time, n *neighbour) time.Duration {
-	// A ping waits up to a round for the next one back. Beyond that, it is late by at least so much.
-	overdue := max(now.Sub(n.data.echoedAt)-2*j.round(), 0)
-	trip := (n.heartbeats.trips.takeOr(0) + n.data.trips.takeOr(overdue)) / 2
+	trip := (n.heartbeats.trips.takeOr(0) + n.data.trips.takeOr(j.overdue(now, n))) / 2
 	return trip + n.last.SyncTime/syncDivisor
 }
+
+// overdue returns how late a ping is at least. It waits up to a round for the next one back.
+func (j *Judge) overdue(now mono.Time, n *neighbour) time.Duration {
+	return max(now.Sub(n.data.echoedAt)-2*j.round(), 0)
+}
+
+// Congested reports whether data has lately taken more than a period to a typical neighbour and back.
+func (j *Judge) Congested(now mono.Time) bool { return now < j.congestedUntil }
 
 // norm is what is ordinary for one measure. A node that is itself slow, or in a fleet that is
 // overloaded, has a high norm and accuses nobody.

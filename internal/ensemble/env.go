@@ -120,6 +120,10 @@ type Env struct {
 
 	campaigns succession.Pace
 
+	// copiedAt is when any peer last took in a sizeable step of a repair.
+	copiedAt  mono.Time
+	repairees map[quorum.NodeID]*repairee
+
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
 	write, ack Message

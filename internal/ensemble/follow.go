@@ -44,7 +44,9 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	switch {
 	case m.Kind == Poll:
 		p.onPoll(from)
-		p.passOn(from, m)
+		if p.awaited(from, m.Proven) {
+			p.passOn(from, true)
+		}
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
 	case p.retired() || m.Epoch.Less(p.Promised):
@@ -169,7 +171,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			return
 		}
 		if !p.catchUp(from, m) {
-			if p.repair.askedAt == 0 {
+			if p.repair.askedAt == 0 && p.env.neighbour(from).Up {
 				// The repair waits for this node's throttle or disk, which another leader could not help.
 				p.reply(from, m, &Message{Kind: Gap})
 			}

@@ -263,7 +263,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		if !l.established && m.Request.ID != f.requestID {
 			l.worriedAt = p.env.Now
 		}
-		f.notePull(m.Request.ID)
+		l.notePull(f, m.Request.ID)
 		f.requestID = m.Request.ID
 		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
 		// Otherwise it is still on its way, and a second copy would slow the network further.
@@ -287,6 +287,9 @@ func (l *leadership) onAck(f *follower, m *Message) {
 		return
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
+	if f.pulling {
+		l.noteRepairStep(f)
+	}
 	f.acked.advance(m)
 	f.stranding, f.restarts = stranding{}, 0
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0

@@ -75,10 +75,10 @@ func (m *Message) isProbe() bool {
 func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	p := w.peer
 	switch {
-	case m.Kind != Write && m.Round == reachRound:
-		if m.Kind == Ack {
-			p.passOn(from, m)
-		}
+	case m.Round == reachRound:
+		p.onReachProbe(from)
+	case m.Round == returnRound:
+		p.passOn(from, false)
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

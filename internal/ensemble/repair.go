@@ -155,6 +155,9 @@ func (p *Peer) takeReply(reply *repair.Reply) {
 	env.RepairedBytes += uint64(bytes)
 	env.Repairs.charge(cost - r.charged)
 	r.copiedAt = env.Now
+	if bytes >= stepCost {
+		env.copiedAt = env.Now
+	}
 	r.unsyncedKeys += len(changes)
 	r.unsyncedBytes += bytes
 	r.charged = 0

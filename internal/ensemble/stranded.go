@@ -12,9 +12,11 @@ import (
 // member never ends. Such a member is stranded.
 //
 // The leader cannot tell which of the two is at fault. So it asks its followers, one at a time, to
-// probe that member (Reach), and hands over to one that gets through (Reached). If the fault is the
-// member's, none does, and nothing moves. A member that the leader cannot even hear is probably dead,
-// so nobody is asked about it. But if it lives it polls the others, and they pass that on.
+// probe that member (Reach), and hands over to one that gets through both ways (Reached). If the fault is
+// the member's, none does, and nothing moves. All the repairs of a node share its links, so one may wait
+// long behind the others, and no member is stranded while those get on. A member that the leader cannot
+// even hear is probably dead, so nobody is asked about it. But if it lives it polls the others, and they
+// pass that on.
 //
 // None of this bears on safety: it only decides when a leader hands over.
 
@@ -35,8 +37,27 @@ type stranding struct {
 	reachedBy quorum.NodeID
 }
 
-// reachRound is the Round of the probes that a leader has asked for. In all others that is a time.
-const reachRound = 1
+// repairee is what all the leaders of a node know of one neighbour's repairs.
+type repairee struct {
+	// steppedAt is when one of them last got further.
+	steppedAt mono.Time
+	// askedAt is when a follower was last asked to reach it, and reachedAt when one last did.
+	askedAt, reachedAt mono.Time
+}
+
+func (e *Env) repairee(id quorum.NodeID) *repairee {
+	if e.repairees == nil {
+		e.repairees = map[quorum.NodeID]*repairee{}
+	}
+	if e.repairees[id] == nil {
+		e.repairees[id] = new(repairee)
+	}
+	return e.repairees[id]
+}
+
+// reachRound is the Round of the probes that a leader has asked for, and returnRound that of the probes
+// which answer them. In all others it is a time.
+const reachRound, returnRound = 1, 2
 
 // maxReachDoublings bounds the pause between two requests to reach a member, which begins at one lease.
 const maxReachDoublings = 4
@@ -57,7 +78,7 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	if !n.Up {
 		return mono.Never
 	}
-	if due := max(s.since.Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
+	if due := max(l.strandedSince(f).Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
 		return due
 	}
 	var helpers quorum.List
@@ -70,6 +91,12 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 		return env.Now.Add(env.Leases.Period())
 	}
 	if !s.booked {
+		// Probes add to whatever ails the member's links, so until one gets through there are few.
+		r := env.repairee(f.id)
+		if next := r.askedAt.Add(env.Leases.Period()); env.Now < next && env.Now >= r.reachedAt.Add(env.settling()) {
+			return next
+		}
+		r.askedAt = env.Now
 		s.askAt, s.booked = env.Reaches.book(env.Now)
 		return s.askAt
 	}
@@ -80,6 +107,11 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	return s.askAt
 }
 
+// strandedSince returns since when this node has got nowhere with a stranded member, in any ensemble.
+func (l *leadership) strandedSince(f *follower) mono.Time {
+	return max(f.stranding.since, l.peer.env.repairee(f.id).steppedAt)
+}
+
 // onReach probes a member for this peer's leader.
 func (p *Peer) onReach(m *Message) {
 	if m.Epoch == p.leader && p.members.Has(m.Member) {
@@ -87,12 +119,23 @@ func (p *Peer) onReach(m *Message) {
 	}
 }
 
-// passOn tells the leader that a member has answered such a probe, or has polled, if anything waits for
-// that member. One that is proven and merely behind can vote, and is not worth a handover.
-func (p *Peer) passOn(from quorum.NodeID, m *Message) {
-	awaited := !m.Proven || !p.View.Old.Has(from)
-	if awaited && p.led() && from != p.leader.Node && from != p.env.Self {
-		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: from, Polled: m.Kind == Poll})
+// awaited reports whether anything waits for a member. One that is proven and merely behind can vote,
+// and is not worth a handover.
+func (p *Peer) awaited(id quorum.NodeID, proven bool) bool { return !proven || !p.View.Old.Has(id) }
+
+// onReachProbe answers such a probe with another, since the requests of a repair are large too.
+func (p *Peer) onReachProbe(from quorum.NodeID) {
+	env := p.env
+	copying := env.copiedAt != 0 && env.Now < env.copiedAt.Add(env.settling())
+	if !copying && !p.retired() && p.awaited(env.Self, p.proven) {
+		p.send(from, newProbe(returnRound, MinProbeBytes))
+	}
+}
+
+// passOn tells the leader that a member has answered such a probe, or has polled.
+func (p *Peer) passOn(member quorum.NodeID, polled bool) {
+	if p.led() && member != p.leader.Node && member != p.env.Self {
+		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: polled})
 	}
 }
 
@@ -111,6 +154,9 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 		s.lastPoll = env.Now
 		better = env.Now.Sub(s.firstPoll) >= env.settling()
 	}
+	if better {
+		env.repairee(f.id).reachedAt = env.Now
+	}
 	if better && l.handover.willing(by) {
 		s.reachedBy = by
 	}
@@ -121,7 +167,7 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 const maxRestarts = 3
 
 // notePull ends a stranding if the member has gone on to the next step of its repair.
-func (f *follower) notePull(requestID uint64) {
+func (l *leadership) notePull(f *follower, requestID uint64) {
 	if requestID == f.requestID {
 		return
 	}
@@ -130,7 +176,13 @@ func (f *follower) notePull(requestID uint64) {
 	}
 	if f.restarts <= maxRestarts {
 		f.stranding = stranding{}
+		l.noteRepairStep(f)
 	}
+}
+
+func (l *leadership) noteRepairStep(f *follower) {
+	env := l.peer.env
+	env.repairee(f.id).steppedAt = env.Now
 }
 
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // Scripts about majorities that run and hear each other, and so must serve, however slow they are.
@@ -111,6 +112,7 @@ func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 		"large packets":     func(cast []*node) filter { return all(large, touching(cast[0])) },
 		"large ones out":    func(cast []*node) filter { return all(large, from(cast[0])) },
 		"two cut links":     func(cast []*node) filter { return between(cast[0], cast[1], cast[2]) },
+		"heartbeats out":    func(cast []*node) filter { return all(heartbeats, from(cast[0]), to(cast[1], cast[2])) },
 		"two one-way links": func(cast []*node) filter { return all(from(cast[1], cast[2]), to(cast[0])) },
 		"writes and acknowledgements": func(cast []*node) filter {
 			return all(kind(ensemble.Write, ensemble.Ack), between(cast[0], cast[1], cast[2]))
@@ -153,13 +155,16 @@ func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
 
 func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 	for name, fault := range map[string]func(s *story, behind *node){
-		"the peer gets no large packets": func(s *story, behind *node) { s.drop(all(large, to(behind))) },
-		"the peer gets no data":          func(s *story, behind *node) { s.drop(all(data, to(behind))) },
-		"the peer has no room":           func(_ *story, behind *node) { behind.core.SetDiskRoom(room.None) },
+		"the peer gets no large packets":  func(s *story, behind *node) { s.drop(all(large, to(behind))) },
+		"the peer sends no large packets": func(s *story, behind *node) { s.drop(all(large, from(behind))) },
+		"the peer gets no data":           func(s *story, behind *node) { s.drop(all(data, to(behind))) },
+		"the peer has no room":            func(_ *story, behind *node) { behind.core.SetDiskRoom(room.None) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDefaultLease(t, func(s *story, cast []*node) {
 				behind, epoch := cast[1], cast[0].peer(0).Promised
+				submit(cast[0], bulk{first: 1 << 28, count: 3000}, map[kv.Outcome]int{})
+				s.pass(s.lease)
 				behind.crash()
 				s.writeSmall(5*time.Second, notYet)
 				s.powerCut([]*node{behind})
@@ -190,6 +195,48 @@ func TestFullDisksElectALeaderAfterAPowerCut(t *testing.T) {
 			s.require(s.call(s.leader(0), 0, get, 0).done(), "at level %d a read is refused", level)
 		})
 	}
+}
+
+// queueDataFor makes all data for a node wait for one link, which takes the given time over each byte.
+func (s *story) queueDataFor(n *node, perByte time.Duration) {
+	var freeAt, wait time.Duration
+	s.delayBy(all(data, to(n), func(p *packet, _ *ensemble.Message) bool {
+		freeAt = max(freeAt, s.now) + time.Duration(len(p.payload))*perByte
+		wait = freeAt - s.now
+		return true
+	}), &wait)
+}
+
+// Each repair waits for seconds behind the others, although the link is sound and in full use.
+func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
+	const ensembles = 64
+	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
+		s.settle()
+		rebooted := s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) })
+		rebooted.crash()
+		s.pass(5 * time.Second)
+		for id := range quorum.EnsembleID(ensembles) {
+			n := s.leader(id)
+			n.step(func() {
+				n.core.Submit(id, &kv.Request{Op: bulk{count: 6, value: make([]byte, 10_000)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+			})
+		}
+		s.pass(time.Second)
+		handovers := func() (total uint64) {
+			for _, n := range s.nodesWhere(func(n *node) bool { return n != rebooted }) {
+				total += n.core.Stats().Handovers
+			}
+			return total
+		}
+		before := handovers()
+		s.queueDataFor(rebooted, 1500*time.Nanosecond)
+		s.powerCut([]*node{rebooted})
+		m := &machines{w: s.world, rebooted: rebooted}
+		began := s.now
+		s.require(s.within(time.Minute, m.recovered), "the repairs never end")
+		t.Logf("the repairs took %v", s.now-began)
+		s.require(handovers() == before, "there were %d handovers among the others", handovers()-before)
+	})
 }
 
 // Each link carries the ensembles' own traffic with ease, but not the probes of every follower as well.

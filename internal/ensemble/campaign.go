@@ -329,7 +329,7 @@ func (c *campaign) takeHighest() {
 		c.win(best.mark.Seq)
 		return
 	}
-	if p.declinesFetch() {
+	if p.declinesFetch(best.summary) {
 		c.giveWay()
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -74,10 +75,12 @@ type sparing struct {
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
-// nothing. If it comes to that again, the others have had their turn and failed.
-func (p *Peer) declinesFetch() bool {
+// nothing. If it comes to that again, the others have had their turn and failed. But at the last level it
+// never takes on much more than it has, which would stall the disk, and every other ensemble with it.
+func (p *Peer) declinesFetch(source repair.Summary) bool {
 	env := p.env
-	return env.Health.Room >= room.Overfull && p.id != quorum.Root && !p.gaveWay
+	tooLarge := env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
+	return env.Health.Room >= room.Overfull && p.id != quorum.Root && (!p.gaveWay || tooLarge)
 }
 
 func (p *Peer) sitsOutWrite(m *Message) bool {
@@ -111,7 +114,7 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 	}
 	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())
 	if p.mustBeProven() {
-		affordable = max(affordable, p.Keys.Bytes()+max(p.Keys.Bytes()/proofDivisor, leastProofBytes))
+		affordable = max(affordable, p.slightlyGrown())
 	}
 	if env.Health.Room >= room.Exhausted {
 		// Only a repair that frees much is worth the little room that is left.
@@ -123,6 +126,11 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 // A peer may grow by this part of its size, or by leastProofBytes, in order to be proven. That is a third
 // of what an overfull disk has left. One that is further behind would fill the disk, and then could not even delete.
 const proofDivisor, leastProofBytes = 16, 1 << 10
+
+// slightlyGrown returns the size to which that lets the keys grow.
+func (p *Peer) slightlyGrown() int {
+	return p.Keys.Bytes() + max(p.Keys.Bytes()/proofDivisor, leastProofBytes)
+}
 
 // mustBeProven reports whether this peer is unproven, and cannot wait until a quorum needs it: it takes
 // a quorum to prove it. That is so once the members with room have none to spare, unless there are

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -232,9 +233,7 @@ func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
 		s.queueDataFor(rebooted, 1500*time.Nanosecond)
 		s.powerCut([]*node{rebooted})
 		m := &machines{w: s.world, rebooted: rebooted}
-		began := s.now
-		s.require(s.within(time.Minute, m.recovered), "the repairs never end")
-		t.Logf("the repairs took %v", s.now-began)
+		s.require(s.within(8*time.Second, m.recovered), "the repairs take much longer than the 6 s that the link needs")
 		s.require(handovers() == before, "there were %d handovers among the others", handovers()-before)
 	})
 }
@@ -259,5 +258,21 @@ func TestProbesDoNotChokeAMajorityOfThinLinks(t *testing.T) {
 		}
 		s.require(outcomes[kv.Done] > writes*4/5, "only %d of %d writes were acknowledged", outcomes[kv.Done], writes)
 		s.recoverAndAudit()
+	})
+}
+
+// Such a copy would use up the end of the log, which the node's other ensembles need for their elections.
+func TestACandidateWithNoRoomAtAllCopiesNoLargeState(t *testing.T) {
+	onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
+		for _, n := range cast[3:] {
+			n.core.SetDiskRoom(room.None)
+		}
+		s.pass(s.lease)
+		submit(cast[0], bulk{count: 100, value: make([]byte, 1000)}, map[kv.Outcome]int{})
+		s.pass(s.lease)
+		cast[0].crash()
+		s.never(60, "a node with no room has grown", func() bool {
+			return slices.ContainsFunc(cast[3:], func(n *node) bool { return n.peer(0).Keys.Bytes() > 10_000 || n.peer(0).Draft != nil })
+		})
 	})
 }

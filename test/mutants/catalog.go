@@ -55,8 +55,10 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "env.Now >= p.urgedSince.Add(env.stall())", "true"}}},
 	{"overfull-gives-way-for-ever", "overfull peers keep giving way to a leader whose seals they all sit out",
 		[]edit{{"ensemble", "p.gaveWay = p.gaveWay && m.Urgent", "p.gaveWay = false"}}},
+	{"no-room-candidate-copies", "a candidate with no room at all copies a state of any size",
+		[]edit{{"ensemble", "env.Health.Room >= room.None && source.Bytes", "false && source.Bytes"}}},
 	{"overfull-candidate-copies", "an overfull peer that is behind copies the state in order to lead",
-		[]edit{{"ensemble", "if p.declinesFetch() {", "if false {"}}},
+		[]edit{{"ensemble", "if p.declinesFetch(best.summary) {", "if false {"}}},
 
 	// Watches and waits.
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",

@@ -56,6 +56,9 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	switch event {
 	case ensemble.ViewAdopted:
 		c.regroup = true
+		if h := c.peer(id); !h.Committed().IsZero() {
+			c.reportSoon(h) // The change of view may stand still.
+		}
 	case ensemble.RouteChanged:
 		c.routes.Store(nil)
 	case ensemble.Elected, ensemble.Inherited:

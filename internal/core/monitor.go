@@ -274,12 +274,16 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	}
 	m.testPeer = h
 	m.testBytes = max(m.largestStuckWrite(), testBytes)
-	objector := from.String()
-	if n := c.Meta().Node(from); n != nil {
-		objector = n.Name
-	}
 	// A handover needs its writes to commit first, so there is nothing to wait for.
-	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
+	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", c.nameOf(from)))
+}
+
+// nameOf returns what an operator calls a node.
+func (c *Core) nameOf(id quorum.NodeID) string {
+	if n := c.Meta().Node(id); n != nil {
+		return n.Name
+	}
+	return id.String()
 }
 
 // Queueing is health.Judge.Queueing.

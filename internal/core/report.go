@@ -87,7 +87,11 @@ func (c *Core) leadsToReport(repeat bool) (leads []meta.Lead) {
 	c.unreported = slices.DeleteFunc(c.unreported, func(h *hosted) bool {
 		lead, leading := h.Lead()
 		rec := c.Meta().Ensemble(h.id)
-		news := leading && (rec == nil || rec.Leader.Less(lead.Epoch) || lead.Installed >= rec.View.Version)
+		news := leading && (rec == nil || rec.Leader.Less(lead.Epoch) || max(lead.Installed, lead.Stalled) >= rec.View.Version)
+		if news && lead.Stalled > h.reported.Stalled {
+			c.cfg.Log.Warn("a move stands still, and will be called off; check the network and MTU of the node that it adds",
+				"ensemble", h.id, "node", c.nameOf(h.View.New.Without(h.View.Old...)[0]))
+		}
 		if news && (repeat || lead != h.reported) {
 			leads, h.reported = append(leads, lead), lead
 		}

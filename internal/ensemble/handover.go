@@ -182,6 +182,8 @@ func (p *Peer) Lead() (meta.Lead, bool) {
 		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
 			lead.Installed = p.View.Version
 		}
+	} else if l.moveStandsStill() {
+		lead.Stalled = p.View.Version
 	}
 	return lead, true
 }

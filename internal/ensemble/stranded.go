@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -18,7 +20,7 @@ import (
 // even hear is probably dead, so nobody is asked about it. But if it lives it polls the others, and they
 // pass that on.
 //
-// None of this bears on safety: it only decides when a leader hands over.
+// None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
 
 // stranding is what a leader knows of a member that it needs an answer from, and gets nowhere with.
 type stranding struct {
@@ -183,6 +185,19 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 func (l *leadership) noteRepairStep(f *follower) {
 	env := l.peer.env
 	env.repairee(f.id).steppedAt = env.Now
+}
+
+// movePatience is for how many leases a member that is being added may be stranded before the root is told.
+// That leaves time to ask every follower several times.
+const movePatience = 32
+
+// moveStandsStill reports whether the change of view waits for a member that no leader seems able to repair.
+func (l *leadership) moveStandsStill() bool {
+	p, env := l.peer, l.peer.env
+	return !p.View.Founding() && slices.ContainsFunc(l.followers, func(f follower) bool {
+		stranded := !p.View.Old.Has(f.id) && f.stranding.since != 0
+		return stranded && env.Now.Sub(l.strandedSince(&f)) >= movePatience*env.Leases.Period()
+	})
 }
 
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.

@@ -27,6 +27,8 @@ type Lead struct {
 	Epoch    quorum.Epoch
 	// Installed is the version of the learning or joint view that is installed, or zero.
 	Installed quorum.Version
+	// Stalled is the version of one whose added peer has long got nowhere, or zero.
+	Stalled quorum.Version
 }
 
 // Empty reports whether there is nothing to tell.
@@ -38,16 +40,17 @@ func (r Report) Append(b []byte) []byte {
 	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
 	for _, l := range r.Leads {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
+		b = codec.AppendUint(b, l.Stalled)
 	}
 	return b
 }
 
 // ReadReport decodes what Report.Append wrote.
 func ReadReport(r *codec.Reader) Report {
-	const smallestLead = 19
+	const smallestLead = 20
 	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
-		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint())})
+		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint())})
 	}
 	return rep
 }

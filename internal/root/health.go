@@ -19,6 +19,8 @@ const (
 	heirWait = 6
 	// healEvery is the least time between starting to heal one node and the next.
 	healEvery = 10
+	// shunFor is how long no move is planned onto a node after one has stood still there.
+	shunFor = 96
 )
 
 // verdict is how far the root has gone in doing without a node.
@@ -45,6 +47,10 @@ type health struct {
 	nextHeal mono.Time
 	// bequests has the nodes lost just now, and until when their peers wait for an heir.
 	bequests map[quorum.NodeID]mono.Time
+	// shunned has the nodes on which a move has lately stood still, and until when they get no more.
+	// stalled has the ensembles whose moves the next plan must call off for that reason.
+	shunned map[quorum.NodeID]mono.Time
+	stalled map[quorum.EnsembleID]bool
 }
 
 // suspect starts to watch a node, and reports whether that is new.
@@ -107,6 +113,27 @@ func (r *Root) recordLost(d *draft) {
 		} else {
 			delete(r.health.bequests, id)
 			r.removeEmptyNodes(d)
+			r.mustPlan = true
+		}
+	}
+}
+
+// shunAdded has a move called off that stands still, and planned round the node that it adds. The root hears
+// that node, or the move would have been aborted. But it may lose large packets, or not hear the ensemble.
+func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble) {
+	for _, id := range e.View.New.Without(e.View.Old...) {
+		r.health.shunned[id] = r.now.Add(leases(s, shunFor))
+	}
+	r.health.stalled[e.ID], r.mustPlan = true, true
+}
+
+// endShunning lets plans try nodes again, since there may be no other place for a peer that must move.
+func (r *Root) endShunning() {
+	for id, until := range r.health.shunned {
+		if r.now < until {
+			r.due = min(r.due, until)
+		} else {
+			delete(r.health.shunned, id)
 			r.mustPlan = true
 		}
 	}

@@ -52,6 +52,9 @@ func (r *Root) recordLeads(d *draft) (learned map[quorum.EnsembleID]bool) {
 			// A founding view cannot have a target, so it may be owed one now.
 			r.mustPlan = r.mustPlan || e.View.Founding()
 		}
+		if !goesOn && e.View.Changing() && l.Stalled == e.View.Version {
+			r.shunAdded(d.State, e)
+		}
 		if next.Leader != e.Leader || next.View.Version != e.View.Version {
 			changed = append(changed, &next)
 		}

@@ -70,7 +70,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 			role = placement.Gone
 		case n.State != meta.Active:
 			role = placement.Leaving
-		case n.Down || n.Overfull && h != nil:
+		case n.Down || h != nil && (n.Overfull || h.shunned[n.ID] != 0):
 			role = placement.Fixed
 		}
 		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role})
@@ -170,25 +170,26 @@ type fixer struct {
 	s *meta.State
 	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
 	// back empty under the names of lost ones.
-	unfit map[quorum.NodeID]verdict
-	heirs map[quorum.NodeID]quorum.NodeID
-	open  int
+	unfit  map[quorum.NodeID]verdict
+	heirs  map[quorum.NodeID]quorum.NodeID
+	open   int
+	health *health
 
 	repairable, unbalanced, leaderLeaving bool
 }
 
 func newFixer(s *meta.State, h *health) *fixer {
-	fix := &fixer{s: s, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
+	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
 	for _, n := range s.Nodes() {
-		if open(n) {
+		if open(n) && h.shunned[n.ID] == 0 {
 			fix.open++
-		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull) {
+		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull || h.shunned[n.ID] != 0) {
 			fix.unfit[n.ID] = v
 		}
 		if n.State != meta.Lost {
 			continue
 		}
-		if heir := named(s, n.Name); open(heir) && heir.Zone == n.Zone {
+		if heir := named(s, n.Name); open(heir) && h.shunned[heir.ID] == 0 && heir.Zone == n.Zone {
 			fix.heirs[n.ID] = heir.ID
 		}
 	}
@@ -223,6 +224,8 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 			if n.State == meta.Lost || v >= absent && e.View.Generation == fix.s.Cluster.Generation {
 				list = list.Without(id)
 			}
+		case open(n) && e.View.Has(id) && !fix.health.stalled[e.ID]:
+			// The node is only shunned, and this copy may well get through.
 		case !e.View.Old.Has(id):
 			list = fix.callOff(e, list, id)
 		case n.State == meta.Lost && fix.open < len(list):

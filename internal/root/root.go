@@ -61,7 +61,8 @@ func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true,
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{},
-		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{}},
+		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
+			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
 	}
 }
 
@@ -73,6 +74,7 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 			known.Epoch = l.Epoch
 		}
 		known.Installed = max(known.Installed, l.Installed)
+		known.Stalled = max(known.Stalled, l.Stalled)
 		r.leads[l.Ensemble] = known
 	}
 	for _, id := range rep.Lost {
@@ -133,9 +135,11 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.runCommands(d)
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)
+	r.endShunning()
 	if r.mustPlan {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
+		clear(r.health.stalled)
 	}
 	if r.mustMove {
 		r.move(d, s, learned, hears)

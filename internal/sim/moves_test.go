@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -191,5 +193,50 @@ func TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader(t *testing.T) {
 		replacement := s.newNode(wiped.name)
 		s.join(replacement)
 		s.await("the replacement has the peer", func() bool { return s.view().Old.Has(replacement.id) })
+	})
+}
+
+// One of two spare nodes cannot be given the data. The root hears it, so it is never down.
+func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
+	for name, lost := range map[string]func(s *story, spare *node) filter{
+		"small MTU": func(_ *story, spare *node) filter { return all(large, touching(spare)) },
+		"no data":   func(_ *story, spare *node) filter { return all(data, to(spare)) },
+		"no seals":  func(_ *story, spare *node) filter { return all(kind(ensemble.Seal), to(spare)) },
+		"cut off from the ensemble": func(s *story, spare *node) filter {
+			return between(spare, s.nodesWhere(func(n *node) bool { return s.view().Has(n.id) && n != s.leader(quorum.Root) })...)
+		},
+	} {
+		for which := range 2 {
+			t.Run(fmt.Sprint(name, ", spare ", which), func(t *testing.T) {
+				tell(t, fleetOf(7, 5, 1), func(s *story) {
+					s.settle()
+					submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
+					s.pass(time.Second)
+					spare := s.nodesWhere(func(n *node) bool { return !s.view().Has(n.id) })[which]
+					s.drop(lost(s, spare))
+					drained := s.node(s.view().Old.Without(s.leader(0).id)[0])
+					s.order(root.Drain(drained.name))
+					moved := func() bool { return !s.view().Changing() && !s.view().Has(drained.id) }
+					s.require(s.within(time.Minute, moved), "the view is still %v", s.view())
+					s.recoverAndAudit()
+				})
+			})
+		}
+	}
+}
+
+func TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay(t *testing.T) {
+	tell(t, fleetOf(6, 5, 1), func(s *story) {
+		s.settle()
+		submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
+		spare := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		drained := s.node(s.view().Old.Without(s.leader(0).id)[0])
+		cut := s.drop(all(messages, large, to(spare)))
+		s.order(root.Drain(drained.name))
+		s.await("the move begins", func() bool { return s.view().Changing() })
+		s.require(s.within(15*time.Second, func() bool { return !s.view().Changing() }), "the view stays pending")
+		s.mend(cut)
+		s.require(s.within(time.Minute, func() bool { return !s.view().Has(drained.id) }), "the move is never tried again")
+		s.recoverAndAudit()
 	})
 }

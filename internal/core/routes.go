@@ -31,7 +31,7 @@ func (c *Core) RootLeader() quorum.NodeID { return c.route(quorum.Root).Node }
 func (c *Core) route(id quorum.EnsembleID) meta.Route {
 	rec := c.Meta().Ensemble(id)
 	if h := c.peer(id); h != nil && h.Route().Node != 0 {
-		if h.Members() != nil || rec == nil || rec.Leader.Number <= h.Route().Epoch {
+		if h.Members() != nil || rec == nil || !c.believedUnable(h.Route().Node) {
 			return h.Route()
 		}
 	}

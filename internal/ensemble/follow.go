@@ -338,7 +338,10 @@ func (p *Peer) findRoute() meta.Route {
 	electable := !p.campaign.hopeless() || env.Health.Aside
 	switch {
 	case p.retired():
-		route.Node = p.heir
+		// It hears of no later handover, so the heir is news only until a later leader is known.
+		if !p.leader.Less(p.rumour) && p.members.Has(p.heir) {
+			route.Node = p.heir
+		}
 	case p.lead != nil:
 		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
 	case p.led():

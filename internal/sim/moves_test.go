@@ -240,3 +240,26 @@ func TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay(t *testing.T) {
 		s.recoverAndAudit()
 	})
 }
+
+// The peer hears of one handover, is retired, and hears of no later one but from the metadata.
+func TestARetiredPeerDoesNotSendClientsToAnOldHeir(t *testing.T) {
+	for _, heirDies := range []bool{false, true} {
+		onStage(t, 4, 3, func(s *story, cast []*node) {
+			retired, heir, next := cast[2], cast[1], cast[3]
+			s.drop(all(messages, from(heir), to(retired)))
+			s.drop(all(kind(ensemble.Poll), from(retired)))
+			s.prefer(heir)
+			s.await("the heir leads", func() bool { return heir.serves(0) })
+			s.move(0, cast[0], heir, next)
+			if heirDies {
+				heir.crash()
+			} else {
+				s.prefer(next)
+			}
+			leader := s.successor(heir)
+			s.pass(s.leases(5))
+			to := retired.core.Routes().Leaders[0].Node
+			s.require(to == leader.id, "clients are sent to node %d, and %v leads", to, leader)
+		})
+	}
+}

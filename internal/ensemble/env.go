@@ -98,11 +98,17 @@ type Env struct {
 	Chores Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
+	// Congested is health.Judge.Congested.
+	Congested bool
+	// Reaches paces the requests to probe a stranded member.
+	Reaches Throttle
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
 	RepairLimits  repair.Limits
 	RepairedBytes uint64
 	// DiskLags, unless it is nil, reports whether the store is taking in more than it can keep up.
 	DiskLags func() bool
+	// SyncTime returns how long the syncs of this node or a neighbour have lately taken.
+	SyncTime func(quorum.NodeID) time.Duration
 
 	// Hub takes the news of ensembles that are watched.
 	Hub *watch.Hub
@@ -115,6 +121,10 @@ type Env struct {
 	repairTurn *Peer
 
 	campaigns succession.Pace
+
+	// copiedAt is when any peer last took in a sizeable step of a repair.
+	copiedAt  mono.Time
+	repairees map[quorum.NodeID]*repairee
 
 	// Scratch space, so that a write allocates nothing.
 	txn        kv.Txn
@@ -138,8 +148,12 @@ func (e *Env) tokenWait(first bool) time.Duration {
 	return e.retry()
 }
 
-// stall is how long an election may go without progress.
+// stall is how long an election may go without progress, where the disks are quick.
 func (e *Env) stall() time.Duration { return 2 * e.Leases.Period() }
+
+// diskWait is how long an answer may wait for a disk with the given time for a sync. Nobody waits for
+// a disk that is slower still, since its node counts as down.
+func (e *Env) diskWait(sync time.Duration) time.Duration { return 2 * min(max(sync, 0), e.stall()) }
 
 // patience is how long a request may wait: long enough to sit out a failover.
 func (e *Env) patience() time.Duration {

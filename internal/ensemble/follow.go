@@ -30,7 +30,7 @@ type following struct {
 	queriedAt  mono.Time
 	// highest is the highest epoch number heard of, which a campaign must beat.
 	highest uint64
-	// gaveWay is set if this peer has let another stand in its place since it last had a leader.
+	// gaveWay is set if this peer has let another stand in its place since it was last sealed, or had a leader with a quorum.
 	gaveWay bool
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
@@ -44,6 +44,9 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	switch {
 	case m.Kind == Poll:
 		p.onPoll(from)
+		if p.awaited(from, m.Proven) {
+			p.passOn(from, true)
+		}
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
 	case p.retired() || m.Epoch.Less(p.Promised):
@@ -78,9 +81,11 @@ func (p *Peer) onPoll(from quorum.NodeID) {
 }
 
 // candidate returns the heir or candidate that must be left to finish, and for how long, or zero.
+// One that is set aside is disturbed only while its polls would be refused too. Otherwise members
+// that are all set aside would outbid each other for ever.
 func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
 	id, until := p.turns.Holder()
-	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside {
+	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside && p.field().PassesOver(n) {
 		return 0, 0
 	}
 	return id, until
@@ -157,6 +162,8 @@ func (p *Peer) court() {
 func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	p.promise(m.Epoch)
 	p.follow(m.Epoch)
+	// A leader whose seals every other member sits out will never serve, so giving way to it was in vain.
+	p.gaveWay = p.gaveWay && m.Urgent
 	// Within an epoch a peer never goes backwards: it may have acknowledged what it holds.
 	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
 		if p.sitsOutSeal(m) {
@@ -164,13 +171,17 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			return
 		}
 		if !p.catchUp(from, m) {
+			if p.repair.askedAt == 0 && p.env.neighbour(from).Up {
+				// The repair waits for this node's throttle or disk, which another leader could not help.
+				p.reply(from, m, &Message{Kind: Gap})
+			}
 			return
 		}
 		p.setMark(Mark{m.Epoch, m.Seq})
 	} else {
 		p.endLeftoverRepair()
 	}
-	p.urgedSince = 0
+	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {
 		p.setProven(true)
 	}
@@ -225,7 +236,6 @@ func (p *Peer) follow(e quorum.Epoch) {
 		p.heir = 0
 		p.orphanedAt = 0
 		p.campaign = nil
-		p.gaveWay = false
 		p.giveTurn(e.Node, 0)
 	}
 }
@@ -328,7 +338,10 @@ func (p *Peer) findRoute() meta.Route {
 	electable := !p.campaign.hopeless() || env.Health.Aside
 	switch {
 	case p.retired():
-		route.Node = p.heir
+		// It hears of no later handover, so the heir is news only until a later leader is known.
+		if !p.leader.Less(p.rumour) && p.members.Has(p.heir) {
+			route.Node = p.heir
+		}
 	case p.lead != nil:
 		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
 	case p.led():

@@ -53,7 +53,7 @@ const (
 	// the leader's empty message, with which it starts rounds. Ack or Pull answers.
 	Seal
 	Pull
-	// Write carries one write. Ack or Gap answers.
+	// Write carries one write. Ack or Gap answers. A Gap with no Seq answers a seal whose Pull must wait.
 	Write
 	Ack
 	Gap
@@ -64,12 +64,15 @@ const (
 	Release
 	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
 	Stand
+	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says that it got through.
+	Reach
+	Reached
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -82,7 +85,7 @@ type Message struct {
 	// Epoch is the candidate's or leader's, in both directions.
 	Epoch quorum.Epoch
 
-	// Boot and Proven describe the sender of an answer, and Count is its lease generation.
+	// Boot and Proven describe the sender of an answer or a poll, and Count is its lease generation.
 	Boot   quorum.Boot
 	Proven bool
 	Count  uint64
@@ -105,6 +108,9 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
+	// Member is the one to reach. Polled is set if it was not probed, but has polled the sender.
+	Member quorum.NodeID
+	Polled bool
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -133,10 +139,11 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fExcuses
+	fMember // Member, Polled
 )
 
 var fieldsOf = [kinds]fields{
-	Poll:      fReleased,
+	Poll:      fSender | fReleased,
 	Willing:   fSender | fPromised | fMark | fSummary | fExcuses,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
@@ -153,6 +160,8 @@ var fieldsOf = [kinds]fields{
 	Refuse:    fPromised,
 	Query:     fPromised,
 	Release:   fReleased,
+	Reach:     fMember,
+	Reached:   fMember,
 }
 
 // HasLists reports whether the message carries its view whole.
@@ -191,6 +200,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
+	}
+	if f&fMember != 0 {
+		b = codec.AppendBool(codec.AppendFixed(b, m.Member), m.Polled)
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
@@ -243,6 +255,9 @@ func (m *Message) Read(r *codec.Reader) {
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
 	}
+	if f&fMember != 0 {
+		m.Member, m.Polled = quorum.NodeID(r.Fixed()), r.Bool()
+	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)
 	}
@@ -266,6 +281,9 @@ func (m *Message) String() string {
 	}
 	if f&fSender != 0 {
 		s += fmt.Sprintf(" proven=%t", m.Proven)
+	}
+	if f&fMember != 0 {
+		s += fmt.Sprintf(" member=%v", m.Member)
 	}
 	if f&fMark != 0 {
 		s += fmt.Sprintf(" mark=%v/%d", m.Mark.Epoch, m.Mark.Seq)

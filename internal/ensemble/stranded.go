@@ -1,0 +1,217 @@
+package ensemble
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// A leader may commit well enough and yet be unable to repair some member, as when it loses large
+// packets or one of its links is bad. It is then not stuck (stuck.go). But a member that has rebooted
+// stays unproven, so the ensemble has one failure fewer to spare, and a change of view that adds the
+// member never ends. Such a member is stranded.
+//
+// The leader cannot tell which of the two is at fault. So it asks its followers, one at a time, to
+// probe that member (Reach), and hands over to one that gets through both ways (Reached). If the fault is
+// the member's, none does, and nothing moves. All the repairs of a node share its links, so one may wait
+// long behind the others, and no member is stranded while those get on. A member that the leader cannot
+// even hear is probably dead, so nobody is asked about it. But if it lives it polls the others, and they
+// pass that on.
+//
+// None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
+
+// stranding is what a leader knows of a member that it needs an answer from, and gets nowhere with.
+type stranding struct {
+	// since is when that began, or zero. All along, the member has had this boot, and has been up or not.
+	since mono.Time
+	boot  quorum.Boot
+	up    bool
+	// asks counts the followers that have been asked to reach it, and askAt is when to ask the next.
+	// booked is set if the node's pace has allowed for that already.
+	asks   int
+	askAt  mono.Time
+	booked bool
+	// While it is not up, followers have been passing on its polls from firstPoll to lastPoll.
+	firstPoll, lastPoll mono.Time
+	// reachedBy is a follower that has done so, or zero.
+	reachedBy quorum.NodeID
+}
+
+// repairee is what all the leaders of a node know of one neighbour's repairs.
+type repairee struct {
+	// steppedAt is when one of them last got further.
+	steppedAt mono.Time
+	// askedAt is when a follower was last asked to reach it, and reachedAt when one last did.
+	askedAt, reachedAt mono.Time
+}
+
+func (e *Env) repairee(id quorum.NodeID) *repairee {
+	if e.repairees == nil {
+		e.repairees = map[quorum.NodeID]*repairee{}
+	}
+	if e.repairees[id] == nil {
+		e.repairees[id] = new(repairee)
+	}
+	return e.repairees[id]
+}
+
+// reachRound is the Round of the probes that a leader has asked for, and returnRound that of the probes
+// which answer them. In all others it is a time.
+const reachRound, returnRound = 1, 2
+
+// maxReachDoublings bounds the pause between two requests to reach a member, which begins at one lease.
+const maxReachDoublings = 4
+
+// checkStranded follows a member that is down or owes an answer, and returns when to call it again.
+func (l *leadership) checkStranded(f *follower) mono.Time {
+	p, env := l.peer, l.peer.env
+	n, s := env.neighbour(f.id), &f.stranding
+	knownProven := n.Up && f.proven && f.grant == n.Grant
+	// One that is overfull stays behind on purpose.
+	if !l.established || f.id == env.Self || knownProven || n.Room >= room.Overfull {
+		*s = stranding{}
+		return mono.Never
+	}
+	if s.since == 0 || s.boot != n.Boot || s.up != n.Up {
+		*s = stranding{since: env.Now, boot: n.Boot, up: n.Up}
+	}
+	if !n.Up {
+		return mono.Never
+	}
+	if due := max(l.strandedSince(f).Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
+		return due
+	}
+	var helpers quorum.List
+	for _, id := range p.members {
+		if id != env.Self && id != f.id && l.handover.willing(id) {
+			helpers = append(helpers, id)
+		}
+	}
+	if len(helpers) == 0 {
+		return env.Now.Add(env.Leases.Period())
+	}
+	if !s.booked {
+		// Probes add to whatever ails the member's links, so until one gets through there are few.
+		r := env.repairee(f.id)
+		if next := r.askedAt.Add(env.Leases.Period()); env.Now < next && env.Now >= r.reachedAt.Add(env.settling()) {
+			return next
+		}
+		r.askedAt = env.Now
+		s.askAt, s.booked = env.Reaches.book(env.Now)
+		return s.askAt
+	}
+	p.send(helpers[s.asks%len(helpers)], &Message{Kind: Reach, Epoch: l.epoch, Member: f.id})
+	s.askAt = env.Now.Add(env.Leases.Period() << min(s.asks/len(helpers), maxReachDoublings))
+	s.asks++
+	s.booked = false
+	return s.askAt
+}
+
+// strandedSince returns since when this node has got nowhere with a stranded member, in any ensemble.
+func (l *leadership) strandedSince(f *follower) mono.Time {
+	return max(f.stranding.since, l.peer.env.repairee(f.id).steppedAt)
+}
+
+// onReach probes a member for this peer's leader.
+func (p *Peer) onReach(m *Message) {
+	if m.Epoch == p.leader && p.members.Has(m.Member) {
+		p.send(m.Member, newProbe(reachRound, MinProbeBytes))
+	}
+}
+
+// awaited reports whether anything waits for a member. One that is proven and merely behind can vote,
+// and is not worth a handover.
+func (p *Peer) awaited(id quorum.NodeID, proven bool) bool { return !proven || !p.View.Old.Has(id) }
+
+// onReachProbe answers such a probe with another, since the requests of a repair are large too.
+func (p *Peer) onReachProbe(from quorum.NodeID) {
+	env := p.env
+	copying := env.copiedAt != 0 && env.Now < env.copiedAt.Add(env.settling())
+	if !copying && !p.retired() && p.awaited(env.Self, p.proven) {
+		p.send(from, newProbe(returnRound, MinProbeBytes))
+	}
+}
+
+// passOn tells the leader that a member has answered such a probe, or has polled.
+func (p *Peer) passOn(member quorum.NodeID, polled bool) {
+	if p.led() && member != p.leader.Node && member != p.env.Self {
+		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: polled})
+	}
+}
+
+func (l *leadership) onReached(by quorum.NodeID, m *Message) {
+	env, f := l.peer.env, l.follower(m.Member)
+	if f == nil || f.stranding.since == 0 {
+		return
+	}
+	s := &f.stranding
+	better := !m.Polled && s.asks > 0
+	if m.Polled && !s.up {
+		// A node that has just started may take a moment longer to connect to one neighbour than to another.
+		if s.firstPoll == 0 || env.Now.Sub(s.lastPoll) > env.settling() {
+			s.firstPoll = env.Now
+		}
+		s.lastPoll = env.Now
+		better = env.Now.Sub(s.firstPoll) >= env.settling()
+	}
+	if better {
+		env.repairee(f.id).reachedAt = env.Now
+	}
+	if better && l.handover.willing(by) {
+		s.reachedBy = by
+	}
+}
+
+// maxRestarts is how often a member may begin its repair anew, and never acknowledge, before its
+// pulls no longer count as progress.
+const maxRestarts = 3
+
+// notePull ends a stranding if the member has gone on to the next step of its repair.
+func (l *leadership) notePull(f *follower, requestID uint64) {
+	if requestID == f.requestID {
+		return
+	}
+	if requestID != f.requestID+1 {
+		f.restarts++
+	}
+	if f.restarts <= maxRestarts {
+		f.stranding = stranding{}
+		l.noteRepairStep(f)
+	}
+}
+
+func (l *leadership) noteRepairStep(f *follower) {
+	env := l.peer.env
+	env.repairee(f.id).steppedAt = env.Now
+}
+
+// movePatience is for how many leases a member that is being added may be stranded before the root is told.
+// That leaves time to ask every follower several times.
+const movePatience = 32
+
+// moveStandsStill reports whether the change of view waits for a member that no leader seems able to repair.
+func (l *leadership) moveStandsStill() bool {
+	p, env := l.peer, l.peer.env
+	return !p.View.Founding() && slices.ContainsFunc(l.followers, func(f follower) bool {
+		stranded := !p.View.Old.Has(f.id) && f.stranding.since != 0
+		return stranded && env.Now.Sub(l.strandedSince(&f)) >= movePatience*env.Leases.Period()
+	})
+}
+
+// rescuer returns a follower that can take over and has reached a stranded member, or zero.
+func (h *handover) rescuer() quorum.NodeID {
+	for i := range h.lead.followers {
+		if id := h.lead.followers[i].stranding.reachedBy; id != 0 && h.willing(id) {
+			return id
+		}
+	}
+	return 0
+}
+
+// willing reports whether nothing at all speaks against a member as the heir.
+func (h *handover) willing(id quorum.NodeID) bool {
+	p := h.lead.peer
+	return h.ready(id) && p.stays(id) && h.doubtedUntil(id) <= p.env.Now
+}

@@ -1,0 +1,278 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// Scripts about majorities that run and hear each other, and so must serve, however slow they are.
+
+// fleetOf is a calm cluster with the times that the documents promise.
+func fleetOf(nodes, peers, ensembles int) params {
+	p := calm(nodes, peers)
+	p.lease, p.ensembles = admin.DefaultLease, ensembles
+	return p
+}
+
+// longestWithoutLeader lets clients shop for a while, and returns the longest that ensemble 0 had no leader.
+func (s *story) longestWithoutLeader(d time.Duration) (longest time.Duration) {
+	for end, ledAt := s.now+d, s.now; s.now < end; {
+		s.shop()
+		if s.pass(30 * time.Millisecond); s.leader(0) != nil {
+			ledAt = s.now
+		}
+		longest = max(longest, s.now-ledAt)
+	}
+	return longest
+}
+
+// Fewer than half of the nodes lag, so they are set aside. But they are all that one ensemble has.
+func TestPeersThatAreAllSetAsideElectALeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers, dead int
+		lag         time.Duration
+	}{
+		"five are late":                   {5, 0, 10 * time.Millisecond},
+		"three are late and two are dead": {5, 2, 30 * time.Millisecond},
+		"two are late and one is dead":    {3, 1, 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, fleetOf(12, c.peers, 24), func(s *story) {
+				s.settle()
+				members := s.view().Old
+				for _, id := range members[c.dead:] {
+					s.node(id).limp.delay = c.lag
+				}
+				s.pass(5 * time.Second)
+				for _, id := range members[c.dead:] {
+					s.require(s.node(id).isAside(), "the story needs %v to be set aside", s.node(id))
+				}
+				for _, id := range members[:c.dead] {
+					s.node(id).crash()
+				}
+				outage := s.longestWithoutLeader(10 * time.Second)
+				s.require(outage < 2*time.Second, "there was no leader for %v", outage)
+				s.recoverAndAudit()
+			})
+		})
+	}
+}
+
+// A sync of less than two leases is no stall. But on a disk that is in use, an answer waits for two.
+func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
+	for _, sync := range []time.Duration{400 * time.Millisecond, 680 * time.Millisecond} {
+		for name, c := range map[string]struct{ slow, dead int }{
+			"one is slow and two die":   {1, 2},
+			"all are slow and one dies": {4, 1},
+			"all are slow and two die":  {4, 2},
+		} {
+			t.Run(fmt.Sprint(name, ", ", sync), func(t *testing.T) {
+				tell(t, fleetOf(5, 5, 10), func(s *story) {
+					s.settle()
+					leader := s.leader(0)
+					cast := append(s.nodesWhere(func(n *node) bool { return n != leader }), leader)
+					for _, n := range cast[:c.slow] {
+						n.limp.sync = sync
+					}
+					s.longestWithoutLeader(5 * time.Second)
+					for _, n := range cast[len(cast)-c.dead:] {
+						n.crash()
+					}
+					// The promise and the seal wait for two syncs each, and a fetch for two more.
+					outage := s.longestWithoutLeader(15 * time.Second)
+					s.require(outage < 2*time.Second+6*sync, "there was no leader for %v", outage)
+					s.recoverAndAudit()
+				})
+			})
+		}
+	}
+}
+
+// writeSmall writes ten small values a second to ensemble 0 until done holds, and reports whether it did in time.
+func (s *story) writeSmall(limit time.Duration, done func() bool) bool {
+	for end := s.now + limit; s.now < end && !done(); s.pass(100 * time.Millisecond) {
+		if n := s.leader(0); n != nil {
+			submit(n, bulk{first: int(s.now / time.Millisecond), count: 1, value: make([]byte, 100)}, map[kv.Outcome]int{})
+		}
+	}
+	return done()
+}
+
+// The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
+// stay unproven, and no election could do without the first large write, which it can send to nobody.
+func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
+	for name, lost := range map[string]func(cast []*node) filter{
+		"large packets":     func(cast []*node) filter { return all(large, touching(cast[0])) },
+		"large ones out":    func(cast []*node) filter { return all(large, from(cast[0])) },
+		"two cut links":     func(cast []*node) filter { return between(cast[0], cast[1], cast[2]) },
+		"heartbeats out":    func(cast []*node) filter { return all(heartbeats, from(cast[0]), to(cast[1], cast[2])) },
+		"two one-way links": func(cast []*node) filter { return all(from(cast[1], cast[2]), to(cast[0])) },
+		"writes and acknowledgements": func(cast []*node) filter {
+			return all(kind(ensemble.Write, ensemble.Ack), between(cast[0], cast[1], cast[2]))
+		},
+		"two bad links": func(cast []*node) filter { return all(data, between(cast[0], cast[1], cast[2])) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				s.drop(lost(cast))
+				for _, n := range cast[1:3] {
+					s.require(s.writeSmall(time.Minute, func() bool { return cast[0].serves(0) }), "the story needs the faulty leader")
+					n.crash()
+					s.writeSmall(5*time.Second, notYet)
+					s.powerCut([]*node{n})
+					s.require(s.writeSmall(3*time.Second, n.peer(0).Proven), "%v is still not proven", n)
+				}
+				s.writeSmall(time.Minute, func() bool { return cast[0].serves(0) })
+				submit(s.awaitLeader(), largeWrite, map[kv.Outcome]int{})
+				outcomes := map[kv.Outcome]int{}
+				served := s.writeSmall(3*time.Second, func() bool {
+					if n := s.leader(0); n != nil {
+						submit(n, bulk{count: 1}, outcomes)
+					}
+					return outcomes[kv.Done] > 0
+				})
+				s.require(served, "the ensemble takes no more writes")
+			})
+		})
+	}
+}
+
+func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
+	for _, lost := range []filter{data, all()} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			s.drop(all(lost, between(cast[0], cast[5])))
+			s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
+		})
+	}
+}
+
+func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
+	for name, fault := range map[string]func(s *story, behind *node){
+		"the peer gets no large packets":  func(s *story, behind *node) { s.drop(all(large, to(behind))) },
+		"the peer sends no large packets": func(s *story, behind *node) { s.drop(all(large, from(behind))) },
+		"the peer gets no data":           func(s *story, behind *node) { s.drop(all(data, to(behind))) },
+		"the peer has no room":            func(_ *story, behind *node) { behind.core.SetDiskRoom(room.None) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				behind, epoch := cast[1], cast[0].peer(0).Promised
+				submit(cast[0], bulk{first: 1 << 28, count: 3000}, map[kv.Outcome]int{})
+				s.pass(s.lease)
+				behind.crash()
+				s.writeSmall(5*time.Second, notYet)
+				s.powerCut([]*node{behind})
+				fault(s, behind)
+				s.writeSmall(30*time.Second, notYet)
+				s.require(!behind.peer(0).Proven(), "the story needs a peer that stays behind")
+				s.require(cast[0].peer(0).Committed().Epoch == epoch, "the leadership has moved")
+			})
+		})
+	}
+}
+
+// The last write is on one disk alone, and no election can do without it. So the others must copy it, room or not.
+func TestFullDisksElectALeaderAfterAPowerCut(t *testing.T) {
+	for _, level := range []room.Level{room.Overfull, room.Exhausted, room.None} {
+		onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
+			lost := s.drop(all(kind(ensemble.Write), from(cast[0])))
+			s.start(cast[0], erase, 1)
+			s.pass(2 * time.Millisecond)
+			s.powerCut(cast)
+			s.mend(lost)
+			for _, n := range cast {
+				n.core.SetDiskRoom(level)
+			}
+			began := s.now
+			s.require(s.within(15*time.Second, anyServes(cast)), "at level %d there is no leader", level)
+			t.Logf("at level %d there was a leader after %v", level, s.now-began)
+			s.require(s.call(s.leader(0), 0, get, 0).done(), "at level %d a read is refused", level)
+		})
+	}
+}
+
+// queueDataFor makes all data for a node wait for one link, which takes the given time over each byte.
+func (s *story) queueDataFor(n *node, perByte time.Duration) {
+	var freeAt, wait time.Duration
+	s.delayBy(all(data, to(n), func(p *packet, _ *ensemble.Message) bool {
+		freeAt = max(freeAt, s.now) + time.Duration(len(p.payload))*perByte
+		wait = freeAt - s.now
+		return true
+	}), &wait)
+}
+
+// Each repair waits for seconds behind the others, although the link is sound and in full use.
+func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
+	const ensembles = 64
+	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
+		s.settle()
+		rebooted := s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) })
+		rebooted.crash()
+		s.pass(5 * time.Second)
+		for id := range quorum.EnsembleID(ensembles) {
+			n := s.leader(id)
+			n.step(func() {
+				n.core.Submit(id, &kv.Request{Op: bulk{count: 6, value: make([]byte, 10_000)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+			})
+		}
+		s.pass(time.Second)
+		handovers := func() (total uint64) {
+			for _, n := range s.nodesWhere(func(n *node) bool { return n != rebooted }) {
+				total += n.core.Stats().Handovers
+			}
+			return total
+		}
+		before := handovers()
+		s.queueDataFor(rebooted, 1500*time.Nanosecond)
+		s.powerCut([]*node{rebooted})
+		m := &machines{w: s.world, rebooted: rebooted}
+		s.require(s.within(8*time.Second, m.recovered), "the repairs take much longer than the 6 s that the link needs")
+		s.require(handovers() == before, "there were %d handovers among the others", handovers()-before)
+	})
+}
+
+// Each link carries the ensembles' own traffic with ease, but not the probes of every follower as well.
+func TestProbesDoNotChokeAMajorityOfThinLinks(t *testing.T) {
+	tell(t, fleetOf(5, 5, 10), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		for _, n := range s.nodes {
+			lags["thin link with a fair queue"](n)
+		}
+		s.drop(all(data, from(leader)))
+		s.longestWithoutLeader(10 * time.Second)
+		outcomes := map[kv.Outcome]int{}
+		const writes = 100
+		for range writes {
+			if n := s.leader(0); n != nil {
+				submit(n, bulk{count: 1}, outcomes)
+			}
+			s.longestWithoutLeader(200 * time.Millisecond)
+		}
+		s.require(outcomes[kv.Done] > writes*4/5, "only %d of %d writes were acknowledged", outcomes[kv.Done], writes)
+		s.recoverAndAudit()
+	})
+}
+
+// Such a copy would use up the end of the log, which the node's other ensembles need for their elections.
+func TestACandidateWithNoRoomAtAllCopiesNoLargeState(t *testing.T) {
+	onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
+		for _, n := range cast[3:] {
+			n.core.SetDiskRoom(room.None)
+		}
+		s.pass(s.lease)
+		submit(cast[0], bulk{count: 100, value: make([]byte, 1000)}, map[kv.Outcome]int{})
+		s.pass(s.lease)
+		cast[0].crash()
+		s.never(60, "a node with no room has grown", func() bool {
+			return slices.ContainsFunc(cast[3:], func(n *node) bool { return n.peer(0).Keys.Bytes() > 10_000 || n.peer(0).Draft != nil })
+		})
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -106,6 +107,31 @@ func (p page) picture(name string) {
 	}
 }
 
+// awaitSettledLeaders waits out the handovers that follow a founding, since the page lists only the
+// last few changes of leader. A preferred leader that lost its first election rests for 8 leases, or
+// twice that, before it is handed its ensembles.
+func awaitSettledLeaders(t *testing.T, c *devcluster.Cluster) {
+	const quiet = 17 * admin.DefaultLease
+	ctx, last, since := devtest.Context(t), uint64(0), time.Now()
+	devtest.Must(t, devcluster.Until(ctx, 200*time.Millisecond, func() error {
+		views, err := c.Views(ctx)
+		if err != nil {
+			return err
+		}
+		var epochs uint64
+		for _, v := range views.Ensembles {
+			epochs += v.Epoch
+		}
+		if epochs != last {
+			last, since = epochs, time.Now()
+		}
+		if time.Since(since) < quiet {
+			return errors.New("leaderships are still moving")
+		}
+		return nil
+	}))
+}
+
 func TestConsoleFollowsACluster(t *testing.T) {
 	c := devtest.Start(t, devcluster.Config{Nodes: 9, Zones: 3, Ensembles: 4096})
 	var sale sync.WaitGroup
@@ -135,6 +161,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	p.shows("#inspector", `Ensemble 0\b.*Slots 0–3`)
 	p.click("#close")
 
+	awaitSettledLeaders(t, c)
 	c.Node("n4").Freeze()
 	p.shows("#verdict", "degraded")
 	p.shows("#alerts", "n4 not answering")
@@ -162,7 +189,10 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	}
 	p.shows("#root", "no leader")
 	p.shows("#verdict", `\d+ ensembles unavailable`)
-	p.shows("#alerts", "no majority.*tutti recover --lost")
+	p.shows("#alerts", "no majority.*Start n.*paused.*Give up lost data")
+	if alerts := evaluate[string](p, "document.querySelector('#alerts').innerText"); strings.Contains(alerts, "tutti recover") {
+		t.Errorf("the console suggests giving up nodes that are only paused: %s", alerts)
+	}
 	p.click("#alerts button")
 	p.shows("#inspector", "Not serving.*no majority")
 	p.picture("no-quorum")

@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down, or has not joined its cluster."
-          action: Read its log and start it. If it is gone for good, run "tutti recover --lost NODE".
+          action: Read its log and start it. If its machine is off and its disk is gone for good, run "tutti recover --lost NODE".
 
       - alert: TuttiEnsemblesDegraded
         expr: sum(tutti_ensembles_degraded) > 0

@@ -20,6 +20,8 @@ func recoverCommand() *cobra.Command {
 
 --lost lets elections count a node as an empty disk, and has its peers replaced. It loses
 nothing while most of each ensemble's disks are intact, and it works with the root down.
+It refuses a node that is running. If data depends on a node that may only be paused or
+cut off, it says what to make sure of, and changes nothing without --yes.
 
 --accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
 their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,
@@ -29,12 +31,12 @@ and changes nothing without --yes.`,
 		if acceptLoss {
 			return o.AcceptLoss(ctx, yes)
 		}
-		return o.MarkLost(ctx, lost)
+		return o.MarkLost(ctx, lost, yes)
 	})
 	flags := cmd.Flags()
 	flags.StringSliceVar(&lost, "lost", nil, "`names` of nodes that are gone for good, comma-separated")
 	flags.BoolVar(&acceptLoss, "accept-data-loss", false, "give up the writes that only lost disks held")
-	flags.BoolVar(&yes, "yes", false, "confirm --accept-data-loss")
+	flags.BoolVar(&yes, "yes", false, "confirm that the lost machines are off, and that their data may be given up")
 	cmd.MarkFlagsOneRequired("lost", "accept-data-loss")
 	cmd.MarkFlagsMutuallyExclusive("lost", "accept-data-loss")
 	return cmd

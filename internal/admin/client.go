@@ -63,18 +63,25 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 	return result, err
 }
 
-// Status makes one attempt to get the cluster's status, with Details if asked.
-func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
-	path, status := statusPath, new(Status)
-	if details {
-		path += "?ensembles"
-	}
-	return status, c.call(ctx, path, nil, status)
-}
-
-// MarkLost tells the cluster that a node's disk is gone for good. It needs no root.
-func (c *Client) MarkLost(ctx context.Context, node string) error {
-	return retry(ctx, func() error { return c.call(ctx, lostPath, lostRequest{node}, nil) })
+// MarkLost tells the cluster that nodes' disks are gone for good. It needs no root. It marks none
+// unless all may be marked, and sure says that the operator has seen to it that their machines are off.
+func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error {
+	return retry(ctx, func() error {
+		status := new(Status)
+		if err := c.call(ctx, statusPath, nil, status); err != nil {
+			return err
+		}
+		for _, n := range c.bestSide(ctx, status, false).Nodes {
+			switch {
+			case !slices.Contains(nodes, n.Name) || n.State == meta.Lost.String():
+			case n.Up || n.CutOff && len(c.callRoll(ctx, status.Cluster, []address.Address{n.Addr})) > 0:
+				return refuseRunning(n.Name)
+			case n.CutOff:
+				return errStillHeard(n.Name)
+			}
+		}
+		return c.call(ctx, lostPath, lostRequest{Nodes: nodes, Sure: sure}, nil)
+	})
 }
 
 // RefoundRoot founds the root again from its survivors, if it has lost most of its disks.

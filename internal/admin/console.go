@@ -89,7 +89,7 @@ func (p *picture) encode(self string) {
 
 // picture is not bound to any request, because others may be waiting for it.
 func (s *Server) picture() *picture {
-	gather := func() *assessment { return s.survey(context.Background()) }
+	gather := func() *assessment { return s.survey(context.Background(), nil) }
 	return s.gallery.current(s.cfg.Self.Name, gather, s.reassess)
 }
 

@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/rpc"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -41,6 +44,8 @@ type report struct {
 	Probation bool `json:",omitzero"`
 	// AsideNeighbours speaks for nodes whose own reports are too large to get through.
 	AsideNeighbours quorum.List `json:",omitzero"`
+	// Heard lists the nodes that it knows to be running: the neighbours whose heartbeats arrive.
+	Heard quorum.List `json:",omitzero"`
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
@@ -88,7 +93,7 @@ func (s *Server) report() *report {
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
 		Aside: status.Aside, Probation: status.Probation,
-		AsideNeighbours: status.AsideNeighbours,
+		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard,
 	}
 	clients := s.front.Stats()
 	r.Counters = counters{n.Now(), clients.Commands, clients.Errors}
@@ -114,24 +119,30 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
-	status := s.survey(r.Context()).Status
+	status := s.survey(r.Context(), runningIn(r)).Status
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}
 	return status, nil
 }
 
-// survey gathers the nodes' reports, and assesses them.
-func (s *Server) survey(ctx context.Context) *assessment {
+// survey gathers the nodes' reports, and assesses them. The caller may know of nodes that are running.
+func (s *Server) survey(ctx context.Context, running quorum.List) *assessment {
 	n := s.node.Load()
-	reports := s.gather(ctx, n.Meta().Nodes())
+	gather := func(nodes []*meta.Node) map[quorum.NodeID]*report {
+		reports := s.gather(ctx, nodes)
+		own := reports[s.cfg.Self.ID]
+		own.Heard = slices.Concat(own.Heard, running)
+		return reports
+	}
+	reports := gather(n.Meta().Nodes())
 	a := s.assess(reports)
 	// Nodes answer at different moments, so during a handover neither may be seen to lead.
 	// A vote that is on its way looks like a cut.
 	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff }
 	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && wait.For(ctx, lookAgainAfter); look++ {
 		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
-		reports = combine(reports, s.gather(ctx, answered))
+		reports = combine(reports, gather(answered))
 		a = s.assess(reports)
 	}
 	return a
@@ -182,7 +193,7 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 			timeout = downReportTimeout
 		}
 		group.Go(func() error {
-			if r := s.ask(ctx, n, timeout); r != nil {
+			if r, _ := s.ask(ctx, n, timeout); r != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[n.ID] = r
@@ -194,13 +205,17 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 	return reports
 }
 
-// ask returns a node's report, or nil if that node does not answer.
-func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) *report {
+// ask returns a node's report, or nil if that node does not answer. It has stopped if its machine
+// answers in its place. Silence shows nothing, since a pause or a cut looks the same.
+func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) (r *report, stopped bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var r report
-	if err := s.peers().Call(ctx, n.PeerAddr, peerReportPath, nil, &r); err != nil || r.ID != n.ID {
-		return nil
+	r = new(report)
+	err := s.peers().Call(ctx, n.PeerAddr, peerReportPath, nil, r)
+	if err == nil && r.ID == n.ID {
+		return r, false
 	}
-	return &r
+	answer, answered := errors.AsType[*rpc.Error](err)
+	anotherNode := err == nil || answered && answer.Code == http.StatusMisdirectedRequest
+	return nil, anotherNode || errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
 )
 
 // Reason is why an ensemble is not serving.
@@ -39,6 +40,8 @@ type Outage struct {
 	Waited time.Duration `json:"waited_ns"`
 	// ResumesIn is, for Resuming, how long it will be until the last of them stops waiting.
 	ResumesIn time.Duration `json:"resumes_in_ns,omitzero"`
+	// needed is set if declaring one of the nodes lost could give up data.
+	needed bool
 }
 
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
@@ -86,6 +89,28 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 		return CutOff, unheard
 	}
 	return Electing, nil
+}
+
+// cutOff reports whether a node is known to be running, although it has not answered.
+func (a *assessment) cutOff(id quorum.NodeID) bool { return a.reports[id] == nil && a.heard[id] }
+
+// findNeeded notes the silent nodes that cannot be declared lost without giving up data. For all
+// that this side can tell, they are serving beyond a cut, or hold the last copy of a write.
+func (a *assessment) findNeeded() {
+	for e := range a.state.Ensembles() {
+		silent := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] == nil && !a.lost[m] })
+		if len(silent) == 0 {
+			continue
+		}
+		holding := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] != nil && !a.unsettled[peer{e.ID, m}].Empty })
+		answering := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] != nil })
+		if majorityOfEach(e.View, answering) && e.View.Rule().Intact(setOf(e.View, answering), setOf(e.View, holding)) && !root.Salvaging(a.state, e) {
+			continue
+		}
+		for _, m := range silent {
+			a.needed[m] = true
+		}
+	}
 }
 
 // resumesIn returns how soon the first of an ensemble's peers will stop waiting for a missing one.
@@ -147,10 +172,11 @@ func setOf(v quorum.View, nodes quorum.List) (set quorum.Set) {
 func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) {
 	waitingFor := names(a.state, nodes)
 	slices.Sort(waitingFor)
-	why, remedy := explain(reason, waitingFor)
+	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return a.needed[m] })
+	why, remedy := explain(reason, waitingFor, needed)
 	o := a.outages[why+remedy]
 	if o == nil {
-		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy}
+		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy, needed: needed}
 		a.outages[why+remedy] = o
 		a.Unavailable = append(a.Unavailable, o)
 	}
@@ -160,12 +186,17 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 	}
 }
 
-func explain(reason Reason, nodes []string) (why, remedy string) {
+// explain suggests declaring nodes lost only if none is needed, since that cannot be undone.
+func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 	who, which := strings.Join(nodes, ", "), "NODE"
 	if len(nodes) == 1 {
 		which = who
 	}
-	startOrRecover := "Start " + who + ". If a machine will never come back: tutti recover --lost " + which
+	startOrRecover := "Start " + who + ". If a machine is off, and will never come back: tutti recover --lost " + which
+	if needed {
+		startOrRecover = "Start " + who + ", or mend the network. A silent node may only be paused, or be serving beyond a cut, so ask from its side too. " +
+			`Only if you have seen that its disk is destroyed, turn to "Give up lost data" in docs/operations.md.`
+	}
 	switch {
 	case reason == Creating && len(nodes) > 0:
 		return "waiting for " + who + ": a new ensemble needs all its peers", startOrRecover
@@ -184,7 +215,8 @@ func explain(reason Reason, nodes []string) (why, remedy string) {
 	case reason == DataLost:
 		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer",
 			"If those disks still exist, as when nodes have started before their volumes were mounted, stop those nodes and start them on " +
-				"their original data directories: that loses nothing. Otherwise, to go on from what survives: tutti recover --accept-data-loss"
+				"their original data directories: that loses nothing. Otherwise make sure that each of those machines is off or wiped, " +
+				"and not just out of reach. Then, to go on from what survives: tutti recover --accept-data-loss"
 	}
 	return "electing a leader", "Wait a moment."
 }

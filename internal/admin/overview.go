@@ -125,6 +125,7 @@ func byReason(outages []*Outage) []*Outage {
 		}
 		m := merged[i]
 		m.Ensembles, m.WaitingFor = append(m.Ensembles, o.Ensembles...), append(m.WaitingFor, o.WaitingFor...)
+		m.needed = m.needed || o.needed
 		m.Waited = max(m.Waited, o.Waited)
 		m.ResumesIn = max(m.ResumesIn, o.ResumesIn)
 	}
@@ -135,7 +136,7 @@ func byReason(outages []*Outage) []*Outage {
 		if more := len(who) - listedNodes; more > 0 {
 			who = append(who[:listedNodes:listedNodes], fmt.Sprint("and ", more, " more"))
 		}
-		m.Why, m.Remedy = explain(m.Reason, who)
+		m.Why, m.Remedy = explain(m.Reason, who, m.needed)
 		m.tellTimes(who)
 	}
 	return merged

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
@@ -14,27 +16,89 @@ import (
 	"github.com/brightgate/tutti/internal/wait"
 )
 
-// lostRequest names a node whose disk is gone for good.
+// lostRequest names nodes whose disks are gone for good.
 type lostRequest struct {
-	Node string `json:"node"`
+	Nodes []string `json:"nodes"`
+	// Node is how earlier versions of the command name one.
+	Node string `json:"node,omitzero"`
+	// Sure says that the operator has made sure of what errUnsure asks.
+	Sure bool `json:"sure,omitzero"`
 }
 
-func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error) {
+func refuseRunning(name string) error {
+	return rpc.Refuse("node %s is running, so it is not lost; if other nodes cannot reach it, mend the network; to take it out of the cluster: tutti remove %[1]s", name)
+}
+
+// errStillHeard is no refusal, because a node that has just died is heard for a lease more.
+func errStillHeard(name string) error {
+	return fmt.Errorf("node %s is running, so it is not lost: other nodes still hear it", name)
+}
+
+func errUnsure(names []string) error {
+	return rpc.Refuse("nothing has changed, because this would give up data that %s may still hold. A node that does not answer may only be paused, "+
+		"or be selling seats beyond a cut in the network, and going on without it would then sell them twice. First make sure, at the machines "+
+		"themselves, that each is switched off and that its disk is gone for good. Only then run the command again with --yes", strings.Join(names, ", "))
+}
+
+// markLost marks all of the nodes, or none.
+func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, err error) {
 	n := s.node.Load()
 	state := n.Meta()
-	owner := Owner(state, req.Node)
-	if owner == nil {
+	if req.Node != "" {
+		req.Nodes = append(req.Nodes, req.Node)
+	}
+	var owners []*meta.Node
+	for _, name := range req.Nodes {
 		// A name that is already lost or removed is as good as done.
-		if slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == req.Node }) {
-			return struct{}{}, nil
+		if owner := Owner(state, name); owner != nil {
+			owners = append(owners, owner)
+		} else if !slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == name }) {
+			return done, rpc.Refuse("%s: %v", name, root.ErrNoSuchNode)
 		}
-		return struct{}{}, rpc.Refuse("%s: %v", req.Node, root.ErrNoSuchNode)
 	}
-	if s.ask(ctx, owner, reportTimeout) != nil {
-		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)
+	// These get longer to answer than a gathering gives a node that is recorded as down.
+	running, stopped := make([]*report, len(owners)), make([]bool, len(owners))
+	var asking sync.WaitGroup
+	for i, owner := range owners {
+		asking.Go(func() { running[i], stopped[i] = s.ask(ctx, owner, reportTimeout) })
 	}
-	s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
-	return struct{}{}, n.MarkLost(ctx, owner.ID)
+	a := assess(state, s.gather(ctx, state.Nodes()))
+	asking.Wait()
+	var unsure []string
+	for i, owner := range owners {
+		switch {
+		case running[i] != nil || a.reports[owner.ID] != nil:
+			return done, refuseRunning(owner.Name)
+		case a.cutOff(owner.ID):
+			return done, errStillHeard(owner.Name)
+		case a.needed[owner.ID] && (!stopped[i] || salvaged(state, owner.ID)):
+			unsure = append(unsure, owner.Name)
+		}
+	}
+	if len(unsure) > 0 && !req.Sure {
+		return done, errUnsure(unsure)
+	}
+	for _, owner := range owners {
+		if ctx.Err() != nil {
+			return done, ctx.Err()
+		}
+		s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
+		if err := n.MarkLost(ctx, owner.ID); err != nil {
+			return done, err
+		}
+	}
+	return done, nil
+}
+
+// salvaged reports whether an ensemble would go on without a node's copy as soon as that was
+// declared lost, with no further command to confirm it.
+func salvaged(state *meta.State, id quorum.NodeID) bool {
+	for e := range state.Ensembles() {
+		if root.Salvaging(state, e) && e.View.Has(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitLostRecorded returns when the root has recorded every loss that any node knows of, as those
@@ -88,11 +152,14 @@ func (a *assessment) refounders() (quorum.List, error) {
 	var left quorum.List
 	for _, n := range a.state.Nodes() {
 		switch r := a.reports[n.ID]; {
+		case a.cutOff(n.ID):
+			return nil, fmt.Errorf("node %s is running, but cut off from this one: mend the network first", n.Name)
 		case a.lost[n.ID] && r != nil:
 			return nil, rpc.Refuse("node %s is lost, but it is running: stop it first", n.Name)
 		case a.lost[n.ID]:
 		case r == nil:
-			return nil, rpc.Refuse("node %s does not answer, and may know of views that no other does: start it, or run `tutti recover --lost %[1]s`", n.Name)
+			return nil, rpc.Refuse("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
+				"Only if its machine is off and its disk is gone for good: tutti recover --lost %[1]s", n.Name)
 		case r.Revision != a.state.Revision:
 			return nil, fmt.Errorf("gossip has not yet settled between this node and %s", n.Name)
 		case !a.knowsEveryLoss(r):

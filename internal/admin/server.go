@@ -100,6 +100,7 @@ func (s *Server) Handler() http.Handler {
 	handle("GET /metrics", auth.Read, s.metrics())
 	handle("GET /v1/views", auth.Read, s.asMember(rpc.Get(s.views)))
 	handle("GET "+statusPath, auth.Read, s.asMember(rpc.Get(s.status)))
+	handle("GET "+identityPath, auth.Read, s.asMember(rpc.Get(s.identity)))
 	handle("GET "+planPath, auth.Read, s.asMember(rpc.Get(s.plan)))
 	handle("POST "+initPath, auth.Admin, rpc.Post(s.cfg.Init))
 	handle("POST "+commandPath, auth.Admin, s.asMember(rpc.Post(s.command)))

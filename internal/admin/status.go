@@ -70,7 +70,9 @@ type NodeStatus struct {
 	Addr  address.Address `json:"addr"`
 	State string          `json:"state"`
 	// Up means that the node answered this request.
-	Up      bool   `json:"up"`
+	Up bool `json:"up"`
+	// CutOff means that it did not, and yet is running: other nodes hear it, or the operator does.
+	CutOff  bool   `json:"cut_off,omitzero"`
 	Version string `json:"version,omitempty"`
 	// Peers and Leads leave out the root. Behind counts the peers that are not caught up.
 	Peers  int `json:"peers"`
@@ -115,6 +117,8 @@ type assessment struct {
 	nodes     map[quorum.NodeID]*NodeStatus
 	lost      map[quorum.NodeID]bool
 	aside     map[quorum.NodeID]bool // by a neighbour's word
+	heard     map[quorum.NodeID]bool // likewise, or by the operator's
+	needed    map[quorum.NodeID]bool // see findNeeded
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
@@ -140,6 +144,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 		},
 		state: state, reports: reports,
 		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
+		heard: map[quorum.NodeID]bool{}, needed: map[quorum.NodeID]bool{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
 	}
 	for _, r := range reports {
@@ -148,6 +153,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	for _, n := range state.Nodes() {
 		a.addNode(n)
 	}
+	a.findNeeded()
 	if c.ResumeTurningOff {
 		a.ResumeAfter = TurningOff
 		a.ResumeUnheard = a.nodesBefore(c.Revision)
@@ -212,6 +218,9 @@ func (a *assessment) index(r *report) {
 	for _, id := range r.AsideNeighbours {
 		a.aside[id] = true
 	}
+	for _, id := range r.Heard {
+		a.heard[id] = true
+	}
 	// Nodes answer at different moments, so two may have led the same ensemble.
 	for _, l := range r.Leads {
 		if l.Epoch >= a.leads[l.ID].Epoch {
@@ -238,6 +247,7 @@ func (a *assessment) addNode(n *meta.Node) {
 		status.State = meta.Lost.String()
 	}
 	r := a.reports[n.ID]
+	status.CutOff = a.cutOff(n.ID)
 	if r == nil && a.aside[n.ID] {
 		status.SetAside = true
 		status.Warnings = []string{"SET ASIDE: its heartbeats arrive, but its report does not; check its network and MTU"}
@@ -283,6 +293,10 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	switch {
 	case !detail.Serving:
 		reason, waitingFor := a.diagnose(e)
+		// Whatever else is wrong, nothing is to be given up while a member runs out of sight.
+		if cut := only(e.View.Members(), a.cutOff); len(cut) > 0 && reason != Electing && reason != Resuming {
+			reason, waitingFor = CutOff, cut
+		}
 		a.addOutage(id, reason, waitingFor)
 	case id != quorum.Root && a.reports[l.node].Restoring:
 		detail.Serving = false

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -228,5 +229,32 @@ func TestANodeHasHeardThatResumingIsOffOnlyIfItShowsThatRevision(t *testing.T) {
 	state, _ = state.Merge(meta.Delta{Records: []meta.Record{&cluster}})
 	if s := assess(state, reports); s.ResumeAfter != TurningOff || !slices.Equal(s.ResumeUnheard, []string{"n4", "n5"}) {
 		t.Errorf("status says %q, and that %v have not heard", s.ResumeAfter, s.ResumeUnheard)
+	}
+}
+
+func TestDeclaringANodeLostIsSuggestedOnlyIfThatGivesUpNothing(t *testing.T) {
+	restarted := func(s scene) { s.silence(1); s.unsettle(unsettled{Unproven: true}, 2, 3) }
+	for name, c := range map[string]struct {
+		change    func(scene)
+		reason    Reason
+		suggested bool
+	}{
+		"one machine is dark after a power cut": {restarted, Restarted, true},
+		"another node hears that one":           {func(s scene) { restarted(s); s.reports[4].Heard = quorum.List{1} }, CutOff, false},
+		"most peers are silent":                 {func(s scene) { s.silence(1, 4, 5) }, NoMajority, false},
+		"the silent peer is the third disk":     {func(s scene) { s.silence(1); s.unsettle(unsettled{Unproven: true, Empty: true}, 3, 4) }, Restarted, false},
+		"a lost node is heard": {func(s scene) {
+			s.silence(1, 4, 5)
+			s.reports[2].Lost, s.reports[3].Heard = quorum.List{1, 4, 5}, quorum.List{4}
+		}, CutOff, false},
+		"the silent peer may have the last copy": {func(s scene) {
+			s.silence(1)
+			s.ensemble.View = quorum.View{Version: 3, New: s.ensemble.View.Old, Generation: 1}
+		}, Creating, false},
+	} {
+		o := assessAfter(c.change).Unavailable[0]
+		if o.Reason != c.reason || strings.Contains(o.Remedy, "tutti recover") != c.suggested {
+			t.Errorf("%s: %s. %s", name, o.Why, o.Remedy)
+		}
 	}
 }

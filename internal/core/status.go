@@ -23,8 +23,8 @@ type Status struct {
 	Probation bool
 	// AsideNeighbours lists the neighbours that say that they are set aside.
 	AsideNeighbours quorum.List
-	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
-	Silent, Lost quorum.List
+	// Heard lists the neighbours that it can hear, Silent the rest, and Lost the nodes gone for good.
+	Heard, Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
 	Peers []ensemble.Status
 	// Elections lists the last few that it won, oldest first.
@@ -69,7 +69,7 @@ func (c *Core) Status() Status {
 	s.Aside = c.monitor.reason()
 	s.Probation = s.Aside != "" && !c.monitor.ailing
 	s.AsideNeighbours = c.monitor.asideNeighbours()
-	_, s.Silent = env.Leases.Neighbours(env.Now)
+	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
 	c.begin()
 	for _, h := range c.hosted {
 		if h.Members() != nil {

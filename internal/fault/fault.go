@@ -33,6 +33,8 @@ type State struct {
 	From map[string]Link
 	// To has which of the node's own messages are lost, by the receiver's name.
 	To map[string]Filter
+	// Uncallable lists the peer addresses at which the node's calls, such as for a status, go unanswered.
+	Uncallable []string
 	// Gossip is what happens to the gossip that the node sends, besides. It cannot be Held.
 	Gossip Link
 	// GossipMode swaps the node's way of gossiping for a worse one.

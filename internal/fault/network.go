@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -76,4 +77,9 @@ func (n *network) drain(sender string) {
 		time.Sleep(time.Until(queue[0].due))
 		queue[0].deliver(queue[0].payload)
 	}
+}
+
+// Calling returns when a call to another node's peer port may go ahead, or its context has ended.
+func (h *Hooks) Calling(ctx context.Context, hostPort string) {
+	h.await(ctx, func(s State) bool { return !slices.Contains(s.Uncallable, hostPort) })
 }

@@ -28,6 +28,8 @@ const (
 	probationTimeout = 30 * time.Second
 	// hearingTimeout is long enough for gossip to reach every node that is running.
 	hearingTimeout = 10 * time.Second
+	// lastHeartbeats is long enough for the neighbours of a dead node to miss it.
+	lastHeartbeats = 3 * time.Second
 )
 
 // Operator runs commands against one cluster.
@@ -293,7 +295,7 @@ func notOffYet(unheard []string) string {
 	if len(unheard) == 0 {
 		return "--resume-after is NOT OFF YET; to finish: " + again
 	}
-	return fmt.Sprintf("--resume-after is NOT OFF YET, because %s may not have heard; start them or declare them lost, and then: %s",
+	return fmt.Sprintf("--resume-after is NOT OFF YET, because %s may not have heard; start them or, if they are destroyed, declare them lost, and then: %s",
 		strings.Join(unheard, ", "), again)
 }
 
@@ -307,15 +309,15 @@ func resuming(after string) string {
 	return "goes on without one missing peer after " + after
 }
 
-// MarkLost goes on without the named nodes, and says whether that was enough.
-func (o Operator) MarkLost(ctx context.Context, nodes []string) error {
+// MarkLost goes on without the named nodes, and says whether that was enough. Sure says that the
+// operator has seen to it that their machines are off.
+func (o Operator) MarkLost(ctx context.Context, nodes []string, sure bool) error {
+	marking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := o.Client.MarkLost(marking, nodes, sure); err != nil {
+		return err
+	}
 	for _, node := range nodes {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		err := o.Client.MarkLost(ctx, node)
-		cancel()
-		if err != nil {
-			return err
-		}
 		o.say("%s is lost. Its data directory must not be used again.", node)
 	}
 	o.reportRecovery(ctx)
@@ -330,10 +332,28 @@ func (o Operator) reportRecovery(ctx context.Context) {
 	}
 }
 
+// undividedStatus fails if some node runs out of sight of the others, where it may be serving what
+// they take for lost. It waits a little, because a node that has just died is heard for a lease more.
+func (o Operator) undividedStatus(ctx context.Context) (*admin.Status, error) {
+	for deadline := time.Now().Add(lastHeartbeats); ; {
+		status, err := o.Client.Status(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		cut := slices.IndexFunc(status.Nodes, func(n *admin.NodeStatus) bool { return n.CutOff })
+		if cut < 0 || status.Available {
+			return status, nil
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, pollEvery) {
+			return nil, fmt.Errorf("nothing has changed, because %s is running but cut off from other nodes, and giving up data now could sell seats twice: mend the network first", status.Nodes[cut].Name)
+		}
+	}
+}
+
 // AcceptLoss says what restarting the ensembles that have lost most of their disks may cost,
 // and restarts them if that is confirmed.
 func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
-	status, err := o.Client.Status(ctx, true)
+	status, err := o.undividedStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -346,11 +366,11 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 		}
 	}
 	if len(ids) == 0 {
-		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; if more nodes are gone, name them first with `tutti recover --lost`")
+		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
 	}
 	o.printAtRisk(status, ids)
 	if !confirmed {
-		return errors.New("nothing has changed; to accept this, run the command again with --yes")
+		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
 	}
 	if slices.Contains(ids, quorum.Root) {
 		ctx, cancel := context.WithTimeout(ctx, patience)

@@ -110,7 +110,9 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 	var rows []string
 	for _, n := range s.Nodes {
 		notes := n.Warnings
-		if !n.Up {
+		if n.CutOff {
+			notes = append([]string{"NOT ANSWERING, but running: check the network"}, notes...)
+		} else if !n.Up {
 			notes = append([]string{"NOT ANSWERING"}, notes...)
 		} else if n.State == meta.Lost.String() {
 			notes = append(notes, "still running; see below")
@@ -193,6 +195,16 @@ Slots: %s
 hold. That is safe only if the lost nodes never run again from their old data directories.
 `)
 	}
+	var gone []string
+	for _, outage := range s.Unavailable {
+		if outage.Reason == admin.DataLost {
+			gone = append(gone, outage.WaitingFor...)
+		}
+	}
+	slices.Sort(gone)
+	o.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
+One that is only paused, or out of reach, may still be selling the same seats.
+`, strings.Join(slices.Compact(gone), ", "))
 }
 
 func (o Operator) printPlan(p *admin.Plan) {

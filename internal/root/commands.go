@@ -326,6 +326,12 @@ func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
 	return !e.View.Founding() && 2*len(survivors(s, e.View.Old)) <= len(e.View.Old)
 }
 
+// Salvaging reports whether an ensemble is being founded again after AcceptLoss. Any of its members
+// may then hold the last copy of a write.
+func Salvaging(s *meta.State, e *meta.Ensemble) bool {
+	return e.ID != quorum.Root && e.View.Founding() && e.View.Generation != s.Cluster.Generation
+}
+
 func survivors(s *meta.State, list quorum.List) quorum.List {
 	return slices.DeleteFunc(slices.Clone(list), func(id quorum.NodeID) bool { return s.Node(id).State >= meta.Lost })
 }

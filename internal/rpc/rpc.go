@@ -49,6 +49,8 @@ type Caller struct {
 	// Cluster, unless it is zero, is the cluster that the callee must belong to.
 	Cluster  meta.ClusterID
 	Password string
+	// Before, unless it is nil, may hold a call up. It is for injecting faults.
+	Before func(ctx context.Context, hostPort string)
 
 	scheme string
 	client *http.Client
@@ -95,6 +97,9 @@ func (c Caller) Call(ctx context.Context, hostPort, path string, in, out any) er
 func (c Caller) Open(ctx context.Context, hostPort, path string, in any) (io.ReadCloser, error) {
 	if c.Password != "" && c.scheme != "https" {
 		return nil, auth.ErrPasswordInClear
+	}
+	if c.Before != nil {
+		c.Before(ctx, hostPort)
 	}
 	method := http.MethodPost
 	body, encoded := in.(json.RawMessage)

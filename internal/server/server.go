@@ -147,18 +147,18 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer s.listeners.close()
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, MaxOpenFiles: s.shares.store}
+	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
+	defer s.caller.Close()
 	if hooks, err := fault.Inherit(); err != nil {
 		return err
 	} else if hooks != nil {
 		s.Log.Warn("the parent process may inject faults into this node")
-		disk.FS, s.faults = hooks.Disk(), hooks
+		disk.FS, s.faults, s.caller.Before = hooks.Disk(), hooks, hooks.Calling
 	}
 	if s.store, err = store.Open(s.dir.storePath(), disk); err != nil {
 		return s.explain(err)
 	}
 	defer func() { err = errors.Join(err, s.store.Close()) }()
-	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
-	defer s.caller.Close()
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,

@@ -35,8 +35,10 @@ function alerts(o) {
   // An election is over before a banner could be read, and the verdict has it.
   const all = o.unavailable.filter(outage => !passing(outage)).map(outageAlert);
   const down = o.nodes.filter(n => !n.up && n.state !== 'lost').map(n => n.name);
-  if (down.length && !all.some(alert => alert.matches('.bad'))) {
-    const remedy = `If a machine is gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`;
+  // In an outage, even of the root alone, this node may be the one that is cut off. The outage says what is safe.
+  if (down.length && !all.length) {
+    const remedy = o.unavailable.length || o.nodes.some(n => n.cut_off) ? 'If this lasts, check the network.' :
+      `If a machine is off, and gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`;
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'The other peers carry on.'), advice(remedy)));
   }
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));

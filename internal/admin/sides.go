@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/quorum"
+)
+
+// A node's status shows only its own side of a partition, and from there the other side looks
+// dead. So before the client believes that anything is unavailable, it calls the silent nodes itself.
+
+const (
+	identityPath = "/v1/identity"
+	// runningParameter lists the ids of nodes that the operator knows to be running.
+	runningParameter = "running"
+	// maxSides bounds how many nodes are asked for the status, since each of them asks all.
+	maxSides = 4
+)
+
+// identity says which node has answered, since an address may have passed to another.
+type identity struct {
+	Cluster string `json:"cluster"`
+	ID      string `json:"id"`
+}
+
+func (s *Server) identity(*http.Request) (identity, error) {
+	return identity{s.cluster().String(), s.cfg.Self.ID.String()}, nil
+}
+
+// runningIn returns the nodes that a request for the status knows to be running.
+func runningIn(r *http.Request) (running quorum.List) {
+	for text := range strings.SplitSeq(r.URL.Query().Get(runningParameter), "-") {
+		if id, err := strconv.ParseUint(text, 16, 64); err == nil {
+			running = append(running, quorum.NodeID(id))
+		}
+	}
+	return running
+}
+
+// Status makes one attempt to get the cluster's status, with Details if asked. If the cluster is
+// partitioned, it is that of the side that serves most, of those that this machine can reach.
+func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
+	status := new(Status)
+	if err := c.call(ctx, statusQuery(details, nil), nil, status); err != nil || status.Available {
+		return status, err
+	}
+	return c.bestSide(ctx, status, details), nil
+}
+
+func statusQuery(details bool, running []string) string {
+	query := url.Values{}
+	if len(running) > 0 {
+		query.Set(runningParameter, strings.Join(running, "-"))
+	}
+	if details {
+		query.Set("ensembles", "")
+	}
+	return statusPath + "?" + query.Encode()
+}
+
+// bestSide is given the status of the node in use, and puts the node of the best one to use. In the
+// result, a node counts as running if it has answered this machine, or any side knows it to be.
+func (c *Client) bestSide(ctx context.Context, first *Status, details bool) *Status {
+	silent := slices.Clone(c.addrs[1:])
+	for _, n := range first.Nodes {
+		if silent = slices.DeleteFunc(silent, func(at address.Address) bool { return at == n.Addr }); !n.Up {
+			silent = append(silent, n.Addr)
+		}
+	}
+	answering := c.callRoll(ctx, first.Cluster, silent)
+	seen, running := map[string]bool{}, []string{}
+	note := func(s *Status) {
+		for _, n := range s.Nodes {
+			seen[n.ID] = seen[n.ID] || n.Up
+			if (n.Up || n.CutOff) && !slices.Contains(running, n.ID) {
+				running = append(running, n.ID)
+			}
+		}
+	}
+	note(first)
+	answering = slices.DeleteFunc(answering, func(n answerer) bool { return seen[n.id] })
+	if len(answering) == 0 {
+		return first
+	}
+	for _, n := range answering {
+		running = append(running, n.id)
+	}
+	ask := func(at address.Address) *Status {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		s := new(Status)
+		if c.caller.Call(ctx, at.HTTP(), statusQuery(details, running), nil, s) != nil || s.Cluster != first.Cluster {
+			return nil
+		}
+		note(s)
+		return s
+	}
+	best, bestAt, sides := first, c.addrs[0], 1
+	for _, n := range answering {
+		if seen[n.id] || sides == maxSides || best.Available {
+			continue
+		}
+		sides++
+		if s := ask(n.at); s != nil && s.betterThan(best) {
+			best, bestAt = s, n.at
+		}
+	}
+	// The first node gave its advice without knowing who is running.
+	if best == first {
+		if best = ask(bestAt); best == nil {
+			best = first
+		}
+	}
+	for _, n := range best.Nodes {
+		n.CutOff = !n.Up && slices.Contains(running, n.ID)
+	}
+	c.addrs = slices.Insert(slices.DeleteFunc(c.addrs, func(at address.Address) bool { return at == bestAt }), 0, bestAt)
+	return best
+}
+
+func (s *Status) betterThan(other *Status) bool {
+	if s.Ensembles.Serving != other.Ensembles.Serving {
+		return s.Ensembles.Serving > other.Ensembles.Serving
+	}
+	return s.RootLeader != "" && other.RootLeader == ""
+}
+
+type answerer struct {
+	id string
+	at address.Address
+}
+
+// callRoll returns the nodes of a cluster that answer this machine at any of the addresses.
+func (c *Client) callRoll(ctx context.Context, cluster string, addrs []address.Address) (answering []answerer) {
+	var (
+		mu    sync.Mutex
+		group errgroup.Group
+	)
+	group.SetLimit(gatherFanOut)
+	for _, at := range addrs {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(addrs))*reportTimePerNode)
+			defer cancel()
+			var is identity
+			if c.caller.Call(ctx, at.HTTP(), identityPath, nil, &is) == nil && is.Cluster == cluster {
+				mu.Lock()
+				defer mu.Unlock()
+				answering = append(answering, answerer{is.ID, at})
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // silence is an answer, not an error
+	return answering
+}

@@ -134,10 +134,6 @@ func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, er
 		defer cancel()
 		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, done, nil)
 	}
-	// The survivors count their clocks afresh after each loss, which takes a moment.
-	if _, err := n.UnixSecond(); err != nil {
-		return done, err
-	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
 	return done, n.RefoundRoot(ctx, members)
 }
@@ -149,14 +145,12 @@ func (a *assessment) refounders() (quorum.List, error) {
 	if reason, _ := a.diagnose(e); reason != DataLost || a.RootLeader != "" {
 		return nil, nil
 	}
-	var left quorum.List
+	var left, returned quorum.List
 	for _, n := range a.state.Nodes() {
 		switch r := a.reports[n.ID]; {
 		case a.cutOff(n.ID):
 			return nil, fmt.Errorf("node %s is running, but cut off from this one: mend the network first", n.Name)
-		case a.lost[n.ID] && r != nil:
-			return nil, rpc.Refuse("node %s is lost, but it is running: stop it first", n.Name)
-		case a.lost[n.ID]:
+		case a.lost[n.ID] && r == nil:
 		case r == nil:
 			return nil, rpc.Refuse("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
 				"Only if its machine is off and its disk is gone for good: tutti recover --lost %[1]s", n.Name)
@@ -165,9 +159,15 @@ func (a *assessment) refounders() (quorum.List, error) {
 		case !a.knowsEveryLoss(r):
 			// As the root's leader it might grow the root onto a lost node, which cannot be undone.
 			return nil, fmt.Errorf("node %s has not yet heard of every lost node", n.Name)
+		case a.lost[n.ID]:
+			// It must not be stopped, since it may have the last copy of a write.
+			returned = append(returned, n.ID)
 		default:
 			left = append(left, n.ID)
 		}
+	}
+	if len(left) == 0 {
+		left = returned
 	}
 	if survivors := only(left, e.View.Has); len(survivors) > 0 {
 		return survivors[:min(len(survivors), a.Peers)], nil

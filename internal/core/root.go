@@ -225,12 +225,10 @@ func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
 	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers {
 		return fmt.Errorf("cannot refound the root on %v from node %v", members, c.cfg.Self)
 	}
-	second, err := c.UnixSecond()
-	if err != nil {
-		return err
-	}
-	// The root commits so seldom that even the next generation is well clear of this one.
-	generation := max(second, rec.View.Generation+1)
+	// This does without the time, which too few nodes may be left to find until the root admits more.
+	// The root commits so seldom that a whole generation is well clear of what no survivor heard of.
+	second, _ := c.UnixSecond()
+	generation := max(second, rec.View.Generation+1, uint32(kv.Seq(c.Meta().Revision)/kv.FirstSeq(1))+2)
 	// The old root may have decided a few views that no survivor heard of.
 	const unheardViews = 1000
 	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: generation}

@@ -269,6 +269,11 @@ func (p *Peer) onStand() {
 func (c *campaign) elects(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) bool {
 	p := c.peer
 	votes := c.votes(ballots, counts)
+	// After a loss any member may have the last copy of a write, so the choice of a state awaits them all.
+	// No founding view is installed without them anyway, except the root's.
+	if p.View.Founding() && p.id != quorum.Root && p.rule.Absent(votes.Given) > 0 {
+		return false
+	}
 	return votes.Given.Has(p.index(p.env.Self)) && p.rule.Elects(votes)
 }
 

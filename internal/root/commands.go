@@ -362,7 +362,7 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 		}
 		var records []meta.Record
 		for i, list := range fleet(s, new(health)).Repair(lists) {
-			if len(list) == 0 {
+			if list = keepCopies(s, lost[i], list); len(list) == 0 {
 				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
 			}
 			records = append(records, refound(lost[i], list, generation))

@@ -80,7 +80,8 @@ type mover struct {
 	dead    map[quorum.NodeID]bool
 	changed []meta.Record
 
-	hears func(quorum.NodeID) bool
+	hears   func(quorum.NodeID) bool
+	watches map[quorum.NodeID]watch
 	// unheard is the nodes that a step would count on, once the root hears them.
 	unheard quorum.List
 }
@@ -89,7 +90,7 @@ type mover struct {
 // throttle allows. When nothing is left to move, it evens out the leaders.
 func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.EnsembleID]bool, hears func(quorum.NodeID) bool) {
 	m := newMover(d.State)
-	m.hears = hears
+	m.hears, m.watches = hears, r.health.watches
 	var waiting []*meta.Ensemble
 	busy := false
 	for e := range d.Ensembles() {
@@ -98,6 +99,7 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 		switch {
 		case e.View.Founding():
 			r.mustPlan = m.rescueRoot(e, &r.health) || r.mustPlan
+			m.listenForLost(e)
 		case e.View.Changing():
 			m.review(e, learned[e.ID])
 		case slices.ContainsFunc(e.Target, func(id quorum.NodeID) bool { return committed.Node(id) == nil }):
@@ -218,6 +220,16 @@ func (m *mover) listen(id quorum.NodeID) bool {
 	return heard
 }
 
+// listenForLost watches the lost members of a founding view. They stay in it until they are down,
+// and may have no neighbour left to report that.
+func (m *mover) listenForLost(e *meta.Ensemble) {
+	for _, id := range e.View.New {
+		if n := m.Node(id); n.State == meta.Lost && !n.Down {
+			m.listen(id)
+		}
+	}
+}
+
 // review aborts a change of view that is no longer viable or planned, or else counts it
 // against the throttle, and makes it joint if its learner is ready.
 func (m *mover) review(e *meta.Ensemble, learned bool) {
@@ -230,11 +242,27 @@ func (m *mover) review(e *meta.Ensemble, learned bool) {
 		}
 		return
 	}
+	// Without a majority of the old list nothing would serve after an abort either, and it would make
+	// the incoming peer delete what may be the last copy of a write.
+	if e.ID != quorum.Root && !m.mostlyRunning(e.View.Old) {
+		return
+	}
 	e = clone(e)
 	if e.View = e.View.Abort(); !e.View.Has(e.Preferred) {
 		e.Preferred = e.View.Old[0]
 	}
 	m.changed = append(m.changed, e)
+}
+
+// mostlyRunning reports whether most of a list is neither down nor reported silent. Nodes that die
+// together are not all recorded as down by the same decision.
+func (m *mover) mostlyRunning(list quorum.List) bool {
+	running := 0
+	for _, id := range list {
+		_, suspected := m.watches[id]
+		running += rank(!m.Node(id).Down && (!suspected || m.listen(id)))
+	}
+	return 2*running > len(list)
 }
 
 // onCourse reports whether a change of view is a step towards the ensemble's target.

@@ -134,6 +134,8 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		}
 		if !e.View.Founding() {
 			list = replaceBeforeGrowing(s, e, list)
+		} else if Salvaging(s, e) {
+			list = keepCopies(s, e, list)
 		}
 		switch {
 		case len(list) == 0 || list.Same(destination(e)):
@@ -144,6 +146,21 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		}
 	}
 	return records
+}
+
+// keepCopies returns a founding list that has every member whose copy may have survived a loss, and
+// is filled up from the planned one. A member that is left out deletes its copy, so none is, though
+// it be incoming, draining, long down, or lost and yet running. They move once the ensemble serves.
+func keepCopies(s *meta.State, e *meta.Ensemble, planned quorum.List) quorum.List {
+	members := e.View.Members()
+	list := survivors(s, members)
+	for _, id := range members.Without(list...) {
+		if !s.Node(id).Down {
+			list = append(list, id)
+		}
+	}
+	length := min(max(len(list), len(planned)), quorum.MaxPeers)
+	return append(list, planned.Without(list...)...)[:length]
 }
 
 // replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a

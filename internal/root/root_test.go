@@ -557,3 +557,86 @@ func TestResumingIsConfirmedOffOnlyByWhoeverSawItsLastChange(t *testing.T) {
 		t.Error("it is still being turned off")
 	}
 }
+
+// A member that is left out of the founding view deletes what it has.
+func TestGivingUpDataKeepsEveryCopyThatSurvives(t *testing.T) {
+	index := func(m *model, id quorum.NodeID) (i int) {
+		_, _ = fmt.Sscanf(m.s.Node(id).Name, "n%d", &i)
+		return i
+	}
+	for name, prepare := range map[string]func(m *model, e *meta.Ensemble, survivors quorum.List) quorum.List{
+		"draining": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.must(Drain(m.s.Node(survivors[0]).Name))
+			m.must(Remove(m.s.Node(survivors[1]).Name))
+			return survivors
+		},
+		"down for longer than healing waits": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.must(SetHealAfter(time.Second))
+			m.kill(index(m, survivors[0]), index(m, survivors[1]))
+			m.run(time.Minute)
+			return survivors
+		},
+		"lost, but running": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.root.Report(m.now, 0, meta.Report{Lost: survivors[:1]})
+			m.run(time.Minute)
+			return survivors
+		},
+		"incoming": func(m *model, e *meta.Ensemble, survivors quorum.List) quorum.List {
+			spare := slices.IndexFunc(m.s.Nodes(), func(n *meta.Node) bool { return !e.View.Has(n.ID) })
+			incoming := m.s.Nodes()[spare].ID
+			e = clone(m.s.Ensemble(e.ID))
+			e.View = e.View.Begin(append(e.View.Old.Without(survivors[0]), incoming))
+			e.Revision = m.s.Revision + 1
+			m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: e.Revision, Records: []meta.Record{e}})
+			m.run(time.Minute)
+			return append(survivors, incoming)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := settledModel(t, 20, 1, 64)
+			var victim *meta.Ensemble
+			root := m.s.Ensemble(quorum.Root).View.Old
+			for e := range m.s.Ensembles() {
+				if len(e.View.Old.Without(root...)) == len(e.View.Old) {
+					victim = e
+				}
+			}
+			gone := victim.View.Old[:3]
+			m.lose(index(m, gone[0]), index(m, gone[1]), index(m, gone[2]))
+			kept := prepare(m, victim, victim.View.Old.Without(gone...))
+			m.must(AcceptLoss([]quorum.EnsembleID{victim.ID}, 1))
+			for range 600 {
+				v := m.s.Ensemble(victim.ID).View
+				if missing := kept.Without(v.Members()...); len(missing) > 0 {
+					t.Fatalf("%v may have the last copy of a write, and are left out of %v", missing, v)
+				}
+				if !v.Founding() {
+					return
+				}
+				m.step()
+			}
+			clear(m.dead)
+			m.settle()
+			if v := m.s.Ensemble(victim.ID).View; v.Founding() || len(v.Old) != 5 {
+				t.Errorf("the ensemble ends as %v", v)
+			}
+		})
+	}
+}
+
+func TestAFoundingViewDoesNotWaitForLostNodesThatNobodyReports(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	victim := m.s.Ensemble(0)
+	for _, id := range victim.View.Old {
+		m.dead[id] = true
+	}
+	m.root.Report(m.now, 0, meta.Report{Lost: victim.View.Old})
+	m.must(AcceptLoss([]quorum.EnsembleID{0}, 1))
+	for range 100 {
+		m.now = m.now.Add(tick)
+		m.decide()
+	}
+	if v := m.s.Ensemble(0).View; len(v.New) != 5 || slices.ContainsFunc(v.New, victim.View.Has) {
+		t.Errorf("the ensemble is left at %v", v)
+	}
+}

@@ -381,7 +381,10 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 				rec := *state.Node(n.id)
 				rec.State, records = meta.Lost, append(records, &rec)
 			}
-			return records, nil
+			// The change is called off, or X would be kept in the founding view.
+			e := *state.Ensemble(0)
+			e.View, e.Target = e.View.Abort(), nil
+			return append(records, &e), nil
 		})
 		s.order(root.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second()))
 		s.await("C serves", func() bool { return c.serves(0) })

@@ -500,6 +500,10 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "case news.countedAt > c.known.countedAt:", "case false:"}}},
 
 	// The root and gossip.
+	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",
+		[]edit{{"root", "members := e.View.Members() list := survivors(s, members)", "var members, list quorum.List"}}},
+	{"salvage-elects-early", "such an ensemble chooses its state before every member has voted",
+		[]edit{{"ensemble", "p.id != quorum.Root && p.rule.Absent(votes.Given) > 0", "false"}}},
 	{"gossip-skips-a-gap", "a node takes on a delta's revision although it missed the one before",
 		[]edit{{"meta", "if d.From <= s.Revision", "if true"}, {"gossip", "if d.From <= g.merged.Revision", "if true"}}},
 	{"gossip-reverts", "an older record of an ensemble replaces a newer one",

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// declareLost tells a node that others are lost, whether or not they are.
+func declareLost(to *node, lost ...*node) {
+	for _, n := range lost {
+		to.step(func() { to.core.MarkLost(n.id, func() {}) })
+	}
+}
+
+// Three of five peers are destroyed. Only one of the two others has the last write, and it is slow to vote.
+func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
+	for name, hinder := range map[string]func(s *story, keeper *node){
+		"on a draining node": func(s *story, keeper *node) { s.order(root.Drain(keeper.name)) },
+		"on a node that is lost but running": func(s *story, keeper *node) {
+			keeper.lost = true
+			declareLost(s.leader(quorum.Root), keeper)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, calm(10, 5), func(s *story) {
+				s.settle()
+				cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
+				s.move(0, cast...)
+				s.move(1, cast...)
+				s.crown(cast[0])
+				keeper, behind := cast[3], cast[4]
+				missed := s.drop(all(messages, to(behind)))
+				last := s.write(cast[0], 0)
+				s.pass(s.lease)
+				s.giveUpOn(cast[:3]...)
+				s.mend(missed)
+				declareLost(s.leader(quorum.Root), cast[:3]...)
+				hinder(s, keeper)
+				s.pass(s.leases(10))
+				slow := s.drop(all(messages, from(keeper)))
+				s.order(root.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second()))
+				s.pass(s.leases(10))
+				s.mend(slow)
+				s.settle()
+				seen := s.call(s.leader(0), 0, get, 0).seen[0]
+				s.require(seen != 0, "the write at version %d is gone, although %v survived with it", last.version, keeper)
+				s.recoverAndAudit()
+			})
+		})
+	}
+}

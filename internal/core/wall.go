@@ -35,6 +35,9 @@ func (c *Core) TimeOfDay() kv.Wall { return c.wall.At(c.cfg.Clock.Now()) }
 // Timekeepers returns the nodes by whose clocks this one goes, for checkers to look at.
 func (c *Core) Timekeepers() quorum.List { return c.wall.Members() }
 
+// LostTimekeepers returns those of them that it does without, for as long as all are silent.
+func (c *Core) LostTimekeepers() quorum.List { return c.wall.Lost() }
+
 // UnixSecond returns TimeOfDay in the unit of generations, or ErrTimeUnknown.
 func (c *Core) UnixSecond() (uint32, error) {
 	wall := c.TimeOfDay()
@@ -95,7 +98,8 @@ func (c *Core) updateRoster() {
 	c.env.Wall = c.wall.At(c.env.Now)
 }
 
-func (c *Core) heardRoster(version uint64) {
+func (c *Core) heardRoster(from quorum.NodeID, version uint64) {
+	c.wall.Heard(c.env.Now, from)
 	c.wall.HeardRoster(c.env.Now, version, c.Confirmed())
 	c.env.Wall = c.wall.At(c.env.Now)
 }

@@ -180,9 +180,11 @@ func (n *node) outvoted() bool {
 	if !n.up() {
 		return false
 	}
-	members := n.core.Timekeepers()
-	wrong := n.w.count(members, func(o *node) bool { return o.clock.step != 0 })
-	return wrong > 0 && 2*wrong >= len(members)
+	members, lost := n.core.Timekeepers(), n.core.LostTimekeepers()
+	isWrong := func(o *node) bool { return o.clock.step != 0 }
+	mostOf := func(wrong, all int) bool { return wrong > 0 && 2*wrong >= all }
+	wrong := n.w.count(members, isWrong)
+	return mostOf(wrong, len(members)) || mostOf(wrong-n.w.count(lost, isWrong), len(members)-len(lost))
 }
 
 // checkTime holds the time that a node tells against the true one, which no node can read.

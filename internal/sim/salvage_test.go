@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -50,4 +52,54 @@ func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nodes that started once without their disks are recorded as lost, and then come back one by one.
+func TestNodesLostByMistakeKeepTheirSayInTheTime(t *testing.T) {
+	for _, wrongClocks := range []int{1, 2} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(wrongClocks, " wrong, restarts ", restarts), func(t *testing.T) {
+				tell(t, calm(5, 5), func(s *story) {
+					s.settle()
+					wrong, away := s.nodes[:wrongClocks], s.nodes[wrongClocks:]
+					setClocks(time.Hour, wrong...)
+					s.pass(censusTime)
+					s.require(s.holdFor(10*time.Minute), "the hold is refused")
+					for _, n := range away {
+						n.crash()
+						n.lost = true
+					}
+					declareLost(wrong[0], away...)
+					s.pass(censusTime)
+					if restarts {
+						// Now they cannot know better, but nor can they have a lease.
+						s.anyTime = true
+						reboot(wrong...)
+						s.await("they believe their own clocks", wrong[0].knowsTime)
+					}
+					for _, n := range away {
+						n.boot()
+						s.pass(censusTime)
+						s.anyTime = false
+						s.require(s.leader(0) == nil || !s.holdFor(time.Minute), "a second fan wins the seat when %v is back", n)
+					}
+					s.await("all know the time", s.allKnowTime)
+					s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+				})
+			})
+		}
+	}
+}
+
+func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		left := s.nodes[:2]
+		s.giveUpOn(s.nodes[2:]...)
+		declareLost(left[0], s.nodes[2:]...)
+		s.pass(s.lease)
+		reboot(left...)
+		s.await("they know the time", func() bool { return left[0].knowsTime() && left[1].knowsTime() })
+		s.never(200, "they lose it", func() bool { return !left[0].core.Status().Clock.Known })
+	})
 }

@@ -9,9 +9,11 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// Roster is the nodes whose clocks count: all that are neither lost nor removed.
+// Roster is the nodes whose clocks count: all that are not removed.
 type Roster struct {
 	members quorum.List // ordered by id
+	// lost is the members that are recorded as lost. They may be running all the same; see lost.go.
+	lost quorum.List
 	// version rises with every join, loss and removal that a node learns of.
 	version uint64
 	// digest differs between any two rosters. Nodes talk only if theirs are the same.
@@ -22,19 +24,25 @@ type Roster struct {
 func RosterOf(state *meta.State, lost quorum.List) Roster {
 	var roster Roster
 	for _, n := range state.Nodes() {
-		switch {
-		case n.State == meta.Removed:
+		if n.State == meta.Removed {
 			roster.version += 3
-		case n.State == meta.Lost || lost.Has(n.ID):
-			roster.version += 2
-		default:
+			continue
+		}
+		roster.version++
+		roster.members = append(roster.members, n.ID)
+		roster.mix(n.ID)
+		if n.State == meta.Lost || lost.Has(n.ID) {
 			roster.version++
-			roster.members = append(roster.members, n.ID)
-			const oddAndRandom = 0x9e3779b97f4a7c15
-			roster.digest = bits.RotateLeft64((roster.digest^uint64(n.ID))*oddAndRandom, 29)
+			roster.lost = append(roster.lost, n.ID)
+			roster.mix(n.ID)
 		}
 	}
 	return roster
+}
+
+func (r *Roster) mix(id quorum.NodeID) {
+	const oddAndRandom = 0x9e3779b97f4a7c15
+	r.digest = bits.RotateLeft64((r.digest^uint64(id))*oddAndRandom, 29)
 }
 
 // interval returns the time between one node's questions when it is in no hurry. An answer takes
@@ -98,8 +106,13 @@ func (c *Clock) watch(r Reading) {
 // back, so it never follows a mistake that the fleet's clocks make for less than that.
 func (c *Clock) takeCensus(steady time.Duration) {
 	for age := c.roster.window(); age >= ageUnit/2; age /= 2 {
-		if truth, enough := c.count(steady, age); enough {
+		if truth, enough := count(c.samples, steady, age); enough {
 			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
+		}
+		if c.doesWithoutLost() {
+			if truth, enough := count(c.samplesWithoutLost(), steady, age); enough {
+				c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age, withoutLost: true})
+			}
 		}
 		if !c.hurried() {
 			return
@@ -113,16 +126,16 @@ func (c *Clock) takeCensus(steady time.Duration) {
 // Fewer than half the clocks were ahead at that instant. So if half of them showed some time or
 // later, one of those was not ahead, and the true time was at least that, less Tolerance. The
 // same holds the other way round.
-func (c *Clock) count(steady, age time.Duration) (truth interval, enough bool) {
+func count(samples []sample, steady, age time.Duration) (truth interval, enough bool) {
 	instant, doubt := steady-age, 2*drift(age)
 	var earliest, latest []time.Duration
-	for _, s := range c.samples {
+	for _, s := range samples {
 		if s.exists() && s.from+doubt <= instant && instant <= s.to-doubt {
 			earliest = append(earliest, s.earliest)
 			latest = append(latest, s.latest)
 		}
 	}
-	half := (len(c.samples) + 1) / 2
+	half := (len(samples) + 1) / 2
 	if half == 0 || len(earliest) < half {
 		return interval{}, false
 	}

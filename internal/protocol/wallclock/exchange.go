@@ -98,6 +98,7 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 	c.observe(r)
 	a := &Answer{Question: q, knows: c.knows, samples: make([]quoted, len(c.samples))}
 	if c.knows {
+		a.withoutLost = c.known.withoutLost
 		a.truth = c.known.shifted(r.Steady)
 		a.censusAge = r.Steady - max(c.known.countedAt, longAgo)
 	}
@@ -130,13 +131,14 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 		if !s.exists() || !s.useful() {
 			continue
 		}
+		c.Heard(r.Now.Add(-min(q.ended(), window)), c.roster.members[i])
 		if old := c.samples[i]; !old.exists() || s.cost(r.Steady, window) < old.cost(r.Steady, window) {
 			c.samples[i] = s
 		}
 	}
 	c.observe(r)
 	if a.knows {
-		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip})
+		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip, withoutLost: a.withoutLost})
 	}
 	c.recount = true
 	c.due = 0

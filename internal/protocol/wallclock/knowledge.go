@@ -33,6 +33,8 @@ type knowledge struct {
 	asOf time.Duration
 	// countedAt is no later than the instant of the newest census that they rest on.
 	countedAt time.Duration
+	// withoutLost is set if any census that they rest on left out the lost nodes.
+	withoutLost bool
 }
 
 func (k *knowledge) advance(steady time.Duration) {
@@ -42,7 +44,7 @@ func (k *knowledge) advance(steady time.Duration) {
 
 // learn takes in bounds that hold as of the last observe.
 func (c *Clock) learn(news knowledge) {
-	if !news.useful() {
+	if !news.useful() || news.withoutLost && !c.doesWithoutLost() {
 		return
 	}
 	both := interval{max(c.known.earliest, news.earliest), min(c.known.latest, news.latest)}
@@ -53,6 +55,9 @@ func (c *Clock) learn(news knowledge) {
 	case both.width() >= 0:
 		c.known.interval = both
 		c.known.countedAt = max(c.known.countedAt, news.countedAt)
+		c.known.withoutLost = c.known.withoutLost || news.withoutLost
+	case c.known.withoutLost && !news.withoutLost:
+		c.known = news
 	case news.countedAt > c.known.countedAt:
 		// Both cannot be true, so most of the fleet's clocks have been set since the older census.
 		c.known = news

@@ -21,13 +21,17 @@ type Question struct {
 // Answer is what a node knew of the time, at the moment when it answered.
 type Answer struct {
 	Question
-	// truth and censusAge are zero unless knows is set.
-	knows     bool
-	truth     interval
-	censusAge time.Duration
+	// withoutLost, truth and censusAge are zero unless knows is set.
+	knows, withoutLost bool
+	truth              interval
+	censusAge          time.Duration
 	// samples has one place for each member of the roster.
 	samples []quoted
 }
+
+// knowsWithoutLost is sent in place of knows. An earlier release could not read it, and is never
+// sent it: it has another digest for a roster with lost nodes.
+const knowsWithoutLost = 2
 
 // ageUnit is the precision with which the ends of a sample's stretch are sent.
 const ageUnit = 16 * time.Millisecond
@@ -73,7 +77,13 @@ func ReadQuestion(r *codec.Reader) Question {
 // Append encodes a. Most samples have nearly the same time and length as the one before, so only
 // the differences are sent.
 func (a *Answer) Append(b []byte) []byte {
-	b = codec.AppendBool(a.Question.Append(b), a.knows)
+	var knows uint64
+	if a.withoutLost {
+		knows = knowsWithoutLost
+	} else if a.knows {
+		knows = 1
+	}
+	b = codec.AppendUint(a.Question.Append(b), knows)
 	b = codec.AppendInt(codec.AppendInt(b, a.truth.earliest), a.truth.width())
 	b = codec.AppendUint(codec.AppendInt(b, a.censusAge), len(a.samples))
 	var last quoted
@@ -91,7 +101,9 @@ func (a *Answer) Append(b []byte) []byte {
 
 // ReadAnswer decodes what Answer.Append wrote.
 func ReadAnswer(r *codec.Reader) *Answer {
-	a := &Answer{Question: ReadQuestion(r), knows: r.Bool()}
+	a := &Answer{Question: ReadQuestion(r)}
+	knows := r.UintUpTo(knowsWithoutLost)
+	a.knows, a.withoutLost = knows > 0, knows == knowsWithoutLost
 	a.truth.earliest = time.Duration(r.Int())
 	a.truth.latest = a.truth.earliest + time.Duration(r.Int())
 	a.censusAge = time.Duration(r.Int())

@@ -70,6 +70,7 @@ type Clock struct {
 	cfg Config
 	census
 	partners
+	lostWatch
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
 	known knowledge
@@ -135,6 +136,8 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	c.samples = make([]sample, len(roster.members))
 	c.contacts = nil
 	c.due = 0
+	c.graceGiven, c.lostSilent = false, false
+	c.known.withoutLost = c.known.withoutLost && len(roster.lost) > 0
 	// Any census of the new roster outranks those of the old.
 	c.known.countedAt = longAgo
 	if !confirmed {
@@ -197,6 +200,7 @@ func (c *Clock) Tick(r Reading) {
 // observe takes in a reading of this node's own clocks.
 func (c *Clock) observe(r Reading) {
 	c.watch(r)
+	c.watchLost(r.Now)
 	c.known.advance(r.Steady)
 	if c.known.width() > 2*MaxError {
 		c.forget()

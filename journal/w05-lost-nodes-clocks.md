@@ -1,0 +1,25 @@
+# W5: nodes that were lost by mistake had no say in the time
+
+**How it showed.** One clock of five was an hour ahead, which is tolerated. The other four machines started once without their volumes, and were then
+started on them again, as the documents say. All 20 holds of ten minutes ended at once, and their seats were resold (earlier measurements).
+
+**Cause.** A node left the roster of clocks when it was recorded as lost, though it may come back and vote. The one wrong clock was then the whole fleet.
+
+**Fix.** Lost nodes stay in the roster until they are removed. The survivors of a real disaster still need the time, so a node may take a census without the lost ones, but only
+as a last resort: when it is about to lose the time, and has had no sign of any lost node for a window, or for 3 s after a start or a change of the roster. Such a time is marked, also
+when it is passed on. A node forgets it at the first heartbeat or sample of a lost node, and a lost node never accepts it. Leases rest on heartbeats, so no leader
+uses it with a lost node's support.
+
+**Tests.** `sim.TestNodesLostByMistakeKeepTheirSayInTheTime` catches the planted bugs `lost-nodes-have-no-say` and `time-outlives-a-return`.
+`sim.TestTheSurvivorsOfMostOfTheFleetFindTheTime` guards the other side. Seeded runs now keep wrong clocks a minority both with the lost nodes and without them.
+
+**Rejected on paper.**
+
+- Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
+- Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
+
+**What remains.** While every lost node is away, nothing shows that the loss was a mistake. If the rest have also restarted, or 12 minutes have passed, and half of their own clocks are wrong,
+they go by a wrong time. That is the documented assumption, applied to the only fleet that they can know of.
+
+**Cost.** Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
+started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.

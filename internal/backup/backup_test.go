@@ -128,3 +128,35 @@ func FuzzRead(f *testing.F) {
 	f.Add(stream.Bytes())
 	f.Fuzz(func(_ *testing.T, b []byte) { _ = read(bytes.NewReader(b), func(kv.Entry) error { return nil }) })
 }
+
+// A restore that is run again keeps the keys that are present, so no wrong one may ever be sent.
+func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
+	dir, want := save(t, 200, kv.MaxValueBytes)
+	b, err := Open(t.Context(), dir)
+	must(t, err)
+	path := b.Files[0].path(dir)
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	var changes [][]byte
+	for _, at := range []int{100, len(whole) / 2, len(whole) - 100} {
+		flipped := bytes.Clone(whole)
+		flipped[at] ^= 1
+		changes = append(changes, flipped, whole[:at])
+	}
+	other, err := os.ReadFile(b.Files[1].path(dir))
+	must(t, err)
+	for i, changed := range append(changes, other, append(bytes.Clone(whole), 0)) {
+		must(t, os.WriteFile(path, changed, 0o600))
+		err := b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
+			return Entries(entries, func(e kv.Entry) error {
+				if describe(e) != want[string(e.Key)] {
+					t.Errorf("change %d: %.20q was sent, and is not as it was saved", i, e.Key)
+				}
+				return nil
+			})
+		}, func(int) {})
+		if err == nil || !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("change %d: the load ends with %v", i, err)
+		}
+	}
+}

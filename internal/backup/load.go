@@ -23,6 +23,8 @@ const (
 type Backup struct {
 	*Manifest
 	dir string
+	// sums has, for each of the Files, the hashes of its blocks as they were then.
+	sums [][]blockSum
 }
 
 // Open checks every byte of a backup.
@@ -31,11 +33,15 @@ func Open(ctx context.Context, dir string) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{m, dir}
+	b := &Backup{m, dir, make([][]blockSum, len(m.Files))}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(Parallel)
-	for _, f := range m.Files {
-		group.Go(func() error { return b.scan(ctx, f, func(kv.Entry) {}) })
+	for i, f := range m.Files {
+		note := func(_ int, sum blockSum) error {
+			b.sums[i] = append(b.sums[i], sum)
+			return nil
+		}
+		group.Go(func() error { return b.scan(ctx, f, note, func(kv.Entry) {}) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -43,7 +49,7 @@ func Open(ctx context.Context, dir string) (*Backup, error) {
 	return b, nil
 }
 
-func (b *Backup) scan(ctx context.Context, want File, visit func(kv.Entry)) error {
+func (b *Backup) scan(ctx context.Context, want File, check func(int, blockSum) error, visit func(kv.Entry)) error {
 	path := want.path(b.dir)
 	f, err := os.Open(path)
 	if err != nil {
@@ -51,7 +57,7 @@ func (b *Backup) scan(ctx context.Context, want File, visit func(kv.Entry)) erro
 	}
 	defer f.Close()
 	got := File{Ensemble: want.Ensemble}
-	switch err := got.describe(f, func(e kv.Entry) error { visit(e); return ctx.Err() }); {
+	switch err := got.describe(&blockReader{file: f, check: check}, func(e kv.Entry) error { visit(e); return ctx.Err() }); {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case err != nil:
@@ -73,7 +79,7 @@ func (b *Backup) LeastGeneration() uint32 {
 type Target func(ctx context.Context, ensemble int, entries []byte) error
 
 // Load writes the backup to a cluster with any number of ensembles. It calls progress as it
-// goes, with the number of keys that it has yet to read.
+// goes, with the number of keys that it has yet to read. It sends nothing but what Open checked.
 func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progress func(left int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
@@ -100,8 +106,14 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 			sendAll()
 		}
 	}
-	for _, f := range b.Files {
-		if err := b.scan(ctx, f, add); err != nil {
+	for i, f := range b.Files {
+		unchanged := func(block int, sum blockSum) error {
+			if block >= len(b.sums[i]) || sum != b.sums[i][block] {
+				return errChanged
+			}
+			return nil
+		}
+		if err := b.scan(ctx, f, unchanged, add); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 	}

@@ -73,10 +73,11 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 	)
 	next := func(n int) error {
 		buffer = slices.Grow(buffer[:0], n)[:n]
-		if _, err := io.ReadFull(r, buffer); err != nil {
+		_, err := io.ReadFull(r, buffer)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return fmt.Errorf("it ends too soon: %w", err)
 		}
-		return nil
+		return err
 	}
 	for {
 		if err := next(lengthBytes); err != nil {

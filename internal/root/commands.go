@@ -345,6 +345,10 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 		var lost []*meta.Ensemble
 		var lists []quorum.List
 		fix := newFixer(s, new(health))
+		if s.Cluster.Restoring != 0 && len(ids) > 0 {
+			// The restore would go on, and finish without the keys that it had already sent.
+			return nil, errors.New("the cluster is being restored, and the backup has all its data: start the nodes with empty data directories, and restore again")
+		}
 		for _, id := range ids {
 			switch e := s.Ensemble(id); {
 			case e == nil:

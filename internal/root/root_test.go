@@ -640,3 +640,16 @@ func TestAFoundingViewDoesNotWaitForLostNodesThatNobodyReports(t *testing.T) {
 		t.Errorf("the ensemble is left at %v", v)
 	}
 }
+
+func TestNoDataIsGivenUpUnderARestore(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	m.root.Report(m.now, 0, meta.Report{Lost: m.s.Ensemble(0).View.Old})
+	m.must(func(s *meta.State) ([]meta.Record, error) {
+		c := clone(s.Cluster)
+		c.Restoring = 1
+		return []meta.Record{c}, nil
+	})
+	if err := m.try(AcceptLoss([]quorum.EnsembleID{0}, 1)); err == nil || !strings.Contains(err.Error(), "restore again") {
+		t.Errorf("the restore could finish without keys that it has sent: %v", err)
+	}
+}

@@ -160,3 +160,53 @@ func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
 		}
 	}
 }
+
+// seatSource gives one ensemble with one seat, after calling before.
+func seatSource(owner string, before func()) Source {
+	return func(_ context.Context, _ int, keep func(io.Reader) error) error {
+		var table kv.Table
+		table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte(owner), Version: 1})
+		var stream bytes.Buffer
+		before()
+		return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
+	}
+}
+
+func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
+	for name, meddle := range map[string]func(dir string){
+		"they start together":              func(string) {},
+		"the second removes the directory": func(dir string) { must(t, os.RemoveAll(dir)) },
+		"the second empties the directory": func(dir string) {
+			paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+			for _, path := range paths {
+				must(t, os.Remove(path))
+			}
+		},
+	} {
+		dir := filepath.Join(t.TempDir(), "new", "friday")
+		first, second := &Manifest{Ensembles: 1}, &Manifest{Ensembles: 1}
+		var secondErr error
+		firstErr := Save(t.Context(), dir, first, seatSource("ann", func() {
+			meddle(dir)
+			secondErr = Save(t.Context(), dir, second, seatSource("bob", func() {}), func() {})
+		}), func() {})
+		if (firstErr == nil) == (secondErr == nil) {
+			t.Fatalf("%s: the first ends with %v, and the second with %v", name, firstErr, secondErr)
+		}
+		saved := first
+		if secondErr == nil {
+			saved = second
+		}
+		if b, err := Open(t.Context(), dir); err != nil || b.ID() != saved.ID() {
+			t.Errorf("%s: the backup that was saved is not there: %v", name, err)
+		}
+	}
+}
+
+func TestABackupThatLosesAFileMeanwhileIsNotSaved(t *testing.T) {
+	dir := t.TempDir()
+	lose := func() { must(t, os.Remove(new(File).path(dir))) }
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("ann", func() {}), lose) == nil {
+		t.Error("it is said to be saved")
+	}
+}

@@ -18,7 +18,9 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	format       = 1
+	// claimName is the manifest's name while the backup is being made.
+	claimName = "unfinished"
+	format    = 1
 )
 
 // Manifest describes a backup. It is written last, so a directory without one is incomplete.
@@ -76,19 +78,19 @@ func (m *Manifest) checksum() []byte {
 	return sum[:]
 }
 
-// write completes a backup whose files are all synced.
-func (m *Manifest) write(dir string) error {
+// write completes a backup whose files are all synced, given the file that claimed its directory.
+func (m *Manifest) write(dir string, f *os.File) error {
 	m.Format = format
 	m.SHA256 = hex.EncodeToString(m.checksum())
-	if err := durable.SyncDir(dir); err != nil {
+	out := json.NewEncoder(f)
+	out.SetIndent("", " ")
+	if err := errors.Join(out.Encode(m), f.Sync(), durable.SyncDir(dir)); err != nil {
 		return err
 	}
-	err := create(filepath.Join(dir, manifestName), func(f *os.File) error {
-		out := json.NewEncoder(f)
-		out.SetIndent("", " ")
-		return errors.Join(out.Encode(m), f.Sync())
-	})
-	return errors.Join(err, durable.SyncDir(dir), durable.SyncDir(filepath.Join(dir, "..")))
+	if err := os.Rename(f.Name(), filepath.Join(dir, manifestName)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDir(dir), durable.SyncDir(filepath.Join(dir, "..")))
 }
 
 func readManifest(dir string) (*Manifest, error) {
@@ -114,12 +116,4 @@ var errChecksum = errors.New("its checksum is wrong")
 
 func damaged(file string, cause error) error {
 	return fmt.Errorf("the backup is damaged, so use another copy: %s: %w", filepath.Base(file), cause)
-}
-
-func create(path string, fill func(*os.File) error) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(fill(f), f.Close())
 }

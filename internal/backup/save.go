@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/brightgate/tutti/internal/durable"
 	"github.com/brightgate/tutti/internal/kv"
 )
 
@@ -26,20 +28,17 @@ type Source func(ctx context.Context, ensemble int, keep func(io.Reader) error) 
 // Save copies every ensemble of the cluster that m describes to a new or empty directory, and
 // completes m. It calls saved, on any goroutine, after each ensemble.
 func Save(ctx context.Context, dir string, m *Manifest, source Source, saved func()) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	manifest, err := claim(dir)
+	if err != nil {
 		return err
 	}
-	if others, err := os.ReadDir(dir); err != nil {
-		return err
-	} else if len(others) > 0 {
-		return fmt.Errorf("%s is not empty: give each backup a directory of its own", dir)
-	}
+	defer manifest.Close()
 	m.Started, m.Files = time.Now().UTC(), make([]File, m.Ensembles)
-	group, ctx := errgroup.WithContext(ctx)
+	group, copying := errgroup.WithContext(ctx)
 	group.SetLimit(Parallel)
 	for ensemble := range m.Files {
 		group.Go(func() error {
-			err := source(ctx, ensemble, func(stream io.Reader) (err error) {
+			err := source(copying, ensemble, func(stream io.Reader) (err error) {
 				m.Files[ensemble], err = saveFile(dir, ensemble, stream)
 				return err
 			})
@@ -49,25 +48,67 @@ func Save(ctx context.Context, dir string, m *Manifest, source Source, saved fun
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err == nil {
+		m.Finished, m.Files = time.Now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
+		err = m.write(dir, manifest)
+	}
+	if err == nil {
+		err = readBack(ctx, dir, m)
+	}
+	if err != nil {
 		return fmt.Errorf("the backup in %s is incomplete, and cannot be restored: %w", dir, err)
 	}
-	m.Finished, m.Files = time.Now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
-	return m.write(dir)
+	return nil
 }
 
+// claim makes an empty directory this backup's own, by creating the file that will become its manifest.
+func claim(dir string) (*os.File, error) {
+	if err := durable.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	taken := fmt.Errorf("%s is not empty: give each backup a directory of its own", dir)
+	f, err := createNew(filepath.Join(dir, claimName))
+	if errors.Is(err, os.ErrExist) {
+		return nil, taken
+	} else if err != nil {
+		return nil, err
+	}
+	all, err := os.ReadDir(dir)
+	if err == nil && len(all) > 1 {
+		err = taken
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close(), os.Remove(f.Name()))
+	}
+	return f, nil
+}
+
+// readBack checks that a directory holds the given backup. A claim does not keep out other programs.
+func readBack(ctx context.Context, dir string, m *Manifest) error {
+	b, err := Open(ctx, dir)
+	if err == nil && b.SHA256 != m.SHA256 {
+		return errors.New("another backup has taken its place")
+	}
+	return err
+}
+
+// createNew never opens a file that exists, which may be another backup's.
+func createNew(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// saveFile leaves no file if it fails, or if the ensemble has no keys.
 func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 	file := File{Ensemble: ensemble}
-	err := create(file.path(dir), func(f *os.File) error {
-		if err := file.describe(io.TeeReader(stream, f), func(kv.Entry) error { return nil }); err != nil {
-			return err
-		}
-		if file.Keys == 0 {
-			return os.Remove(f.Name())
-		}
-		return f.Sync()
-	})
-	return file, err
+	f, err := createNew(file.path(dir))
+	if err != nil {
+		return file, err
+	}
+	err = file.describe(io.TeeReader(stream, f), func(kv.Entry) error { return nil })
+	if err != nil || file.Keys == 0 {
+		return file, errors.Join(err, f.Close(), os.Remove(f.Name()))
+	}
+	return file, errors.Join(f.Sync(), f.Close())
 }
 
 // describe fills f in from a stream, and visits its entries.

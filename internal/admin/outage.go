@@ -68,13 +68,14 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	unheard = only(answering, unheard.Has)
 	left, kept := setOf(e.View, slices.Concat(silent, answering)), ^setOf(e.View, gone)
 	lostIncoming := only(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil })
+	// Any other ensemble's change would be aborted or planned anew, but the root cannot do that to its own.
+	rootIsStuck := e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New)
 	switch {
-	case e.View.Founding():
+	case e.View.Founding() && !rootIsStuck:
 		return Creating, silent
 	case !e.View.Rule().Intact(left, kept):
 		return DataLost, only(gone, e.View.Old.Has)
-	case e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New):
-		// Any other ensemble's change would be aborted, but the root cannot abort its own.
+	case rootIsStuck:
 		return DataLost, lostIncoming
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent

@@ -258,3 +258,20 @@ func TestDeclaringANodeLostIsSuggestedOnlyIfThatGivesUpNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestARootThatLosesAFounderCanBeFoundedOnceMore(t *testing.T) {
+	state, reports := stage(func(s scene) {
+		s.silence(2, 3, 4, 5)
+		s.reports[1].Lost = quorum.List{2, 3, 4, 5}
+		s.reports[1].Revision = 1
+	})
+	founding := &meta.Ensemble{Revision: 1, ID: quorum.Root, View: quorum.View{Version: 1002, New: quorum.List{1, 2}, Generation: 1}}
+	state, _ = state.Merge(meta.Delta{To: 1, Records: []meta.Record{founding}})
+	a := assess(state, reports)
+	if o := a.Unavailable[0]; o.Reason != DataLost {
+		t.Errorf("status says: %s. %s", o.Why, o.Remedy)
+	}
+	if members, err := a.refounders(); err != nil || !members.Same(quorum.List{1}) {
+		t.Errorf("the root is founded again on %v: %v", members, err)
+	}
+}

@@ -56,7 +56,9 @@ type report struct {
 	Leads     []lead
 	Unsettled []unsettled
 	Elections []election
-	Counters  counters
+	// Ahead is core.Status.Ahead, with each record encoded.
+	Ahead    [][]byte `json:",omitzero"`
+	Counters counters
 }
 
 type lead struct {
@@ -104,6 +106,9 @@ func (s *Server) report() *report {
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
 			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}
+	}
+	for _, e := range status.Ahead {
+		r.Ahead = append(r.Ahead, meta.AppendRecord(nil, e, 0))
 	}
 	for _, e := range status.Elections[max(0, len(status.Elections)-recentElections):] {
 		r.Elections = append(r.Elections, election{e.Ensemble, e.Epoch.Number, e.At, e.Handover})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -135,7 +136,20 @@ func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, er
 		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, done, nil)
 	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
-	return done, n.RefoundRoot(ctx, members)
+	return done, n.RefoundRoot(ctx, members, viewsAhead(reports))
+}
+
+// viewsAhead returns the views that peers hold, and their nodes' metadata does not.
+func viewsAhead(reports map[quorum.NodeID]*report) (ahead []*meta.Ensemble) {
+	for _, report := range reports {
+		for _, encoded := range report.Ahead {
+			r := codec.NewReader(encoded)
+			if e, ok := meta.ReadRecord(&r).(*meta.Ensemble); ok && r.Finish() == nil {
+				ahead = append(ahead, e)
+			}
+		}
+	}
+	return ahead
 }
 
 // refounders returns the peers of the new root, ordered by id, if there must be one: the old

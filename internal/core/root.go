@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -205,17 +206,29 @@ func disputed(keys *kv.Table, state *meta.State) []meta.Record {
 	newest, records := state.Merge(meta.Delta{Records: recordsSince(keys, 0)})
 	for _, rec := range newest.Since(0).Records {
 		if e, ok := keys.Get(rec.Key()); !ok || meta.Revision(e.Version) < meta.RevisionOf(rec) {
-			records = append(records, rec)
+			records = append(records, withLaterView(rec, e.Value))
 		}
 	}
 	return records
 }
 
+// withLaterView returns the stored record in place of one from adoptViews, if its view is later still.
+func withLaterView(rec meta.Record, stored []byte) meta.Record {
+	if adopted, ok := rec.(*meta.Ensemble); ok && len(stored) > 0 {
+		r := codec.NewReader(stored)
+		if e, ok := meta.ReadRecord(&r).(*meta.Ensemble); ok && r.Finish() == nil && e.View.Version > adopted.View.Version {
+			return e
+		}
+	}
+	return rec
+}
+
 // RefoundRoot gives up on a root that has lost too many disks, and founds it again on the
 // given nodes, this one among them, from what they and this node's metadata still hold. It is
 // the one change of view that the root does not decide, so it is safe only if the old root can
-// never run again, and only on one node. saved is called once the new view is on disk.
-func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
+// never run again, and only on one node. It must be given the Status.Ahead of every node that is left.
+// saved is called once the new view is on disk.
+func (c *Core) RefoundRoot(members quorum.List, saved func(), ahead ...*meta.Ensemble) error {
 	c.begin()
 	defer c.end()
 	rec := *c.Meta().Ensemble(quorum.Root)
@@ -233,7 +246,38 @@ func (c *Core) RefoundRoot(members quorum.List, saved func()) error {
 	const unheardViews = 1000
 	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: generation}
 	rec.Revision, rec.Preferred, rec.Target = meta.Revision(kv.FirstSeq(rec.View.Generation)), c.cfg.Self, nil
-	c.gossip.Publish(meta.Delta{To: rec.Revision, Records: []meta.Record{&rec}})
+	c.gossip.Publish(meta.Delta{To: rec.Revision, Records: append(adoptViews(c.Meta(), ahead, rec.Revision), &rec)})
 	c.afterSync(saved)
 	return nil
+}
+
+// adoptViews returns the records that bring metadata up to the latest views that peers hold. A view
+// travels with an ensemble's messages too, so it can outlive all that had it by gossip. A new root
+// that did not know of it would give its version to another list.
+func adoptViews(state *meta.State, ahead []*meta.Ensemble, revision meta.Revision) (records []meta.Record) {
+	ahead = slices.SortedFunc(slices.Values(ahead), func(a, b *meta.Ensemble) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.View.Version, a.View.Version))
+	})
+	var strangers quorum.List
+	for _, held := range slices.CompactFunc(ahead, func(a, b *meta.Ensemble) bool { return a.ID == b.ID }) {
+		known := state.Ensemble(held.ID)
+		if held.ID == quorum.Root || known == nil || known.View.Version >= held.View.Version {
+			continue
+		}
+		e := *known
+		if e.Revision, e.View, e.Target = revision, held.View, nil; !e.View.Has(e.Preferred) {
+			e.Preferred = e.View.Members()[0]
+		}
+		records = append(records, &e)
+		for _, id := range e.View.Members() {
+			// A node has its own record from its start, so one that nobody knows is not among those left.
+			if state.Node(id) == nil && !strangers.Has(id) {
+				const nowhere = "0.0.0.0:1"
+				strangers = append(strangers, id)
+				records = append(records, &meta.Node{Revision: revision, ID: id, Name: "unknown-" + id.String(),
+					ClientAddr: nowhere, PeerAddr: nowhere, HTTPAddr: nowhere, State: meta.Lost, Down: true})
+			}
+		}
+	}
+	return records
 }

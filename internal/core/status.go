@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -27,6 +28,8 @@ type Status struct {
 	Heard, Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
 	Peers []ensemble.Status
+	// Ahead has the views that its peers have had from others, and gossip has not yet brought.
+	Ahead []*meta.Ensemble
 	// Elections lists the last few that it won, oldest first.
 	Elections []Election
 }
@@ -72,6 +75,9 @@ func (c *Core) Status() Status {
 	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
 	c.begin()
 	for _, h := range c.hosted {
+		if rec := c.Meta().Ensemble(h.id); rec != nil && rec.View.Version < h.View.Version {
+			s.Ahead = append(s.Ahead, &meta.Ensemble{ID: h.id, View: h.View})
+		}
 		if h.Members() != nil {
 			h.mu.Lock()
 			s.Peers = append(s.Peers, h.Status())

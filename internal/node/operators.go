@@ -47,9 +47,9 @@ func (n *Node) MarkLost(ctx context.Context, id quorum.NodeID) error {
 }
 
 // RefoundRoot is core.Core.RefoundRoot, whose warnings apply.
-func (n *Node) RefoundRoot(ctx context.Context, members quorum.List) error {
+func (n *Node) RefoundRoot(ctx context.Context, members quorum.List, ahead []*meta.Ensemble) error {
 	return n.await(ctx, func(done func(error)) {
-		if err := n.core.RefoundRoot(members, func() { done(nil) }); err != nil {
+		if err := n.core.RefoundRoot(members, func() { done(nil) }, ahead...); err != nil {
 			done(err)
 		}
 	})

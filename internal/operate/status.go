@@ -193,6 +193,7 @@ Slots: %s
 	if slices.Contains(ids, quorum.Root) {
 		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
 hold. That is safe only if the lost nodes never run again from their old data directories.
+An ensemble that was moving may lose its last writes too, if most of its new peers are lost.
 `)
 	}
 	var gone []string

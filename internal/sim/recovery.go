@@ -207,8 +207,12 @@ func (w *world) refoundRoot() {
 		}
 	}
 	w.require(w.within(time.Minute, func() bool { return n.core.TimeOfDay() != 0 }), "no recovery: %v never knows the time", n)
+	var ahead []*meta.Ensemble
+	for _, o := range survivors {
+		ahead = append(ahead, o.core.Status().Ahead...)
+	}
 	n.step(func() {
-		err := n.core.RefoundRoot(members, func() { w.note(n, "refound root", members) })
+		err := n.core.RefoundRoot(members, func() { w.note(n, "refound root", members) }, ahead...)
 		w.require(err == nil, "cannot refound the root: %v", err)
 	})
 }

@@ -103,3 +103,41 @@ func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {
 		s.never(200, "they lose it", func() bool { return !left[0].core.Status().Clock.Known })
 	})
 }
+
+// Only the root's own nodes hear of a move by gossip. One of them leads the ensemble, and tells its peers.
+func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
+	for _, stranger := range []bool{false, true} {
+		t.Run(fmt.Sprint("onto a node that no survivor knows: ", stranger), func(t *testing.T) {
+			tell(t, calm(10, 5), func(s *story) {
+				s.settle()
+				inRoot := func(n *node) bool { return s.latest.Ensemble(quorum.Root).View.Has(n.id) }
+				doomed, rest := s.nodesWhere(inRoot), s.nodesWhere(func(n *node) bool { return !inRoot(n) })
+				s.move(0, doomed[0], rest[0], rest[1], rest[2], rest[3])
+				s.move(1, rest...)
+				s.crown(doomed[0])
+				noNews := s.drop(all(news, to(rest...)))
+				incoming := rest[4]
+				if stranger {
+					incoming = s.newNode("stranger")
+					s.order(root.Join(*incoming.record()))
+					incoming.install(s.leader(quorum.Root).meta.Since(0))
+					incoming.boot()
+					doomed = append(doomed, incoming)
+				}
+				s.move(0, doomed[0], rest[0], rest[1], rest[2], incoming)
+				held := s.view().Version
+				s.await("the peers have the view", func() bool { return rest[0].peer(0).View.Version == held })
+				s.await("it serves", func() bool { return s.leader(0) != nil })
+				s.write(s.leader(0), 0)
+				s.giveUpOn(doomed...)
+				clear(s.wishes) // The root's last commands have gone with it.
+				s.mend(noNews)
+				declareLost(rest[0], doomed[:5]...)
+				s.pass(s.leases(10))
+				s.refoundRoot()
+				s.recoverAndAudit()
+				s.require(s.view().Version > held, "the root is at version %d, and the peers were at %d", s.view().Version, held)
+			})
+		})
+	}
+}

@@ -19,6 +19,7 @@ const (
 	Electing   Reason = "electing"
 	Creating   Reason = "creating"
 	Restoring  Reason = "restoring"
+	NoTime     Reason = "no-time"
 	CutOff     Reason = "cut-off"
 	Resuming   Reason = "resuming"
 	Restarted  Reason = "restarted"
@@ -114,6 +115,16 @@ func (a *assessment) findNeeded() {
 	}
 }
 
+// silentClocks returns the nodes that are not lost, and have not answered.
+func (a *assessment) silentClocks() (silent quorum.List) {
+	for _, n := range a.state.Nodes() {
+		if a.reports[n.ID] == nil && !a.lost[n.ID] {
+			silent = append(silent, n.ID)
+		}
+	}
+	return silent
+}
+
 // resumesIn returns how soon the first of an ensemble's peers will stop waiting for a missing one.
 func (a *assessment) resumesIn(e *meta.Ensemble) (soonest time.Duration, resumes bool) {
 	for _, m := range e.View.Members() {
@@ -170,7 +181,7 @@ func setOf(v quorum.View, nodes quorum.List) (set quorum.Set) {
 	return set
 }
 
-func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) {
+func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) *Outage {
 	waitingFor := names(a.state, nodes)
 	slices.Sort(waitingFor)
 	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return a.needed[m] })
@@ -185,6 +196,7 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 	if e := a.state.Ensemble(id); e != nil {
 		o.Generation = max(o.Generation, e.View.Generation)
 	}
+	return o
 }
 
 // explain suggests declaring nodes lost only if none is needed, since that cannot be undone.
@@ -205,6 +217,12 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 		return "being created by the root", "Wait a moment."
 	case reason == Restoring:
 		return "closed to clients until a backup has been loaded in full", "If tutti restore has stopped, run it again with the same backup."
+	case reason == NoTime:
+		remedy = "If this lasts, check the nodes' clocks, and the network."
+		if len(nodes) > 0 {
+			remedy = "Start " + who + ". If a machine is no longer wanted: tutti remove " + which
+		}
+		return "holds are refused, because the leader does not know the time: half of all nodes, drained ones included, must be running, with clocks that agree", remedy
 	case reason == CutOff:
 		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
 	case reason == Resuming:

@@ -122,6 +122,8 @@ type assessment struct {
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
+	// timeless is the ensembles whose leaders do not know the time.
+	timeless []quorum.EnsembleID
 }
 
 type leadBy struct {
@@ -160,6 +162,11 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	for id := quorum.Root; int(id) < c.Ensembles; id++ {
 		a.addEnsemble(id)
+	}
+	if len(a.timeless) > 0 {
+		// They all wait for the same nodes, which may be hundreds.
+		o := a.addOutage(a.timeless[0], NoTime, a.silentClocks())
+		o.Ensembles = a.timeless
 	}
 	for _, o := range a.Unavailable {
 		a.addTimes(o)
@@ -301,6 +308,9 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	case id != quorum.Root && a.reports[l.node].Restoring:
 		detail.Serving = false
 		a.addOutage(id, Restoring, nil)
+	case id != quorum.Root && !a.reports[l.node].Clock.Known:
+		detail.Serving = false
+		a.timeless = append(a.timeless, id)
 	default:
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
 	}

@@ -42,7 +42,9 @@ func (p *Peer) Status() Status {
 	case l != nil:
 		s.Leader, s.Leading = l.epoch, l.established
 		for _, f := range l.followers {
-			if n := env.neighbour(f.id); !f.streaming || !f.proven || !n.Up || f.grant != n.Grant {
+			// A follower may be a moment behind the quorum, but not for so long that it is asked again.
+			overdue := f.asked > 0 && f.acked.seq < l.committed
+			if n := env.neighbour(f.id); !f.streaming || !f.proven || !n.Up || f.grant != n.Grant || overdue {
 				s.Behind = append(s.Behind, f.id)
 			}
 		}

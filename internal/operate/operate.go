@@ -165,7 +165,7 @@ func (o Operator) Drain(ctx context.Context, node string) error {
 	if err := o.empty(ctx, admin.Drain, node); err != nil {
 		return err
 	}
-	o.say("%s is drained. To take it out for good: tutti remove %[1]s. To use it again: tutti drain --undo %[1]s", node)
+	o.say("%s is drained. Keep it running, since its clock still counts. To take it out for good: tutti remove %[1]s. To use it again: tutti drain --undo %[1]s", node)
 	return nil
 }
 

@@ -252,3 +252,18 @@ func TestAlertsUseMetricsThatExist(t *testing.T) {
 		}
 	}
 }
+
+// Drained nodes hold nothing, but their clocks count.
+func TestStatusFailsWhileHoldsAreRefusedForWantOfTheTime(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 4})
+	c.succeeds("drain n1", "Keep it running")
+	c.succeeds("drain n2", "n2 is drained")
+	devcluster.Kill(c.Nodes()...)
+	must(t, c.Node("n0").Start(devtest.Context(t)))
+	c.fails("status", "Start n1, n2. If a machine is no longer wanted: tutti remove NODE")
+	c.succeeds("remove n1", "n1 is removed")
+	c.succeeds("remove n2", "n2 is removed")
+	c.load()
+	_, err := c.dial().Do(devtest.Context(t), "SET", "seat", "held", "PX", "600000")
+	must(t, err)
+}

@@ -452,7 +452,7 @@ func (s *submitted) recycle() {
 }
 
 var failures = [...]*wire.Error{
-	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader"),
+	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader, or its leader does not know the time; see tutti status"),
 	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
 	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time, or its deadline is on another clock"),
 	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),

@@ -78,3 +78,18 @@ func TestJoiningWaitsForTheSeedAndTakesOtherPorts(t *testing.T) {
 		return os.ErrNotExist
 	})
 }
+
+// It is nobody's neighbour, so it is never recorded as down.
+func TestADeadNodeThatHoldsNothingIsReplacedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 3, Peers: 3})
+	added, err := c.Add(devtest.Context(t), 1)
+	must(t, err)
+	waitForNodes(t, 4, c.Addrs()...)
+	added[0].Kill()
+	elsewhere := spareAddrs(t)[0]
+	background(t, serveArgs(added[0].Name, newData(t), elsewhere, "--join", c.Node("n0").Addr)...)
+	if n := waitForNodes(t, 4, elsewhere).Nodes[3]; n.Addr.String() != elsewhere {
+		t.Errorf("n3 is now %+v", n)
+	}
+}

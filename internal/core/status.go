@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -23,10 +24,12 @@ type Status struct {
 	Probation bool
 	// AsideNeighbours lists the neighbours that say that they are set aside.
 	AsideNeighbours quorum.List
-	// Silent lists the neighbours that it cannot hear, and Lost the nodes gone for good.
-	Silent, Lost quorum.List
+	// Heard lists the neighbours that it can hear, Silent the rest, and Lost the nodes gone for good.
+	Heard, Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
 	Peers []ensemble.Status
+	// Ahead has the views that its peers have had from others, and gossip has not yet brought.
+	Ahead []*meta.Ensemble
 	// Elections lists the last few that it won, oldest first.
 	Elections []Election
 }
@@ -69,9 +72,12 @@ func (c *Core) Status() Status {
 	s.Aside = c.monitor.reason()
 	s.Probation = s.Aside != "" && !c.monitor.ailing
 	s.AsideNeighbours = c.monitor.asideNeighbours()
-	_, s.Silent = env.Leases.Neighbours(env.Now)
+	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
 	c.begin()
 	for _, h := range c.hosted {
+		if rec := c.Meta().Ensemble(h.id); rec != nil && rec.View.Version < h.View.Version {
+			s.Ahead = append(s.Ahead, &meta.Ensemble{ID: h.id, View: h.View})
+		}
 		if h.Members() != nil {
 			h.mu.Lock()
 			s.Peers = append(s.Peers, h.Status())

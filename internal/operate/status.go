@@ -110,7 +110,9 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 	var rows []string
 	for _, n := range s.Nodes {
 		notes := n.Warnings
-		if !n.Up {
+		if n.CutOff {
+			notes = append([]string{"NOT ANSWERING, but running: check the network"}, notes...)
+		} else if !n.Up {
 			notes = append([]string{"NOT ANSWERING"}, notes...)
 		} else if n.State == meta.Lost.String() {
 			notes = append(notes, "still running; see below")
@@ -191,8 +193,19 @@ Slots: %s
 	if slices.Contains(ids, quorum.Root) {
 		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
 hold. That is safe only if the lost nodes never run again from their old data directories.
+An ensemble that was moving may lose its last writes too, if most of its new peers are lost.
 `)
 	}
+	var gone []string
+	for _, outage := range s.Unavailable {
+		if outage.Reason == admin.DataLost {
+			gone = append(gone, outage.WaitingFor...)
+		}
+	}
+	slices.Sort(gone)
+	o.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
+One that is only paused, or out of reach, may still be selling the same seats.
+`, strings.Join(slices.Compact(gone), ", "))
 }
 
 func (o Operator) printPlan(p *admin.Plan) {

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// declareLost tells a node that others are lost, whether or not they are.
+func declareLost(to *node, lost ...*node) {
+	for _, n := range lost {
+		to.step(func() { to.core.MarkLost(n.id, func() {}) })
+	}
+}
+
+// Three of five peers are destroyed. Only one of the two others has the last write, and it is slow to vote.
+func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
+	for name, hinder := range map[string]func(s *story, keeper *node){
+		"on a draining node": func(s *story, keeper *node) { s.order(root.Drain(keeper.name)) },
+		"on a node that is lost but running": func(s *story, keeper *node) {
+			keeper.lost = true
+			declareLost(s.leader(quorum.Root), keeper)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, calm(10, 5), func(s *story) {
+				s.settle()
+				cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
+				s.move(0, cast...)
+				s.move(1, cast...)
+				s.crown(cast[0])
+				keeper, behind := cast[3], cast[4]
+				missed := s.drop(all(messages, to(behind)))
+				last := s.write(cast[0], 0)
+				s.pass(s.lease)
+				s.giveUpOn(cast[:3]...)
+				s.mend(missed)
+				declareLost(s.leader(quorum.Root), cast[:3]...)
+				hinder(s, keeper)
+				s.pass(s.leases(10))
+				slow := s.drop(all(messages, from(keeper)))
+				s.order(root.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second()))
+				s.pass(s.leases(10))
+				s.mend(slow)
+				s.settle()
+				seen := s.call(s.leader(0), 0, get, 0).seen[0]
+				s.require(seen != 0, "the write at version %d is gone, although %v survived with it", last.version, keeper)
+				s.recoverAndAudit()
+			})
+		})
+	}
+}
+
+// Nodes that started once without their disks are recorded as lost, and then come back one by one.
+func TestNodesLostByMistakeKeepTheirSayInTheTime(t *testing.T) {
+	for _, wrongClocks := range []int{1, 2} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(wrongClocks, " wrong, restarts ", restarts), func(t *testing.T) {
+				tell(t, calm(5, 5), func(s *story) {
+					s.settle()
+					wrong, away := s.nodes[:wrongClocks], s.nodes[wrongClocks:]
+					setClocks(time.Hour, wrong...)
+					s.pass(censusTime)
+					s.require(s.holdFor(10*time.Minute), "the hold is refused")
+					for _, n := range away {
+						n.crash()
+						n.lost = true
+					}
+					declareLost(wrong[0], away...)
+					s.pass(censusTime)
+					if restarts {
+						// Now they cannot know better, but nor can they have a lease.
+						s.anyTime = true
+						reboot(wrong...)
+						s.await("they believe their own clocks", wrong[0].knowsTime)
+					}
+					for _, n := range away {
+						n.boot()
+						s.pass(censusTime)
+						s.anyTime = false
+						s.require(s.leader(0) == nil || !s.holdFor(time.Minute), "a second fan wins the seat when %v is back", n)
+					}
+					s.await("all know the time", s.allKnowTime)
+					s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+				})
+			})
+		}
+	}
+}
+
+func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		left := s.nodes[:2]
+		s.giveUpOn(s.nodes[2:]...)
+		declareLost(left[0], s.nodes[2:]...)
+		s.pass(s.lease)
+		reboot(left...)
+		s.await("they know the time", func() bool { return left[0].knowsTime() && left[1].knowsTime() })
+		s.never(200, "they lose it", func() bool { return !left[0].core.Status().Clock.Known })
+	})
+}
+
+// Only the root's own nodes hear of a move by gossip. One of them leads the ensemble, and tells its peers.
+func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
+	for _, stranger := range []bool{false, true} {
+		t.Run(fmt.Sprint("onto a node that no survivor knows: ", stranger), func(t *testing.T) {
+			tell(t, calm(10, 5), func(s *story) {
+				s.settle()
+				inRoot := func(n *node) bool { return s.latest.Ensemble(quorum.Root).View.Has(n.id) }
+				doomed, rest := s.nodesWhere(inRoot), s.nodesWhere(func(n *node) bool { return !inRoot(n) })
+				s.move(0, doomed[0], rest[0], rest[1], rest[2], rest[3])
+				s.move(1, rest...)
+				s.crown(doomed[0])
+				noNews := s.drop(all(news, to(rest...)))
+				incoming := rest[4]
+				if stranger {
+					incoming = s.newNode("stranger")
+					s.order(root.Join(*incoming.record()))
+					incoming.install(s.leader(quorum.Root).meta.Since(0))
+					incoming.boot()
+					doomed = append(doomed, incoming)
+				}
+				s.move(0, doomed[0], rest[0], rest[1], rest[2], incoming)
+				held := s.view().Version
+				s.await("the peers have the view", func() bool { return rest[0].peer(0).View.Version == held })
+				s.await("it serves", func() bool { return s.leader(0) != nil })
+				s.write(s.leader(0), 0)
+				s.giveUpOn(doomed...)
+				clear(s.wishes) // The root's last commands have gone with it.
+				s.mend(noNews)
+				declareLost(rest[0], doomed[:5]...)
+				s.pass(s.leases(10))
+				s.refoundRoot()
+				s.recoverAndAudit()
+				s.require(s.view().Version > held, "the root is at version %d, and the peers were at %d", s.view().Version, held)
+			})
+		})
+	}
+}

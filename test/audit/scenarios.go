@@ -185,9 +185,12 @@ func (s scenario) play(dir string) {
 		broken("P1 P63", "no service %v after the last power cut: %s", patience, oneLine(out))
 	} else {
 		parallel(len(groups), 32, func(i int) {
-			if g := groups[i]; x.steady.do(g, "", readAll).Out != OK && x.steady.do(g, "", readAll).Out != OK {
-				broken("P63", "the last read of %s failed", g.tag)
+			for range 2 {
+				if x.steady.do(groups[i], "", readAll).Out == OK {
+					return
+				}
 			}
+			broken("P63", "the last read of %s failed", groups[i].tag)
 		})
 		parallel(len(x.finals), 32, func(i int) { x.finals[i]() })
 		if closing.Store(true); s.after != nil && healthy {

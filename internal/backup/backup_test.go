@@ -128,3 +128,85 @@ func FuzzRead(f *testing.F) {
 	f.Add(stream.Bytes())
 	f.Fuzz(func(_ *testing.T, b []byte) { _ = read(bytes.NewReader(b), func(kv.Entry) error { return nil }) })
 }
+
+// A restore that is run again keeps the keys that are present, so no wrong one may ever be sent.
+func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
+	dir, want := save(t, 200, kv.MaxValueBytes)
+	b, err := Open(t.Context(), dir)
+	must(t, err)
+	path := b.Files[0].path(dir)
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	var changes [][]byte
+	for _, at := range []int{100, len(whole) / 2, len(whole) - 100} {
+		flipped := bytes.Clone(whole)
+		flipped[at] ^= 1
+		changes = append(changes, flipped, whole[:at])
+	}
+	other, err := os.ReadFile(b.Files[1].path(dir))
+	must(t, err)
+	for i, changed := range append(changes, other, append(bytes.Clone(whole), 0)) {
+		must(t, os.WriteFile(path, changed, 0o600))
+		err := b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
+			return Entries(entries, func(e kv.Entry) error {
+				if describe(e) != want[string(e.Key)] {
+					t.Errorf("change %d: %.20q was sent, and is not as it was saved", i, e.Key)
+				}
+				return nil
+			})
+		}, func(int) {})
+		if err == nil || !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("change %d: the load ends with %v", i, err)
+		}
+	}
+}
+
+// seatSource gives one ensemble with one seat, after calling before.
+func seatSource(owner string, before func()) Source {
+	return func(_ context.Context, _ int, keep func(io.Reader) error) error {
+		var table kv.Table
+		table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte(owner), Version: 1})
+		var stream bytes.Buffer
+		before()
+		return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
+	}
+}
+
+func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
+	for name, meddle := range map[string]func(dir string){
+		"they start together":              func(string) {},
+		"the second removes the directory": func(dir string) { must(t, os.RemoveAll(dir)) },
+		"the second empties the directory": func(dir string) {
+			paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+			for _, path := range paths {
+				must(t, os.Remove(path))
+			}
+		},
+	} {
+		dir := filepath.Join(t.TempDir(), "new", "friday")
+		first, second := &Manifest{Ensembles: 1}, &Manifest{Ensembles: 1}
+		var secondErr error
+		firstErr := Save(t.Context(), dir, first, seatSource("ann", func() {
+			meddle(dir)
+			secondErr = Save(t.Context(), dir, second, seatSource("bob", func() {}), func() {})
+		}), func() {})
+		if (firstErr == nil) == (secondErr == nil) {
+			t.Fatalf("%s: the first ends with %v, and the second with %v", name, firstErr, secondErr)
+		}
+		saved := first
+		if secondErr == nil {
+			saved = second
+		}
+		if b, err := Open(t.Context(), dir); err != nil || b.ID() != saved.ID() {
+			t.Errorf("%s: the backup that was saved is not there: %v", name, err)
+		}
+	}
+}
+
+func TestABackupThatLosesAFileMeanwhileIsNotSaved(t *testing.T) {
+	dir := t.TempDir()
+	lose := func() { must(t, os.Remove(new(File).path(dir))) }
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("ann", func() {}), lose) == nil {
+		t.Error("it is said to be saved")
+	}
+}

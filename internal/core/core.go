@@ -70,6 +70,7 @@ const (
 
 	repairBytesPerSecond = 96 << 20
 	choresPerSecond      = 1500
+	reachesPerSecond     = 100
 )
 
 // hosted is one of this node's peers. Its lock is held for every call that changes the peer,
@@ -137,10 +138,12 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
+		Cluster: uint64(state.Cluster.ID),
 		Leases:  lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},
 		Probes:  ensemble.Throttle{PerSecond: probeBytesPerSecond},
+		Reaches: ensemble.Throttle{PerSecond: reachesPerSecond},
 
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
@@ -150,6 +153,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
+	c.env.SyncTime = c.monitor.syncTime
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now

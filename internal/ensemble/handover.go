@@ -122,6 +122,9 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	if env.Now < l.keepUntil {
 		return 0, l.keepUntil
 	}
+	if heir := h.rescuer(); heir != 0 {
+		return heir, 0
+	}
 	if p.preferred == env.Self || !h.ready(p.preferred) || !p.stays(p.preferred) {
 		return 0, mono.Never
 	}
@@ -179,6 +182,8 @@ func (p *Peer) Lead() (meta.Lead, bool) {
 		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
 			lead.Installed = p.View.Version
 		}
+	} else if l.moveStandsStill() {
+		lead.Stalled = p.View.Version
 	}
 	return lead, true
 }

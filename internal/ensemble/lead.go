@@ -79,10 +79,12 @@ type follower struct {
 	requestID uint64 // of its last pull
 	sealedSeq kv.Seq // of the last seal sent
 	served    uint64 // the serial of the last seal that answered a pull
+	restarts  int    // of its repair, since it last acknowledged
 	askedAt   mono.Time
 	asked     int // times since it last answered
 
 	pace
+	stranding stranding
 }
 
 type progress struct {
@@ -245,7 +247,12 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	switch m.Kind {
 	case Ack:
 		l.onAck(f, m)
+	case Reached:
+		l.onReached(from, m)
 	case Gap:
+		if m.Seq == 0 {
+			f.stranding = stranding{}
+		}
 		wasSentWrites := f.streaming || f.pulling
 		if wasSentWrites && m.Seq > f.sealedSeq {
 			f.streaming, f.pulling = false, false
@@ -256,6 +263,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		if !l.established && m.Request.ID != f.requestID {
 			l.worriedAt = p.env.Now
 		}
+		l.notePull(f, m.Request.ID)
 		f.requestID = m.Request.ID
 		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
 		// Otherwise it is still on its way, and a second copy would slow the network further.
@@ -279,7 +287,11 @@ func (l *leadership) onAck(f *follower, m *Message) {
 		return
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
+	if f.pulling {
+		l.noteRepairStep(f)
+	}
 	f.acked.advance(m)
+	f.stranding, f.restarts = stranding{}, 0
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
 		f.counted.advance(m)
@@ -400,7 +412,7 @@ func (l *leadership) tick() mono.Time {
 			l.worriedAt = env.Now
 		}
 		if due = l.worriedAt.Add(env.Leases.Period()); !l.established {
-			due = l.worriedAt.Add(env.stall())
+			due = l.worriedAt.Add(p.electionPatience())
 		}
 		if env.Now >= due {
 			p.stop(0)
@@ -423,6 +435,8 @@ func (l *leadership) chase(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
+		f.restarts = 0
+		l.checkStranded(f)
 		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
 		// it missed meanwhile would cost another pass, so they are sent for a while longer.
 		giveUp := f.pulledAt.Add(env.repairPatience())
@@ -444,5 +458,5 @@ func (l *leadership) chase(f *follower) mono.Time {
 	if env.Now >= again() {
 		l.seal(f)
 	}
-	return again()
+	return min(again(), l.checkStranded(f))
 }

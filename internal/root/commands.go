@@ -326,6 +326,12 @@ func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
 	return !e.View.Founding() && 2*len(survivors(s, e.View.Old)) <= len(e.View.Old)
 }
 
+// Salvaging reports whether an ensemble is being founded again after AcceptLoss. Any of its members
+// may then hold the last copy of a write.
+func Salvaging(s *meta.State, e *meta.Ensemble) bool {
+	return e.ID != quorum.Root && e.View.Founding() && e.View.Generation != s.Cluster.Generation
+}
+
 func survivors(s *meta.State, list quorum.List) quorum.List {
 	return slices.DeleteFunc(slices.Clone(list), func(id quorum.NodeID) bool { return s.Node(id).State >= meta.Lost })
 }
@@ -339,6 +345,10 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 		var lost []*meta.Ensemble
 		var lists []quorum.List
 		fix := newFixer(s, new(health))
+		if s.Cluster.Restoring != 0 && len(ids) > 0 {
+			// The restore would go on, and finish without the keys that it had already sent.
+			return nil, errors.New("the cluster is being restored, and the backup has all its data: start the nodes with empty data directories, and restore again")
+		}
 		for _, id := range ids {
 			switch e := s.Ensemble(id); {
 			case e == nil:
@@ -356,7 +366,7 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 		}
 		var records []meta.Record
 		for i, list := range fleet(s, new(health)).Repair(lists) {
-			if len(list) == 0 {
+			if list = keepCopies(s, lost[i], list); len(list) == 0 {
 				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
 			}
 			records = append(records, refound(lost[i], list, generation))

@@ -76,7 +76,7 @@ type Forwarded struct {
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
 
-	// reserved is what Reserve has added to its cost.
+	// reserved is the part of its cost that is for its reply.
 	reserved int
 	// watch, unless nil, takes the reply, and the client is told OK.
 	watch *command.Watch

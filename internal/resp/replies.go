@@ -18,6 +18,10 @@ import (
 // borrow that much. It is room for about two thousand writes.
 const maxBacklog = 4 << 20
 
+// A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
+// a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
+const shallowBacklog = 2 * allowance
+
 var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
 
 func newOutput() *wire.Output { return outputs.Get().(*wire.Output) }
@@ -102,6 +106,10 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 		r.last.next = s
 	}
 	r.last = s
+	if f := s.forwarded; f != nil && !f.Writes && r.backlog > shallowBacklog {
+		f.reserved = smallReply
+		s.cost += smallReply
+	}
 	r.backlog += s.cost
 	return r.hasRoom()
 }
@@ -113,8 +121,7 @@ func (r *replies) finished(s *submitted) {
 	s.done = true
 	r.anyFinished = true
 	if s.forwarded != nil && s.replyLoan == 0 {
-		// A gateway cannot know how long a reply will be, and room for the longest would keep pipelines shallow.
-		more := max(s.reply.Len()-len(s.forwarded.usualReply)-s.forwarded.reserved, 0)
+		more := max(s.reply.Len()-len(s.forwarded.usualReply), 0) - s.forwarded.reserved
 		s.cost += more
 		r.backlog += more
 		if more > 0 {

@@ -36,6 +36,12 @@ redis-py does not fetch the map on that word, so the node answers a command othe
 go-redis clients and for redis-py's cluster client. `clients.TestClusterClientsLeaveALeaderThatIsCutOff` shows that they still follow a failover.
 See also `resp.TestAStockClientIsNeverInvitedToSendAPipelineAgain` and `server.TestAClosedGateMakesNoClientSendAPipelineAgain`.
 
+## What an independent review found
+
+The server itself still closed connections in the middle of a pipeline, on a healthy cluster: when it recalled memory that a half-read request held, or that a request held for over 250 ms while it waited its turn.
+go-redis then sent the pipeline again, and 7 `INCR`s counted twice. Such a request, or a long wait, is now refused and the connection goes on (`resp.TestAConnectionThatCanRepayIsNotClosed`).
+So recalled memory can take up to 1.5 s to come back, instead of 250 ms.
+
 ## What we did not do
 
 These were only reasoned about.
@@ -50,4 +56,5 @@ It changes the protocol. Libraries used to repeat a single refused command a few
 Without a gateway, a client of an ensemble that has really lost its majority is sometimes sent to a dead peer, and then gets an error of the network instead of a refusal.
 node-redis's cluster client, which is listed only for gateways, asks the same node for the map after a redirect, and so stays with a node that is cut off, as it did before.
 
-A connection that breaks still makes go-redis, ioredis and redis-py's cluster client send writes again, as with Redis. No server can prevent that.
+A connection that breaks still makes go-redis, ioredis and redis-py's cluster client send writes again, as with Redis. A server still closes one when it shuts down, or in a shortage if the client does not take its replies
+or holds most of the connections.

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
 )
 
@@ -52,19 +53,51 @@ func TestWhoeverHoardsMemoryPaysForAShortage(t *testing.T) {
 
 func TestAnEvictedConnectionIsToldTheTruthAboutItsWrites(t *testing.T) {
 	for first, last := range map[string]string{"PING": "NOTAPPLIED memory is short...", "TUTTI.CLOCK": "GOODBYE..."} {
-		f := start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour})
+		f := start(t, Config{BufferBytes: 60 << 10, Patience: time.Hour})
 		hoarder, polite := f.dial(), f.dial()
 		hoarder.send(first)
 		hoarder.reply()
 		f.node.stall(true)
-		hoarder.Write(append(encode("SET", "a", "started"), encode("SET", "b", strings.Repeat("v", 900_000))[:800_000]...))
-		f.awaitBorrowed(900_000)
-		polite.do("ECHO", strings.Repeat("v", 100_000))
+		// An inline request cannot be skipped, so this hoard costs the connection.
+		hoarder.Write(append(encode("SET", "a", "started"), "SET b "+strings.Repeat("v", 60_000)...))
+		f.awaitBorrowed(48 << 10)
+		polite.do("ECHO", strings.Repeat("v", 20_000))
 		polite.expect("vvv...")
 		f.await("the hoarder is evicted", func() bool { return f.Stats().Dropped == 1 })
 		f.node.stall(false)
 		hoarder.expect("OK", last, "closed")
 		polite.script("GET a => started\nGET b => nil")
+	}
+}
+
+// Closing the connection would make a stock client send the INCR again.
+func TestAConnectionThatCanRepayIsNotClosed(t *testing.T) {
+	large := encode("SET", "b", strings.Repeat("v", 900_000))
+	wait := encode(append([]string{"CAS.WAIT", "1000000"}, slices.Repeat([]string{"b", "0"}, 1000)...)...)
+	for name, c := range map[string]struct{ first, rest []byte }{
+		"a half-sent request":           {large[:800_000], large[800_000:]},
+		"a request that waits for time": {large, nil},
+		"a wait":                        {wait, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour})
+			if name == "a wait" {
+				f = start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour, Gateway: &fakeGateway{saw: func(*Forwarded) {}}})
+			}
+			f.exhaust(f.resources.store)
+			hoarder := f.dial()
+			hoarder.Write(append(encode("INCR", "a"), c.first...))
+			hoarder.reply()
+			f.await("it has borrowed", func() bool { return f.Stats().BufferBytes > 700_000 || f.Stats().Errors[wire.TryAgain] > 0 })
+			var loan fair.Loan
+			other := f.Ledger.Open(fair.ClientID{}, func(<-chan struct{}) {})
+			f.resources.memory.Cover(other, &loan, 400_000)
+			defer f.resources.memory.Cover(other, &loan, 0)
+			hoarder.expect("NOTAPPLIED...")
+			hoarder.Write(c.rest)
+			hoarder.script("PING => PONG")
+		})
 	}
 }
 

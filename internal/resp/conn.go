@@ -40,7 +40,7 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender, outstanding, withoutMajority, tunnelled
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
 // and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
@@ -82,6 +82,9 @@ type conn struct {
 	noticed bool
 	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
 	watchLost atomic.Bool
+
+	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
+	endWait atomic.Pointer[context.CancelFunc]
 
 	// stream is nil until TUTTI.STREAM.
 	stream        *stream
@@ -261,8 +264,8 @@ func hangUp(socket net.Conn) {
 
 // read waits for more input. It returns an error only if the client is to be dropped.
 func (c *conn) read() *wire.Error {
-	if c.budget.account.Recalled() {
-		c.giveBack()
+	if c.budget.account.Recalled() && c.giveBack() {
+		return nil
 	}
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
@@ -314,7 +317,7 @@ func (c *conn) read() *wire.Error {
 	return nil
 }
 
-// refuseUnread answers the request that fills the input, and has the rest of it thrown away as it comes.
+// refuseUnread answers the unfinished request in the input, and has the rest of it thrown away as it comes.
 // Closing the connection would make stock clients send again the writes that came before it.
 func (c *conn) refuseUnread(err *wire.Error) {
 	args, abandoned := c.parser.Abandon(c.input, memberLimits)

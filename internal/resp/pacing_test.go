@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // makeScarce borrows most of a server's memory until the test ends, so that uploads are paced.
@@ -101,7 +102,8 @@ func (g *fakeGateway) ChecksPasswords() bool                   { return false }
 func (g *fakeGateway) Address(net.Conn) (string, int)          { return "", 0 }
 func (g *fakeGateway) Logout()                                 {}
 
-func (g *fakeGateway) Wait(context.Context, time.Time, []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (g *fakeGateway) Wait(ctx context.Context, end time.Time, _ []watch.Seen) ([]kv.Entry, *wire.Error) {
+	wait.For(ctx, time.Until(end))
 	return nil, nil
 }
 

@@ -56,7 +56,8 @@ type replies struct {
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
 	// sentAt is the time.Duration since the server's start at which a reply was last sent.
-	sentAt atomic.Int64
+	sentAt  atomic.Int64
+	writing atomic.Bool
 }
 
 func (r *replies) lastSent() time.Time {
@@ -92,6 +93,11 @@ func (r *replies) pacedByCluster() (paced, borrowing bool) {
 	paced = waiting || r.anyFinished
 	r.anyFinished = false
 	return paced, r.loan > 0
+}
+
+// stuck reports whether the client has been slow to take what is being sent to it.
+func (r *replies) stuck() bool {
+	return r.writing.Load() && time.Since(r.lastSent()) >= linger
 }
 
 // enqueue reserves the next place for s, after moving the replies in out into line. It
@@ -244,7 +250,9 @@ func (r *replies) send() {
 		if out.Len() > 2*batchOutput {
 			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
 		}
+		r.writing.Store(true)
 		broken = broken || out.Send(r) != nil
+		r.writing.Store(false)
 		if stalled != nil {
 			stalled.Stop()
 		}

@@ -76,12 +76,19 @@ func (c *conn) shrinkInput() {
 	c.resize(min(len(c.input)+idleInput-len(c.input)%idleInput, cap(c.input)))
 }
 
-// recall makes the connection pay for a shortage, and runs on a goroutine of its own. A pipeline pays
-// by slowing down, and a transaction by failing. Whatever is not given back promptly costs the connection.
+// repayWithin is longer than any one request waits, so a connection that is given that long can repay by itself.
+const repayWithin = 1500 * time.Millisecond
+
+// recall makes the connection pay for a shortage, and runs on a goroutine of its own. A pipeline pays by
+// slowing down, and a transaction, a wait or a half-read request by failing. Closing the connection makes stock
+// clients send writes again, so that is for one that does not take its replies, or cannot repay in any other way.
 func (c *conn) recall(repaid <-chan struct{}) {
 	c.socket.SetReadDeadline(time.Now())
 	c.replies.pacedByCluster()
-	for {
+	for overdue := time.Duration(0); ; {
+		if endWait := c.endWait.Load(); endWait != nil {
+			(*endWait)()
+		}
 		select {
 		case <-repaid:
 			return
@@ -90,22 +97,28 @@ func (c *conn) recall(repaid <-chan struct{}) {
 		paced, borrowing := c.replies.pacedByCluster()
 		// A pipeline's input cannot be given back before all of it has been run.
 		repaying := borrowing || c.budget.account.Owes() <= busyInput
-		if !paced || !repaying {
+		if paced && repaying {
+			continue
+		}
+		if overdue += linger; overdue >= repayWithin || c.replies.stuck() {
 			c.evict()
 			return
 		}
 	}
 }
 
-// giveBack is the part of recall that falls to the connection's own goroutine.
-func (c *conn) giveBack() {
+// giveBack is the part of recall that falls to the connection's own goroutine. It reports whether it has
+// refused the request in the input, which the parser must then be given, to skip.
+func (c *conn) giveBack() (refused bool) {
 	if c.multi != nil && c.multi.loan > 0 {
 		c.multi.expire()
+	}
+	if c.inputLoan > 0 && len(c.input) >= allowance {
+		c.refuseUnread(errNoBuffer)
+		return true
 	}
 	if c.inputLoan > 0 {
 		c.shrinkInput()
 	}
-	if c.inputLoan > 0 {
-		c.evict()
-	}
+	return false
 }

@@ -72,11 +72,18 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 	end := time.Now().Add(time.Duration(ms) * time.Millisecond)
 	ctx, stop := whileConnected(c.server.life, &c.budget, &c.sender)
 	defer stop()
+	if loan > 0 || c.inputLoan > 0 {
+		c.endWait.Store(&stop)
+		defer c.endWait.Store(nil)
+	}
 
 	entries, err := c.executor.wait(ctx, end, seen)
 	// The time of later commands starts now, and the wait is not counted as latency.
 	c.breakBatch()
 	c.replyFirst = true
+	if ctx.Err() != nil && c.budget.account.Recalled() {
+		return errNoBuffer
+	}
 	if ctx.Err() != nil {
 		return errWaitEnded
 	}

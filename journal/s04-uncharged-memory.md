@@ -38,4 +38,4 @@ An independent review crashed the gateway with the first version. A mirror that 
 
 A pipeline of reads through a gateway is about 800 deep instead of over 2,000. In a shortage, a subscriber can now be cut off for a snapshot that it is slow to take. A node's first round of snapshots for a stream is 8 instead of 64.
 
-The cache of scripts was already bounded, at 32 MiB, and is still charged to nobody. Parsing and queueing take time and not memory, and belong with S9.
+The cache of scripts was already bounded, at 32 MiB, and is still charged to nobody. Parsing and queueing take time and not memory, and belong with [S9](s09-busy-connections.md).

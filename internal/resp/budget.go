@@ -12,8 +12,8 @@ import (
 )
 
 // This file says what a server's clients share, and what things cost. Package fair has the rule by
-// which they share it. An ordinary request costs nothing here, so it never waits, is never refused,
-// and touches nothing that other connections touch.
+// which they share it. An ordinary request costs nothing here, so it is never refused, and unless the
+// processors are overloaded it never waits, and changes nothing that other connections touch.
 
 const (
 	// allowance is the memory that a connection may hold without borrowing, for each of four purposes:
@@ -50,6 +50,8 @@ type resources struct {
 	hugeWrites *fair.Queue
 	// uploads is for paceInput.
 	uploads *fair.Queue
+	// rota is for takeTurn.
+	rota *fair.Rota
 }
 
 func newResources(c Config) *resources {
@@ -61,6 +63,7 @@ func newResources(c Config) *resources {
 		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
 		store:      l.NewQueue(fair.Capacity{Rate: 1}),
 		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
+		rota:       l.NewRota(),
 		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
 	}
 }
@@ -122,6 +125,16 @@ func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duratio
 		}
 	}
 	return false
+}
+
+// takeTurn comes before work of about so many bytes. It waits only if the process is short of processors.
+func (c *conn) takeTurn(bytes int) {
+	// perTurn is worth about as much as the calls to the kernel.
+	const perTurn = 256
+	if queued := c.budget.rota.Wait(c.budget.account, perTurn+bytes); queued > 0 {
+		c.held = c.waited() + queued
+		c.heldUntil = time.Now()
+	}
 }
 
 // waited returns how long the connection has been kept in queues since it was last sent a reply. That counts

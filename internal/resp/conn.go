@@ -210,6 +210,7 @@ func (c *conn) serve() {
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {
+			c.takeTurn(min(len(c.input), busyInput))
 			fatal = c.runBatch()
 		}
 		if c.filled {
@@ -396,6 +397,7 @@ func (c *conn) afterReply() {
 		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()
+		c.takeTurn(batchOutput)
 	}
 }
 

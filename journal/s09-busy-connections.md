@@ -1,0 +1,31 @@
+# S9: thousands of busy connections cost a node its leases
+
+## How it showed
+
+4,000 connections that only sent `PING`, or queued it in a `MULTI`, caused elections and failed another client's writes (earlier measurements).
+
+## The cause
+
+Each connection has a goroutine, and each with input stayed in Go's run queue, which is first come, first served. A heartbeat waited behind all of them, for longer than a lease.
+Charging for parsing or queueing would not have helped, since every request can be an ordinary one.
+
+## The fix
+
+Every 5 ms one connection times a pass through the run queue. If that takes over 10 ms, the process counts as crowded for a second, and connections take turns before each batch, and after each 32 KiB of replies (`fair.Rota`).
+Only as many as there are processors are let into the run queue at a time. The others sleep. Clients take turns, and within a client each connection gets an equal share of bytes, so a short request does not wait for a whole round.
+The wait counts towards a request's timeout, like [any other](w06-late-large-requests.md).
+
+With 8,000 connections against a node on two processors, in one run each on a busy machine, the polite client had 19 timeouts and there were 13 elections before. After, it had no failure in 6,120 writes, and there was no election.
+
+## Tests
+
+`resp.TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue` fails without the fix. `fair.TestARotaStarvesNobody` checks the order of turns.
+
+## What failed, or was not tried
+
+- An earlier trial used the queue for costly work, and slept in it. That starved polite clients (earlier measurements). That queue puts a connection that has used much behind each of thousands that have used little, and a gateway's is such a connection.
+- A plain limit on how many batches run at once would do nothing. A batch runs to its end, so the limit is never reached, and the crowd stays in the run queue. A turn is therefore held for one pass through that queue.
+
+## What it cost
+
+One more reading of the clock for each batch. While a process is crowded, each batch also takes a lock and two switches of goroutine.

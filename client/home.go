@@ -17,7 +17,7 @@ import (
 // connection begins by asking, and only those to the client's own cluster are used.
 //
 // That cluster can be replaced, by a restore or a new `tutti init`. The client moves to another only if
-// no node of its own answers, and Options.Addrs leads to the other. The other must also
+// no node of its own answers, and most of Options.Addrs lead to the other. The other must also
 // have been restored from a backup of its own, or else have taken over most of its addresses.
 const (
 	// At first the client asks up to firstSample of the given addresses, and waits for most of them to
@@ -56,6 +56,8 @@ func (i identity) restoredAfter(other identity) bool {
 type home struct {
 	given   []string
 	present atomic.Pointer[identity] // nil at first
+	// undecided, unless nil, is why the last attempt to choose the first cluster failed.
+	undecided atomic.Pointer[error]
 	// judging has a token while somebody decides whether present changes. It also covers the next two.
 	judging chan struct{}
 	judged  time.Time
@@ -156,7 +158,11 @@ func (c *Client) judge(ctx context.Context, n *node, l *link) error {
 	}
 	present := h.present.Load()
 	if present == nil {
-		return c.chooseFirst(n, l)
+		err := c.chooseFirst(n, l)
+		if err != nil {
+			h.undecided.Store(&err)
+		}
+		return err
 	}
 	if *present != met && !h.strangers[met] && !present.restoredAfter(met) && time.Since(h.judged) >= surveyEvery {
 		if c.isReplaced(*present, met) {
@@ -249,7 +255,7 @@ func (c *Client) countListed(addrs []string, reply any) (count int) {
 func (c *Client) isReplaced(present, newcomer identity) bool {
 	h := c.home
 	addrs := h.addrs()
-	taken, takenGiven, takenMember := 0, 0, false
+	taken, takenGiven := 0, 0
 	refusers := c.survey(addrs, gonePatience, func(addr string, who identity) (more bool) {
 		if who == present {
 			h.strangers[newcomer] = true
@@ -257,7 +263,6 @@ func (c *Client) isReplaced(present, newcomer identity) bool {
 			taken++
 			if slices.Contains(h.given, addr) {
 				takenGiven++
-				takenMember = takenMember || h.isMember(addr)
 			}
 		}
 		return who != present
@@ -265,13 +270,13 @@ func (c *Client) isReplaced(present, newcomer identity) bool {
 	if slices.ContainsFunc(refusers, func(addr string) bool { return !h.hasLeft(addr) }) {
 		return false // Something runs there, and it may be the present cluster.
 	}
-	// An address that was given, and that no map lists, may have been stale from the start.
-	pointedAt := takenMember || 2*takenGiven > len(h.given)
+	// Any one address may be stale, and a client that has had no trouble has fetched no map that says so.
+	pointedAt := 2*takenGiven > len(h.given)
 	return !c.closed() && !h.strangers[newcomer] && pointedAt && (newcomer.restoredAfter(present) || 2*taken > len(addrs))
 }
 
 // survey asks all the addresses at once which cluster they belong to, and reports those that answer in time.
-// It returns those that would not say, as when the password is wrong or the node is still starting.
+// It returns those that would not say, as when the password is wrong.
 func (c *Client) survey(addrs []string, patience time.Duration, report func(addr string, who identity) (more bool)) (refusers []string) {
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
@@ -293,7 +298,8 @@ func (c *Client) survey(addrs []string, patience time.Duration, report func(addr
 	for range addrs {
 		select {
 		case a := <-answers:
-			if _, refused := errors.AsType[ServerError](a.err); refused || incurable(a.err) {
+			// A node that is starting, or has yet to join any cluster, counts as down.
+			if refusal, ok := errors.AsType[ServerError](a.err); ok && !refusal.passing() || incurable(a.err) {
 				refusers = append(refusers, a.addr)
 			}
 			if a.err == nil && !report(a.addr, a.link.cluster) {

@@ -51,7 +51,8 @@ func TestAClientMovesOnlyToTheSuccessorOfItsCluster(t *testing.T) {
 		"a rehearsal beside its cluster":       {[]int{0}, []int{0}, nil, restored, false},
 		"a restore that it was not pointed at": {[]int{1}, []int{2}, []int{0, 1}, restored, false},
 		"the cluster that its own came from":   {[]int{0, 1, 2}, []int{0, 1, 2}, nil, ancestor, false},
-		"a restore onto one machine":           {[]int{1, 2}, []int{2}, []int{0, 1}, restored, true},
+		"a rehearsal at one address of three":  {[]int{0, 1, 2}, []int{2}, []int{0, 1}, restored, false},
+		"a restore onto one machine":           {[]int{2}, []int{2}, []int{0, 1}, restored, true},
 		"a restore onto all":                   {[]int{1}, []int{2, 1, 0}, nil, restored, true},
 		"a new cluster on most machines":       {[]int{1}, []int{2, 1}, []int{0}, unrelated, true},
 	} {
@@ -123,6 +124,9 @@ func TestAStaleAddressNeverSpeaksForTheOthers(t *testing.T) {
 	stale("before they have started", func(t *testing.T, f *fakeCluster) {
 		f.nodes[0].kill()
 		f.nodes[1].kill()
+		if _, err := f.dialAt(0, 1, 2); err == nil || !strings.Contains(err.Error(), "leave them out") {
+			t.Errorf("Dial gave %v", err)
+		}
 		time.AfterFunc(2*time.Second, func() { f.handOver(ours, 5, 0, 1) })
 		if c := f.dial(Options{}); c.Leader("seat") != f.nodes[0].addr {
 			t.Fatal("Dial chose the other cluster")
@@ -164,6 +168,22 @@ func TestAStaleAddressNeverSpeaksForTheOthers(t *testing.T) {
 		for range 20 {
 			first := f.dial(Options{Password: "right"})
 			f.dial(Options{Password: "right", SameCluster: first})
+		}
+	})
+}
+
+func TestAnEmptyNodeKeepsNoClientFromARestoredCluster(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.handOver(ours, 5, 0, 1, 2)
+		c := f.dial(Options{})
+		f.handOver(identity{}, 1, 0)
+		f.nodes[0].on("TUTTI.CLUSTER", func() string { return "-TRYAGAIN this node is waiting for `tutti init`" })
+		f.handOver(restored, 1, 1, 2)
+		if _, err := c.Get(t.Context(), "seat"); err != nil {
+			t.Error(err)
+		}
+		if _, err := f.dialAt(0, 1); err != nil {
+			t.Error(err)
 		}
 	})
 }

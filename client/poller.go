@@ -73,6 +73,9 @@ func (p *poller) lastError() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.client.home.present.Load() == nil {
+		if err := p.client.home.undecided.Load(); err != nil {
+			return *err
+		}
 		for _, err := range p.refusals {
 			return err // Nothing else has answered.
 		}

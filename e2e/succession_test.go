@@ -144,7 +144,8 @@ func TestAGatewayAndItsSubscribersFollowAClusterThatIsReplaced(t *testing.T) {
 			port := firstPort(t)
 			old := devtest.Start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 16, Port: port})
 			ctx := devtest.Context(t)
-			c, idle := behindGateway(t, old.Addrs()...), behindGateway(t, old.Addrs()...)
+			addrs := old.Addrs()[:test.nodes]
+			c, idle := behindGateway(t, addrs...), behindGateway(t, addrs...)
 			for range 3 { // Versions are then higher than a new cluster's.
 				setSeats(ctx, t, c, "free")
 			}
@@ -152,7 +153,7 @@ func TestAGatewayAndItsSubscribersFollowAClusterThatIsReplaced(t *testing.T) {
 			m := seatMap{feed: c.Subscribe(ctx, "watch:seat:")}
 			defer m.feed.Close()
 			m.sold(ctx, t)
-			direct, err := client.Dial(ctx, client.Options{Addrs: old.Addrs()})
+			direct, err := client.Dial(ctx, client.Options{Addrs: addrs})
 			devtest.Must(t, err)
 			defer direct.Close()
 			woken := make(chan error, 1)

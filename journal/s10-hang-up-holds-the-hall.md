@@ -10,4 +10,4 @@ A customer is still only a cookie, as [orders.md](../docs/orders.md#what-the-exa
 
 **The test.** `TestOneCustomerKeepsNoMoreThanHerLimitOffSale` in `examples/boxoffice` cuts requests short after each step, and fails without the fix.
 
-**The cost.** That of W12. A request that crashes and is never repeated uses up a part of the customer's limit until its timer ends.
+**The cost.** That of W12.

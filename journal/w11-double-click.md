@@ -4,9 +4,12 @@
 
 **The cause.** The server checks that a payment names what is on the screen. But the page took a click as consent to whatever was on the screen by the time that it arrived.
 
-**The fix.** When the order gains seats that this tab did not just ask for, the Pay button stops working until the fan ticks a box that says so. Any further change clears the tick.
+**The fix.** When the order on the screen changes, the Pay button stops working until the fan ticks a box that says so. Any further change clears the tick.
 A delay was rejected, since an impatient fan clicks for longer than any delay. The button is also off while a request is unanswered, and the second half of a double-click does nothing anywhere on the page.
 
-**The test.** `TestAChangedOrderIsBoughtOnlyWithNewConsent` in `examples/boxoffice` keeps clicking in Chromium, and buys the wrong order without the fix. `TestAPageThatIsOutOfDateBuysNothing` now ticks the box before its last click.
+The first version spared the tick for seats that the same tab had just asked for. An independent review then bought £515 with clicks on "Pay £40", while that answer was slow. It also showed that impatient clicks held
+more seats, or released another tab's, so those buttons are now off at such times too.
 
-**The cost.** One more click, for a fan who shops in two tabs.
+**The test.** `TestAChangedOrderIsBoughtOnlyWithNewConsent` in `examples/boxoffice` keeps clicking in Chromium, and buys the wrong order without the fix. `TestAPageThatIsOutOfDateBuysNothing` and `TestAFanBuysSeatsInABrowser` now tick the box before they pay.
+
+**The cost.** One more click, for a fan whose order has several holds.

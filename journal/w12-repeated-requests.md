@@ -9,6 +9,9 @@ A click on her own seat said that somebody else had it.
 The hold's own id is still chosen by the server, since whoever knows it could claim or free the seats. All requests are now safe to repeat, so the page sends each until it is answered, and says so meanwhile.
 A seat that is among the customer's own gets a refusal that says that.
 
+An independent review found that a wish whose request had died could then make a free seat look like her own, and that a copy of a request refused for the limit could succeed later.
+Her next request now finishes any such wish, and refusals are remembered too. `TestARequestThatWasCutShortIsFinishedByTheNext` shows the first.
+
 **Tests.** `TestThePageTellsTheTruthThroughABadProxy` and `TestCopiesOfARequestHoldItsSeatsOnce` fail without the fix. `TestAFaultAtEveryStep` strikes the new steps too.
 
-**The cost.** A hold takes three writes instead of two, and a refused one takes two instead of none. A customer's key keeps her last 16 answers, so a copy that is later than 16 further requests counts as a new one.
+**The cost.** A hold takes three writes instead of two, and a refused one takes one or two instead of none. A customer's key keeps her last 16 answers, so a copy that is later than 16 further requests counts as a new one.

@@ -89,8 +89,8 @@ func (c Customer) hasSeatOf(hold Hold) bool {
 	})
 }
 
-// mayAdd says why the customer cannot have these seats too, or returns nil.
-func (c Customer) mayAdd(hold Hold) error {
+// mayAdd says why the customer cannot have these seats too, if there is a reason.
+func (c Customer) mayAdd(hold Hold) Refusal {
 	count := hold.Count
 	for _, other := range c.holds() {
 		count += other.Count
@@ -103,7 +103,7 @@ func (c Customer) mayAdd(hold Hold) error {
 	case count > seatLimit:
 		return errLimit
 	}
-	return nil
+	return ""
 }
 
 // value is what is stored. A full cluster refuses any write that takes more room, and a payment must not

@@ -98,19 +98,25 @@ func TestAChangedOrderIsBoughtOnlyWithNewConsent(t *testing.T) {
 	// An impatient fan keeps clicking. The last click shows when the others have been dealt with.
 	impatient := func(price string) {
 		t.Helper()
-		b.click("#pay")
 		b.shows("#pay", price)
 		for range 3 {
-			b.click("#pay")
+			b.clickNow("#pay")
 		}
 		b.click("#seat-1-1-10")
 		b.shows("#message", "your own")
 		b.shows("#bought", "^$")
 	}
+	b.click("#pay")
+	b.shows("#pay", "£380")
+	b.clickNow("#cancel")
 	impatient("£380")
 	b.click("#agree")
 	must(t, otherTab.Hold(t.Context(), name, Hold{Block: 4, Count: 1}))
+	b.click("#pay")
 	impatient("£435")
+	b.click("#agree")
+	b.click("#seat-3-1-1") // Her own click changes the price too, and its answer may be slow.
+	impatient("£475")
 	b.click("#agree")
 	b.click("#pay")
 	b.shows("#recorded", "^1$")
@@ -126,15 +132,18 @@ func TestThePageTellsTheTruthThroughABadProxy(t *testing.T) {
 	b := openBrowser(t, p.address)
 
 	t.Log("the replies to one click are lost")
-	p.during(t, proxyFault{"/hold", true}, func() { b.click("#best") }, func() { b.shows("#message", "has not answered") })
+	p.during(t, proxyFault{"/hold", true}, func() { b.click("#best") }, func() {
+		b.shows("#message", "has not answered")
+		b.clickNow("#best")
+	})
 	b.shows("#pay", "£190")
-	if seats := w.seats(); len(seats) != 2 {
-		t.Fatalf("one click for two seats holds %v", seats)
-	}
 
 	t.Log("she clicks on her own seat")
 	b.click("#seat-1-1-10")
 	b.shows("#message", "your own")
+	if seats := w.seats(); len(seats) != 2 {
+		t.Fatalf("one wish for two seats holds %v", seats)
+	}
 
 	t.Log("her payment does not get through at first")
 	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() { b.shows("#message", "not known yet whether your payment") })
@@ -192,11 +201,32 @@ func TestCopiesOfARequestHoldItsSeatsOnce(t *testing.T) {
 	copies("ann", chosen, nil, 3)
 	copies("bob", chosen, errTaken, 3) // Her request's id gives him nothing.
 	copies("ann", Hold{Block: 1, Row: 3, First: 2, Count: 2}, errOwnSeat, 3)
+	tooMany := Hold{ID: "third", Count: 4}
+	copies("ann", tooMany, errLimit, 3)
 	ann, _, err := office.load(ctx, "ann")
 	must(t, err)
 	must(t, office.Cancel(ctx, "ann", ann.Order.ID))
 	copies("ann", best, nil, 0)
+	copies("ann", tooMany, errLimit, 0)
 	copies("bob", chosen, errTaken, 0)
+}
+
+func TestARequestThatWasCutShortIsFinishedByTheNext(t *testing.T) {
+	w := newWorld(t)
+	ctx := t.Context()
+	office := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	seat := Hold{Block: 1, Row: 3, First: 3, Count: 1}
+	must(t, office.Hold(ctx, "bob", seat))
+	for _, request := range []Hold{seat, {Count: 2}} {
+		_, err := office.makeWish(ctx, "ann", request)
+		must(t, err)
+	}
+	if err := office.Hold(ctx, "ann", seat); err != errTaken {
+		t.Errorf("asking again for Bob's seat gave %v", err)
+	}
+	if ann, _, err := office.load(ctx, "ann"); err != nil || ann.Order == nil || len(ann.holds()) != 1 {
+		t.Errorf("Ann has %+v, %v", ann, err)
+	}
 }
 
 // Whatever cuts a request short, and however many are under way, a customer's seats are counted.

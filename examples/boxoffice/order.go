@@ -32,7 +32,28 @@ func (o *Office) Hold(ctx context.Context, name string, request Hold) error {
 	if !wish.isOpen() {
 		return wish.answer()
 	}
+	return o.fulfil(ctx, name, wish)
+}
 
+// Resume carries on with the wishes of any requests that were cut short, so that the customer is never
+// told of seats that she cannot see.
+func (o *Office) Resume(ctx context.Context, name string) error {
+	customer, err := o.Settle(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, wish := range customer.Wishes {
+		if time.Now().Before(wish.Ends) {
+			if err := o.fulfil(ctx, name, wish); err != nil && !errors.As(err, new(Refusal)) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// fulfil takes the seats of an open wish, and answers it. Any number of processes may do so at once.
+func (o *Office) fulfil(ctx context.Context, name string, wish Wish) (err error) {
 	hold := wish.Hold
 	if hold.wantsBest() {
 		err = o.takeBest(ctx, &hold)
@@ -56,7 +77,7 @@ func (o *Office) Hold(ctx context.Context, name string, request Hold) error {
 
 // makeWish counts a request against the customer's limit, unless an earlier copy of it has been.
 func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish Wish, err error) {
-	if _, err := o.Settle(ctx, name); err != nil {
+	if err := o.Resume(ctx, name); err != nil {
 		return wish, err
 	}
 	id := cmp.Or(request.ID, rand.Text())
@@ -67,10 +88,10 @@ func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish 
 			wish = *earlier
 			return nil
 		}
-		if err := c.mayAdd(request); err != nil {
-			return err
-		}
 		wish = Wish{ID: id, Hold: request, Ends: time.Now().Add(o.holdTime)}
+		if refusal := c.mayAdd(request); refusal != "" {
+			wish.refuse(refusal)
+		}
 		c.Wishes = append(c.Wishes, wish)
 		return nil
 	})

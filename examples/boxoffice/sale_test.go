@@ -72,7 +72,19 @@ func (b browser) shows(selector, pattern string) {
 	})
 }
 
+// click waits for a button to work, as a patient fan would.
 func (b browser) click(selector string) {
+	b.t.Helper()
+	eventually(b.t, func() error {
+		if evaluate[bool](b, "Boolean(document.querySelector(%q).disabled)", selector) {
+			return fmt.Errorf("%s is disabled", selector)
+		}
+		return nil
+	})
+	b.clickNow(selector)
+}
+
+func (b browser) clickNow(selector string) {
 	at := evaluate[[2]float64](b, "(r => [r.x + r.width / 2, r.y + r.height / 2])(document.querySelector(%q).getBoundingClientRect())", selector)
 	must(b.t, chromedp.Do(b.ctx, chromedp.MouseClickXY(at[0], at[1])))
 }
@@ -171,6 +183,7 @@ func TestAFanBuysSeatsInABrowser(t *testing.T) {
 	restartWeb()
 	victim := w.tutti.Leader(hall[1].Name)
 	w.signalNode(victim, syscall.SIGKILL)
+	b.click("#agree")
 	b.click("#pay")
 	b.shows("#tickets", "row 1, seats 10–11.*row 2, seat 5.*Circle right, row 12, seat 17")
 	b.shows("#recorded", "^1$")

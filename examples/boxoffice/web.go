@@ -67,7 +67,7 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, _ *http.Request) {
 		_, _ = out.Write(encode(map[string]any{"Blocks": hall, "Limit": seatLimit, "HoldTime": w.office.holdTime.Milliseconds()}))
 	})
-	mux.Handle("POST /account", w.action(func(context.Context, string, Request) error { return nil }))
+	mux.Handle("POST /account", w.action(func(ctx context.Context, name string, _ Request) error { return w.office.Resume(ctx, name) }))
 	mux.Handle("POST /hold", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Hold(ctx, name, r.Hold) }))
 	mux.Handle("POST /pay", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Pay(ctx, name, r.Quote) }))
 	mux.Handle("POST /cancel", w.action(func(ctx context.Context, name string, r Request) error { return w.office.Cancel(ctx, name, r.Order) }))

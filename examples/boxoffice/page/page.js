@@ -1,11 +1,13 @@
 const $ = id => document.getElementById(id);
-const hall = await (await fetch('hall')).json();
+let hall;
+while (!(hall = await fetch('hall', {signal: AbortSignal.timeout(15000)}).then(response => response.json()).catch(() => null))) await pause(500);
 
 const seats = [];  // in the order of a frame's letters
 let letters = '';  // f for free, h for held and s for sold
 let account = {};  // as the server last described it
 let endsAt = 0;    // when the open order runs out, on this browser's clock
 let quote;         // what the Pay button pays for, while it is shown
+let isSurprise = false; // that has seats which were not asked for here
 const unanswered = []; // the actions that have been asked for, of which the first is under way
 
 // The blocks fan out round the stage, in two tiers of three.
@@ -76,7 +78,7 @@ function ask(action, request = {}) {
 // Every request is safe to repeat, and so is sent until it is answered. Only the answer tells what it did.
 async function send(action, request) {
   const message = $('message').textContent;
-  for (;;) {
+  for (let isFirst = true; ; isFirst = false) {
     try {
       const response = await fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
       if (response.ok) {
@@ -84,7 +86,7 @@ async function send(action, request) {
         $('message').textContent = message;
         return answer;
       }
-      if (response.status === 400 || response.status === 403) {
+      if (isFirst && (response.status === 400 || response.status === 403)) {
         $('message').textContent = 'The box office would not take that request. Please load the page again.';
         return null;
       }
@@ -107,19 +109,22 @@ function drawAnswer(action, request, answer) {
     $('message').textContent = account.Refusal || ended;
   }
 
-  // A click may be on its way to the button as it was. So if the order has changed in any other way than by
-  // the seats that were just asked for here, paying takes a second, different gesture.
+  // A click may be on its way to the button as it was. So once the order has changed, paying takes a second,
+  // different gesture. So does releasing, if it has seats that were not asked for here.
+  if (JSON.stringify(quote) === JSON.stringify(shown)) return;
   const asked = account.Wishes?.find(wish => wish.ID === request.Hold?.ID)?.Hold?.ID;
-  const hasChanged = JSON.stringify(quote) !== JSON.stringify(shown);
-  const isSurprise = quote && quote.Holds.some(id => id !== asked && !shown?.Holds.includes(id));
-  if (hasChanged) $('agree').checked = false;
-  if (!quote) $('consent').hidden = true;
-  else if (isSurprise && (shown || action !== 'account')) $('consent').hidden = false;
+  const isNews = id => id !== asked && !shown?.Holds.includes(id);
+  isSurprise = Boolean(quote?.Holds.some(isNews) && (shown || action !== 'account'));
+  $('agree').checked = false;
+  $('consent').hidden = !(quote && shown) && !isSurprise;
 }
 
 function drawButtons() {
   const isBusy = unanswered.some(action => action !== 'account');
-  $('pay').disabled = isBusy || (!$('consent').hidden && !$('agree').checked);
+  const lacksConsent = !$('consent').hidden && !$('agree').checked;
+  $('best').disabled = unanswered.includes('hold');
+  $('pay').disabled = isBusy || lacksConsent;
+  $('cancel').disabled = isBusy || (lacksConsent && isSurprise);
 }
 
 function drawAccount() {

@@ -22,6 +22,6 @@ Timing the network does not help. TCP's own timestamps are not given to programs
 The client must therefore say something: a deadline, as the Go client does with `TUTTI.BY`, or a later write that the late one cannot pass, as the pattern does. With the pattern, closing the order makes any hold's outcome final.
 
 **Tests.** `clients.TestALateCopyOfAHoldTakesNoSeat` and the Go example's `TestAReusedOrderBuysOnlyWhatItHolds` fail without the fix. The stories about reused ids now delete the order's key first, which stands for its
-ending, and demand what they did before. What cannot be fixed is shown by `known.TestW13AStockClientsOwnTimeoutIsFinal`, which is expected to fail.
+ending, and demand what they did before. What cannot be fixed is shown by `e2e.TestKnownW13AStockClientsOwnTimeoutIsFinal`, which is expected to fail.
 
 **The cost.** A hold writes one more key, which lasts ten minutes. For a stock client a lost race now costs a write and such a key, where it used to cost only reads.

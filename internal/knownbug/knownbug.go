@@ -1,0 +1,28 @@
+// Package knownbug marks a test as expected to fail. Such a test runs its real check, and names the bug
+// that it shows, which the README's known issues describe. Its name begins with TestKnown, so that
+//
+//	go test -v -tags clients -run '^TestKnown' ./...
+//
+// reports them all. Trouble in setting the test up fails it as usual.
+package knownbug
+
+import "testing"
+
+// Expect takes the result of a check that a bug breaks every time. The test fails once the bug is gone.
+func Expect(t testing.TB, bug string, failure error) {
+	t.Helper()
+	if failure == nil {
+		t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the README's known issues", bug)
+	}
+	Allow(t, bug, failure)
+}
+
+// Allow takes the result of a check that a bug breaks only now and then.
+func Allow(t testing.TB, bug string, failure error) {
+	t.Helper()
+	if failure == nil {
+		t.Logf("KNOWN BUG %s did not show in this run", bug)
+		return
+	}
+	t.Logf("KNOWN BUG %s FAILED as expected: %v", bug, failure)
+}

@@ -261,7 +261,7 @@ func testBadArguments(t *testing.T, c *client.Client) {
 
 func testLargestBlock(t *testing.T, c *client.Client) {
 	if testing.Short() {
-		t.Skip("under the race detector, Lua is too slow to read the largest block within a script's time")
+		t.Skip("under the race detector, reading the largest block can take more than the second that a request has")
 	}
 	ctx, b := t.Context(), Block{"{largest}", MaxSeats / 50, 50}
 	var sold []client.Item

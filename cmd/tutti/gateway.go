@@ -30,8 +30,9 @@ func gatewayCommand() *cobra.Command {
 		Short: "Put one address in front of the cluster, for any Redis client",
 		Long: `Put one address in front of the cluster, for any Redis client.
 
-Run it beside the application. It looks like one Redis server that never fails over, and
-answers every command within 1.5 s. It keeps no state, and may start before the cluster.
+Run it beside the application. It never fails over, and answers every command within 1.5 s.
+It keeps no state, and may start before the cluster. Unlike one Redis server, it refuses
+a command whose keys lie in different slots.
 
 It has no password of its own. On a cluster with credentials, give it --ca; each caller
 then logs in with one of the cluster's passwords, and has just that password's rights.

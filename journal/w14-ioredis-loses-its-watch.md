@@ -30,7 +30,7 @@ In both, a server gets `MULTI` … `EXEC` on a connection that has had no `WATCH
 transaction with no `WATCH`. Every server, the old one included, gets the same bytes from the same address at the same times, for ioredis names nothing that is the same on two of its connections.
 So whatever the servers remember or tell each other, they must do the same in both runs. They either apply the unguarded transaction in the first, or refuse an ordinary one in the second.
 
-`clients.TestIoredisClusterKeepsAWatchWhenItReloadsItsMap` shows the second way, and is expected to fail.
+`clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` shows the second way, and is expected to fail.
 
 ## What we did not do
 

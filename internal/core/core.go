@@ -190,6 +190,9 @@ func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
 // LastWork returns the bytes of values that the last transaction to run has set, copied or searched.
 func (c *Core) LastWork() int { return c.env.LastWork() }
 
+// WaitingBytes returns the size of the writes that this node leads, and that are not committed yet.
+func (c *Core) WaitingBytes() int { return c.env.WaitingBytes }
+
 // Tick does whatever is due.
 func (c *Core) Tick() {
 	c.begin()

@@ -52,6 +52,10 @@ func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
 	return requests
 }
 
+// Behind reports whether writes are piling up, on their way to a majority or to this node's checkpoints.
+// It takes no lock.
+func (n *Node) Behind() bool { return n.waitingBytes.Load() >= kv.MaxValueBytes || n.cfg.Store.Lags() }
+
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }
 

@@ -86,6 +86,8 @@ type Node struct {
 	holdUntil atomic.Int64
 	// gap is a time.Duration; see setGap.
 	gap atomic.Int64
+	// waitingBytes is the core's, as of its last step.
+	waitingBytes atomic.Int64
 
 	hub *watch.Hub
 	// opening is held by the one subscriber that is opening a feed.
@@ -199,6 +201,7 @@ func (n *Node) unlock() {
 // unlockQuietly is unlock for a caller that flushes by itself.
 func (n *Node) unlockQuietly() {
 	n.armTimer()
+	n.waitingBytes.Store(int64(n.core.WaitingBytes()))
 	needsSync := n.core.NeedsSync()
 	n.mu.Unlock()
 	if needsSync {

@@ -54,14 +54,22 @@ type resources struct {
 	rota *fair.Rota
 }
 
+// Burdened is a Backend that can tell when it is not keeping up. Fixed prices cannot know how fast
+// its machine is, nor how much it is being sent as a follower.
+type Burdened interface{ Behind() bool }
+
 func newResources(c Config) *resources {
 	l := c.Ledger
+	store := fair.Capacity{Rate: 1}
+	if backend, ok := c.Backend.(Burdened); ok {
+		store.Behind = backend.Behind
+	}
 	return &resources{
 		ledger:     l,
 		memory:     l.NewPool(int(c.BufferBytes), burst),
 		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
 		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
-		store:      l.NewQueue(fair.Capacity{Rate: 1}),
+		store:      l.NewQueue(store),
 		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
 		rota:       l.NewRota(),
 		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,6 +122,33 @@ func TestADeepPipelinePaysBySlowingDown(t *testing.T) {
 
 // exhaust leaves a queue without any time to give.
 func (f *fixture) exhaust(q *fair.Queue) { q.Adjust(f.Ledger.Open(fair.ClientID{}, nil), 24*time.Hour) }
+
+type burdenedNode struct {
+	*fakeNode
+	behind atomic.Bool
+}
+
+func (n *burdenedNode) Behind() bool { return n.behind.Load() }
+
+func TestLargeWritesWaitWhileTheNodeIsBehind(t *testing.T) {
+	t.Parallel()
+	node := &burdenedNode{fakeNode: newFakeNode()}
+	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
+	near, far := net.Pipe()
+	f.admit(far)
+	c := f.newClient(near)
+	// The pause before this write is longer than a request may wait, since the store has only just been busy.
+	value := strings.Repeat("v", kv.MaxValueBytes)
+	large := encode("MSET", "a", value, "{a}2", value, "{a}3", value, "{a}4", value)
+	node.behind.Store(true)
+	node.with(func() { node.afterRead = func() { f.delay(f.resources.store, time.Millisecond) } })
+	c.Write(large)
+	c.expect("NOTAPPLIED too many scripts or large requests...")
+	c.script("SET a 1 => OK")
+	node.behind.Store(false)
+	c.Write(large)
+	c.expect("OK")
+}
 
 func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f := start(t, Config{BufferBytes: 1})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/brightgate/tutti/internal/codec"
@@ -71,7 +70,11 @@ const pieceBytes = 768 << 10
 // join puts the whole batch in bytes.
 func (b *Batch) join() {
 	if len(b.earlier) > 0 {
-		b.bytes = slices.Concat(append(b.earlier, b.bytes)...)
+		whole := make([]byte, 0, b.Len())
+		for _, piece := range append(b.earlier, b.bytes) {
+			whole = appendGently(whole, piece)
+		}
+		b.bytes = whole
 		b.earlier = nil
 		b.earlierBytes = 0
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -158,8 +159,12 @@ func (l *logFile) write(f frame, carried, batch []byte) error {
 	binary.LittleEndian.PutUint64(b[16:], f.first)
 	binary.LittleEndian.PutUint64(b[24:], f.last)
 	copy(b[headerBytes:], carried)
-	copy(b[headerBytes+len(carried):], batch)
-	binary.LittleEndian.PutUint32(b, crc32.Checksum(b[4:frameBytes], castagnoli))
+	appendGently(b[:headerBytes+len(carried)], batch)
+	var sum uint32
+	for step := range slices.Chunk(b[4:frameBytes], longestStep) {
+		sum = crc32.Update(sum, castagnoli, step)
+	}
+	binary.LittleEndian.PutUint32(b, sum)
 	clear(b[frameBytes:])
 
 	if _, err := l.file.WriteAt(b, int64(f.at)); err != nil {
@@ -186,11 +191,28 @@ func (l *logFile) bufferOf(size int) []byte {
 
 func (l *logFile) remember(last uint64, changes []byte) {
 	if needed := len(l.changes) + len(changes); needed > cap(l.changes) {
-		l.changes = append(make([]byte, 0, changesCapacity(needed)), l.changes...)
+		l.changes = appendGently(make([]byte, 0, changesCapacity(needed)), l.changes)
 	}
-	l.changes = append(l.changes, changes...)
+	l.changes = appendGently(l.changes, changes)
 	l.last = last
 }
+
+// longestStep bounds what is copied or summed at once. Go cannot interrupt either, so a collection that starts
+// or ends meanwhile keeps the whole process waiting, and its heartbeats too.
+const longestStep = 256 << 10
+
+// appendGently is append for a slice that has room, in steps between which the goroutine can be stopped.
+func appendGently(to, from []byte) []byte {
+	for step := range slices.Chunk(from, longestStep) {
+		to = appendStep(to, step)
+	}
+	return to
+}
+
+// appendStep is a call of its own, since the start of one is where a goroutine notices that it must stop.
+//
+//go:noinline
+func appendStep(to, step []byte) []byte { return append(to, step...) }
 
 // changesCapacity grows in large steps, since each step copies the changes while commits wait. It
 // pauses at what a log needs as long as checkpoints keep up.

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 )
@@ -106,12 +108,12 @@ func TestIoredisIsNotRedirectedBetweenWatchAndExec(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The cluster client has reloaded its map for the sake of
-// another key, and what the new leader gets is byte for byte an honest transaction that needs no WATCH.
-func TestIoredisClusterKeepsAWatchWhenItReloadsItsMap(t *testing.T) {
-	ann := fanWhoseLeaderChanges(t)
-	if ann("elsewhere", "get", "buy") {
-		t.Skip("expected failure: the transaction applied without its WATCH")
+// The cluster client has reloaded its map for the sake of another key. What the new leader gets is byte for byte
+// an honest transaction that needs no WATCH.
+func TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap(t *testing.T) {
+	var err error
+	if ann := fanWhoseLeaderChanges(t); ann("elsewhere", "get", "buy") {
+		err = errors.New("the transaction applied without its WATCH")
 	}
-	t.Error("the known issue is gone: make this an ordinary test, and tell the README")
+	knownbug.Expect(t, "W14", err)
 }

@@ -309,6 +309,30 @@ func TestOneConnectionsPipelineDoesNotGoAheadOfAnotherConnection(t *testing.T) {
 	})
 }
 
+func TestWorkPausesByItsCostWhileItIsPilingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var behind atomic.Bool
+		l := NewLedger()
+		q, a := l.NewQueue(Capacity{Rate: 1, Behind: behind.Load}), l.Open(ann, nil)
+		timeOf := func(cost time.Duration) time.Duration {
+			q.Adjust(a, savedTime)
+			began := time.Now()
+			q.Enter(t.Context(), a, cost)
+			defer time.Sleep(time.Minute)
+			return time.Since(began)
+		}
+		const cheap, dear = 10 * time.Microsecond, 50 * time.Millisecond
+		behind.Store(true)
+		if short, long := timeOf(cheap), timeOf(dear); short > 2*behindPoll || long < behindPause*dear {
+			t.Errorf("cheap work waited %v, and dear work %v", short, long)
+		}
+		time.AfterFunc(dear, func() { behind.Store(false) })
+		if waited := timeOf(dear); waited > dear+behindPoll {
+			t.Errorf("work waited %v, though the pile was gone after %v", waited, dear)
+		}
+	})
+}
+
 func TestWhatIsNotUsedIsGivenBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := NewLedger()

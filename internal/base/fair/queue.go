@@ -30,7 +30,13 @@ type Capacity struct {
 	// Window is how much work may be under way at once. Each piece must leave room for another like it,
 	// which keeps some free for cheaper ones. But one piece always may begin, whatever its cost.
 	Window time.Duration
+	// Behind, unless nil, reports whether the work that has begun is piling up. While it is, each piece must
+	// follow a pause in proportion to its cost, which cheap ones hardly notice. It must take no lock.
+	Behind func() bool
 }
+
+// behindPause is that pause as a multiple of the cost, and behindPoll is how soon a waiter learns that it is over.
+const behindPause, behindPoll = 16, 2 * time.Millisecond
 
 // savedTime is how much unused time a Rate saves up. Go's timers are not much finer.
 const savedTime = 2 * time.Millisecond
@@ -129,7 +135,11 @@ func (q *Queue) Leave(a *Account, expected, actual time.Duration) {
 
 func (q *Queue) hasRoom(now, cost time.Duration) bool {
 	fits := q.underWay == 0 || q.underWay+2*cost <= q.capacity.Window
-	return fits && q.paidAt <= now
+	return fits && q.paidAt <= now && !q.holdsBack(now, cost)
+}
+
+func (q *Queue) holdsBack(now, cost time.Duration) bool {
+	return q.capacity.Behind != nil && now < q.paidAt+behindPause*cost && q.capacity.Behind()
 }
 
 func (q *Queue) admit(a *Account, now, cost time.Duration) {
@@ -156,6 +166,9 @@ func (q *Queue) dispatch(now time.Duration) {
 		}
 		c, w := q.next(now)
 		if !q.hasRoom(now, w.cost) {
+			if q.capacity.Behind != nil {
+				q.dispatchAfter(behindPoll)
+			}
 			return
 		}
 		q.remove(c, w)

@@ -1,0 +1,27 @@
+# S8: one client's large writes caused elections
+
+## How it showed
+
+Five nodes, a gateway and the clients shared four cores, and one client wrote 1 MiB at a time on 32 connections. In 25 s there were 159 elections and 12 stalled disks. Another client's writes timed out, and its p99 was 777 ms.
+
+## The causes
+
+An independent review found two.
+
+- **Admission had no feedback.** Each leader takes 50 MB a second, whatever its machine can do, and each of five is also sent the others' writes.
+- **A long copy stops the whole process.** Go cannot interrupt one, and a collection must stop every goroutine. The log copies tens of megabytes at once, into fresh memory, and heartbeats waited for that.
+
+## The fix
+
+A node says that it is behind while 1 MiB of the writes that it leads is uncommitted, or its checkpoints lag. A costly request must then follow a pause of 16 times its price, in which the queue admits nothing else.
+So large writes slow down to what the machine takes, a request that is only a little costly hardly waits, and ordinary ones are not concerned. The store copies and sums in steps of 256 KiB.
+
+In two more runs of the same flood there was no election, no stalled disk and no failure of the other client, whose p99 was 92 and 95 ms. It is 2 ms without the flood. The machine was busy with other work, and less so in the later runs.
+
+## Tests
+
+`resp.TestLargeWritesWaitWhileTheNodeIsBehind`, `fair.TestWorkPausesByItsCostWhileItIsPilingUp` and `store.TestALongCopyDoesNotHoldUpTheProcess`. We tried no other remedy.
+
+## What it cost
+
+The flooding client got about 1,270 writes through instead of 1,488, and more of the rest timed out. While a node is behind, a write of several MiB can be refused for as long as that lasts, and large reads wait too.

@@ -162,15 +162,14 @@ func TestOneHiccupOrOneBadLinkSetsNobodyAside(t *testing.T) {
 }
 
 func TestAMajorityIsNeverSetAside(t *testing.T) {
-	// A slight lag that moves from node to node raises the norm, and may go unseen.
-	for name, mustBeFound := range map[string]bool{"slightly late": false, "late sends": true} {
+	for _, name := range []string{"slightly late", "late sends"} {
 		onFive(t, func(s *story, cast []*node) {
 			for turn := range 15 {
 				sick := cast[turn%len(cast)]
 				lags[name](sick)
 				s.sell(3*time.Second, notYet)
 				sick.limp = limp{}
-				s.require(sick.isAside() || !mustBeFound, "%v lags, and is not set aside", sick)
+				s.require(sick.isAside(), "%v lags, and is not set aside", sick)
 				aside := s.nodesWhere((*node).isAside)
 				s.require(len(aside) <= 2, "%v are all set aside", aside)
 			}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,11 @@ const (
 	// tickGap is the least time between two rounds of the peers' ticks, so that a busy node
 	// does them in bulk.
 	tickGap = 5 * time.Millisecond
+	// A round that has taken longestRound is broken off for roundPause. Otherwise it would make the
+	// heartbeats late, and the change among the neighbours would call for another such round, for ever.
+	longestRound, roundPause = 5 * time.Millisecond, time.Millisecond
+	// ticksPerReading is how many peers tick between two looks at the clock.
+	ticksPerReading = 16
 
 	repairBytesPerSecond = 96 << 20
 	choresPerSecond      = 1500
@@ -305,11 +311,18 @@ func (c *Core) wake(h *hosted, at mono.Time) {
 	h.due = min(h.due, at)
 }
 
+// tickPeers makes a round of ticks, or as much of one as fits in longestRound.
 func (c *Core) tickPeers() {
 	now, due := c.env.Now, mono.Never
 	stillActive := c.active[:0]
-	for _, h := range c.active {
+	ticked := 0
+	for i, h := range c.active {
 		if h.due <= now {
+			if ticked++; ticked%ticksPerReading == 0 && c.cfg.Clock.Now().Sub(now) >= longestRound {
+				// The rest go first next time, which is as soon as the node's other work has had its turn.
+				c.active, c.peersDue = slices.Concat(c.active[i:], stillActive), c.cfg.Clock.Now().Add(roundPause)
+				return
+			}
 			h.mu.Lock()
 			h.due = h.Tick()
 			c.account(h)

@@ -48,6 +48,9 @@ func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 	if w.unplugged {
 		return
 	}
+	if n.onSend != nil {
+		n.onSend()
+	}
 	w.result.Fingerprint = w.result.Fingerprint*31 + xxh3.Hash(payload) + uint64(w.now) + uint64(to)
 	if to == 0 || int(to) > len(w.nodes) {
 		w.fail("%v sends to node %d, which does not exist", n, to)

@@ -32,6 +32,8 @@ type node struct {
 	token *core.Token
 	// No sync ends before stalledUntil.
 	stalledUntil time.Duration
+	// onSend, unless it is nil, is called for every packet that it sends.
+	onSend func()
 	// diskLags is what its store says when asked whether it is falling behind.
 	diskLags bool
 	// syncLag is added to every sync.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/meta"
@@ -64,4 +65,33 @@ func TestSoundPeersGetATurnAfterAllHaveStoodInVain(t *testing.T) {
 			s.await("there is a leader", func() bool { return s.leader(0) != nil })
 		})
 	}
+}
+
+// Heartbeats wait for the node's lock. If they came late, every peer would be woken once more.
+func TestANodeThatIsShortOfCPUTicksItsPeersInShortRounds(t *testing.T) {
+	p := calm(3, 3)
+	p.ensembles = 400
+	tell(t, p, func(s *story) {
+		const sendTime = 50 * time.Microsecond
+		s.anyTime = true // The node's clock runs on while it works, and the others' stand still.
+		slow := s.nodes[0]
+		var event, busy, longest time.Duration
+		slow.onSend = func() {
+			if event != s.now {
+				event, busy = s.now, 0
+			}
+			slow.clock.reading += sendTime
+			busy += sendTime
+			longest = max(longest, busy)
+		}
+		polled := map[quorum.EnsembleID]bool{}
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			if m != nil && p.from == slow {
+				polled[m.Ensemble] = true
+			}
+			return m != nil && m.Ensemble != quorum.Root
+		})
+		s.await("the node stands in most of its ensembles", func() bool { return len(polled) > 300 })
+		s.require(longest < 8*time.Millisecond, "one event kept the node busy for %v", longest)
+	})
 }

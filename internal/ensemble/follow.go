@@ -32,6 +32,8 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it was last sealed, or had a leader with a quorum.
 	gaveWay bool
+	// reachedUnder is the last view in which a probe of this peer's has reached a member that is being added.
+	reachedUnder quorum.Version
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
 }

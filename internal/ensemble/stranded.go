@@ -83,6 +83,9 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	if due := max(l.strandedSince(f).Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
 		return due
 	}
+	if !p.View.Old.Has(f.id) && l.moveStandsStill() {
+		return env.Now.Add(env.Leases.Period()) // The root is being told.
+	}
 	var helpers quorum.List
 	for _, id := range p.members {
 		if id != env.Self && id != f.id && l.handover.willing(id) {
@@ -136,9 +139,13 @@ func (p *Peer) onReachProbe(from quorum.NodeID) {
 
 // passOn tells the leader that a member has answered such a probe, or has polled.
 func (p *Peer) passOn(member quorum.NodeID, polled bool) {
-	if p.led() && member != p.leader.Node && member != p.env.Self {
-		p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: polled})
+	if !p.led() || member == p.leader.Node || member == p.env.Self {
+		return
 	}
+	if !polled && !p.View.Old.Has(member) {
+		p.reachedUnder = p.View.Version
+	}
+	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: polled})
 }
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {
@@ -194,9 +201,14 @@ const movePatience = 32
 // moveStandsStill reports whether the change of view waits for a member that no leader seems able to repair.
 func (l *leadership) moveStandsStill() bool {
 	p, env := l.peer, l.peer.env
+	patience := movePatience * env.Leases.Period()
+	if p.reachedUnder == p.View.Version {
+		// This peer's probe got through, and yet it does no better. More handovers would only restart the wait.
+		patience = env.settling()
+	}
 	return !p.View.Founding() && slices.ContainsFunc(l.followers, func(f follower) bool {
 		stranded := !p.View.Old.Has(f.id) && f.stranding.since != 0
-		return stranded && env.Now.Sub(l.strandedSince(&f)) >= movePatience*env.Leases.Period()
+		return stranded && env.Now.Sub(l.strandedSince(&f)) >= patience+env.diskWait(env.SyncTime(f.id))
 	})
 }
 

@@ -217,7 +217,7 @@ func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
 					drained := s.node(s.view().Old.Without(s.leader(0).id)[0])
 					s.order(root.Drain(drained.name))
 					moved := func() bool { return !s.view().Changing() && !s.view().Has(drained.id) }
-					s.require(s.within(time.Minute, moved), "the view is still %v", s.view())
+					s.require(s.within(30*time.Second, moved), "the view is still %v", s.view())
 					s.recoverAndAudit()
 				})
 			})

@@ -549,6 +549,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "!p.leader.Less(p.rumour) && p.members.Has(p.heir)", "true"}}},
 	{"endless-round-of-ticks", "a node ticks all its peers in one hold of its lock",
 		[]edit{{"core", "c.cfg.Clock.Now().Sub(now) >= longestRound", "false"}}},
+	{"stalled-move-passed-round", "leaders pass a move that stands still round, and none waits long enough to report it",
+		[]edit{{"ensemble", "if p.reachedUnder == p.View.Version {", "if false {"}}},
 	{"refounding-keeps-version", "a founding view is given another list under the same version",
 		[]edit{{"root", "Version: e.View.Version + 1, New: list", "Version: e.View.Version + quorum.Version(rank(!e.View.Founding())), New: list"}}},
 	{"confirm-at-start", "a node with an old disk shows its views without asking the root",

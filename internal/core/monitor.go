@@ -93,7 +93,9 @@ func (m *monitor) endRound() {
 		h.mu.Unlock()
 	}
 	m.judge.EndRound(now, syncing, requests)
-	c.env.Congested = m.judge.Congested(now)
+	if m.judge.Congested() {
+		c.env.NoteCongestion()
+	}
 	m.judge.Pings(now, func(to quorum.NodeID, s health.Stamp) {
 		c.buf = s.Append(c.start(tagPing))
 		c.transmit(to, PingTraffic, c.buf)

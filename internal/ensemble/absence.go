@@ -13,6 +13,9 @@ import (
 type absence struct {
 	// leaderlessSince is zero while this peer is proven and has a leader.
 	leaderlessSince mono.Time
+	// heard is set if a leader has sent this peer anything since it last had none. A leader that has stopped,
+	// and whose release was lost, seems to lead whenever its node is supported. That must not end the wait.
+	heard bool
 	// The wait for the last member runs while there is no leader and at most one member is down. That
 	// member's heartbeats do not end it, because it may send them and never vote. The wait has been
 	// running since waitRunsSince, which is zero if it is not, and had run for waitedBefore until then.
@@ -23,7 +26,8 @@ type absence struct {
 func (p *Peer) tickAbsence() {
 	env := p.env
 	hasLeader := !p.Committed().IsZero() || p.led()
-	if p.retired() || p.proven && hasLeader {
+	p.heard = p.heard && hasLeader
+	if p.retired() || p.proven && hasLeader && (p.heard || p.lead != nil || p.leaderlessSince == 0) {
 		p.absence = absence{}
 		return
 	}

@@ -96,8 +96,6 @@ type Env struct {
 	Chores Throttle
 	// Probes paces the bytes of probes.
 	Probes Throttle
-	// Congested is health.Judge.Congested.
-	Congested bool
 	// Reaches paces the requests to probe a stranded member.
 	Reaches Throttle
 	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
@@ -119,6 +117,8 @@ type Env struct {
 	repairTurn *Peer
 
 	campaigns succession.Pace
+	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.
+	probedAt, probesPausedUntil mono.Time
 
 	// copiedAt is when any peer last took in a sizeable step of a repair.
 	copiedAt  mono.Time

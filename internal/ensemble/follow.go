@@ -47,7 +47,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Poll:
 		p.onPoll(from)
 		if p.awaited(from, m.Proven) {
-			p.passOn(from, true)
+			p.passOn(from, m)
 		}
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
@@ -233,6 +233,7 @@ func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
 }
 
 func (p *Peer) follow(e quorum.Epoch) {
+	p.heard = true
 	if p.leader != e {
 		p.leader = e
 		p.heir = 0

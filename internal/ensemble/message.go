@@ -111,6 +111,8 @@ type Message struct {
 	// Member is the one to reach. Polled is set if it was not probed, but has polled the sender.
 	Member quorum.NodeID
 	Polled bool
+	// Spare is set if it has answered that nothing waits for it.
+	Spare bool
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -139,7 +141,7 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fExcuses
-	fMember // Member, Polled
+	fMember // Member, Polled, Spare
 )
 
 var fieldsOf = [kinds]fields{
@@ -202,7 +204,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
 	}
 	if f&fMember != 0 {
-		b = codec.AppendBool(codec.AppendFixed(b, m.Member), m.Polled)
+		b = codec.AppendBool(codec.AppendBool(codec.AppendFixed(b, m.Member), m.Polled), m.Spare)
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
@@ -256,7 +258,7 @@ func (m *Message) Read(r *codec.Reader) {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
 	}
 	if f&fMember != 0 {
-		m.Member, m.Polled = quorum.NodeID(r.Fixed()), r.Bool()
+		m.Member, m.Polled, m.Spare = quorum.NodeID(r.Fixed()), r.Bool(), r.Bool()
 	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)

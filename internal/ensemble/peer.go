@@ -139,7 +139,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onReach(m)
 	}
 	switch {
-	case steady && m.Kind == Write && p.Draft == nil:
+	case steady && m.Kind == Write && p.Draft == nil && (p.leaderlessSince == 0 || !p.proven):
 		return mono.Never
 	case steady && p.lead != nil && p.lead.calm() && !p.backlogged:
 		return min(p.env.Now.Add(p.env.retry()), p.nextWatchedSweep())

@@ -34,12 +34,11 @@ type probe struct {
 	passedAt mono.Time
 }
 
-// sendProbe asks the members that have not answered yet, twice in each lease at most. A congested node
-// could not commit in time either, and its probes would hold up the very answers that a leader is waiting for.
+// sendProbe asks the members that have not answered yet, twice in each lease at most.
 func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 	p, env := w.peer, w.peer.env
 	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period()/2)
-	if pr.passedAt != 0 || askedLately || env.Congested {
+	if pr.passedAt != 0 || askedLately || env.Now < env.probesPausedUntil {
 		return
 	}
 	bytes = max(bytes, MinProbeBytes)
@@ -50,12 +49,20 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 		pr.began = env.Now
 		pr.timedFrom = env.Now
 	}
-	pr.sentAt = env.Now
+	pr.sentAt, env.probedAt = env.Now, env.Now
 	m := newProbe(uint64(pr.began), bytes)
 	for _, id := range p.members {
 		if id != pr.without && !pr.answered.Has(id) && env.neighbour(id).Up {
 			p.send(id, m)
 		}
+	}
+}
+
+// NoteCongestion pauses the node's probes if they may be the cause. On thin links they would otherwise hold up
+// the very answers that a leader is waiting for, and so keep it stuck, and themselves going, for ever.
+func (e *Env) NoteCongestion() {
+	if pause := 8 * e.Leases.Period(); e.probedAt != 0 && e.Now < e.probedAt.Add(pause) {
+		e.probesPausedUntil = e.Now.Add(pause)
 	}
 }
 
@@ -78,7 +85,7 @@ func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	case m.Round == reachRound:
 		p.onReachProbe(from)
 	case m.Round == returnRound:
-		p.passOn(from, false)
+		p.passOn(from, m)
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

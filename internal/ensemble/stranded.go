@@ -37,6 +37,8 @@ type stranding struct {
 	firstPoll, lastPoll mono.Time
 	// reachedBy is a follower that has done so, or zero.
 	reachedBy quorum.NodeID
+	// spare is set once it has said that nothing waits for it.
+	spare bool
 }
 
 // repairee is what all the leaders of a node know of one neighbour's repairs.
@@ -77,7 +79,7 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	if s.since == 0 || s.boot != n.Boot || s.up != n.Up {
 		*s = stranding{since: env.Now, boot: n.Boot, up: n.Up}
 	}
-	if !n.Up {
+	if !n.Up || s.spare {
 		return mono.Never
 	}
 	if due := max(l.strandedSince(f).Add(env.settling()+env.diskWait(env.SyncTime(f.id))), s.askAt); env.Now < due {
@@ -97,8 +99,9 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	}
 	if !s.booked {
 		// Probes add to whatever ails the member's links, so until one gets through there are few.
+		// The ensembles that have yet to ask go first.
 		r := env.repairee(f.id)
-		if next := r.askedAt.Add(env.Leases.Period()); env.Now < next && env.Now >= r.reachedAt.Add(env.settling()) {
+		if next := r.askedAt.Add(env.Leases.Period() << min(s.asks/len(helpers), 1)); env.Now < next && env.Now >= r.reachedAt.Add(env.settling()) {
 			return next
 		}
 		r.askedAt = env.Now
@@ -129,23 +132,28 @@ func (p *Peer) onReach(m *Message) {
 func (p *Peer) awaited(id quorum.NodeID, proven bool) bool { return !proven || !p.View.Old.Has(id) }
 
 // onReachProbe answers such a probe with another, since the requests of a repair are large too.
+// A member that nothing waits for says so with an Ack, and is not asked again.
 func (p *Peer) onReachProbe(from quorum.NodeID) {
 	env := p.env
 	copying := env.copiedAt != 0 && env.Now < env.copiedAt.Add(env.settling())
-	if !copying && !p.retired() && p.awaited(env.Self, p.proven) {
+	switch {
+	case p.retired():
+	case !p.awaited(env.Self, p.proven):
+		p.send(from, &Message{Kind: Ack, Round: returnRound})
+	case !copying:
 		p.send(from, newProbe(returnRound, MinProbeBytes))
 	}
 }
 
 // passOn tells the leader that a member has answered such a probe, or has polled.
-func (p *Peer) passOn(member quorum.NodeID, polled bool) {
+func (p *Peer) passOn(member quorum.NodeID, m *Message) {
 	if !p.led() || member == p.leader.Node || member == p.env.Self {
 		return
 	}
-	if !polled && !p.View.Old.Has(member) {
+	if m.Kind == Write && !p.View.Old.Has(member) {
 		p.reachedUnder = p.View.Version
 	}
-	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: polled})
+	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: m.Kind == Poll, Spare: m.Kind == Ack})
 }
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {
@@ -166,7 +174,8 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 	if better {
 		env.repairee(f.id).reachedAt = env.Now
 	}
-	if better && l.handover.willing(by) {
+	s.spare = s.spare || better && m.Spare
+	if better && !m.Spare && l.handover.willing(by) {
 		s.reachedBy = by
 	}
 }

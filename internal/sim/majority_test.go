@@ -276,3 +276,40 @@ func TestACandidateWithNoRoomAtAllCopiesNoLargeState(t *testing.T) {
 		})
 	})
 }
+
+// The leader cannot know that the member is proven in its other ensembles, and asks about those too.
+func TestAMemberThatIsAwaitedIsNotLostAmongThoseThatAreNot(t *testing.T) {
+	const ensembles = 48
+	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		member := s.anyNode(func(n *node) bool { return n != leader && n != s.leader(quorum.Root) })
+		s.drop(all(data, between(leader, member)))
+		s.powerCut([]*node{member})
+		m := &machines{w: s.world, rebooted: member}
+		s.require(s.within(5*time.Second, m.recovered), "the member is not proven")
+		s.pass(15 * time.Second)
+		s.require(leader.serves(0), "the story needs the leader to be back")
+		asked := s.tap(func(p *packet, m *ensemble.Message) bool {
+			return m != nil && m.Kind == ensemble.Reach && p.from == leader
+		})
+		s.pass(10 * time.Second)
+		s.require(len(*asked) == 0, "the leader still asks about a member that is proven")
+	})
+}
+
+// The rack's nodes are set aside, and find most of their neighbours' data late. The old leader cannot
+// release them, so they are free only in the spells in which its node asks for no support.
+func TestAMajorityInARackThatLosesAllOtherDataTakesOver(t *testing.T) {
+	for i := range 8 {
+		idle := time.Duration(i%4) * time.Second
+		tell(t, fleetOf(7+i/4*5, 5, 24), func(s *story) {
+			s.settle()
+			leader := s.leader(0)
+			rack := s.nodesWhere(func(n *node) bool { return n != leader && s.view().Has(n.id) })[i%2:][:3]
+			s.drop(all(data, func(p *packet, m *ensemble.Message) bool { return from(rack...)(p, m) != to(rack...)(p, m) }))
+			s.pass(idle)
+			s.require(s.writeSmall(12*time.Second, anyServes(rack)), "after %v without writes, the rack does not take over", idle)
+		})
+	}
+}

@@ -34,8 +34,6 @@ const (
 	normRounds = 64
 	// queueingRounds is about how long Queueing remembers.
 	queueingRounds = 4
-	// congestionPeriods is how long a node counts as congested after it last was.
-	congestionPeriods = 8
 	// syncDivisor makes a slow disk count for less than a slow link, since commits need not wait for
 	// the leader's own disk.
 	syncDivisor = 8
@@ -61,7 +59,7 @@ type Judge struct {
 
 	lagNorm, lossNorm norm
 	queueing          time.Duration
-	congestedUntil    mono.Time
+	congested         bool
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -213,9 +211,8 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 	})
 	queueing := median(j.neighbours, func(n *neighbour) float64 { return float64(n.heartbeats.trips.valueOr(0)) })
 	j.queueing += (time.Duration(queueing) - j.queueing) / queueingRounds
-	if median(j.neighbours, func(n *neighbour) float64 { return float64(n.data.trips.valueOr(j.overdue(now, n))) }) > float64(j.period) {
-		j.congestedUntil = now.Add(congestionPeriods * j.period)
-	}
+	prompt := func(n *neighbour) bool { return n.data.trips.valueOr(j.overdue(now, n)) <= j.period }
+	j.congested = len(j.neighbours) > 0 && !slices.ContainsFunc(j.neighbours, prompt)
 	for _, n := range j.neighbours {
 		n.lag.push(j.takeLag(now, n).Seconds())
 		n.lossTo = j.fleet.LossTo(n.id)
@@ -248,8 +245,8 @@ func (j *Judge) overdue(now mono.Time, n *neighbour) time.Duration {
 	return max(now.Sub(n.data.echoedAt)-2*j.round(), 0)
 }
 
-// Congested reports whether data has lately taken more than a period to a typical neighbour and back.
-func (j *Judge) Congested(now mono.Time) bool { return now < j.congestedUntil }
+// Congested reports whether, in the last round, data took more than a period to every neighbour and back.
+func (j *Judge) Congested() bool { return j.congested }
 
 // norm is what is ordinary for one measure. A node that is itself slow, or in a fleet that is
 // overloaded, has a high norm and accuses nobody.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -208,5 +209,32 @@ func TestABackupThatLosesAFileMeanwhileIsNotSaved(t *testing.T) {
 	lose := func() { must(t, os.Remove(new(File).path(dir))) }
 	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("ann", func() {}), lose) == nil {
 		t.Error("it is said to be saved")
+	}
+}
+
+// Its streams end with a digest of another kind, under the same format number.
+func TestABackupOfAnEarlierReleaseIsRead(t *testing.T) {
+	dir, want := save(t, 3, 4)
+	m, err := readManifest(dir)
+	must(t, err)
+	for i := range m.Files {
+		f := &m.Files[i]
+		stream, err := os.ReadFile(f.path(dir))
+		must(t, err)
+		stream[len(stream)-1] ^= 1
+		f.SHA256 = fmt.Sprintf("%x", sha256.Sum256(stream))
+		must(t, os.WriteFile(f.path(dir), stream, 0o600))
+	}
+	manifest, err := createNew(filepath.Join(dir, claimName))
+	must(t, err)
+	must(t, errors.Join(m.write(dir, manifest), manifest.Close()))
+	b, err := Open(t.Context(), dir)
+	must(t, err)
+	left := len(want)
+	must(t, b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
+		return Entries(entries, func(kv.Entry) error { left--; return nil })
+	}, func(int) {}))
+	if left != 0 {
+		t.Errorf("%d keys were not loaded", left)
 	}
 }

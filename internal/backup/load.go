@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,9 @@ func (b *Backup) scan(ctx context.Context, want File, check func(int, blockSum) 
 	switch err := got.describe(&blockReader{file: f, check: check}, func(e kv.Entry) error { visit(e); return ctx.Err() }); {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case err != nil:
+	case err != nil && !errors.Is(err, errMismatch):
+		// The digest was checked when the file was saved, and earlier releases had another kind.
+		// The SHA-256 covers every byte.
 		return damaged(path, err)
 	case got != want:
 		return damaged(path, errChecksum)

@@ -99,11 +99,12 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 	if err := next(digestBytes); err != nil {
 		return err
 	}
-	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != sum {
-		return errMismatch
-	}
+	digest := kv.Digest(binary.LittleEndian.Uint64(buffer))
 	if next(1) == nil {
 		return errors.New("it goes on after its end")
+	}
+	if digest != sum {
+		return errMismatch
 	}
 	return nil
 }

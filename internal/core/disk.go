@@ -45,6 +45,9 @@ const (
 	standingTag = 's'
 )
 
+// ErrLayout means that the disk was written by a release with another layout.
+var ErrLayout = errors.New("run the release that wrote it")
+
 // ErrDamaged means that the disk holds something that no node wrote.
 var ErrDamaged = errors.New("the node's data is damaged")
 
@@ -160,7 +163,7 @@ func (im *Image) Load(key, value []byte) error {
 	switch tag {
 	case layoutTag:
 		if version := r.Uint(); version != layoutVersion && r.Err() == nil {
-			return fmt.Errorf("the data has layout %d and this program reads layout %d: run the release that wrote it", version, layoutVersion)
+			return fmt.Errorf("the data has layout %d and this program reads layout %d: %w", version, layoutVersion, ErrLayout)
 		}
 		im.versioned = true
 		im.secret = meta.ReadSecret(&r)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/store"
 )
 
 func TestWrongDirectoriesAreRefused(t *testing.T) {
@@ -96,4 +98,24 @@ func TestAStartOutwaitsTheLockOfADyingProcess(t *testing.T) {
 	lock, err := lockDir(dir, "data", "--data")
 	must(t, err)
 	must(t, lock.Close())
+}
+
+// A service manager tries again after any exit status but 78.
+func TestRecordsThatCannotBeReadAreRefusedForGood(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 1})
+	c.Kill()
+	n := c.Node("n0")
+	for _, change := range []struct{ key, value, phrase string }{
+		{"z", "no such record", "is damaged"},
+		{"a", "\x01", "run the release that wrote it"},
+	} {
+		s, err := store.Open(filepath.Join(n.Data, storeDir), store.Options{})
+		must(t, err)
+		must(t, s.Scan(func(_, _ []byte) error { return nil }))
+		batch := s.NewBatch()
+		batch.Set([]byte(change.key), []byte(change.value))
+		must(t, errors.Join(s.Commit(batch), s.Close()))
+		wantRefusal(t, change.phrase, n.Argv()[1:]...)
+	}
 }

@@ -270,8 +270,10 @@ func (s *server) explain(err error) error {
 		return s.dir.damaged(errors.New("its store has been emptied"))
 	case errors.Is(err, node.ErrRemoved):
 		return s.dir.removed()
-	case errors.Is(err, store.ErrCorrupt):
+	case errors.Is(err, store.ErrCorrupt), errors.Is(err, core.ErrDamaged):
 		return s.dir.damaged(err)
+	case errors.Is(err, store.ErrFormat), errors.Is(err, core.ErrLayout):
+		return refusal("cannot use data directory %s: %v", s.Data, err)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (s *Store) readPosition() (p position, found bool, err error) {
 	defer closer.Close()
 	r := codec.NewReader(value)
 	if r.Uint() != formatVersion {
-		return p, false, errFormat
+		return p, false, ErrFormat
 	}
 	return position{r.Uint(), r.Uint()}, true, r.Finish()
 }

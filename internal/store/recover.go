@@ -25,7 +25,8 @@ const witnessName = "WITNESS"
 
 var logNames = [2]string{"commits-a.log", "commits-b.log"}
 
-var errFormat = errors.New("the store was written by another release; run that one")
+// ErrFormat means that the store is whole, but in a format that this release cannot read.
+var ErrFormat = errors.New("the store was written by another release; run that one")
 
 // load opens everything. Unless the store is new, that needs no free space, and changes nothing
 // that a damaged store might still hold.

@@ -192,7 +192,7 @@ func (s *Store) tuning() *pebble.Options {
 // unreadable explains a failure to read the store. Pebble does not mark every kind of damage
 // as such, so whatever the operating system is not to blame for counts.
 func (s *Store) unreadable(err error) error {
-	if errors.Is(err, errFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, ErrFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("open data directory %s: %w", s.dir, err)
 	}
 	return fmt.Errorf("%w: %s: %v", ErrCorrupt, s.dir, err)

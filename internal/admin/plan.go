@@ -18,6 +18,8 @@ type Plan struct {
 	Joint     int           `json:"joint"`
 	Handovers int           `json:"handovers"`
 	Nodes     []Load        `json:"nodes"`
+	// MaxMoves is as in meta.Cluster.
+	MaxMoves int `json:"max_moves,omitzero"`
 }
 
 // Load is what a node holds now, and will hold when the plan is done.
@@ -30,6 +32,8 @@ type Load struct {
 	PlannedPeers   int             `json:"planned_peers"`
 	Leaders        int             `json:"leaders"`
 	PlannedLeaders int             `json:"planned_leaders"`
+	// Down is as in meta.Node.
+	Down bool `json:"down,omitzero"`
 	// InRoot says that the node is also a peer of the root.
 	InRoot bool `json:"in_root"`
 }
@@ -44,11 +48,12 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 
 func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
+	p.MaxMoves = state.Cluster.MaxMoves
 	for _, l := range s.Nodes {
 		p.Nodes = append(p.Nodes, Load{
 			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),
 			Peers: l.Peers, PlannedPeers: l.PlannedPeers, Leaders: l.Leaders, PlannedLeaders: l.PlannedLeaders,
-			InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
+			Down: l.Node.Down, InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
 		})
 	}
 	return p

@@ -81,6 +81,10 @@ func (o Operator) awaitFounding(ctx context.Context) error {
 
 // Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.
 func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bool) error {
+	var away []string
+	if follow && !dryRun {
+		away = o.silentNodes(ctx)
+	}
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: maxMoves, DryRun: dryRun})
 	if err != nil {
 		return err
@@ -96,7 +100,7 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 	case !follow:
 		o.say("Started. To follow it: tutti rebalance --wait")
 	default:
-		return o.finish(ctx, plan)
+		return o.followRebalance(ctx, plan, away)
 	}
 	return nil
 }
@@ -115,12 +119,7 @@ func (o Operator) CancelMoves(ctx context.Context, follow bool) error {
 }
 
 func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
-	plan, err := o.follow(ctx, plan, "moves", 0, func(p *admin.Plan) (int, error) {
-		if p.Done {
-			return 0, nil
-		}
-		return max(p.Moves, 1), nil
-	})
+	plan, err := o.follow(ctx, plan, "moves", 0, movesLeft)
 	if err == nil {
 		_, err = o.followHandovers(ctx, plan)
 	}
@@ -128,6 +127,13 @@ func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
 		o.say("Done.")
 	}
 	return err
+}
+
+func movesLeft(p *admin.Plan) (int, error) {
+	if p.Done {
+		return 0, nil
+	}
+	return max(p.Moves, 1), nil
 }
 
 // followHandovers gives up when they stop, since a preferred leader may be down.

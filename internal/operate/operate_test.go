@@ -267,3 +267,34 @@ func TestStatusFailsWhileHoldsAreRefusedForWantOfTheTime(t *testing.T) {
 	_, err := c.dial().Do(devtest.Context(t), "SET", "seat", "held", "PX", "600000")
 	must(t, err)
 }
+
+func TestARebalanceGoesOnWhenANodeThatPausedIsBack(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 256})
+	added, err := c.Add(devtest.Context(t), 1)
+	must(t, err)
+	c.wantPeers(256, 256, 256, 0)
+	operator, err := admin.NewClient(c.Addrs()[:3], auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	awaitPlan := func(onCourse bool) {
+		c.eventually(func() error {
+			if plan, err := operator.Plan(devtest.Context(t)); err != nil || (plan.Load("n3").PlannedPeers == 192) != onCourse {
+				return errors.Join(fmt.Errorf("the plan is %+v", plan), err)
+			}
+			return nil
+		})
+	}
+	ctx, ended := devtest.Context(t), make(chan error, 1)
+	go func() {
+		_, err := c.Admin(ctx, "rebalance", "--wait", "--max-moves", "2")
+		ended <- err
+	}()
+	awaitPlan(true)
+	added[0].Freeze()
+	awaitPlan(false)
+	added[0].Thaw()
+	must(t, <-ended)
+	if peers, _ := c.load(); slices.Max(peers) != 192 {
+		t.Errorf("the nodes have %v peers after a rebalance", peers)
+	}
+}

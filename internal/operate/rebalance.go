@@ -1,0 +1,99 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+const (
+	// The root calls off the moves onto a node that stays down. A rebalance that is being followed
+	// waits returnTimeout for such a node, and is planned up to rebalanceTries times in all.
+	returnTimeout  = 30 * time.Second
+	rebalanceTries = 3
+)
+
+// silentNodes returns the ids of the nodes that do not answer, as far as that can be found out.
+func (o Operator) silentNodes(ctx context.Context) (ids []string) {
+	if status, err := o.Client.Status(ctx, false); err == nil {
+		for _, n := range status.Nodes {
+			if !n.Up {
+				ids = append(ids, n.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// followRebalance says "Done." only if the nodes got what was planned. It does not wait for those
+// that were away from the start.
+func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []string) error {
+	for try := 1; ; try++ {
+		faltered := map[string]bool{}
+		end, err := o.follow(ctx, plan, "moves", 0, func(p *admin.Plan) (int, error) {
+			for _, l := range p.Nodes {
+				faltered[l.ID] = faltered[l.ID] || l.Down && !slices.Contains(away, l.ID)
+			}
+			return movesLeft(p)
+		})
+		if err != nil {
+			return err
+		}
+		short, why := shortfall(plan, end)
+		if len(short) == 0 {
+			return o.finish(ctx, end)
+		}
+		awaited := slices.DeleteFunc(short, func(id string) bool { return !faltered[id] })
+		if len(awaited) == 0 {
+			if _, err = o.followHandovers(ctx, end); err == nil {
+				o.say("Ended, but %s. Once all is well, to even it out: tutti rebalance", why)
+			}
+			return err
+		}
+		o.say("Interrupted by a node that went down: %s.", why)
+		if try == rebalanceTries || !o.awaitReturn(ctx, awaited) {
+			return fmt.Errorf("the cluster is not even: %s; once every node is up, run this again", why)
+		}
+		if plan, err = o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: end.MaxMoves}); err != nil {
+			return err
+		}
+		o.printPlan(plan)
+	}
+}
+
+// shortfall returns the ids of the active nodes that have ended over a tenth short of their planned
+// peers, and says so.
+func shortfall(planned, end *admin.Plan) (ids []string, why string) {
+	wanted := map[string]int{}
+	for _, l := range planned.Nodes {
+		wanted[l.ID] = l.PlannedPeers
+	}
+	var each []string
+	for _, l := range end.Nodes {
+		if want := wanted[l.ID]; l.State == meta.Active.String() && want-l.Peers > max(1, want/10) {
+			ids, each = append(ids, l.ID), append(each, fmt.Sprintf("%s has %d of its %s", l.Name, l.Peers, count(want, "peer")))
+		}
+	}
+	return ids, "moves were called off, so " + strings.Join(each[:min(len(each), screenful)], ", ")
+}
+
+// awaitReturn reports whether the nodes are all up in time.
+func (o Operator) awaitReturn(ctx context.Context, ids []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
+	defer cancel()
+	for {
+		plan, err := o.Client.Plan(ctx)
+		if err == nil && !slices.ContainsFunc(plan.Nodes, func(l admin.Load) bool { return l.Down && slices.Contains(ids, l.ID) }) {
+			return true
+		}
+		if !wait.For(ctx, pollEvery) {
+			return false
+		}
+	}
+}

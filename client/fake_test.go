@@ -31,6 +31,7 @@ type fakeCluster struct {
 type fakeNode struct {
 	cluster *fakeCluster
 	addr    string
+	who     identity // of the cluster that it says it belongs to
 	boot    time.Time
 	rate    float64 // of its clock
 	leader  int
@@ -274,12 +275,18 @@ func bulk(s string) string { return fmt.Sprintf("$%d\r\n%s", len(s), s) }
 func (n *fakeNode) run(args []string, startBy int64) string {
 	f := n.cluster
 	addrs := "*3"
-	for _, peer := range f.nodes {
-		addrs += "\r\n" + bulk(peer.addr)
+	for i, peer := range f.nodes {
+		addr := peer.addr
+		if peer.who != n.who {
+			addr = fmt.Sprintf("%s-%d:7379", n.who.id, i) // Another machine has its place in the list.
+		}
+		addrs += "\r\n" + bulk(addr)
 	}
 	switch {
 	case args[0] == "TUTTI.CLOCK":
 		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
+	case args[0] == "TUTTI.CLUSTER":
+		return "*3\r\n" + bulk(n.who.id) + "\r\n" + bulk(n.who.line) + fmt.Sprint("\r\n:", n.who.generation)
 	case args[0] == "TUTTI.PEERS":
 		return addrs
 	case args[0] == "TUTTI.MAP":

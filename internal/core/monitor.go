@@ -65,6 +65,14 @@ func (f fleet) ZoneOf(id quorum.NodeID) string {
 
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
+// syncTime implements ensemble.Env.SyncTime.
+func (m *monitor) syncTime(id quorum.NodeID) time.Duration {
+	if id == m.core.cfg.Self {
+		return m.judge.OwnFigures().SyncTime
+	}
+	return m.judge.FiguresOf(id).SyncTime
+}
+
 func (m *monitor) tick() {
 	m.listStalls()
 	if m.judge.RoundIsOver(m.core.env.Now) {
@@ -85,6 +93,7 @@ func (m *monitor) endRound() {
 		h.mu.Unlock()
 	}
 	m.judge.EndRound(now, syncing, requests)
+	c.env.Congested = m.judge.Congested(now)
 	m.judge.Pings(now, func(to quorum.NodeID, s health.Stamp) {
 		c.buf = s.Append(c.start(tagPing))
 		c.transmit(to, PingTraffic, c.buf)
@@ -265,12 +274,16 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	}
 	m.testPeer = h
 	m.testBytes = max(m.largestStuckWrite(), testBytes)
-	objector := from.String()
-	if n := c.Meta().Node(from); n != nil {
-		objector = n.Name
-	}
 	// A handover needs its writes to commit first, so there is nothing to wait for.
-	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", objector))
+	m.stepAside(c.env.Now, fmt.Sprintf("its heartbeats arrive, but it could not commit where %s could; check its network and MTU", c.nameOf(from)))
+}
+
+// nameOf returns what an operator calls a node.
+func (c *Core) nameOf(id quorum.NodeID) string {
+	if n := c.Meta().Node(id); n != nil {
+		return n.Name
+	}
+	return id.String()
 }
 
 // Queueing is health.Judge.Queueing.

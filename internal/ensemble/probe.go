@@ -34,11 +34,12 @@ type probe struct {
 	passedAt mono.Time
 }
 
-// sendProbe asks the members that have not answered yet, twice in each lease at most.
+// sendProbe asks the members that have not answered yet, twice in each lease at most. A congested node
+// could not commit in time either, and its probes would hold up the very answers that a leader is waiting for.
 func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 	p, env := w.peer, w.peer.env
 	askedLately := pr.sentAt != 0 && env.Now < pr.sentAt.Add(env.Leases.Period()/2)
-	if pr.passedAt != 0 || askedLately {
+	if pr.passedAt != 0 || askedLately || env.Congested {
 		return
 	}
 	bytes = max(bytes, MinProbeBytes)
@@ -50,15 +51,20 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 		pr.timedFrom = env.Now
 	}
 	pr.sentAt = env.Now
-	m := &Message{Kind: Write, Round: uint64(pr.began)}
-	for left := bytes; left > 0; left -= len(padding) {
-		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
-	}
+	m := newProbe(uint64(pr.began), bytes)
 	for _, id := range p.members {
 		if id != pr.without && !pr.answered.Has(id) && env.neighbour(id).Up {
 			p.send(id, m)
 		}
 	}
+}
+
+func newProbe(round uint64, bytes int) *Message {
+	m := &Message{Kind: Write, Round: round}
+	for left := bytes; left > 0; left -= len(padding) {
+		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
+	}
+	return m
 }
 
 // isProbe reports whether m is a probe or its answer.
@@ -69,6 +75,10 @@ func (m *Message) isProbe() bool {
 func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	p := w.peer
 	switch {
+	case m.Round == reachRound:
+		p.onReachProbe(from)
+	case m.Round == returnRound:
+		p.passOn(from, false)
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

@@ -118,6 +118,7 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
+	add("tutti.cluster", 1, onServer((*Server).identify), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
@@ -211,6 +212,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
+	c.smart = c.smart || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err
 	}

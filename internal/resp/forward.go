@@ -72,10 +72,12 @@ type Forwarded struct {
 	Args    int
 	// ReplyLimit is the longest reply for which there is room. Reserve raises it.
 	ReplyLimit int
-	// Received is when the command was read from its socket. Arrived is later if it then had to wait
+	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
 
+	// reserved is what Reserve has added to its cost.
+	reserved int
 	// watch, unless nil, takes the reply, and the client is told OK.
 	watch *command.Watch
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
@@ -107,6 +109,7 @@ func newForwarded() *Forwarded {
 func (f *Forwarded) recycle() {
 	f.Encoded = nil
 	f.watch = nil
+	f.reserved = 0
 	spareForwarded.Put(f)
 }
 
@@ -166,6 +169,7 @@ func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 	defer r.mu.Unlock()
 	more := size - f.ReplyLimit
 	if more <= 0 || r.tryCharge(s, more) {
+		f.reserved += max(more, 0)
 		f.ReplyLimit = max(f.ReplyLimit, size)
 		go done(false, nil)
 		return
@@ -219,7 +223,7 @@ type forwarder struct {
 }
 
 func (g *forwarder) noteInput() {
-	g.received = g.conn.arrived
+	g.received = g.conn.arrived.Add(-g.conn.waited())
 	g.overdue.Store(false)
 }
 
@@ -320,11 +324,16 @@ func (g *forwarder) submitUnsent() {
 
 // arrival returns when the command in hand counts as having arrived. Waiting for earlier commands
 // starts its clock afresh, unless one of them failed: a pipeline must not take timeout after timeout.
+// Waiting in the gateway's own queues does not.
 func (g *forwarder) arrival() time.Time {
 	if g.overdue.Load() {
 		return g.received
 	}
-	return g.conn.arrived
+	c := g.conn
+	if c.heldUntil.After(c.arrived) {
+		return c.heldUntil.Add(-c.waited())
+	}
+	return c.arrived.Add(-c.waited())
 }
 
 // prepareLogin waits for earlier commands, since they must run with the credentials that they came under.

@@ -140,6 +140,8 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 	}
 	if !done || behind {
+		copied, shared := c.out.Since(c.op.start)
+		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
 		return false, nil
@@ -232,6 +234,8 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
 	s = spareSubmitted.Get().(*submitted)
 	s.fill(c, j)
+	s.cost += l.likelyReply
+	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)
 	if isCall {
 		// The arguments lie in the input buffer, which is about to be used again.
@@ -340,7 +344,8 @@ type submitted struct {
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
-	guarded bool
+	guarded  bool
+	audience audience
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -371,6 +376,7 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
+		s.op.body = nil // A script's draft has values that may since have been replaced.
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
@@ -381,6 +387,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.conn = c
 	s.arrived = c.arrived
 	s.Slot = j.slot
+	s.Waited = max(c.waited()-freeWait, 0)
 	s.StartBy, s.Incarnation = c.startBy, c.incarnation
 	if j.writes && s.StartBy == 0 {
 		s.Sender = &c.sender
@@ -391,6 +398,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.reply.RESP3 = c.resp3
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
+	s.audience = c.audience()
 	s.cost = j.cost + submittedBytes
 }
 
@@ -418,8 +426,11 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
-		out.Error(err)
 		s.conn.counters.errors[err.Code].Add(1)
+		if s.outcome == kv.NoQuorum && s.audience == stockClient {
+			err = cmp.Or(s.conn.referral(s.Slot), err)
+		}
+		out.Error(s.audience.word(err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil

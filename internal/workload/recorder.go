@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -33,6 +34,8 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	replies history.Verdict
+	// beforeDial lets a test hold up Connect.
+	beforeDial func(network, addr string, c syscall.RawConn) error
 }
 
 // clientTimeout is short so that more writes end in doubt, since those are the interesting ones.
@@ -120,7 +123,7 @@ func (c Command) outcomeOf(err error) (o history.Outcome, expected bool) {
 func outcomeOf(err error) (o history.Outcome, expected bool) {
 	reply, fromServer := errors.AsType[client.ServerError](err)
 	expected = !fromServer ||
-		slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "OOM", "EXECABORT", "TIMEOUT"}, reply.Code())
+		slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED", "LOADING", "OOM", "EXECABORT", "TIMEOUT"}, reply.Code())
 	switch outcome, fromClient := errors.AsType[client.Outcome](err); {
 	case outcome == client.ErrRefused:
 		return history.Refused, expected

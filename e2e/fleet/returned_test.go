@@ -140,3 +140,31 @@ func TestWipingADrainedNodeLeavesItDrained(t *testing.T) {
 		})
 	})
 }
+
+// The only two peers that are left of an ensemble are off when its data is given up. They then start
+// once before their volumes are mounted.
+func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
+	f := start(t, 10, 16)
+	f.Load.Stop()
+	f.must(f.WaitHealthy(f.ctx()))
+	root := f.rootPeers()
+	var key string
+	var peers []*node
+	for candidate := range f.sold {
+		home, err := f.Locate(f.ctx(), candidate)
+		if f.must(err); key == "" || len(except(home.Peers(), root...)) > len(except(peers, root...)) {
+			key, peers = candidate, home.Peers()
+		}
+	}
+	if len(except(peers, root...)) < 3 {
+		t.Skip("every ensemble shares most of its nodes with the root")
+	}
+	devcluster.Kill(peers...)
+	destroyed, survivors := peers[:3], peers[3:]
+	f.tutti("recover", "--lost", fmt.Sprint(destroyed[0], ",", destroyed[1], ",", destroyed[2]))
+	f.tutti("recover", "--accept-data-loss", "--yes")
+	mount := f.unmount(survivors...)
+	f.awaitOutage(admin.DataLost, survivors...)
+	mount()
+	f.expect(key, key, f.sold[key])
+}

@@ -106,6 +106,9 @@ type Command struct {
 	Backup      uint64              `json:"backup,string,omitzero"`
 	// Generation is, for AcceptLoss, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
+	// Spared is, for AcceptLoss, the nodes whose copies are kept even if they are recorded as lost:
+	// all but those that the operator saw to be both lost and silent.
+	Spared quorum.List `json:"spared,omitzero"`
 	// DryRun works out the plan from the answering node's metadata, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
 }
@@ -135,9 +138,9 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return func(s *meta.State) ([]meta.Record, error) {
 			generation, err := unixSecond()
 			if err != nil {
-				return nil, fmt.Errorf("%w: %w", err, root.ErrBusy)
+				return nil, fmt.Errorf("%w; if most machines are gone, start more nodes under new names, and stop none that is running, though it be lost: %w", err, root.ErrBusy)
 			}
-			return root.AcceptLoss(c.notYetRestarted(s), generation)(s)
+			return root.AcceptLoss(c.notYetRestarted(s), generation, c.Spared...)(s)
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
@@ -207,9 +210,11 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 		return planOf(state, summary), asRefusal(err)
 	}
 	if c.Verb == AcceptLoss {
-		if err := s.awaitLostRecorded(ctx); err != nil {
+		spared, err := s.awaitLostRecorded(ctx)
+		if err != nil {
 			return nil, err
 		}
+		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
 	}
 	state, err := s.petition(ctx, petition{Command: c})
 	if err != nil {

@@ -72,6 +72,8 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	// Any other ensemble's change would be aborted or planned anew, but the root cannot do that to its own.
 	rootIsStuck := e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New)
 	switch {
+	case root.Salvaging(a.state, e) && len(silent) == 0 && len(lostIncoming) > 0:
+		return DataLost, lostIncoming
 	case e.View.Founding() && !rootIsStuck:
 		return Creating, silent
 	case !e.View.Rule().Intact(left, kept):

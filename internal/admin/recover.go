@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 			return done, refuseRunning(owner.Name)
 		case a.cutOff(owner.ID):
 			return done, errStillHeard(owner.Name)
-		case a.needed[owner.ID] && (!stopped[i] || salvaged(state, owner.ID)):
+		case a.needed[owner.ID] && !stopped[i]:
 			unsure = append(unsure, owner.Name)
 		}
 	}
@@ -91,31 +92,30 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 	return done, nil
 }
 
-// salvaged reports whether an ensemble would go on without a node's copy as soon as that was
-// declared lost, with no further command to confirm it.
-func salvaged(state *meta.State, id quorum.NodeID) bool {
-	for e := range state.Ensembles() {
-		if root.Salvaging(state, e) && e.View.Has(id) {
-			return true
+// Spared returns the nodes whose data is not to be given up: those that are not lost, or are running.
+func (s *Status) Spared() (spared quorum.List) {
+	for _, n := range s.Nodes {
+		if id, err := strconv.ParseUint(n.ID, 16, 64); err == nil && (n.State != meta.Lost.String() || n.Up || n.CutOff) {
+			spared = append(spared, quorum.NodeID(id))
 		}
 	}
-	return false
+	return spared
 }
 
 // awaitLostRecorded returns when the root has recorded every loss that any node knows of, as those
-// are the losses that the operator was shown.
-func (s *Server) awaitLostRecorded(ctx context.Context) error {
+// are the losses that the operator was shown. It returns the nodes that are not lost, or are running.
+func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	n := s.node.Load()
-	lost := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes())).lost
-	unrecorded := func(record *meta.Node) bool { return lost[record.ID] && record.State < meta.Lost }
+	a := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes()))
+	unrecorded := func(record *meta.Node) bool { return a.lost[record.ID] && record.State < meta.Lost }
 	for slices.ContainsFunc(n.Meta().Nodes(), unrecorded) {
 		if !wait.For(ctx, 50*time.Millisecond) {
-			return errors.New("the root has not yet recorded every lost node")
+			return nil, errors.New("the root has not yet recorded every lost node")
 		}
 	}
-	return nil
+	return a.Spared(), nil
 }
 
 // refoundRoot founds the root again if it has lost most of its disks, and otherwise does nothing.

@@ -386,7 +386,7 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id quorum.EnsembleID) bool { return id == quorum.Root })
-	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids, Generation: generation}); err != nil {
+	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids, Generation: generation, Spared: status.Spared()}); err != nil {
 		return err
 	}
 	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))

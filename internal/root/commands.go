@@ -338,13 +338,20 @@ func survivors(s *meta.State, list quorum.List) quorum.List {
 
 // AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
 // their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
-// The generation is the present Unix second.
-func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
+// The generation is the present Unix second. The spared nodes count as survivors even if they are
+// recorded as lost. An ensemble that is being salvaged already goes on without its other lost members.
+func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.NodeID) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	return func(s *meta.State) ([]meta.Record, error) {
 		var lost []*meta.Ensemble
 		var lists []quorum.List
 		fix := newFixer(s, new(health))
+		// An incoming peer may have the newest copy of all.
+		copies := func(e *meta.Ensemble) quorum.List {
+			return slices.DeleteFunc(slices.Clone(e.View.Members()), func(id quorum.NodeID) bool {
+				return s.Node(id).State >= meta.Lost && !slices.Contains(spared, id)
+			})
+		}
 		if s.Cluster.Restoring != 0 && len(ids) > 0 {
 			// The restore would go on, and finish without the keys that it had already sent.
 			return nil, errors.New("the cluster is being restored, and the backup has all its data: start the nodes with empty data directories, and restore again")
@@ -355,6 +362,8 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 				return nil, fmt.Errorf("there is no ensemble %d", id)
 			case id == quorum.Root:
 				return nil, errors.New("the root's data cannot be given up; restore a backup into a new cluster")
+			case Salvaging(s, e) && len(copies(e)) < len(e.View.New):
+				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.New)))
 			case e.View.Founding():
 			case !BeyondRepair(s, e):
 				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
@@ -366,10 +375,14 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32) Command {
 		}
 		var records []meta.Record
 		for i, list := range fleet(s, new(health)).Repair(lists) {
-			if list = keepCopies(s, lost[i], list); len(list) == 0 {
+			if list = keepCopies(copies(lost[i]), list); len(list) == 0 {
 				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
 			}
-			records = append(records, refound(lost[i], list, generation))
+			if lost[i].View.Founding() {
+				records = append(records, refound(lost[i], list, lost[i].View.Generation))
+			} else {
+				records = append(records, refound(lost[i], list, generation))
+			}
 		}
 		return records, nil
 	}

@@ -102,7 +102,6 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 		switch {
 		case e.View.Founding():
 			r.mustPlan = m.rescueRoot(e, &r.health) || r.mustPlan
-			m.listenForLost(e)
 		case e.View.Changing():
 			m.review(e, learned[e.ID])
 		case slices.ContainsFunc(e.Target, func(id quorum.NodeID) bool { return committed.Node(id) == nil }):
@@ -223,16 +222,6 @@ func (m *mover) listen(id quorum.NodeID) bool {
 	return heard
 }
 
-// listenForLost watches the lost members of a founding view. They stay in it until they are down,
-// and may have no neighbour left to report that.
-func (m *mover) listenForLost(e *meta.Ensemble) {
-	for _, id := range e.View.New {
-		if n := m.Node(id); n.State == meta.Lost && !n.Down {
-			m.listen(id)
-		}
-	}
-}
-
 // review aborts a change of view that is no longer viable or planned, or else counts it
 // against the throttle, and makes it joint if its learner is ready.
 func (m *mover) review(e *meta.Ensemble, learned bool) {
@@ -257,13 +246,14 @@ func (m *mover) review(e *meta.Ensemble, learned bool) {
 	m.changed = append(m.changed, e)
 }
 
-// mostlyRunning reports whether most of a list is neither down nor reported silent. Nodes that die
-// together are not all recorded as down by the same decision.
+// mostlyRunning reports whether most of a list is running. Nodes that die together are not all
+// recorded as down by the same decision, so the root listens for any that it has cause to doubt.
 func (m *mover) mostlyRunning(list quorum.List) bool {
 	running := 0
 	for _, id := range list {
 		_, suspected := m.watches[id]
-		running += rank(!m.Node(id).Down && (!suspected || m.listen(id)))
+		doubted := suspected || m.dead[id]
+		running += rank(!m.Node(id).Down && (!doubted || m.listen(id)))
 	}
 	return 2*running > len(list)
 }

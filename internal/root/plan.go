@@ -135,7 +135,7 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		if !e.View.Founding() {
 			list = replaceBeforeGrowing(s, e, list)
 		} else if Salvaging(s, e) {
-			list = keepCopies(s, e, list)
+			list = keepCopies(e.View.New, list)
 		}
 		switch {
 		case len(list) == 0 || list.Same(destination(e)):
@@ -148,19 +148,12 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 	return records
 }
 
-// keepCopies returns a founding list that has every member whose copy may have survived a loss, and
-// is filled up from the planned one. A member that is left out deletes its copy, so none is, though
-// it be incoming, draining, long down, or lost and yet running. They move once the ensemble serves.
-func keepCopies(s *meta.State, e *meta.Ensemble, planned quorum.List) quorum.List {
-	members := e.View.Members()
-	list := survivors(s, members)
-	for _, id := range members.Without(list...) {
-		if !s.Node(id).Down {
-			list = append(list, id)
-		}
-	}
-	length := min(max(len(list), len(planned)), quorum.MaxPeers)
-	return append(list, planned.Without(list...)...)[:length]
+// keepCopies returns a founding list that has all the holders, and is filled up from the planned one.
+// After a loss any of them may have the last copy of a write, which it would delete if it were left
+// out. So only AcceptLoss leaves one out, and those that are to move do so once the ensemble serves.
+func keepCopies(holders, planned quorum.List) quorum.List {
+	length := min(max(len(holders), len(planned)), quorum.MaxPeers)
+	return slices.Concat(holders, planned.Without(holders...))[:length]
 }
 
 // replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a

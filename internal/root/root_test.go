@@ -604,7 +604,7 @@ func TestGivingUpDataKeepsEveryCopyThatSurvives(t *testing.T) {
 			gone := victim.View.Old[:3]
 			m.lose(index(m, gone[0]), index(m, gone[1]), index(m, gone[2]))
 			kept := prepare(m, victim, victim.View.Old.Without(gone...))
-			m.must(AcceptLoss([]quorum.EnsembleID{victim.ID}, 1))
+			m.must(AcceptLoss([]quorum.EnsembleID{victim.ID}, 1, kept...))
 			for range 600 {
 				v := m.s.Ensemble(victim.ID).View
 				if missing := kept.Without(v.Members()...); len(missing) > 0 {
@@ -624,20 +624,44 @@ func TestGivingUpDataKeepsEveryCopyThatSurvives(t *testing.T) {
 	}
 }
 
-func TestAFoundingViewDoesNotWaitForLostNodesThatNobodyReports(t *testing.T) {
+// It may only have started once without its volume, or be lost already and have paused.
+func TestASurvivorThatIsLostMeanwhileIsGivenUpOnlyWhenTold(t *testing.T) {
 	m := settledModel(t, 20, 1, 64)
-	victim := m.s.Ensemble(0)
-	for _, id := range victim.View.Old {
+	members, ids := m.s.Ensemble(0).View.Old, []quorum.EnsembleID{0}
+	for _, id := range members {
 		m.dead[id] = true
 	}
-	m.root.Report(m.now, 0, meta.Report{Lost: victim.View.Old})
-	m.must(AcceptLoss([]quorum.EnsembleID{0}, 1))
-	for range 100 {
-		m.now = m.now.Add(tick)
-		m.decide()
+	m.root.Report(m.now, 0, meta.Report{Lost: members[:3]})
+	m.must(AcceptLoss(ids, 1))
+	m.root.Report(m.now, 0, meta.Report{Lost: members[3:]})
+	m.run(time.Minute)
+	m.must(AcceptLoss(ids, 2, members[3:]...))
+	if v := m.s.Ensemble(0).View; len(members[3:].Without(v.New...)) > 0 {
+		t.Fatalf("survivors are left out of %v", v)
 	}
-	if v := m.s.Ensemble(0).View; len(v.New) != 5 || slices.ContainsFunc(v.New, victim.View.Has) {
-		t.Errorf("the ensemble is left at %v", v)
+	m.must(AcceptLoss(ids, 2))
+	m.run(time.Minute)
+	if v := m.s.Ensemble(0).View; len(v.Old) != 5 || slices.ContainsFunc(v.Old, members.Has) {
+		t.Errorf("the ensemble ends as %v", v)
+	}
+}
+
+func TestNoMoveIsCalledOffOnTheStrengthOfLostMembers(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	e := clone(m.s.Ensemble(0))
+	spare := slices.IndexFunc(m.s.Nodes(), func(n *meta.Node) bool { return !e.View.Has(n.ID) })
+	gone, incoming := e.View.Old[:3], m.s.Nodes()[spare].ID
+	e.View, e.Revision = e.View.Begin(append(e.View.Old.Without(gone[0]), incoming)), m.s.Revision+1
+	m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: e.Revision, Records: []meta.Record{e}})
+	for _, id := range gone {
+		m.dead[id] = true
+	}
+	// The root hears that they are lost before it hears that they are silent.
+	m.root.Report(m.now, 0, meta.Report{Lost: gone})
+	m.decide()
+	m.run(time.Minute)
+	if v := m.s.Ensemble(0).View; !v.Has(incoming) {
+		t.Errorf("the incoming peer is left out of %v", v)
 	}
 }
 

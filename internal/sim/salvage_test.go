@@ -42,7 +42,7 @@ func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
 				hinder(s, keeper)
 				s.pass(s.leases(10))
 				slow := s.drop(all(messages, from(keeper)))
-				s.order(root.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second()))
+				s.order(root.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second(), keeper.id))
 				s.pass(s.leases(10))
 				s.mend(slow)
 				s.settle()

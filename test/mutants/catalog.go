@@ -529,7 +529,7 @@ var catalog = []mutant{
 
 	// The root and gossip.
 	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",
-		[]edit{{"root", "members := e.View.Members() list := survivors(s, members)", "var members, list quorum.List"}}},
+		[]edit{{"root", "return slices.Concat(holders, planned.Without(holders...))[:length]", "return planned[:min(length, len(planned))]"}}},
 	{"new-root-ignores-peers", "a root that is founded again ignores views that only peers still hold",
 		[]edit{{"core", "known.View.Version >= held.View.Version", "true"}}},
 	{"salvage-elects-early", "such an ensemble chooses its state before every member has voted",

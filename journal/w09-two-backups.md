@@ -9,7 +9,10 @@ results could not be restored (earlier measurements). By reading, a power cut co
 that exists is ever opened for writing. New directories are made by `durable.MakeDir`, which syncs each parent. A claim does not stop a job that begins by deleting the
 directory, so the backup is also read back in full before "Saved" is printed.
 
-**Tests.** `backup.TestOnlyOneBackupIsSavedToADirectory` and `backup.TestABackupThatLosesAFileMeanwhileIsNotSaved`. No test cuts the power under the new parents.
+An independent review broke the first version: a backup whose directory had been deleted and used again removed its empty or failed files by name, and so deleted its successor's.
+A name is now removed or renamed only if it is still that of the open file.
+
+**Tests.** `backup.TestABackupThatFailsRemovesNoFileOfItsSuccessor`, `backup.TestOnlyOneBackupIsSavedToADirectory` and `backup.TestABackupThatLosesAFileMeanwhileIsNotSaved`. No test cuts the power under the new parents.
 
 **Rejected on paper.** Claiming by `mkdir` alone would refuse an empty directory that the operator has prepared, such as a mount point.
 

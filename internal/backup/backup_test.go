@@ -238,3 +238,22 @@ func TestABackupOfAnEarlierReleaseIsRead(t *testing.T) {
 		t.Errorf("%d keys were not loaded", left)
 	}
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+func TestABackupThatFailsRemovesNoFileOfItsSuccessor(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "friday")
+	replaced := readerFunc(func([]byte) (int, error) {
+		must(t, os.RemoveAll(dir))
+		must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("bob", func() {}), func() {}))
+		return 0, io.EOF
+	})
+	source := func(_ context.Context, _ int, keep func(io.Reader) error) error { return keep(replaced) }
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, source, func() {}) == nil {
+		t.Error("the first backup is said to be saved")
+	}
+	_, err := Open(t.Context(), dir)
+	must(t, err)
+}

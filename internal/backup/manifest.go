@@ -84,7 +84,7 @@ func (m *Manifest) write(dir string, f *os.File) error {
 	m.SHA256 = hex.EncodeToString(m.checksum())
 	out := json.NewEncoder(f)
 	out.SetIndent("", " ")
-	if err := errors.Join(out.Encode(m), f.Sync(), durable.SyncDir(dir)); err != nil {
+	if err := errors.Join(out.Encode(m), f.Sync(), durable.SyncDir(dir), stillOwn(f)); err != nil {
 		return err
 	}
 	if err := os.Rename(f.Name(), filepath.Join(dir, manifestName)); err != nil {

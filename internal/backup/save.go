@@ -78,7 +78,7 @@ func claim(dir string) (*os.File, error) {
 		err = taken
 	}
 	if err != nil {
-		return nil, errors.Join(err, f.Close(), os.Remove(f.Name()))
+		return nil, errors.Join(err, discard(f))
 	}
 	return f, nil
 }
@@ -97,6 +97,28 @@ func createNew(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
+// stillOwn fails if an open file's name has gone, or has passed to another backup's file, as when a
+// job begins by deleting the directory.
+func stillOwn(f *os.File) error {
+	own, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Lstat(f.Name())
+	if err == nil && !os.SameFile(own, named) {
+		return &os.PathError{Op: "write", Path: f.Name(), Err: errors.New("another program has replaced it")}
+	}
+	return err
+}
+
+// discard closes a file, and removes it unless it is no longer this backup's.
+func discard(f *os.File) error {
+	if err := errors.Join(stillOwn(f), f.Close()); err != nil {
+		return err
+	}
+	return os.Remove(f.Name())
+}
+
 // saveFile leaves no file if it fails, or if the ensemble has no keys.
 func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 	file := File{Ensemble: ensemble}
@@ -106,7 +128,7 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 	}
 	err = file.describe(io.TeeReader(stream, f), func(kv.Entry) error { return nil })
 	if err != nil || file.Keys == 0 {
-		return file, errors.Join(err, f.Close(), os.Remove(f.Name()))
+		return file, errors.Join(err, discard(f))
 	}
 	return file, errors.Join(f.Sync(), f.Close())
 }

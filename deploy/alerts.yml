@@ -10,6 +10,15 @@ groups:
           summary: Some ensembles have no leader, or a node is cut off from its leaders.
           action: Run "tutti status". It says for whom they wait, and what to do.
 
+      # The other rules that page need a node to report them.
+      - alert: TuttiNoNodeAnswers
+        expr: absent(tutti_member{job="tutti"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No node of the cluster can be scraped.
+          action: Run "tutti status". If it passes, the fault is between Prometheus and the nodes. Otherwise start them.
+
       - alert: TuttiRequestsFailing
         expr: sum(rate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[1m])) > 1
         for: 1m
@@ -87,7 +96,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not know the time of day, or soon will not. Without it, it serves no hold."
-          action: Half of the fleet must be in its reach, with clocks that agree. Declare nodes lost if they are gone for good.
+          action: Half of the fleet must be in its reach, with clocks that agree. Run "tutti status", which names the nodes that are missing.
 
       - alert: TuttiNearlyFull
         expr: >

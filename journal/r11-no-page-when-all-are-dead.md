@@ -1,0 +1,11 @@
+# R11: no alert paged when every node was dead
+
+**How it showed.** An independent review read it in `deploy/alerts.yml`.
+
+**Cause.** Every rule that pages compares a metric that the nodes report, and is silent when none reports. `TuttiNodeDown` only warns.
+
+**Fix.** `TuttiNoNodeAnswers` pages when no node has reported being a member for 15 s. The advice of `TuttiLosingTheTime` now points to `tutti status`, and no longer to declaring nodes lost.
+
+**Test.** `operate.TestAnAlertPagesWhenNoNodeAnswers` checks only that the rule is there. It has not been run in Prometheus.
+
+**Cost.** It also pages before `init`, and when Prometheus is cut off from every node. Nothing else was tried.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
@@ -13,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 const (
@@ -23,9 +26,10 @@ const (
 
 const (
 	// A snapshot keeps alive whatever is overwritten while it is being read. So a node holds
-	// only a few, and drops one whose reader stops.
+	// only a few, and drops one whose reader stops: soon, if another is waiting for its place.
 	maxExports         = backup.Parallel
 	exportWriteTimeout = 30 * time.Second
+	exportYieldAfter   = 2 * time.Second
 )
 
 // Leaders is where one node would send a request for each ensemble.
@@ -62,12 +66,10 @@ func (op *snapshotOp) Run(tx *kv.Txn) { op.Snapshot = tx.Snapshot() }
 // export streams an ensemble's keys. The snapshot is a read like any other: it is taken under
 // the lease, and sent only once everything in it is committed.
 func (s *Server) export(w http.ResponseWriter, r *http.Request) {
-	select {
-	case s.exporting <- struct{}{}:
-		defer func() { <-s.exporting }()
-	case <-r.Context().Done():
+	if !s.awaitExportsTurn(r.Context()) {
 		return
 	}
+	defer func() { <-s.exporting }()
 	var op snapshotOp
 	ensemble, err := strconv.Atoi(r.URL.Query().Get("ensemble"))
 	switch {
@@ -83,15 +85,46 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = backup.Write(impatientWriter{w}, op.Snapshot) // the reader can tell a stream that is cut short
+	_ = backup.Write(impatientWriter{w, &s.exportsWaiting}, op.Snapshot) // the reader can tell a stream that is cut short
 }
 
-type impatientWriter struct{ http.ResponseWriter }
+func (s *Server) awaitExportsTurn(ctx context.Context) bool {
+	select {
+	case s.exporting <- struct{}{}:
+		return true
+	default:
+	}
+	s.exportsWaiting.Add(1)
+	defer s.exportsWaiting.Add(-1)
+	select {
+	case s.exporting <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+type impatientWriter struct {
+	http.ResponseWriter
+	othersWaiting *atomic.Int64
+}
 
 func (w impatientWriter) Write(b []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
+	control := http.NewResponseController(w.ResponseWriter)
+	if err := control.SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
 		return 0, err
 	}
+	written, done := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer done()
+	watching.Go(func() {
+		for wait.For(written, exportYieldAfter) {
+			if w.othersWaiting.Load() > 0 {
+				_ = control.SetWriteDeadline(time.Now()) // fails only if the connection is closed
+			}
+		}
+	})
 	return w.ResponseWriter.Write(b)
 }
 

@@ -70,8 +70,9 @@ type Server struct {
 	gathering  chan struct{}
 	refounding sync.Mutex
 	// exporting bounds how many snapshots are held for backups.
-	exporting chan struct{}
-	gallery   gallery
+	exporting      chan struct{}
+	exportsWaiting atomic.Int64
+	gallery        gallery
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -211,4 +212,27 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
 		t.Errorf("%s is %.10q", got.Key, got.Value)
 	}
+}
+
+// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
+func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	cl, value := c.dial(), strings.Repeat("x", 512<<10)
+	for i := range 24 {
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
+	}
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	status, err := operator.Status(devtest.Context(t), false)
+	must(t, err)
+	at := strings.TrimPrefix(c.Node("n0").URL, "http://")
+	for range 32 {
+		conn, err := net.Dial("tcp", at)
+		must(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\n\r\n", at, status.Cluster)
+		must(t, err)
+	}
+	c.backup()
 }

@@ -11,7 +11,10 @@ cluster has imported is the backup's, and running the restore again is safe.
 Reading for other ways to a false "Restored." found one. If data was given up in the middle of a restore, that restore went on, and finished without the keys that it had
 already sent. `recover --accept-data-loss` is now refused during a restore, and says to start afresh from the backup.
 
-**Tests.** `backup.TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked` and `root.TestNoDataIsGivenUpUnderARestore`.
+An independent review found another. With a node of another cluster in `--addr`, the restore's last step could go there, where it counted as done already. Every operator's command now keeps to the
+first cluster that answers it, and nodes refuse calls that are meant for another.
+
+**Tests.** `operate.TestACommandStaysWithTheClusterThatItBeganWith`, `backup.TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked` and `root.TestNoDataIsGivenUpUnderARestore`.
 
 **Rejected on paper.** Letting an import overwrite would not remove a key whose name was damaged. Reading each file whole before sending it takes as much memory as the largest ensemble.
 

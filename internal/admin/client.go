@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
@@ -25,8 +26,8 @@ const (
 	retryEvery  = 200 * time.Millisecond
 )
 
-// Client calls a cluster through whichever of its nodes answers. It is not safe for
-// concurrent use.
+// Client calls a cluster through whichever of its nodes answers. It keeps to the first cluster
+// that does, though an address may be another's. It is not safe for concurrent use.
 type Client struct {
 	caller rpc.Caller
 	addrs  []address.Address
@@ -60,6 +61,7 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 		return result, err
 	}
 	err = c.caller.Call(ctx, c.addrs[0].HTTP(), initPath, req, &result)
+	c.keepTo(result.Cluster)
 	return result, err
 }
 
@@ -67,8 +69,8 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 // unless all may be marked, and sure says that the operator has seen to it that their machines are off.
 func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error {
 	return retry(ctx, func() error {
-		status := new(Status)
-		if err := c.call(ctx, statusPath, nil, status); err != nil {
+		status, err := c.oneSide(ctx, false)
+		if err != nil {
 			return err
 		}
 		for _, n := range c.bestSide(ctx, status, false).Nodes {
@@ -118,6 +120,7 @@ func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err
 		return nil, err
 	}
 	c.seen = plan.Revision
+	c.keepTo(plan.Cluster)
 	for _, l := range plan.Nodes {
 		c.learn(l.Addr)
 	}
@@ -135,6 +138,13 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 		c.passOver()
 	}
 	return err
+}
+
+// keepTo has every later call refused by any cluster but the one that is named, if one is.
+func (c *Client) keepTo(cluster string) {
+	if id, err := strconv.ParseUint(cluster, 16, 64); err == nil && c.caller.Cluster == 0 {
+		c.caller.Cluster = meta.ClusterID(id)
+	}
 }
 
 // learn adds a node to those that may be asked.
@@ -161,7 +171,9 @@ func (c *Client) choose(ctx context.Context, member bool) error {
 	for asked, failed := 0, 0; failed < len(c.addrs); {
 		var next <-chan time.Time
 		if asked < len(c.addrs) {
-			go func(i int, at address.Address) { answers <- answer{i, c.probe(ctx, at, member)} }(asked, c.addrs[asked])
+			// A probe may outlast this call, so it takes copies.
+			i, at, caller := asked, c.addrs[asked], c.caller
+			go func() { answers <- answer{i, probe(ctx, caller, at, member)} }()
 			asked, next = asked+1, time.After(probeStagger)
 		}
 		select {
@@ -179,11 +191,11 @@ func (c *Client) choose(ctx context.Context, member bool) error {
 	return failure
 }
 
-func (c *Client) probe(ctx context.Context, at address.Address, member bool) error {
+func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bool) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var h health
-	err := c.caller.Call(ctx, at.HTTP(), healthPath, nil, &h)
+	err := caller.Call(ctx, at.HTTP(), healthPath, nil, &h)
 	answer, answered := errors.AsType[*rpc.Error](err)
 	switch {
 	case answered && answer.Code == http.StatusBadRequest:

@@ -11,6 +11,7 @@ import (
 
 // Plan is what remains of the root's plan; see root.Summary. It comes from one node's metadata.
 type Plan struct {
+	Cluster   string        `json:"cluster"`
 	Revision  meta.Revision `json:"revision"`
 	Done      bool          `json:"done"`
 	Moves     int           `json:"moves"`
@@ -48,7 +49,7 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 
 func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
-	p.MaxMoves = state.Cluster.MaxMoves
+	p.Cluster, p.MaxMoves = state.Cluster.ID.String(), state.Cluster.MaxMoves
 	for _, l := range s.Nodes {
 		p.Nodes = append(p.Nodes, Load{
 			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),

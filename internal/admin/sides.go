@@ -50,11 +50,19 @@ func runningIn(r *http.Request) (running quorum.List) {
 // Status makes one attempt to get the cluster's status, with Details if asked. If the cluster is
 // partitioned, it is that of the side that serves most, of those that this machine can reach.
 func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
-	status := new(Status)
-	if err := c.call(ctx, statusQuery(details, nil), nil, status); err != nil || status.Available {
+	status, err := c.oneSide(ctx, details)
+	if err != nil || status.Available {
 		return status, err
 	}
 	return c.bestSide(ctx, status, details), nil
+}
+
+// oneSide returns the status as the first node that answers sees it.
+func (c *Client) oneSide(ctx context.Context, details bool) (*Status, error) {
+	status := new(Status)
+	err := c.call(ctx, statusQuery(details, nil), nil, status)
+	c.keepTo(status.Cluster)
+	return status, err
 }
 
 func statusQuery(details bool, running []string) string {

@@ -39,6 +39,7 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
 		return nil, err
 	}
+	c.keepTo(t.Cluster.String())
 	t.latest, t.caller.Cluster = t.Leaders, t.Cluster
 	for _, at := range t.Nodes {
 		c.learn(at)

@@ -236,3 +236,31 @@ func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
 	}
 	c.backup()
 }
+
+// To another cluster, the last step of a restore would be a repeat of one that has succeeded.
+func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	other := devtest.Start(t, devcluster.Config{Nodes: 1})
+	var operators []*admin.Client
+	for _, begin := range []func(context.Context, *admin.Client) error{
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Transfer(ctx); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Status(ctx, false); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Plan(ctx); return err },
+	} {
+		operator, err := admin.NewClient(append(c.Addrs(), other.Addrs()...), auth.Client{})
+		must(t, err)
+		defer operator.Close()
+		other.Node("n0").Freeze()
+		c.eventually(func() error { return begin(devtest.Context(t), operator) })
+		other.Node("n0").Thaw()
+		operators = append(operators, operator)
+	}
+	c.Kill()
+	for i, operator := range operators {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if _, err := operator.Do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: 1}); err == nil {
+			t.Errorf("command %d was finished by another cluster", i)
+		}
+		cancel()
+	}
+}

@@ -186,6 +186,18 @@ func reply(w http.ResponseWriter, code int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }
 
+// UnlessMisdirected is Within for calls that need not say which cluster they are meant for.
+func UnlessMisdirected(cluster func() meta.ClusterID, next http.Handler) http.Handler {
+	within := Within(cluster, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(clusterHeader) == "" {
+			next.ServeHTTP(w, r)
+		} else {
+			within.ServeHTTP(w, r)
+		}
+	})
+}
+
 // Within passes on the calls that are meant for this node's cluster, once it has one.
 func Within(cluster func() meta.ClusterID, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -40,7 +40,7 @@ var (
 	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
 )
 
-// conn is one client. Apart from budget, replies, counters, sender, outstanding, withoutMajority, tunnelled
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
 // and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
 	server   *Server
@@ -76,6 +76,15 @@ type conn struct {
 	tunnel *tunnel
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
+
+	// noticed is set while notice is at work.
+	notice  notice
+	noticed bool
+	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
+	watchLost atomic.Bool
+
+	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
+	endWait atomic.Pointer[context.CancelFunc]
 
 	// stream is nil until TUTTI.STREAM.
 	stream        *stream
@@ -113,6 +122,8 @@ type session struct {
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
+	// wantsNotices is set if it has asked to hear of maintenance, and otherLibrary if it has said that it is not ioredis.
+	wantsNotices, otherLibrary bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
@@ -188,7 +199,9 @@ type outlet struct {
 func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} }
 
 // ending reports whether the connection must read nothing more.
-func (c *conn) ending() bool { return c.server.closing.Load() || c.budget.evicted() }
+func (c *conn) ending() bool {
+	return c.server.closing.Load() && time.Now().After(c.graceEnd()) || c.budget.evicted()
+}
 
 func (c *conn) serve() {
 	defer c.budget.account.Close()
@@ -197,6 +210,7 @@ func (c *conn) serve() {
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {
+			c.takeTurn(min(len(c.input), busyInput))
 			fatal = c.runBatch()
 		}
 		if c.filled {
@@ -205,6 +219,7 @@ func (c *conn) serve() {
 			runtime.Gosched()
 		}
 	}
+	c.endNotice()
 	if c.stream != nil {
 		c.stream.close()
 	}
@@ -250,8 +265,8 @@ func hangUp(socket net.Conn) {
 
 // read waits for more input. It returns an error only if the client is to be dropped.
 func (c *conn) read() *wire.Error {
-	if c.budget.account.Recalled() {
-		c.giveBack()
+	if c.budget.account.Recalled() && c.giveBack() {
+		return nil
 	}
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
@@ -303,7 +318,7 @@ func (c *conn) read() *wire.Error {
 	return nil
 }
 
-// refuseUnread answers the request that fills the input, and has the rest of it thrown away as it comes.
+// refuseUnread answers the unfinished request in the input, and has the rest of it thrown away as it comes.
 // Closing the connection would make stock clients send again the writes that came before it.
 func (c *conn) refuseUnread(err *wire.Error) {
 	args, abandoned := c.parser.Abandon(c.input, memberLimits)
@@ -311,8 +326,10 @@ func (c *conn) refuseUnread(err *wire.Error) {
 		c.evict()
 		return
 	}
+	c.beginBatch()
 	if len(args) > 0 && isWatch(args) {
 		c.transaction().failedWatches++
+		c.beginNotice()
 	}
 	if c.inMulti() {
 		c.multi.fail()
@@ -320,7 +337,6 @@ func (c *conn) refuseUnread(err *wire.Error) {
 			err = errNoRoom
 		}
 	}
-	c.beginBatch()
 	c.fail(err)
 	c.answered[Other]++
 	c.endBatch()
@@ -381,6 +397,7 @@ func (c *conn) afterReply() {
 		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()
+		c.takeTurn(batchOutput)
 	}
 }
 

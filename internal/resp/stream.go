@@ -100,7 +100,7 @@ func (l *local) openStream(args command.Args) *wire.Error {
 		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1),
 	}
 	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.borrower())
-	s.subscriber.OnCutOff(c.cutOff)
+	s.subscriber.OnCutOff(func() { go c.cutOff() })
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stop = cancel
 	s.pushing.Go(func() { s.push(ctx) })

@@ -113,7 +113,7 @@ func (h *Hub) NewSubscriber(wake func(), borrow func(bytes int) bool) *Subscribe
 	return &Subscriber{hub: h, wake: wake, borrow: borrow, queries: make(map[queryID]*Query)}
 }
 
-// OnCutOff has cut called, on a goroutine of its own, if the subscriber is cut off. A Drain that is waiting
+// OnCutOff has cut called if the subscriber is cut off. It must not block. A Drain that is waiting
 // to write still holds all that it has taken, so cut must make that write fail.
 func (s *Subscriber) OnCutOff(cut func()) {
 	s.mu.Lock()
@@ -138,7 +138,7 @@ func (s *Subscriber) cover() bool {
 	if !s.over && (s.queuedBytes+s.expectedBytes > MaxQueueBytes || !s.borrow(s.held())) {
 		s.close()
 		if s.onCutOff != nil {
-			go s.onCutOff()
+			s.onCutOff()
 		}
 	}
 	return !s.over

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -311,6 +313,26 @@ func TestARefusedWriteIsNotSentFromAQueueAtTheLastMoment(t *testing.T) {
 		defer cancel()
 		if err := hold(ctx, c, "seat"); !errors.Is(err, ErrNotApplied) {
 			t.Errorf("a write that was only ever refused gave %v", err)
+		}
+	})
+}
+
+func TestWaitsForANodeThatReadsNothingTakeBoundedMemory(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].freeze()
+		defer f.nodes[0].wake()
+		seen := slices.Repeat([]Item{{Key: strings.Repeat("k", 1000)}}, 100)
+		for range 200 {
+			c.sleepOn(t.Context(), time.Now(), seen)
+		}
+		c.waitingRooms.mu.Lock()
+		defer c.waitingRooms.mu.Unlock()
+		room := c.waitingRooms.rooms[c.routes.Load().of(0).node]
+		room.mu.Lock()
+		defer room.mu.Unlock()
+		if held := len(room.unsent); held == 0 || held > 2*maxUnsent {
+			t.Errorf("%d bytes are waiting to be sent", held)
 		}
 	})
 }

@@ -132,6 +132,16 @@ func (s *stream) send(args ...string) {
 	}
 }
 
+// maxUnsent is room for some tens of thousands of waits.
+const maxUnsent = 4 << 20
+
+// congested reports whether the node has left so much unread that nothing should be sent which can be done without.
+func (s *stream) congested() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) >= maxUnsent
+}
+
 // overdue returns for how long the node has owed a mark, or zero. It gives up a stream that has been
 // silent for too long, or whose node is now reached in another way.
 func (s *stream) overdue(now instant) time.Duration {

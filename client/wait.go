@@ -69,6 +69,9 @@ func anyDiffers(items, seen []Item) bool {
 func (c *Client) sleepOn(ctx context.Context, end time.Time, seen []Item) {
 	s := &sleeper{slot: slot.Of(seen[0].Key), woken: make(chan struct{})}
 	room, number := c.waitingRooms.enter(c, s)
+	if room == nil {
+		return
+	}
 	args := []string{"TUTTI.AWAIT", strconv.FormatUint(number, 10)}
 	for _, item := range seen {
 		args = append(args, item.Key, strconv.FormatUint(uint64(item.Version), 10))
@@ -104,6 +107,7 @@ type sleeper struct {
 	woken chan struct{}
 }
 
+// enter returns no room if the leader is not reading. The wait must then poll.
 func (w *waitingRooms) enter(c *Client, s *sleeper) (*waitingRoom, uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -111,6 +115,9 @@ func (w *waitingRooms) enter(c *Client, s *sleeper) (*waitingRoom, uint64) {
 	room := w.rooms[leader]
 	if room == nil {
 		room = w.open(c, leader)
+	}
+	if room.congested() {
+		return nil, 0
 	}
 	w.lastNumber++
 	room.sleepers[w.lastNumber] = s

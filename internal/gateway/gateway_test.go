@@ -8,15 +8,19 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
 var discard = slog.New(slog.DiscardHandler)
@@ -259,4 +263,35 @@ func TestACallerHasJustItsOwnRights(t *testing.T) {
 		late.send("AUTH w")
 		return strings.HasPrefix(late.reply(), "WRONGPASS")
 	})
+}
+
+// A first login cannot be told from a first guess, and the cluster checks only so many guesses a second.
+func TestKnownA16GuessesFromEverNewAddressesKeepAFirstLoginOut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, auth.Generate(dir, []string{"127.0.0.1"}, time.Hour))
+	credentials, err := auth.LoadNode(dir)
+	must(t, err)
+	caFile, _ := auth.ClientFiles(dir, auth.Read)
+	trust, err := auth.ClientTLS(caFile)
+	must(t, err)
+	n := startNode(t, tls.NewListener(listenAnywhere(t), credentials.PublicTLS()), func(_, password string) auth.Role {
+		return map[string]auth.Role{"right": auth.Read}[password]
+	})
+	accounts := startGateway(t, Config{Addrs: []string{n.addr}, ClusterTLS: trust}).accounts
+	login := func(from int, password string) *wire.Error {
+		_, err := accounts.login(time.Now().Add(answerWithin), netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "default", password)
+		return err
+	}
+	var guessing sync.WaitGroup
+	defer guessing.Wait()
+	for from := range 400 {
+		guessing.Go(func() { login(1+from, "wrong") })
+		time.Sleep(time.Millisecond)
+	}
+	var failure error
+	if refusal := login(0, "right"); refusal != nil {
+		failure = errors.New(refusal.String())
+	}
+	knownbug.Allow(t, "A16", failure)
 }

@@ -43,14 +43,15 @@ var (
 // conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
 // and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
-	server   *Server
-	socket   net.Conn
-	id       uint64
-	address  netip.Addr
-	budget   budget
-	replies  replies
-	counters counters
-	sender   kv.Sender
+	server    *Server
+	socket    net.Conn
+	id        uint64
+	address   netip.Addr
+	chargedAs fair.ClientID
+	budget    budget
+	replies   replies
+	counters  counters
+	sender    kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
 	// withoutMajority counts the requests of a stock client that have been refused for want of one.
@@ -83,6 +84,8 @@ type conn struct {
 	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
 	watchLost atomic.Bool
 
+	// cutShort is the digest of the last script, if that ran out of time after it had begun.
+	cutShort string
 	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
 	endWait atomic.Pointer[context.CancelFunc]
 
@@ -132,7 +135,8 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.budget.resources = s.resources
 	c.budget.life, c.budget.end = context.WithCancel(context.Background())
-	c.budget.account = s.Ledger.Open(fair.ClientID{Address: c.address}, c.recall)
+	c.chargedAs.Address = c.address
+	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/resp/wire"
 )
 
@@ -141,7 +140,8 @@ func (c *conn) login(user, password string) *wire.Error {
 		}
 		return refusal
 	}
-	c.budget.account.Move(fair.ClientID{Address: c.address, Password: sha256.Sum256([]byte(password))})
+	c.chargedAs.Password = sha256.Sum256([]byte(password))
+	c.budget.account.Move(c.chargedAs)
 	c.setRole(role)
 	return nil
 }

@@ -2,7 +2,10 @@ package resp
 
 import (
 	"io"
+	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/meta"
@@ -93,4 +96,34 @@ func TestOnlyTheFarNodeSaysGoodbye(t *testing.T) {
 			t.Errorf("the tunnel ended with %q, %v", rest, err)
 		}
 	}
+}
+
+// fromAddress is a connection that seems to come from another machine.
+type fromAddress struct {
+	net.Conn
+	host byte
+}
+
+func (c fromAddress) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host), Port: 1}
+}
+
+func TestAClientIsOneThroughAnyNumberOfTunnels(t *testing.T) {
+	const tunnels, limit = 8, 1 << 20
+	f := start(t, Config{BufferBytes: limit, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
+	dialFrom := func(host byte) *testClient {
+		near, far := net.Pipe()
+		f.admit(fromAddress{far, host})
+		return f.newClient(near)
+	}
+	for host := range byte(tunnels) {
+		c := dialFrom(host)
+		c.script("TUTTI.TUNNELLED => OK\nAUTH p => OK")
+		c.Write(encode("ECHO", strings.Repeat("v", 120_000))[:100_000])
+	}
+	// The polite client needs more than comes through any one tunnel, and less than through all.
+	polite := dialFrom(tunnels)
+	polite.script("AUTH p => OK")
+	go polite.Write(encode("STRLEN", strings.Repeat("k", 200_000)))
+	polite.expect("ERR a key may hold at most...")
 }

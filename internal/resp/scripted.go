@@ -28,6 +28,9 @@ const (
 	gatedRuns = 3
 	// readingTurn is how long a script may keep its turn without having changed anything.
 	readingTurn = 2 * time.Millisecond
+	// A request is long once it has had shortSlices. It must then find a place within placePatience of its start,
+	// which leaves it time to finish.
+	shortSlices, placePatience = 5, costlyPatience * 2 / 3
 
 	// keyCost is the memory that a draft needs for a key, besides its name.
 	keyCost = 128
@@ -44,7 +47,7 @@ const (
 var errConflict = wire.Errorf(wire.TryAgain, "the script's keys changed before its write could start")
 
 // scripted is a request that has Lua in it. It belongs to the connection's goroutine, which must not
-// wait for its client while it has a turn. Its times are the ledger's.
+// wait for its client while it has a turn or a place. Its times are the ledger's.
 type scripted struct {
 	conn *conn
 	// node is needed only by a request with keys, which a gateway never runs.
@@ -61,6 +64,9 @@ type scripted struct {
 	sentBefore   time.Time
 
 	meter meter
+	// slices counts the calls of pause, and hasPlace is set while it has one among the long scripts.
+	slices   int
+	hasPlace bool
 	// loan covers compiledBytes, and the run under way.
 	loan          fair.Loan
 	compiledBytes int
@@ -121,7 +127,17 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 func (s *scripted) serve() *wire.Error {
 	room, err := true, s.findPrograms()
 	if err == nil {
+		s.leavePlace()
+		s.slices = 0 // A script that took long to compile may be short.
+		c, sha := s.conn, s.firstSHA()
+		if sha != "" && sha == c.cutShort {
+			s.slices = shortSlices + 1 // A crowd's first slices alone could take all the time.
+		}
 		room, err = s.runUntilAccepted()
+		c.cutShort = ""
+		if err == errNoTime && s.slices > 0 {
+			c.cutShort = sha
+		}
 	}
 	s.end()
 	if !room || s.lastRun > script.Slice {
@@ -130,10 +146,38 @@ func (s *scripted) serve() *wire.Error {
 	return err
 }
 
+func (s *scripted) firstSHA() string {
+	for _, p := range s.programs {
+		if p.Script != nil {
+			return p.SHA
+		}
+	}
+	return ""
+}
+
 func (s *scripted) end() {
 	s.endTurn()
 	s.meter.settle()
 	s.conn.budget.cover(&s.loan, 0)
+	s.leavePlace()
+}
+
+// takePlace returns at once for a request that is still short. If all long ones shared the processors,
+// then in a crowd all would run out of time half done.
+func (s *scripted) takePlace() *wire.Error {
+	if s.slices <= shortSlices || s.hasPlace {
+		return nil
+	}
+	err := s.payWithin(placePatience, s.conn.budget.longScripts, turnCost)
+	s.hasPlace = err == nil
+	return err
+}
+
+func (s *scripted) leavePlace() {
+	if s.hasPlace {
+		s.hasPlace = false
+		s.conn.budget.longScripts.Leave(s.conn.budget.account, turnCost, turnCost)
+	}
 }
 
 func (s *scripted) elapsed() time.Duration {
@@ -146,13 +190,22 @@ func (s *scripted) elapsed() time.Duration {
 
 // pay is conn.pay, with one patience for the whole request. Whoever has to wait gives up its turn.
 func (s *scripted) pay(q *fair.Queue, cost time.Duration) *wire.Error {
+	return s.payWithin(costlyPatience, q, cost)
+}
+
+func (s *scripted) payWithin(patience time.Duration, q *fair.Queue, cost time.Duration) *wire.Error {
 	b := &s.conn.budget
 	if cost <= 0 || q.TryEnter(b.account, cost) {
 		return nil
 	}
 	s.endTurn()
-	s.conn.breakBatch()
-	if !s.conn.await(q, cost, func() time.Duration { return costlyPatience - s.elapsed() }) {
+	if s.hasPlace && s.conn.out.Len() == 0 {
+		s.conn.executor.submitUnsent()
+	} else {
+		s.leavePlace()
+		s.conn.breakBatch()
+	}
+	if !s.conn.await(q, cost, func() time.Duration { return patience - s.elapsed() }) {
 		return errNoTime
 	}
 	return nil
@@ -179,6 +232,10 @@ func (s *scripted) pause() *wire.Error {
 	s.meter.suspend()
 	s.conn.executor.releaseHeldBack()
 	runtime.Gosched()
+	s.slices++
+	if err := s.takePlace(); err != nil {
+		return err
+	}
 	return s.meter.nextSlice(s.pay)
 }
 
@@ -336,6 +393,9 @@ func (s *scripted) begin() *wire.Error {
 	} else {
 		s.endTurn()
 	}
+	if err := s.takePlace(); err != nil {
+		return err
+	}
 	if err := s.meter.prepay(ahead, s.pay); err != nil {
 		return err
 	}
@@ -363,6 +423,7 @@ func (s *scripted) run() *wire.Error {
 	if s.slot != command.NoSlot {
 		a.session.Draft = &a.draft
 		if !a.draft.Start(s.peek) {
+			s.leavePlace()
 			// Submitting the attempt finds out where the leader is, or waits until it is here.
 			return nil
 		}
@@ -376,6 +437,7 @@ func (s *scripted) run() *wire.Error {
 		a.err = s.runQueued(&a.session, &a.reply)
 	}
 	s.meter.suspend()
+	s.leavePlace()
 	s.lastRun = s.meter.used() - usedBefore
 	if deniesRun(a.err) {
 		return a.err

@@ -2,9 +2,13 @@ package resp
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -170,4 +174,56 @@ func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	c := f.dial()
 	c.send(by+"TUTTI.RELAY 2 100 3 SET a 1 3 SET a 2", by+"SET b 1", "GET a")
 	c.expect("[TRYAGAIN the node is overloaded TRYAGAIN the node is overloaded]", "OK", "nil")
+}
+
+func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
+	t.Parallel()
+	f := start(t, Config{})
+	other := f.Ledger.Open(fair.ClientID{}, nil)
+	for f.resources.longScripts.TryEnter(other, turnCost) {
+	}
+	c := f.dial()
+	// A transaction pauses after so many calls, however fast the machine is.
+	long := func() string {
+		const calls = 500
+		c.send(slices.Concat([]string{"MULTI", "EVAL return(1) 1 a"}, slices.Repeat([]string{"PING"}, calls), []string{"EXEC"})...)
+		for range 2 + calls {
+			c.reply()
+		}
+		return c.reply()
+	}
+	if reply := long(); !tooBusy(reply) {
+		t.Errorf("with no place free, a long request got %.50q", reply)
+	}
+	c.script("EVAL return(2) 1 a => 2")
+	f.resources.longScripts.Leave(other, turnCost, turnCost)
+	for range 2 {
+		f.await("the one free place is enough", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
+	}
+}
+
+// BenchmarkACrowdOfLongScripts counts those that finish in 4 s on two processors. Run it with -benchtime 1x.
+func BenchmarkACrowdOfLongScripts(b *testing.B) {
+	const longScript = "local x = 0 for i = 1, 150000 do x = x + i end return 1"
+	for _, callers := range []int{2, 200, 800} {
+		b.Run(fmt.Sprint(callers), func(b *testing.B) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+			f := start(b, Config{})
+			var finished atomic.Int64
+			var calling sync.WaitGroup
+			end := time.Now().Add(4 * time.Second)
+			for range callers {
+				c := f.dial()
+				calling.Go(func() {
+					for time.Now().Before(end) {
+						if c.do("EVAL", longScript, "0"); c.reply() == "1" {
+							finished.Add(1)
+						}
+					}
+				})
+			}
+			calling.Wait()
+			b.ReportMetric(float64(finished.Load()), "finished")
+		})
+	}
 }

@@ -42,6 +42,8 @@ The server itself still closed connections in the middle of a pipeline, on a hea
 go-redis then sent the pipeline again, and 7 `INCR`s counted twice. Such a request, or a long wait, is now refused and the connection goes on (`resp.TestAConnectionThatCanRepayIsNotClosed`).
 So recalled memory can take up to 1.5 s to come back, instead of 250 ms.
 
+`CAS.WAIT` took its errors by another path, and so was never redirected from a node that was cut off. All errors now pass through one function (`resp.TestAWaitIsRefusedAndRedirectedLikeAnyRead`).
+
 ## What we did not do
 
 These were only reasoned about.

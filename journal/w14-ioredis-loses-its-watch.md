@@ -19,16 +19,17 @@ All of it is done by the server that got the `WATCH`, since only that one knows 
 | A shutdown closes the connection just as `MULTI` … `EXEC` is on its way, or under a cluster client | a connection with a watch is served for another second | `resp.TestAShutdownLetsAWatchedTransactionFinish` |
 | A cluster client's read between `WATCH` and `MULTI` is redirected | that read gets `ERR`, once, so the application starts again | `clients.TestIoredisIsNotRedirectedBetweenWatchAndExec` |
 
-Each test fails without its part of the fix.
+Each test fails without its part of the fix. An independent review found that `CAS.WAIT` was still redirected (`resp.TestAWaitIsRefusedAndRedirectedLikeAnyRead`).
 
 ## What remains, and why no server can close it
 
 1. The connection breaks after ioredis has written `MULTI` … `EXEC`, and before any of it is answered. The library has forgotten the watch by then, and sends those commands again.
 2. The cluster client, which ignores notices, loses its connection, or reloads its map because of some other command.
+3. With `multi({ pipeline: false })`, the library refuses only `MULTI` or `EXEC` after a lost connection, and sends the commands between them bare. An independent review found this.
 
-In both, a server gets `MULTI` … `EXEC` on a connection that has had no `WATCH`. Take a second run, with two programs on that machine: one sends the `WATCH` and goes no further, and the other honestly sends the same
-transaction with no `WATCH`. Every server, the old one included, gets the same bytes from the same address at the same times, for ioredis names nothing that is the same on two of its connections.
-So whatever the servers remember or tell each other, they must do the same in both runs. They either apply the unguarded transaction in the first, or refuse an ordinary one in the second.
+In each, a server gets a transaction, or a plain write, on a connection that has had no `WATCH`. Take a second run, with two programs on that machine: one sends the `WATCH` and goes no further, and the other honestly sends the same
+commands with no `WATCH`. Every server, the old one included, gets the same bytes from the same address at the same times, for ioredis names nothing that is the same on two of its connections.
+So whatever the servers remember or tell each other, they must do the same in both runs. They either apply the unguarded write in the first, or refuse an ordinary one in the second.
 
 `clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` shows the second way, and is expected to fail.
 

@@ -100,6 +100,7 @@ type conn struct {
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call
+	slot    int
 	op      operation
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
@@ -450,7 +451,9 @@ func (c *conn) settle() {
 	c.beginBatch()
 }
 
-func (c *conn) fail(err *wire.Error) {
+func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
+
+func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.audience().word(err))
+	c.out.Error(c.putTo(c.audience(), slot, c.watches(slot), err))
 }

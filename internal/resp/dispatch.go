@@ -167,7 +167,7 @@ func (c *conn) answer(args command.Args) {
 		if invitesResend(err) || err == errCostly {
 			c.terms.refuse()
 		}
-		c.fail(err)
+		c.failAt(c.slot, err)
 	}
 	if !c.queued {
 		c.answered[c.kind]++
@@ -177,6 +177,7 @@ func (c *conn) answer(args command.Args) {
 func (c *conn) dispatch(args command.Args) *wire.Error {
 	h := lookup(args[0])
 	slot, err := c.check(h, args)
+	c.slot = slot
 	relayed := c.terms.replyLimit > 0
 	switch {
 	case err != nil:

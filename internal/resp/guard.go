@@ -27,6 +27,10 @@ var errWatchLost = wire.Errorf(wire.Err, "the watched keys may have a new leader
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
+func (s *session) watches(slot int) bool {
+	return s.multi != nil && s.multi.guarded && s.multi.slot == slot
+}
+
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
 func (c *conn) graceEnd() time.Time {
 	if !c.watching() {

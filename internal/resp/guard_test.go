@@ -2,8 +2,11 @@ package resp
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 func TestIoredisIsToldOfMaintenanceWhileItWatches(t *testing.T) {
@@ -32,6 +35,20 @@ func TestAWatchingClientIsToldToStartAgainBeforeItIsRedirected(t *testing.T) {
 		GET b => MOVED ...
 		GET a => ERR the watched keys may have a new leader...
 		WATCH a => MOVED ...`)
+}
+
+func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
+	node := &watchedNode{fakeNode: newFakeNode()}
+	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
+	near, far := net.Pipe()
+	f.admit(far)
+	c := f.newClient(near)
+	node.with(func() { node.outcome = kv.NoQuorum })
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...\nCAS.WAIT 0 b 0 => MOVED 3300 10.0.0.2:7379")
+	node.with(func() { node.outcome = kv.Done })
+	c.script("WATCH b => OK")
+	node.giveAway(0)
+	c.script("CAS.WAIT 0 b 0 => ERR the watched keys may have a new leader...\nCAS.WAIT 0 b 0 => MOVED ...")
 }
 
 func TestAShutdownLetsAWatchedTransactionFinish(t *testing.T) {

@@ -1,11 +1,14 @@
 package resp
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/resp/command"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
 )
@@ -37,7 +40,20 @@ func (s *session) audience() audience {
 	return stockClient
 }
 
-// word returns an error as it is sent.
+// putTo returns what is sent for an error of a request for a slot, which the connection may have been watching.
+// It may be called on any goroutine.
+func (c *conn) putTo(a audience, at int, watched bool, err *wire.Error) *wire.Error {
+	if a == stockClient && at != command.NoSlot {
+		if err == failures[kv.NoQuorum] {
+			err = cmp.Or(c.referral(at), err)
+		}
+		if err.Code == wire.Moved && watched && !c.watchLost.Swap(true) {
+			return errWatchLost
+		}
+	}
+	return a.word(err)
+}
+
 func (a audience) word(err *wire.Error) *wire.Error {
 	misleads := err.Code == wire.ClusterDown && a != smartClient || err.Code == wire.TryAgain && a == stockClient
 	if !misleads {

@@ -401,7 +401,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
 	s.audience = c.audience()
-	s.watched = c.multi != nil && c.multi.guarded && c.multi.slot == j.slot
+	s.watched = c.watches(j.slot)
 	s.cost = j.cost + submittedBytes
 }
 
@@ -430,13 +430,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		out.Append(&s.reply)
 	} else {
 		s.conn.counters.errors[err.Code].Add(1)
-		if s.outcome == kv.NoQuorum && s.audience == stockClient {
-			err = cmp.Or(s.conn.referral(s.Slot), err)
-		}
-		if err.Code == wire.Moved && s.watched && s.audience == stockClient && !s.conn.watchLost.Swap(true) {
-			err = errWatchLost
-		}
-		out.Error(s.audience.word(err))
+		out.Error(s.conn.putTo(s.audience, s.Slot, s.watched, err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil

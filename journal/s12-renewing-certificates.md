@@ -5,9 +5,9 @@
 **The cause.** Without `--hosts` the new certificate was for loopback only. Nodes do not check each other's names, and gateways tunnelled through whichever node still had the old one, which hid the mistake.
 The command also made a new file for a password that had been moved to the environment, and the file wins.
 
-**The fix.** A renewal keeps the hosts of the certificate that it replaces, a gateway's too, and adds no password to a directory that is in use. A node refuses to start with a certificate that does not cover
-its advertised host, so any other such mistake stops at the first node.
+**The fix.** A renewal keeps the hosts of the certificate that it replaces, a gateway's too, and adds no password to a directory that already has an authority. A node refuses to start with a certificate that does not cover
+its advertised host, so a wrong `--hosts` stops at the first node.
 
 **Tests.** `auth.TestARenewalKeepsTheHostsAndThePasswords` and `server.TestACertificateMustCoverTheAdvertisedHost` fail without the fix.
 
-**The cost.** A cluster whose clients all override the name that they check must now have its advertised hosts in the certificate too. A deleted password file is no longer made again: write a new one yourself.
+**The cost.** A cluster whose clients all override the name that they check must now have its advertised hosts in the certificate too. No password is made beside an authority that is already there, even your own: write the files yourself.

@@ -34,8 +34,13 @@ other --hosts. It keeps the authority, and neither changes nor adds a password.`
 				}
 				return err
 			}
+			renewal := auth.HasAuthority(dir)
 			if err := auth.Generate(dir, hosts, life); err != nil {
 				return err
+			}
+			if renewal {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has a new node.crt and node.key. Copy those two to the nodes, and restart one at a time. No password was made or changed.\n", dir)
+				return nil
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), `%[1]s now holds the cluster's credentials.
   nodes         everything but ca.key; tutti serve --credentials %[1]s

@@ -96,11 +96,11 @@ func TestRenewalKeepsTheAuthorityAndPasswords(t *testing.T) {
 
 func TestNodeRefusesToStartWithACertificateThatIsNotANodes(t *testing.T) {
 	dir := t.TempDir()
+	generate(t, dir)
 	authority, err := ensureAuthority(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	generate(t, dir)
 	if err := issue(new(x509.Certificate), time.Hour, &authority, filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile)); err != nil {
 		t.Fatal(err)
 	}

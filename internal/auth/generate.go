@@ -31,8 +31,7 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 		return fmt.Errorf("keeping the credentials out of Git: %w", err)
 	}
 	// A password that is missing from a directory in use may be in the nodes' environment, which a file would override.
-	used := []string{filepath.Join(dir, nodeFile), Read.passwordFile(dir), Write.passwordFile(dir), Admin.passwordFile(dir)}
-	inUse := exists(filepath.Join(dir, authorityFile)) && slices.ContainsFunc(used, exists)
+	inUse := HasAuthority(dir)
 	authority, err := ensureAuthority(dir)
 	if err != nil {
 		return err
@@ -75,6 +74,9 @@ func GenerateGateway(dir string, hosts []string, life time.Duration) error {
 	}
 	return issue(gateway, life, &authority, filepath.Join(dir, gatewayFile), filepath.Join(dir, gatewayKeyFile))
 }
+
+// HasAuthority reports whether Generate would only renew the certificate in dir.
+func HasAuthority(dir string) bool { return exists(filepath.Join(dir, authorityFile)) }
 
 func exists(path string) bool {
 	_, err := os.Stat(path)

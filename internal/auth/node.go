@@ -152,19 +152,24 @@ func (n Node) PeerTLS() *tls.Config {
 	}
 }
 
+// IsCurrent reports whether the system clock is within the life of the node's certificate, which it must have.
+func (n Node) IsCurrent() bool {
+	now, own := time.Now(), n.certificate.Leaf
+	return !now.Before(own.NotBefore) && now.Before(own.NotAfter)
+}
+
 // timeFor returns the time by which to check another node's certificates. The system clock may be wrong in any
-// way, and must not cut the node off. So it is believed only within the life of the node's own certificate, and
-// whatever the authority has signed shows that its start has come.
+// way, and must not cut the node off. So it is believed only within the life of the node's own certificate.
+// Otherwise the time is the latest start that the authority has signed.
 func (n Node) timeFor(chain []*x509.Certificate) time.Time {
-	own := n.certificate.Leaf
-	times := []time.Time{own.NotBefore}
-	if now := time.Now(); now.Before(own.NotAfter) {
-		times = append(times, now)
+	if n.IsCurrent() {
+		return time.Now()
 	}
+	starts := []time.Time{n.certificate.Leaf.NotBefore}
 	for _, cert := range chain {
-		times = append(times, cert.NotBefore)
+		starts = append(starts, cert.NotBefore)
 	}
-	return slices.MaxFunc(times, time.Time.Compare)
+	return slices.MaxFunc(starts, time.Time.Compare)
 }
 
 func (n Node) verifyNode(c tls.ConnectionState) error {

@@ -44,6 +44,13 @@ func TestARenewalKeepsTheHostsAndThePasswords(t *testing.T) {
 		t.Error("the password in the environment no longer works")
 	}
 
+	for _, file := range []string{Write.passwordFile(dir), Admin.passwordFile(dir), filepath.Join(dir, nodeFile)} {
+		os.Remove(file)
+	}
+	if err := Generate(dir, nil, year); err != nil || exists(Admin.passwordFile(dir)) {
+		t.Errorf("where only the authority is kept, a password was made, or the renewal gave %v", err)
+	}
+
 	for _, hosts := range [][]string{{"gateway.example.com"}, nil} {
 		err := GenerateGateway(dir, hosts, year)
 		if made, _ := readCertificate(filepath.Join(dir, gatewayFile)); err != nil || made.VerifyHostname("gateway.example.com") != nil {
@@ -82,4 +89,18 @@ func TestACertificateThatEndedBeforeARenewalIsRefusedByAnyClock(t *testing.T) {
 			time.Sleep(2 * year)
 		}
 	})
+}
+
+// So a renewal on a machine whose clock is ahead stops at the first node, before any client is locked out.
+func TestACertificateThatHasNotBegunIsRefusedByASoundNode(t *testing.T) {
+	dir := t.TempDir()
+	sound := generated(t, dir, year)
+	var early Node
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(sound.Expiry()) - year/2)
+		early = generated(t, dir, year)
+	})
+	if early.IsCurrent() || sound.accepts(early) == nil {
+		t.Error("it is taken for current")
+	}
 }

@@ -73,8 +73,8 @@ func (c Config) check() error {
 	if err := c.Credentials.Covers(c.Advertise.Host); err != nil {
 		return refusal("clients would refuse this node's certificate: %v; make one with `tutti certs --hosts`, and name every node's host", err)
 	}
-	if c.Credentials.HasTLS() && time.Now().After(c.Credentials.Expiry()) {
-		c.Log.Error("either the node's certificate has ended, and must be renewed with `tutti certs`, or the system clock is wrong", "ended", c.Credentials.Expiry())
+	if c.Credentials.HasTLS() && !c.Credentials.IsCurrent() {
+		c.Log.Error("by the system clock, the node's certificate has ended or not yet begun: set the clock or, if it is right, run `tutti certs` on a machine whose clock is right too", "ends", c.Credentials.Expiry())
 	}
 	return nil
 }

@@ -8,7 +8,7 @@
 A delay was rejected, since an impatient fan clicks for longer than any delay. The button is also off while a request is unanswered, and the second half of a double-click does nothing anywhere on the page.
 
 The first version spared the tick for seats that the same tab had just asked for. An independent review then bought £515 with clicks on "Pay £40", while that answer was slow. It also showed that impatient clicks held
-more seats, or released another tab's, so those buttons are now off at such times too.
+more seats, or released another tab's, so those buttons are now off at such times too. A second review found the same when a new order took the place of one that had just been paid for.
 
 **The test.** `TestAChangedOrderIsBoughtOnlyWithNewConsent` in `examples/boxoffice` keeps clicking in Chromium, and buys the wrong order without the fix. `TestAPageThatIsOutOfDateBuysNothing` and `TestAFanBuysSeatsInABrowser` now tick the box before they pay.
 

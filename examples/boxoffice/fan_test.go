@@ -146,9 +146,18 @@ func TestThePageTellsTheTruthThroughABadProxy(t *testing.T) {
 	}
 
 	t.Log("her payment does not get through at first")
-	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() { b.shows("#message", "not known yet whether your payment") })
+	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {
+		b.shows("#message", "not known yet whether your payment")
+		b.click("#seat-5-1-1")
+	})
 	b.shows("#tickets", "seats 10–11")
 	b.shows("#message", "^$")
+
+	t.Log("the seat that she asked for meanwhile takes the place of that order on the button")
+	b.shows("#pay", "£40")
+	b.shows("#consent", "has changed")
+	b.click("#cancel")
+	b.shows("#order", "^$")
 
 	t.Log("the map comes back after the proxy has failed everything")
 	p.during(t, proxyFault{"/", false}, func() {}, func() { b.shows("#status", "Reconnecting") })
@@ -226,6 +235,14 @@ func TestARequestThatWasCutShortIsFinishedByTheNext(t *testing.T) {
 	}
 	if ann, _, err := office.load(ctx, "ann"); err != nil || ann.Order == nil || len(ann.holds()) != 1 {
 		t.Errorf("Ann has %+v, %v", ann, err)
+	}
+
+	t.Log("one whose time is nearly up does not cut the next one short")
+	_, err := (&Office{store: office.store, holdTime: time.Minute}).makeWish(ctx, "cy", Hold{Count: 2})
+	must(t, err)
+	must(t, office.Hold(ctx, "cy", Hold{Count: 1}))
+	if cy, _, err := office.load(ctx, "cy"); err != nil || len(cy.Order.Holds) != 1 || time.Until(cy.Order.Ends) < 2*time.Minute {
+		t.Errorf("Cy has %+v, %v", cy.Order, err)
 	}
 }
 

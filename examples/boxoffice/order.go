@@ -42,11 +42,12 @@ func (o *Office) Resume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	// A block that is down must not keep her from the rest. Its wish then stays open, and counted.
+	ctx, cancel := context.WithTimeout(ctx, patience/10)
+	defer cancel()
 	for _, wish := range customer.Wishes {
 		if time.Now().Before(wish.Ends) {
-			if err := o.fulfil(ctx, name, wish); err != nil && !errors.As(err, new(Refusal)) {
-				return err
-			}
+			_ = o.fulfil(ctx, name, wish)
 		}
 	}
 	return nil
@@ -117,7 +118,7 @@ func (o *Office) answerWish(ctx context.Context, name, id string, hold Hold, ref
 			w.refuse(errOwnSeat)
 		case refusal != "":
 			w.refuse(refusal)
-		case time.Now().After(w.Ends):
+		case time.Until(w.Ends) < o.holdTime/2: // The whole order would end with it.
 			w.refuse(errTooSlow)
 		case c.Order != nil && c.Order.State != choosing:
 			w.refuse(errBusy)

@@ -65,12 +65,13 @@ function describe({Block, Row, First, Count}) {
 // Requests go one at a time, so that an old account never replaces a newer one.
 let queue = Promise.resolve();
 function ask(action, request = {}) {
+  const seen = quote;
   unanswered.push(action);
   drawButtons();
   queue = queue.then(async () => {
     const answer = await send(action, request);
     unanswered.shift();
-    if (answer) drawAnswer(action, request, answer);
+    if (answer) drawAnswer(action, request, answer, seen);
     drawButtons();
   });
 }
@@ -99,7 +100,7 @@ async function send(action, request) {
   }
 }
 
-function drawAnswer(action, request, answer) {
+function drawAnswer(action, request, answer, seen) {
   const shown = quote;
   account = answer;
   drawAccount();
@@ -116,7 +117,7 @@ function drawAnswer(action, request, answer) {
   const isNews = id => id !== asked && !shown?.Holds.includes(id);
   isSurprise = Boolean(quote?.Holds.some(isNews) && (shown || action !== 'account'));
   $('agree').checked = false;
-  $('consent').hidden = !(quote && shown) && !isSurprise;
+  $('consent').hidden = !(quote && (shown || seen)) && !isSurprise;
 }
 
 function drawButtons() {

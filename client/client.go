@@ -29,8 +29,8 @@ import (
 
 // Options configure a Client. Only Addrs is required.
 type Options struct {
-	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough, provided that at
-	// least half are still members. The client keeps to the cluster that most of them lead to at first,
+	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough, provided that
+	// most are still members. The client keeps to the cluster that most of them lead to at first,
 	// until that has stopped and they lead to one that has taken its place, as after a restore.
 	Addrs []string
 	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new

@@ -174,7 +174,7 @@ func (c *Client) judge(ctx context.Context, n *node, l *link) error {
 }
 
 // chooseFirst settles on the cluster to which most of the given addresses that answer lead. It must also
-// account for half of all that were asked, or else it may be a stranger while the right one is down.
+// account for most of all that were asked, or else it may be a stranger while the right one is down.
 func (c *Client) chooseFirst(n *node, l *link) error {
 	met := l.cluster
 	silent := slices.DeleteFunc(slices.Clone(c.home.given), func(addr string) bool { return addr == n.addr })
@@ -182,7 +182,7 @@ func (c *Client) chooseFirst(n *node, l *link) error {
 	silent = silent[:min(len(silent), firstSample-1)]
 	at, asked := map[identity][]string{met: {n.addr}}, 1+len(silent)
 	patience := min(firstPatience, (c.dialBy-c.now())/2)
-	refusers := c.survey(slices.Clone(silent), patience, func(addr string, who identity) (more bool) {
+	c.survey(slices.Clone(silent), patience, func(addr string, who identity) (more bool) {
 		at[who] = append(at[who], addr)
 		silent = slices.DeleteFunc(silent, func(other string) bool { return other == addr })
 		return 2*len(at[who]) <= asked
@@ -191,18 +191,14 @@ func (c *Client) chooseFirst(n *node, l *link) error {
 	if 2*backing <= asked-len(silent) {
 		return fmt.Errorf("the addresses lead to different clusters, %v: give those of one only", slices.Collect(maps.Values(at)))
 	}
-	// A node that refuses the credentials may belong to the right cluster, so then half is not enough.
-	needed := (asked + 1) / 2
-	if len(refusers) > 0 {
-		needed = asked/2 + 1
-	}
+	needed := asked/2 + 1
 	if backing < needed {
 		reply, err := l.ask("", "", "TUTTI.MAP")
 		if err != nil {
 			return err
 		}
 		if backing+c.countListed(silent, DecodeReply(reply)) < needed {
-			return fmt.Errorf("%v do not answer or refuse the login, and the cluster at %v does not know most of them, so it may be another: start them, or leave them out if they are gone", silent, at[met])
+			return fmt.Errorf("%v do not answer or refuse the login, and the cluster at %v does not know enough of them, so it may be another: start them, or leave them out if they are gone", silent, at[met])
 		}
 	}
 	for who := range at {

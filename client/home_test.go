@@ -132,6 +132,15 @@ func TestAStaleAddressNeverSpeaksForTheOthers(t *testing.T) {
 			t.Fatal("Dial chose the other cluster")
 		}
 	})
+	stale("when it is one of two", func(t *testing.T, f *fakeCluster) {
+		f.nodes[0].freeze()
+		if _, err := f.dialAt(0, 2); err == nil {
+			t.Error("Dial chose the other cluster")
+		}
+		if _, err := f.dialAt(0, 1); err != nil {
+			t.Error(err)
+		}
+	})
 	stale("while they are silent", func(t *testing.T, f *fakeCluster) {
 		f.nodes[2].kill()
 		c := f.dial(Options{})
@@ -182,7 +191,7 @@ func TestAnEmptyNodeKeepsNoClientFromARestoredCluster(t *testing.T) {
 		if _, err := c.Get(t.Context(), "seat"); err != nil {
 			t.Error(err)
 		}
-		if _, err := f.dialAt(0, 1); err != nil {
+		if _, err := f.dialAt(0, 1, 2); err != nil {
 			t.Error(err)
 		}
 	})

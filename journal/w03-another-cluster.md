@@ -18,21 +18,21 @@ The hard part is that a restore also makes a new cluster at old addresses, and t
 
 **What failed.** `Dial` at first waited a fixed half second for the other addresses, which broke `TestDialNeedsOneNode`. It now waits for at most half of the time that it has left.
 
-Two independent reviews then found five more routes, each of which now has a test:
+Three independent reviews then found five more routes, each of which now has a test:
 
 - A rehearsal of a restore at a stale address took over during a pause of the real cluster, and the gateway never came back. Asking whether the address was still a member's was tried, and failed: a client fetches maps only
   when it is in trouble, so it rarely hears of a removal. Now most of the given addresses must lead to the newcomer.
 - One login with a rehearsal's password moved a whole gateway there, because the real nodes' refusals counted as silence. A refusal now shows that something is running.
-- A gateway that started before its cluster settled on a stranger at one address of four. A cluster must now account for half of them.
+- A gateway that started before its cluster settled on a stranger at one address of four. A cluster must now answer at, or list, most of them. Half was tried first, and failed with two addresses.
 - A stranger's `WRONGPASS` ended `Dial`, so a gateway refused a quarter of the right passwords. That now takes a member, or most of the addresses.
 - A `WATCH` at a gateway outlived a new `init`, where its key could reach the same version again. Stamps now include the cluster's id.
 
 **What no client can know.** If its whole cluster is silent, and another has taken over most of the addresses that it knows, that is exactly what a new `tutti init` looks like, and it follows.
-Likewise, if it starts with two addresses of which one is down, it cannot tell which of them is the stale one. And if its cluster falls silent just when a restore of it answers at most of the addresses that it was
+Likewise, if its cluster falls silent just when a restore of it answers at most of the addresses that it was
 given, that is what a real restore looks like. So rehearse restores at addresses that no client has.
 
 **Tests.** `e2e.TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress` fails without the fix. `client.TestAClientMovesOnlyToTheSuccessorOfItsCluster` and its neighbours in `client/home_test.go` cover the rule.
 
 **The cost.** There is one new command, and a new client refuses the nodes of 47501fc and says why, so nodes are upgraded first. `Dial` opens up to eight more short connections, and takes up to
-half a second longer if half of its addresses are silent. It refuses a list in which more than half of the addresses are no longer members. A wrong password takes up to three tries to be refused. Following a restore takes a second if some old machines are silent. A client does not follow a restore that began while the old cluster
+half a second longer if half of its addresses are silent. It refuses a list in which half of the addresses, or more, are no longer members. A wrong password takes up to three tries to be refused. Following a restore takes a second if some old machines are silent. A client does not follow a restore that began while the old cluster
 still ran, nor one onto half of its addresses or fewer, until it is started again. Nothing is added to a request.

@@ -38,7 +38,7 @@ It has no password of its own. On a cluster with credentials, give it --ca; each
 then logs in with one of the cluster's passwords, and has just that password's rights.
 
 SIGTERM answers the commands that have been read before the gateway exits.`,
-		Example: "  tutti gateway --addr 10.0.0.1:7379,10.0.0.2:7379 --ca /etc/tutti/ca.crt",
+		Example: "  tutti gateway --addr 10.0.0.1:7379,10.0.0.2:7379,10.0.0.3:7379 --ca /etc/tutti/ca.crt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if f.Socket != "" && !cmd.Flags().Changed("listen") {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -311,6 +312,19 @@ func TestARefusedWriteIsNotSentFromAQueueAtTheLastMoment(t *testing.T) {
 		defer cancel()
 		if err := hold(ctx, c, "seat"); !errors.Is(err, ErrNotApplied) {
 			t.Errorf("a write that was only ever refused gave %v", err)
+		}
+	})
+}
+
+// A client that is short of CPU reads a node's clock slowly, and so gives its writes deadlines that are too early.
+func TestAWriteThatIsRefusedAtOnceAsLateGetsMoreTime(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c, n := f.dial(Options{}), f.nodes[0]
+		n.on("TUTTI.CLOCK", func() string {
+			return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock()-int64(300*ms))
+		})
+		if err := hold(t.Context(), c, "seat"); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -312,7 +312,7 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 		f.t.Errorf("a write came without a start deadline: %q", args)
 		return "-ERR"
 	case n.clock() > startBy:
-		return "-TRYAGAIN too late"
+		return "-TRYAGAIN the request could not start in time"
 	}
 	return f.write(args)
 }

@@ -17,9 +17,9 @@ All of it is done by the server that got the `WATCH`, since only that one knows 
 |---|---|---|
 | A plain client loses its connection between `WATCH` and `MULTI`: by a restart, a crash or the network | ioredis 6.2 does notice a lost watch, but only while it believes that maintenance is under way. So a `MIGRATING` notice goes before the reply to its `WATCH`, and `MIGRATED` follows the transaction. The library then refuses the next transaction itself | `clients.TestIoredisRefusesATransactionWhoseWatchWasOnALostConnection` |
 | A shutdown closes the connection just as `MULTI` … `EXEC` is on its way, or under a cluster client | a connection with a watch is served for another second | `resp.TestAShutdownLetsAWatchedTransactionFinish` |
-| A cluster client's read between `WATCH` and `MULTI` is redirected | that read gets `ERR`, once, so the application starts again | `clients.TestIoredisIsNotRedirectedBetweenWatchAndExec` |
+| A cluster client's read between `WATCH` and `MULTI` is redirected | if the client has named itself as ioredis, such reads get `NOTAPPLIED` until it starts again from `WATCH`, or for 5 s | `clients.TestIoredisIsNotRedirectedBetweenWatchAndExec` |
 
-Each test fails without its part of the fix. An independent review found that `CAS.WAIT` was still redirected (`resp.TestAWaitIsRefusedAndRedirectedLikeAnyRead`).
+Each test fails without its part of the fix. The first version gave every stock client `ERR` there, which the chaos test rightly took for a fault of the request. An independent review found that `CAS.WAIT` was still redirected (`resp.TestAWaitIsRefusedAndRedirectedLikeAnyRead`).
 
 ## What remains, and why no server can close it
 
@@ -40,5 +40,5 @@ So whatever the servers remember or tell each other, they must do the same in bo
 
 ## What it cost
 
-A shutdown takes up to a second longer if some client has a watch. While plain ioredis has one, it relaxes its own timeouts to 10 s. A client that leaves a watch behind gets one needless error,
-at the next change of that slot's leader or after it next reconnects.
+A shutdown takes up to a second longer if some client has a watch. While plain ioredis has one, it relaxes its own timeouts to 10 s. If it leaves a watch behind, it gets one needless error
+after it next reconnects, or up to 5 s of them for that slot at the next change of its leader.

@@ -81,8 +81,8 @@ type conn struct {
 	// noticed is set while notice is at work.
 	notice  notice
 	noticed bool
-	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
-	watchLost atomic.Bool
+	// watchLost, unless nil, is when the client was first told that its watch has lost its leader.
+	watchLost atomic.Pointer[time.Time]
 
 	// cutShort is the digest of the last script, if that ran out of time after it had begun.
 	cutShort string
@@ -126,8 +126,10 @@ type session struct {
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
-	// wantsNotices is set if it has asked to hear of maintenance, and otherLibrary if it has said that it is not ioredis.
-	wantsNotices, otherLibrary bool
+	// wantsNotices is set if it has asked to hear of maintenance.
+	wantsNotices bool
+	// One of these is set if it has named its library.
+	ioredis, otherLibrary bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
@@ -455,5 +457,5 @@ func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
 
 func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.putTo(c.audience(), slot, c.watches(slot), err))
+	c.out.Error(c.putTo(c.audience(), slot, c.mayLoseWatch(slot), err))
 }

@@ -13,22 +13,40 @@ import (
 //
 //   - It tells a plain ioredis client that maintenance is under way for as long as the watch lasts. In
 //     that state, and no other, the library refuses the next transaction if the connection is lost.
-//   - It does not redirect the first command that finds the watched slot's leader gone.
+//   - It does not redirect a cluster client's commands for the watched slot, until that starts again from WATCH.
 //   - At a shutdown, it lets the transaction finish.
 
 const (
 	// watchGrace is how long a shutdown waits for the transactions that have begun with WATCH.
 	watchGrace = time.Second
+	// holdBackFor is how long redirects are held back. A client may have left its watch behind, and must then
+	// find the new leader all the same.
+	holdBackFor = 5 * time.Second
 	// noticeEvery is half of the time after which ioredis takes maintenance to be over.
 	noticeEvery = 5 * time.Minute
 )
 
-var errWatchLost = wire.Errorf(wire.Err, "the watched keys may have a new leader; start again from WATCH")
+var errWatchLost = wire.Errorf(wire.TryAgain, "the watched keys may have a new leader; start again from WATCH")
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
-func (s *session) watches(slot int) bool {
-	return s.multi != nil && s.multi.guarded && s.multi.slot == slot
+// mayLoseWatch reports whether a redirect for the slot would part the client from its watch.
+func (s *session) mayLoseWatch(slot int) bool {
+	return s.ioredis && s.multi != nil && s.multi.guarded && s.multi.slot == slot
+}
+
+// holdsBack reports whether such a redirect is to be held back. It may be called on any goroutine.
+func (c *conn) holdsBack() bool {
+	c.watchLost.CompareAndSwap(nil, new(time.Now()))
+	since := c.watchLost.Load()
+	return since == nil || time.Since(*since) < holdBackFor
+}
+
+// noteWatch comes before a WATCH runs. One that follows a refusal starts again, and so may be redirected.
+func (c *conn) noteWatch() {
+	if c.watchLost.Load() != nil {
+		c.watchLost.Store(new(time.Time))
+	}
 }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.

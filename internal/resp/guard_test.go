@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,14 +28,20 @@ func TestIoredisIsToldOfMaintenanceWhileItWatches(t *testing.T) {
 
 func TestAWatchingClientIsToldToStartAgainBeforeItIsRedirected(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
-	c.script("WATCH a => OK")
+	c, other := f.dial(), f.dial()
+	c.script("CLIENT SETINFO LIB-NAME ioredis => OK\nWATCH a => OK")
+	other.script("WATCH a => OK")
 	f.node.giveAway(0)
 	f.node.giveAway(3)
 	c.script(`
 		GET b => MOVED ...
-		GET a => ERR the watched keys may have a new leader...
-		WATCH a => MOVED ...`)
+		GET a => NOTAPPLIED the watched keys may have a new leader...`)
+	began := time.Now()
+	if c.send("GET a"); !strings.HasPrefix(c.reply(), "NOTAPPLIED") && time.Since(began) < holdBackFor/2 {
+		t.Error("a client that merely repeats its read is redirected")
+	}
+	c.script("WATCH a => MOVED ...")
+	other.script("GET a => MOVED ...")
 }
 
 func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
@@ -46,9 +53,13 @@ func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
 	node.with(func() { node.outcome = kv.NoQuorum })
 	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...\nCAS.WAIT 0 b 0 => MOVED 3300 10.0.0.2:7379")
 	node.with(func() { node.outcome = kv.Done })
-	c.script("WATCH b => OK")
+	c.script("CLIENT SETINFO LIB-NAME ioredis => OK\nWATCH b => OK")
 	node.giveAway(0)
-	c.script("CAS.WAIT 0 b 0 => ERR the watched keys may have a new leader...\nCAS.WAIT 0 b 0 => MOVED ...")
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED the watched keys may have a new leader...")
+	for c := range f.conns {
+		c.watchLost.Store(new(time.Now().Add(-holdBackFor)))
+	}
+	c.script("CAS.WAIT 0 b 0 => MOVED ...")
 }
 
 func TestAShutdownLetsAWatchedTransactionFinish(t *testing.T) {

@@ -47,8 +47,8 @@ func (c *conn) putTo(a audience, at int, watched bool, err *wire.Error) *wire.Er
 		if err == failures[kv.NoQuorum] {
 			err = cmp.Or(c.referral(at), err)
 		}
-		if err.Code == wire.Moved && watched && !c.watchLost.Swap(true) {
-			return errWatchLost
+		if err.Code == wire.Moved && watched && c.holdsBack() {
+			err = errWatchLost
 		}
 	}
 	return a.word(err)

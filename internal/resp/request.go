@@ -346,7 +346,7 @@ type submitted struct {
 	// guarded is set for the EXEC of a guarded transaction.
 	guarded  bool
 	audience audience
-	// watched is set if its connection is watching its slot.
+	// watched is set if a redirect would part its client from a watch.
 	watched bool
 
 	outcome kv.Outcome
@@ -401,7 +401,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
 	s.audience = c.audience()
-	s.watched = c.watches(j.slot)
+	s.watched = c.mayLoseWatch(j.slot)
 	s.cost = j.cost + submittedBytes
 }
 

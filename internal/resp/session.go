@@ -98,7 +98,8 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
 		if wire.Is(args[2], "lib-name") {
-			s.otherLibrary = !bytes.HasPrefix(args[3], []byte("ioredis"))
+			s.ioredis = bytes.HasPrefix(args[3], []byte("ioredis"))
+			s.otherLibrary = !s.ioredis
 		}
 		out.OK()
 	case sub == "maint_notifications" && n > 0:

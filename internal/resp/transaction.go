@@ -122,6 +122,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if err := t.makeRoom(&c.call); err != nil {
 		return err
 	}
+	c.noteWatch()
 	w := command.NewWatch(args[1:])
 	done, err := c.executor.try(at, w, false)
 	watching := done && err == nil
@@ -136,7 +137,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		return err
 	}
 	t.guarded = true
-	c.watchLost.Store(false)
+	c.watchLost.Store(nil)
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)

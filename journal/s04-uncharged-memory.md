@@ -34,6 +34,8 @@ In the last, 40 different mirrors compete for the gateway's 1 GiB.
 An independent review crashed the gateway with the first version. A mirror that found no room dropped its copy on a stream's goroutine, while events were still on their way into it
 (`gateway.TestAMirrorThatHasFailedTakesNoMoreEvents`).
 
+It also found that `UNSUBSCRIBE` kept an uncharged copy of all its arguments while its replies were unread. It no longer makes one.
+
 ## What it cost
 
 A pipeline of reads through a gateway is about 800 deep instead of over 2,000. In a shortage, a subscriber can now be cut off for a snapshot that it is slow to take. A node's first round of snapshots for a stream is 8 instead of 64.

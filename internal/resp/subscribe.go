@@ -130,12 +130,12 @@ func (all subscriptions) endAll(e executor) {
 
 // unsubscribe serves UNSUBSCRIBE [channel ...].
 func (c *conn) unsubscribe(args command.Args) *wire.Error {
-	var channels []string
-	for _, arg := range args[1:] {
-		channels = append(channels, string(arg))
-	}
+	channels := args[1:]
 	if len(channels) == 0 {
-		channels = slices.Sorted(maps.Keys(c.subscriptions))
+		channels = nil
+		for _, channel := range slices.Sorted(maps.Keys(c.subscriptions)) {
+			channels = append(channels, []byte(channel))
+		}
 	}
 	if len(channels) == 0 {
 		c.out.Push(3)
@@ -144,8 +144,8 @@ func (c *conn) unsubscribe(args command.Args) *wire.Error {
 		c.out.Int(0)
 	}
 	for _, channel := range channels {
-		c.subscriptions.end(channel, c.executor)
-		confirmChannel(c.out, "unsubscribe", channel, len(c.subscriptions))
+		c.subscriptions.end(string(channel), c.executor)
+		confirmChannel(c.out, "unsubscribe", string(channel), len(c.subscriptions))
 		c.afterReply()
 	}
 	return nil

@@ -114,7 +114,7 @@ func Launch(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 				t.Error(err)
 			}
 		}
-		for _, n := range c.Nodes() {
+		for _, n := range append(c.Nodes(), c.Gateways()...) {
 			if t.Failed() {
 				t.Logf("the log of %s ends:\n%s", n, n.LogTail(20))
 			}

@@ -43,8 +43,6 @@ type resources struct {
 	memory, tunnels *fair.Pool
 	// processors is for work that holds no lock, and is measured as it runs.
 	processors *fair.Queue
-	// longScripts has a few places, which scripts that prove long keep to the end of a run.
-	longScripts *fair.Queue
 	// store is for work under the node's locks and on the disks, which goes by the prices below.
 	store *fair.Queue
 	// hugeWrites spaces out the writes that stall the node for tens of milliseconds. They have a queue of
@@ -67,15 +65,14 @@ func newResources(c Config) *resources {
 		store.Behind = backend.Behind
 	}
 	return &resources{
-		ledger:      l,
-		memory:      l.NewPool(int(c.BufferBytes), burst),
-		tunnels:     l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
-		processors:  l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
-		longScripts: l.NewQueue(fair.Capacity{Window: time.Duration(max(runtime.GOMAXPROCS(0)/2, 2)+1) * turnCost}),
-		store:       l.NewQueue(store),
-		uploads:     l.NewQueue(fair.Capacity{Rate: 1}),
-		rota:        l.NewRota(),
-		hugeWrites:  l.NewQueue(fair.Capacity{Rate: hugeRate}),
+		ledger:     l,
+		memory:     l.NewPool(int(c.BufferBytes), burst),
+		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
+		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
+		store:      l.NewQueue(store),
+		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
+		rota:       l.NewRota(),
+		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
 	}
 }
 
@@ -86,6 +83,13 @@ type budget struct {
 	// life ends when the connection is evicted, or has ended.
 	life context.Context
 	end  context.CancelFunc
+}
+
+// longScripts has a few places, which scripts that prove long keep to the end of a run. Each client has its own,
+// or a greedy one could keep them all while its scripts waited behind its other work.
+func (b *budget) longScripts() *fair.Queue {
+	places := max(runtime.GOMAXPROCS(0)/2, 2)
+	return b.account.OwnQueue(fair.Capacity{Window: time.Duration(places+1) * turnCost})
 }
 
 func (b *budget) evicted() bool { return b.life.Err() != nil }

@@ -168,7 +168,7 @@ func (s *scripted) takePlace() *wire.Error {
 	if s.slices <= shortSlices || s.hasPlace {
 		return nil
 	}
-	err := s.payWithin(placePatience, s.conn.budget.longScripts, turnCost)
+	err := s.payWithin(placePatience, s.conn.budget.longScripts(), turnCost)
 	s.hasPlace = err == nil
 	return err
 }
@@ -176,7 +176,7 @@ func (s *scripted) takePlace() *wire.Error {
 func (s *scripted) leavePlace() {
 	if s.hasPlace {
 		s.hasPlace = false
-		s.conn.budget.longScripts.Leave(s.conn.budget.account, turnCost, turnCost)
+		s.conn.budget.longScripts().Leave(s.conn.budget.account, turnCost, turnCost)
 	}
 }
 

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -179,14 +180,15 @@ func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	t.Parallel()
 	f := start(t, Config{})
-	other := f.Ledger.Open(fair.ClientID{}, nil)
-	for f.resources.longScripts.TryEnter(other, turnCost) {
-	}
 	c := f.dial()
+	other := f.Ledger.Open(fair.ClientID{Address: auth.Source(c.LocalAddr().String())}, nil)
+	places := (&budget{account: other}).longScripts()
+	for places.TryEnter(other, turnCost) {
+	}
 	// A transaction pauses after so many calls, however fast the machine is.
 	long := func() string {
 		const calls = 500
-		c.send(slices.Concat([]string{"MULTI", "EVAL return(1) 1 a"}, slices.Repeat([]string{"PING"}, calls), []string{"EXEC"})...)
+		go c.send(slices.Concat([]string{"MULTI", "EVAL return(1) 1 a"}, slices.Repeat([]string{"PING"}, calls), []string{"EXEC"})...)
 		for range 2 + calls {
 			c.reply()
 		}
@@ -196,7 +198,15 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 		t.Errorf("with no place free, a long request got %.50q", reply)
 	}
 	c.script("EVAL return(2) 1 a => 2")
-	f.resources.longScripts.Leave(other, turnCost, turnCost)
+
+	own := c
+	near, far := net.Pipe()
+	f.admit(fromAddress{far, 1})
+	c = f.newClient(near)
+	f.await("another client's long request is served", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
+
+	c = own
+	places.Leave(other, turnCost, turnCost)
 	for range 2 {
 		f.await("the one free place is enough", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
 	}

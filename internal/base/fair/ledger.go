@@ -44,6 +44,8 @@ type client struct {
 	// level is what the last of its accounts that had to wait had used. A new account starts there,
 	// so that nobody gets ahead by reconnecting.
 	level usage
+	// own is nil until OwnQueue.
+	own *Queue
 }
 
 // Account is what one connection is charged. It may be used on any goroutine.

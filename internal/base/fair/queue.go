@@ -72,6 +72,16 @@ func (l *Ledger) NewQueue(c Capacity) *Queue {
 	return &Queue{ledger: l, capacity: c, waiting: make(map[*client]*waiters)}
 }
 
+// OwnQueue returns the one queue that the account's client has to itself. The first call gives its capacity.
+func (a *Account) OwnQueue(c Capacity) *Queue {
+	a.ledger.mu.Lock()
+	defer a.ledger.mu.Unlock()
+	if a.client.own == nil {
+		a.client.own = a.ledger.NewQueue(c)
+	}
+	return a.client.own
+}
+
 // TryEnter is Enter for work that can begin at once.
 func (q *Queue) TryEnter(a *Account, cost time.Duration) bool {
 	q.ledger.mu.Lock()

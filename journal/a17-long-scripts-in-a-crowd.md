@@ -21,7 +21,8 @@ A short script needs none, so it still passes a flood of long ones. A script giv
 **That alone was not enough:** with 800 callers only 12 finished, since the crowd's first five slices took all the time. So a connection remembers a script that ran out of time, and asks for a place before it starts that one again.
 
 **At first all clients shared the places.** An independent review showed that a greedy client could then keep them all, while its long scripts waited behind its own short ones, and so fail another's scripts of 3 ms.
-So each client has its own. A crowd of hundreds of *clients*, each with a long script, can therefore still run out of time together, unless they come through a gateway.
+So each client has its own. A crowd of hundreds of *clients*, each with a long script, can therefore still run out of time together, unless they come through a gateway
+(`resp.TestKnownA17LongScriptsOfManyClientsRunOutOfTimeTogether`).
 
 `resp.TestOnlyAFewLongScriptsRunAtATime` fails without the places.
 

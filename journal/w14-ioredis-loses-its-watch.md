@@ -31,7 +31,7 @@ In each, a server gets a transaction, or a plain write, on a connection that has
 commands with no `WATCH`. Every server, the old one included, gets the same bytes from the same address at the same times, for ioredis names nothing that is the same on two of its connections.
 So whatever the servers remember or tell each other, they must do the same in both runs. They either apply the unguarded write in the first, or refuse an ordinary one in the second.
 
-`clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` shows the second way, and is expected to fail.
+`clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` shows the second way, and `clients.TestKnownW14IoredisSendsAnUnbatchedTransactionsWritesBare` the third. Both are expected to fail.
 
 ## What we did not do
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
@@ -212,28 +213,48 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	}
 }
 
-// BenchmarkACrowdOfLongScripts counts those that finish in 4 s on two processors. Run it with -benchtime 1x.
-func BenchmarkACrowdOfLongScripts(b *testing.B) {
+// finishedInACrowd counts the long scripts that some callers get through two processors. Each has the
+// address that host gives it.
+func finishedInACrowd(t testing.TB, callers int, host func(caller int) byte, lasting time.Duration) int64 {
 	const longScript = "local x = 0 for i = 1, 150000 do x = x + i end return 1"
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	f := start(t, Config{})
+	var finished atomic.Int64
+	var calling sync.WaitGroup
+	end := time.Now().Add(lasting)
+	for i := range callers {
+		near, far := net.Pipe()
+		f.admit(fromAddress{far, host(i)})
+		c := f.newClient(near)
+		calling.Go(func() {
+			for time.Now().Before(end) {
+				if c.do("EVAL", longScript, "0"); c.reply() == "1" {
+					finished.Add(1)
+				}
+			}
+		})
+	}
+	calling.Wait()
+	return finished.Load()
+}
+
+func oneHost(int) byte { return 1 }
+
+func TestKnownA17LongScriptsOfManyClientsRunOutOfTimeTogether(t *testing.T) {
+	few := finishedInACrowd(t, 2, oneHost, time.Second)
+	crowd := finishedInACrowd(t, 250, func(i int) byte { return byte(i) }, time.Second)
+	var failure error
+	if crowd < few/2 {
+		failure = fmt.Errorf("%d scripts of 250 clients finished, and %d of one client's", crowd, few)
+	}
+	knownbug.Allow(t, "A17", failure)
+}
+
+// BenchmarkACrowdOfLongScripts counts those that finish in 4 s. Run it with -benchtime 1x.
+func BenchmarkACrowdOfLongScripts(b *testing.B) {
 	for _, callers := range []int{2, 200, 800} {
 		b.Run(fmt.Sprint(callers), func(b *testing.B) {
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-			f := start(b, Config{})
-			var finished atomic.Int64
-			var calling sync.WaitGroup
-			end := time.Now().Add(4 * time.Second)
-			for range callers {
-				c := f.dial()
-				calling.Go(func() {
-					for time.Now().Before(end) {
-						if c.do("EVAL", longScript, "0"); c.reply() == "1" {
-							finished.Add(1)
-						}
-					}
-				})
-			}
-			calling.Wait()
-			b.ReportMetric(float64(finished.Load()), "finished")
+			b.ReportMetric(float64(finishedInACrowd(b, callers, oneHost, 4*time.Second)), "finished")
 		})
 	}
 }

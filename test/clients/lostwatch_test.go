@@ -117,3 +117,20 @@ func TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap(t *testing.T) {
 	}
 	knownbug.Expect(t, "W14", err)
 }
+
+// The library refuses MULTI, and sends the write all the same.
+func TestKnownW14IoredisSendsAnUnbatchedTransactionsWritesBare(t *testing.T) {
+	n := startStubs(t, 1)[0]
+	addr, snap := brittlePath(t, n.wayTo(t, "gateway"))
+	ann := newFan(t, addr, "")
+	ann("watch", "get")
+	snap()
+	ann("get", "buyUnbatched")
+	var err error
+	n.with(func() {
+		if n.writes > 0 {
+			err = errors.New("the write applied without its WATCH")
+		}
+	})
+	knownbug.Expect(t, "W14", err)
+}

@@ -16,6 +16,7 @@ const steps = {
     await tutti.get("another");
     await new Promise((resolve) => tutti.refreshSlotsCache(resolve));
   },
+  buyUnbatched: (key) => Promise.allSettled([tutti.multi({ pipeline: false }), tutti.set(key, "ann"), tutti.exec()]).then(() => {}),
   buy: (key) => tutti.multi().set(key, "ann").exec(),
 };
 for await (const line of createInterface(process.stdin)) {

@@ -15,11 +15,15 @@ Every 5 ms one connection times a pass through the run queue. If that takes over
 Only as many as there are processors are let into the run queue at a time. The others sleep. Clients take turns, and within a client each connection gets an equal share of bytes, so a short request does not wait for a whole round.
 The wait counts towards a request's timeout, like [any other](w06-late-large-requests.md).
 
-With 8,000 connections against a node on two processors, in one run each on a busy machine, the polite client had 19 timeouts and there were 13 elections before. After, it had no failure in 6,120 writes, and there was no election.
+**That cured the flood of `PING`, but the one in `MULTI` still failed in five runs of nine.** A profile showed a second cause. Each queued command took the ledger's lock, and in a shortage compared thousands of holdings under it.
+Goroutines that slept on that lock left their processors idle, so the rota let in more, and everybody who needed the ledger waited for about a second. A transaction now borrows 32 KiB at a time,
+and a shortage compares at most 256 of one client's holdings.
+
+With 8,000 connections against a node on two processors, on a busy machine, the polite client had 19 timeouts and there were 13 elections before. After both fixes there was no failure and no election in six runs.
 
 ## Tests
 
-`resp.TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue` fails without the fix. `fair.TestARotaStarvesNobody` checks the order of turns.
+`resp.TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue` and `resp.TestALongTransactionSeldomGoesToTheLedger` fail without the fix. `fair.TestARotaStarvesNobody` checks the order of turns.
 
 ## What failed, or was not tried
 
@@ -29,3 +33,4 @@ With 8,000 connections against a node on two processors, in one run each on a bu
 ## What it cost
 
 One more reading of the clock for each batch. While a process is crowded, each batch also takes a lock and two switches of goroutine.
+Of a client with over 256 connections that have borrowed, the one that pays is among the largest, and not always the very largest.

@@ -72,3 +72,17 @@ func TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestALongTransactionSeldomGoesToTheLedger(t *testing.T) {
+	const calls = 500
+	f := start(t, Config{})
+	c, loans := f.dial(), map[int]bool{}
+	c.script("MULTI => OK")
+	for range calls {
+		c.script("PING => QUEUED")
+		loans[f.resources.memory.Lent()] = true
+	}
+	if len(loans) < 2 || len(loans) > calls/50 {
+		t.Errorf("its loan had %d sizes", len(loans))
+	}
+}

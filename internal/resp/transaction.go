@@ -92,7 +92,9 @@ func (t *transaction) makeRoom(call *command.Call) *wire.Error {
 	if cost > maxTransaction || keys > command.MaxKeys {
 		return errTooLong
 	}
-	if !t.budget.cover(&t.loan, cost) {
+	// If every call went to the ledger, a crowd of long transactions would keep everybody waiting for its lock.
+	const step = 32 << 10
+	if cost > allowance+int(t.loan) && !t.budget.cover(&t.loan, (cost+step-1)/step*step) {
 		return errNoBuffer
 	}
 	t.cost, t.keys = cost, keys

@@ -168,6 +168,9 @@ func (p *Pool) recall(h *holding) {
 	go h.account.recall(h.repaid)
 }
 
+// mostWeighed is how many of one client's holdings are compared. Everybody waits for the ledger meanwhile.
+const mostWeighed = 256
+
 // largest returns the holding that must pay. The asker loses ties, so that equals do not keep
 // pushing each other out.
 func (p *Pool) largest(asker *holding, now time.Duration) *holding {
@@ -183,9 +186,13 @@ func (p *Pool) largest(asker *holding, now time.Duration) *holding {
 		payer = asker
 		most = p.weight(asker, now)
 	}
+	weighed := 0
 	for _, h := range p.holdings {
 		if h.client != client || h.recalled() {
 			continue
+		}
+		if weighed++; weighed > mostWeighed {
+			break // A map is gone through from a random place.
 		}
 		if weight := p.weight(h, now); weight > most {
 			payer = h

@@ -181,7 +181,10 @@ func newArena(t testing.TB, nodes int, throughGateway bool) arena {
 	a.tags = keyOfEachEnsemble(views, a.process)[:16]
 	setup := plainClient(t, a.process.Addr, 1)
 	for _, tag := range a.tags {
-		devtest.Must(t, setup.MSet(ctx, tag+"large", megabyte, tag+"map", megabyte[:112_500]).Err())
+		// This is not what is tested, and on a starved machine so large a write may time out.
+		devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
+			return setup.MSet(ctx, tag+"large", megabyte, tag+"map", megabyte[:112_500]).Err()
+		}))
 	}
 	if throughGateway {
 		a.process, err = c.AddGateway(ctx)

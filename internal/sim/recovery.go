@@ -16,6 +16,14 @@ import (
 // recoverAndAudit ends every fault, waits for the cluster to heal by itself, and checks what
 // the clients were told.
 func (w *world) recoverAndAudit() {
+	w.endFaults()
+	w.settle()
+	for _, l := range w.ledgers[1:] {
+		w.checkHistory(l, w.readBack(l.id))
+	}
+}
+
+func (w *world) endFaults() {
 	w.say(nil, "faults stop")
 	for len(w.cuts) > 0 {
 		w.mend(w.cuts[0])
@@ -25,10 +33,6 @@ func (w *world) recoverAndAudit() {
 		n.boot()
 		n.wake()
 		n.step(func() { n.core.SetDiskRoom(room.Plenty) })
-	}
-	w.settle()
-	for _, l := range w.ledgers[1:] {
-		w.checkHistory(l, w.readBack(l.id))
 	}
 }
 
@@ -108,6 +112,9 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 		case !rec.View.Has(n.id):
 			if p != nil && (p.Keys.Len() > 0 || p.Draft != nil || !p.Mark.IsZero()) {
 				return fmt.Sprintf("has left keys on %v", n)
+			}
+			if p != nil && p.Route().Node != 0 && p.Route().Node != leader.id {
+				return fmt.Sprintf("is routed by the retired %v to node %d", n, p.Route().Node)
 			}
 		case p == nil || !p.Status().Proven:
 			return fmt.Sprintf("has not proven %v", n)

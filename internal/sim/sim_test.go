@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -24,8 +25,8 @@ var (
 	traceScript = flag.Bool("story", false, "trace the scripts")
 )
 
-// fixedSlice is how many seeds an ordinary go test runs.
-const fixedSlice = 1500
+// An ordinary go test runs the first fixedSlice seeds of Run, and the first hardshipSlice of RunHardship.
+const fixedSlice, hardshipSlice = 1500, 200
 
 // rare is what the fixed slice must reach besides every fault and task. A simulator that has
 // stopped getting there passes for the wrong reason.
@@ -43,7 +44,18 @@ var rare = []string{
 }
 
 func TestSeeds(t *testing.T) {
-	count := cmp.Or(*seedCount, fixedSlice)
+	playSeeds(t, Run, "Replay", fixedSlice,
+		slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks)), slices.Collect(maps.Keys(lastingFaults))))
+}
+
+func TestHardships(t *testing.T) {
+	playSeeds(t, RunHardship, "TraceHardship", hardshipSlice,
+		[]string{"whole list set aside", "slow disks in a majority", "lag in a majority", "reboot beside a lasting fault", "reached"})
+}
+
+// playSeeds runs a fixed slice of seeds, or those that the flags ask for. Together they must reach all that is wanted.
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest string, slice uint64, wanted []string) {
+	count := cmp.Or(*seedCount, slice)
 	if testing.Short() {
 		count /= 50
 	}
@@ -61,7 +73,7 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for i, enough := next.Add(1)-1, false; i < count && !enough; i = next.Add(1) - 1 {
 				seed := *firstSeed + i
-				result := Run(seed, nil)
+				result := run(seed, nil)
 				mu.Lock()
 				ran, all = ran+1, all+result.Events
 				for what, n := range result.Reached {
@@ -69,7 +81,7 @@ func TestSeeds(t *testing.T) {
 				}
 				if result.Err != nil {
 					failed++
-					t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Replay -seed %[1]d", seed, result.Err)
+					t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run %s -seed %[1]d", seed, result.Err, replayTest)
 				}
 				enough = failed >= *maxFailures
 				mu.Unlock()
@@ -81,10 +93,10 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%12d  %s", reached[what], what)
 	}
 	t.Logf("%d seeds, %d failed, %d events, %v on %d cores", ran, failed, all, time.Since(start).Round(time.Millisecond), runtime.GOMAXPROCS(0))
-	if failed > 0 || count < fixedSlice {
+	if failed > 0 || count < slice {
 		return
 	}
-	for _, what := range slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks)), slices.Collect(maps.Keys(lastingFaults))) {
+	for _, what := range wanted {
 		if reached[what] == 0 {
 			t.Errorf("no seed reached %q", what)
 		}
@@ -102,13 +114,17 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-func TestReplay(t *testing.T) {
+func TestReplay(t *testing.T) { replay(t, Run) }
+
+func TestTraceHardship(t *testing.T) { replay(t, RunHardship) }
+
+func replay(t *testing.T, run func(uint64, io.Writer) Result) {
 	if *replaySeed == 0 {
 		t.Skip("give -seed to trace one")
 	}
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
-	if err := Run(*replaySeed, out).Err; err != nil {
+	if err := run(*replaySeed, out).Err; err != nil {
 		t.Error(err)
 	}
 }

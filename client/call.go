@@ -69,6 +69,8 @@ type attempt struct {
 	pauses   uint8
 	late     uint8 // refusals so slow that it may have missed startBy
 	obstacle error // why the last attempt failed
+	// downAt is its route when its last refusal was for want of a majority, and otherwise zero.
+	downAt route
 }
 
 // window is how long a node has to start the write.
@@ -137,7 +139,7 @@ func (c *Call) Do(args ...string) {
 		"TOUCH", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TUTTI.STAMP":
 		write = false
 	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG", "CLUSTER", "SCAN", "DBSIZE",
-		"TUTTI.CLOCK", "TUTTI.MAP", "TUTTI.PEERS", "TUTTI.ROLE":
+		"TUTTI.CLOCK", "TUTTI.CLUSTER", "TUTTI.MAP", "TUTTI.PEERS", "TUTTI.ROLE":
 		write, key = false, len(args)
 	case "EVAL", "EVALSHA":
 		key = 3

@@ -48,6 +48,8 @@ type poller struct {
 	began               instant      // the present run of searches
 	last                instant
 	err                 error
+	refusals            map[*node]error // of the credentials or the certificate, during Dial
+	moves               int             // from one cluster to another
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -64,12 +66,20 @@ type pollState struct {
 
 func (p *poller) init(c *Client) {
 	p.client, p.first, p.doubted = c, make(chan error, 1), map[int]bool{}
-	p.named = map[*node]bool{}
+	p.named, p.refusals = map[*node]bool{}, map[*node]error{}
 }
 
 func (p *poller) lastError() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.client.home.present.Load() == nil {
+		if err := p.client.home.undecided.Load(); err != nil {
+			return *err
+		}
+		for _, err := range p.refusals {
+			return err // Nothing else has answered.
+		}
+	}
 	return p.err
 }
 
@@ -175,6 +185,9 @@ func (p *poller) pickGuide(now instant, suspect *node) *node {
 		return nil
 	}
 	candidates := p.client.allNodes()
+	if len(p.refusals) > 0 && p.client.routes.Load() == nil {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return p.refusals[n] != nil })
+	}
 	if usable && now-g.poll.asked < p.client.options.Quiet {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.poll.etag == "" || n == suspect })
 	}
@@ -206,12 +219,13 @@ func pick(nodes []*node, suspect *node) (picked *node) {
 func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...string) *Call {
 	now := p.client.now()
 	n.poll.asked = max(now, 1)
+	moves := p.moves
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
 		n.poll.asked = 0
 		var next *Call
 		err := q.Err
-		if err == nil {
+		if err == nil && moves == p.moves { // or else it may be the earlier cluster that has answered
 			next, err = handle(q.Reply)
 		}
 		if err != nil {
@@ -232,8 +246,18 @@ func (p *poller) failed(n *node, err error) {
 	if p.err = err; p.guide == n {
 		p.guide = nil
 	}
-	if incurable(err) {
+	if !incurable(err) || p.client.routes.Load() != nil {
+		return
+	}
+	// An address may lead to another cluster, which has other credentials. So Dial gives up only on the
+	// word of a member, or of most of the first few addresses.
+	const few = 5
+	h := p.client.home
+	p.refusals[n] = err
+	if h.isMember(n.addr) || 2*len(p.refusals) > min(len(p.client.allNodes()), few) {
 		p.settleDial(err)
+	} else if h.present.Load() != nil {
+		p.err = errors.New(err.Error()) // It is no verdict on the credentials.
 	}
 }
 
@@ -268,9 +292,10 @@ func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
 		if reply == nil {
 			return nil, nil
 		}
-		etag, offered, err := p.parseMap(reply)
+		etag, members, offered, err := p.parseMap(reply)
 		if err == nil {
 			n.poll.etag = etag
+			p.client.home.noteMembers(p.client.cluster.Load(), members)
 			p.merge(n, offered)
 		}
 		return nil, err
@@ -310,30 +335,30 @@ func (p *poller) noteNews(now instant) {
 	}
 }
 
-func (p *poller) parseMap(reply any) (etag string, table routes, err error) {
+func (p *poller) parseMap(reply any) (etag string, nodes []*node, table routes, err error) {
 	parts, _ := reply.([]any)
 	if len(parts) < 3 {
-		return "", nil, errMalformed
+		return "", nil, nil, errMalformed
 	}
 	etag, _ = parts[0].(string)
 	nodes, ok := p.parseNodes(parts[1])
 	packed, _ := parts[2].(string)
 	if !ok || len(packed)%8 != 0 {
-		return "", nil, errMalformed
+		return "", nil, nil, errMalformed
 	}
 	if packed == "" {
-		return "", nil, errNoEnsembles
+		return "", nil, nil, errNoEnsembles
 	}
 	table = make(routes, 0, len(packed)/8)
 	for ; packed != ""; packed = packed[8:] {
 		entry := []byte(packed[:8])
 		index := binary.BigEndian.Uint32(entry)
 		if index >= uint32(len(nodes)) {
-			return "", nil, errMalformed
+			return "", nil, nil, errMalformed
 		}
 		table = append(table, route{nodes[index], binary.BigEndian.Uint32(entry[4:])})
 	}
-	return etag, table, nil
+	return etag, nodes, table, nil
 }
 
 func (p *poller) parseNodes(reply any) ([]*node, bool) {

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/codec"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -14,43 +18,104 @@ import (
 	"github.com/brightgate/tutti/internal/wait"
 )
 
-// lostRequest names a node whose disk is gone for good.
+// lostRequest names nodes whose disks are gone for good.
 type lostRequest struct {
-	Node string `json:"node"`
+	Nodes []string `json:"nodes"`
+	// Node is how earlier versions of the command name one.
+	Node string `json:"node,omitzero"`
+	// Sure says that the operator has made sure of what errUnsure asks.
+	Sure bool `json:"sure,omitzero"`
 }
 
-func (s *Server) markLost(ctx context.Context, req lostRequest) (struct{}, error) {
+func refuseRunning(name string) error {
+	return rpc.Refuse("node %s is running, so it is not lost; if other nodes cannot reach it, mend the network; to take it out of the cluster: tutti remove %[1]s", name)
+}
+
+// errStillHeard is no refusal, because a node that has just died is heard for a lease more.
+func errStillHeard(name string) error {
+	return fmt.Errorf("node %s is running, so it is not lost: other nodes still hear it", name)
+}
+
+func errUnsure(names []string) error {
+	return rpc.Refuse("nothing has changed, because this would give up data that %s may still hold. A node that does not answer may only be paused, "+
+		"or be selling seats beyond a cut in the network, and going on without it would then sell them twice. First make sure, at the machines "+
+		"themselves, that each is switched off and that its disk is gone for good. Only then run the command again with --yes", strings.Join(names, ", "))
+}
+
+// markLost marks all of the nodes, or none.
+func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, err error) {
 	n := s.node.Load()
 	state := n.Meta()
-	owner := Owner(state, req.Node)
-	if owner == nil {
+	if req.Node != "" {
+		req.Nodes = append(req.Nodes, req.Node)
+	}
+	var owners []*meta.Node
+	for _, name := range req.Nodes {
 		// A name that is already lost or removed is as good as done.
-		if slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == req.Node }) {
-			return struct{}{}, nil
+		if owner := Owner(state, name); owner != nil {
+			owners = append(owners, owner)
+		} else if !slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == name }) {
+			return done, rpc.Refuse("%s: %v", name, root.ErrNoSuchNode)
 		}
-		return struct{}{}, rpc.Refuse("%s: %v", req.Node, root.ErrNoSuchNode)
 	}
-	if s.ask(ctx, owner, reportTimeout) != nil {
-		return struct{}{}, rpc.Refuse("node %s is running, so it is not lost; to take it out of the cluster: tutti remove %[1]s", owner.Name)
+	// These get longer to answer than a gathering gives a node that is recorded as down.
+	running, stopped := make([]*report, len(owners)), make([]bool, len(owners))
+	var asking sync.WaitGroup
+	for i, owner := range owners {
+		asking.Go(func() { running[i], stopped[i] = s.ask(ctx, owner, reportTimeout) })
 	}
-	s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
-	return struct{}{}, n.MarkLost(ctx, owner.ID)
+	a := assess(state, s.gather(ctx, state.Nodes()))
+	asking.Wait()
+	var unsure []string
+	for i, owner := range owners {
+		switch {
+		case running[i] != nil || a.reports[owner.ID] != nil:
+			return done, refuseRunning(owner.Name)
+		case a.cutOff(owner.ID):
+			return done, errStillHeard(owner.Name)
+		case a.needed[owner.ID] && !stopped[i]:
+			unsure = append(unsure, owner.Name)
+		}
+	}
+	if len(unsure) > 0 && !req.Sure {
+		return done, errUnsure(unsure)
+	}
+	for _, owner := range owners {
+		if ctx.Err() != nil {
+			return done, ctx.Err()
+		}
+		s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
+		if err := n.MarkLost(ctx, owner.ID); err != nil {
+			return done, err
+		}
+	}
+	return done, nil
+}
+
+// Spared returns the nodes whose data is not to be given up: those that are not lost, or are running.
+func (s *Status) Spared() (spared quorum.List) {
+	for _, n := range s.Nodes {
+		if id, err := strconv.ParseUint(n.ID, 16, 64); err == nil && (n.State != meta.Lost.String() || n.Up || n.CutOff) {
+			spared = append(spared, quorum.NodeID(id))
+		}
+	}
+	return spared
 }
 
 // awaitLostRecorded returns when the root has recorded every loss that any node knows of, as those
-// are the losses that the operator was shown.
-func (s *Server) awaitLostRecorded(ctx context.Context) error {
+// are the losses that the operator was shown. It returns the nodes that are not lost, or are running.
+func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	n := s.node.Load()
-	lost := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes())).lost
-	unrecorded := func(record *meta.Node) bool { return lost[record.ID] && record.State < meta.Lost }
+	a := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes()))
+	unrecorded := func(record *meta.Node) bool { return a.lost[record.ID] && record.State < meta.Lost }
 	for slices.ContainsFunc(n.Meta().Nodes(), unrecorded) {
 		if !wait.For(ctx, 50*time.Millisecond) {
-			return errors.New("the root has not yet recorded every lost node")
+			return nil, errors.New("the root has not yet recorded every lost node")
 		}
 	}
-	return nil
+	return a.Spared(), nil
 }
 
 // refoundRoot founds the root again if it has lost most of its disks, and otherwise does nothing.
@@ -70,12 +135,21 @@ func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, er
 		defer cancel()
 		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, done, nil)
 	}
-	// The survivors count their clocks afresh after each loss, which takes a moment.
-	if _, err := n.UnixSecond(); err != nil {
-		return done, err
-	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
-	return done, n.RefoundRoot(ctx, members)
+	return done, n.RefoundRoot(ctx, members, viewsAhead(reports))
+}
+
+// viewsAhead returns the views that peers hold, and their nodes' metadata does not.
+func viewsAhead(reports map[quorum.NodeID]*report) (ahead []*meta.Ensemble) {
+	for _, report := range reports {
+		for _, encoded := range report.Ahead {
+			r := codec.NewReader(encoded)
+			if e, ok := meta.ReadRecord(&r).(*meta.Ensemble); ok && r.Finish() == nil {
+				ahead = append(ahead, e)
+			}
+		}
+	}
+	return ahead
 }
 
 // refounders returns the peers of the new root, ordered by id, if there must be one: the old
@@ -85,22 +159,29 @@ func (a *assessment) refounders() (quorum.List, error) {
 	if reason, _ := a.diagnose(e); reason != DataLost || a.RootLeader != "" {
 		return nil, nil
 	}
-	var left quorum.List
+	var left, returned quorum.List
 	for _, n := range a.state.Nodes() {
 		switch r := a.reports[n.ID]; {
-		case a.lost[n.ID] && r != nil:
-			return nil, rpc.Refuse("node %s is lost, but it is running: stop it first", n.Name)
-		case a.lost[n.ID]:
+		case a.cutOff(n.ID):
+			return nil, fmt.Errorf("node %s is running, but cut off from this one: mend the network first", n.Name)
+		case a.lost[n.ID] && r == nil:
 		case r == nil:
-			return nil, rpc.Refuse("node %s does not answer, and may know of views that no other does: start it, or run `tutti recover --lost %[1]s`", n.Name)
+			return nil, rpc.Refuse("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
+				"Only if its machine is off and its disk is gone for good: tutti recover --lost %[1]s", n.Name)
 		case r.Revision != a.state.Revision:
 			return nil, fmt.Errorf("gossip has not yet settled between this node and %s", n.Name)
 		case !a.knowsEveryLoss(r):
 			// As the root's leader it might grow the root onto a lost node, which cannot be undone.
 			return nil, fmt.Errorf("node %s has not yet heard of every lost node", n.Name)
+		case a.lost[n.ID]:
+			// It must not be stopped, since it may have the last copy of a write.
+			returned = append(returned, n.ID)
 		default:
 			left = append(left, n.ID)
 		}
+	}
+	if len(left) == 0 {
+		left = returned
 	}
 	if survivors := only(left, e.View.Has); len(survivors) > 0 {
 		return survivors[:min(len(survivors), a.Peers)], nil

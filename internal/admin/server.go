@@ -70,8 +70,9 @@ type Server struct {
 	gathering  chan struct{}
 	refounding sync.Mutex
 	// exporting bounds how many snapshots are held for backups.
-	exporting chan struct{}
-	gallery   gallery
+	exporting      chan struct{}
+	exportsWaiting atomic.Int64
+	gallery        gallery
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
@@ -100,6 +101,7 @@ func (s *Server) Handler() http.Handler {
 	handle("GET /metrics", auth.Read, s.metrics())
 	handle("GET /v1/views", auth.Read, s.asMember(rpc.Get(s.views)))
 	handle("GET "+statusPath, auth.Read, s.asMember(rpc.Get(s.status)))
+	handle("GET "+identityPath, auth.Read, s.asMember(rpc.Get(s.identity)))
 	handle("GET "+planPath, auth.Read, s.asMember(rpc.Get(s.plan)))
 	handle("POST "+initPath, auth.Admin, rpc.Post(s.cfg.Init))
 	handle("POST "+commandPath, auth.Admin, s.asMember(rpc.Post(s.command)))
@@ -117,7 +119,7 @@ func (s *Server) Handler() http.Handler {
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
 	}
-	return closeStrangers(s.guard(mux))
+	return closeStrangers(s.guard(rpc.UnlessMisdirected(s.cluster, mux)))
 }
 
 // PeerHandler serves other members. Its caller has checked that they, and this node, are members.

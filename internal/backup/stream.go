@@ -73,10 +73,11 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 	)
 	next := func(n int) error {
 		buffer = slices.Grow(buffer[:0], n)[:n]
-		if _, err := io.ReadFull(r, buffer); err != nil {
+		_, err := io.ReadFull(r, buffer)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return fmt.Errorf("it ends too soon: %w", err)
 		}
-		return nil
+		return err
 	}
 	for {
 		if err := next(lengthBytes); err != nil {
@@ -98,11 +99,12 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 	if err := next(digestBytes); err != nil {
 		return err
 	}
-	if kv.Digest(binary.LittleEndian.Uint64(buffer)) != sum {
-		return errMismatch
-	}
+	digest := kv.Digest(binary.LittleEndian.Uint64(buffer))
 	if next(1) == nil {
 		return errors.New("it goes on after its end")
+	}
+	if digest != sum {
+		return errMismatch
 	}
 	return nil
 }

@@ -118,6 +118,7 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
+	add("tutti.cluster", 1, onServer((*Server).identify), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
@@ -147,9 +148,13 @@ func (c *conn) handle(args command.Args) {
 	if isWatch(args) {
 		// This comes before every check, so that no way of failing can leave EXEC unguarded.
 		c.transaction().failedWatches++
+		c.beginNotice()
 	}
 	caching := c.caching
 	c.answer(args)
+	if !(c.watching() && c.resp3) && c.endNotice() && c.resp3 {
+		writeMigrated(c.out)
+	}
 	if caching && !c.inMulti() {
 		c.caching = false
 	}
@@ -211,6 +216,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
+	c.smart = c.smart || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err
 	}

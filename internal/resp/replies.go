@@ -2,9 +2,11 @@ package resp
 
 import (
 	"errors"
+	"math"
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -15,6 +17,10 @@ import (
 // maxBacklog is what one connection may have waiting, in requests and replies, if it can
 // borrow that much. It is room for about two thousand writes.
 const maxBacklog = 4 << 20
+
+// A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
+// a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
+const shallowBacklog = 2 * allowance
 
 var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
 
@@ -49,6 +55,13 @@ type replies struct {
 	anyFinished bool // since the last call of pacedByCluster
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
+	// sentAt is the time.Duration since the server's start at which a reply was last sent.
+	sentAt  atomic.Int64
+	writing atomic.Bool
+}
+
+func (r *replies) lastSent() time.Time {
+	return r.conn.server.started.Add(time.Duration(r.sentAt.Load()))
 }
 
 func (r *replies) init(c *conn) {
@@ -82,6 +95,11 @@ func (r *replies) pacedByCluster() (paced, borrowing bool) {
 	return paced, r.loan > 0
 }
 
+// stuck reports whether the client has been slow to take what is being sent to it.
+func (r *replies) stuck() bool {
+	return r.writing.Load() && time.Since(r.lastSent()) >= linger
+}
+
 // enqueue reserves the next place for s, after moving the replies in out into line. It
 // reports whether there is room for more.
 func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
@@ -94,6 +112,10 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 		r.last.next = s
 	}
 	r.last = s
+	if f := s.forwarded; f != nil && !f.Writes && r.backlog > shallowBacklog {
+		f.reserved = smallReply
+		s.cost += smallReply
+	}
 	r.backlog += s.cost
 	return r.hasRoom()
 }
@@ -104,10 +126,36 @@ func (r *replies) finished(s *submitted) {
 	defer r.mu.Unlock()
 	s.done = true
 	r.anyFinished = true
+	if s.forwarded != nil && s.replyLoan == 0 {
+		more := max(s.reply.Len()-len(s.forwarded.usualReply), 0) - s.forwarded.reserved
+		s.cost += more
+		r.backlog += more
+		if more > 0 {
+			r.oweUpTo(math.MaxInt)
+		}
+	}
 	if s == r.first && !r.sending {
 		r.sending = true
 		go r.sendLater()
 	}
+}
+
+// oweUpTo has the loan cover a backlog that has outgrown it. It is called with mu held.
+func (r *replies) oweUpTo(most int) {
+	if size := min(r.backlog, most) - allowance; size > int(r.loan) {
+		b := &r.conn.budget
+		b.memory.Owe(b.account, &r.loan, size+size/8)
+	}
+}
+
+// stalledAfter is how long a client may take over a large reply before that is charged in any case. Until then
+// a stored value is free, but it may be replaced, and then only the reply keeps it alive.
+const stalledAfter = time.Second
+
+func (r *replies) chargeStalled() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.oweUpTo(maxBacklog)
 }
 
 // publish takes out, sends whatever is ready, and waits until there is room for more. It
@@ -163,13 +211,13 @@ func (r *replies) hasRoom() bool {
 	switch {
 	case r.backlog <= allowance:
 		return true
-	case r.conn.budget.account.Recalled():
+	case r.backlog > maxBacklog || r.conn.budget.account.Recalled():
 		return false
 	case r.backlog <= allowance+int(r.loan):
 		return true
 	}
 	b := &r.conn.budget
-	return r.backlog <= maxBacklog && b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
+	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.
@@ -195,7 +243,19 @@ func (r *replies) send() {
 			s.deliver(out, now)
 		}
 		r.allowTime(now)
+		if out.Len() > 0 {
+			r.sentAt.Store(int64(now.Sub(r.conn.server.started)))
+		}
+		var stalled *time.Timer
+		if out.Len() > 2*batchOutput {
+			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
+		}
+		r.writing.Store(true)
 		broken = broken || out.Send(r) != nil
+		r.writing.Store(false)
+		if stalled != nil {
+			stalled.Stop()
+		}
 		freeOutput(out)
 		r.conn.budget.cover(&borrowed, 0)
 

@@ -140,6 +140,8 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 	}
 	if !done || behind {
+		copied, shared := c.out.Since(c.op.start)
+		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
 		return false, nil
@@ -232,6 +234,8 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
 	s = spareSubmitted.Get().(*submitted)
 	s.fill(c, j)
+	s.cost += l.likelyReply
+	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)
 	if isCall {
 		// The arguments lie in the input buffer, which is about to be used again.
@@ -340,7 +344,10 @@ type submitted struct {
 	// succeeded, unless nil, is set when the request turns out Done.
 	succeeded *bool
 	// guarded is set for the EXEC of a guarded transaction.
-	guarded bool
+	guarded  bool
+	audience audience
+	// watched is set if its connection is watching its slot.
+	watched bool
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -371,6 +378,7 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
+		s.op.body = nil // A script's draft has values that may since have been replaced.
 		s.conn.outstandingNear(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
@@ -381,6 +389,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.conn = c
 	s.arrived = c.arrived
 	s.Slot = j.slot
+	s.Waited = max(c.waited()-freeWait, 0)
 	s.StartBy, s.Incarnation = c.startBy, c.incarnation
 	if j.writes && s.StartBy == 0 {
 		s.Sender = &c.sender
@@ -391,6 +400,8 @@ func (s *submitted) fill(c *conn, j job) {
 	s.reply.RESP3 = c.resp3
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
+	s.audience = c.audience()
+	s.watched = c.multi != nil && c.multi.guarded && c.multi.slot == j.slot
 	s.cost = j.cost + submittedBytes
 }
 
@@ -418,8 +429,14 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
-		out.Error(err)
 		s.conn.counters.errors[err.Code].Add(1)
+		if s.outcome == kv.NoQuorum && s.audience == stockClient {
+			err = cmp.Or(s.conn.referral(s.Slot), err)
+		}
+		if err.Code == wire.Moved && s.watched && s.audience == stockClient && !s.conn.watchLost.Swap(true) {
+			err = errWatchLost
+		}
+		out.Error(s.audience.word(err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil
@@ -452,7 +469,7 @@ func (s *submitted) recycle() {
 }
 
 var failures = [...]*wire.Error{
-	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader"),
+	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader, or its leader does not know the time; see tutti status"),
 	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
 	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time, or its deadline is on another clock"),
 	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),

@@ -134,6 +134,8 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		}
 		if !e.View.Founding() {
 			list = replaceBeforeGrowing(s, e, list)
+		} else if Salvaging(s, e) {
+			list = keepCopies(e.View.New, list)
 		}
 		switch {
 		case len(list) == 0 || list.Same(destination(e)):
@@ -144,6 +146,14 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 		}
 	}
 	return records
+}
+
+// keepCopies returns a founding list that has all the holders, and is filled up from the planned one.
+// After a loss any of them may have the last copy of a write, which it would delete if it were left
+// out. So only AcceptLoss leaves one out, and those that are to move do so once the ensemble serves.
+func keepCopies(holders, planned quorum.List) quorum.List {
+	length := min(max(len(holders), len(planned)), quorum.MaxPeers)
+	return slices.Concat(holders, planned.Without(holders...))[:length]
 }
 
 // replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a

@@ -557,3 +557,123 @@ func TestResumingIsConfirmedOffOnlyByWhoeverSawItsLastChange(t *testing.T) {
 		t.Error("it is still being turned off")
 	}
 }
+
+// A member that is left out of the founding view deletes what it has.
+func TestGivingUpDataKeepsEveryCopyThatSurvives(t *testing.T) {
+	index := func(m *model, id quorum.NodeID) (i int) {
+		_, _ = fmt.Sscanf(m.s.Node(id).Name, "n%d", &i)
+		return i
+	}
+	for name, prepare := range map[string]func(m *model, e *meta.Ensemble, survivors quorum.List) quorum.List{
+		"draining": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.must(Drain(m.s.Node(survivors[0]).Name))
+			m.must(Remove(m.s.Node(survivors[1]).Name))
+			return survivors
+		},
+		"down for longer than healing waits": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.must(SetHealAfter(time.Second))
+			m.kill(index(m, survivors[0]), index(m, survivors[1]))
+			m.run(time.Minute)
+			return survivors
+		},
+		"lost, but running": func(m *model, _ *meta.Ensemble, survivors quorum.List) quorum.List {
+			m.root.Report(m.now, 0, meta.Report{Lost: survivors[:1]})
+			m.run(time.Minute)
+			return survivors
+		},
+		"incoming": func(m *model, e *meta.Ensemble, survivors quorum.List) quorum.List {
+			spare := slices.IndexFunc(m.s.Nodes(), func(n *meta.Node) bool { return !e.View.Has(n.ID) })
+			incoming := m.s.Nodes()[spare].ID
+			e = clone(m.s.Ensemble(e.ID))
+			e.View = e.View.Begin(append(e.View.Old.Without(survivors[0]), incoming))
+			e.Revision = m.s.Revision + 1
+			m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: e.Revision, Records: []meta.Record{e}})
+			m.run(time.Minute)
+			return append(survivors, incoming)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := settledModel(t, 20, 1, 64)
+			var victim *meta.Ensemble
+			root := m.s.Ensemble(quorum.Root).View.Old
+			for e := range m.s.Ensembles() {
+				if len(e.View.Old.Without(root...)) == len(e.View.Old) {
+					victim = e
+				}
+			}
+			gone := victim.View.Old[:3]
+			m.lose(index(m, gone[0]), index(m, gone[1]), index(m, gone[2]))
+			kept := prepare(m, victim, victim.View.Old.Without(gone...))
+			m.must(AcceptLoss([]quorum.EnsembleID{victim.ID}, 1, kept...))
+			for range 600 {
+				v := m.s.Ensemble(victim.ID).View
+				if missing := kept.Without(v.Members()...); len(missing) > 0 {
+					t.Fatalf("%v may have the last copy of a write, and are left out of %v", missing, v)
+				}
+				if !v.Founding() {
+					return
+				}
+				m.step()
+			}
+			clear(m.dead)
+			m.settle()
+			if v := m.s.Ensemble(victim.ID).View; v.Founding() || len(v.Old) != 5 {
+				t.Errorf("the ensemble ends as %v", v)
+			}
+		})
+	}
+}
+
+// It may only have started once without its volume, or be lost already and have paused.
+func TestASurvivorThatIsLostMeanwhileIsGivenUpOnlyWhenTold(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	members, ids := m.s.Ensemble(0).View.Old, []quorum.EnsembleID{0}
+	for _, id := range members {
+		m.dead[id] = true
+	}
+	m.root.Report(m.now, 0, meta.Report{Lost: members[:3]})
+	m.must(AcceptLoss(ids, 1))
+	m.root.Report(m.now, 0, meta.Report{Lost: members[3:]})
+	m.run(time.Minute)
+	m.must(AcceptLoss(ids, 2, members[3:]...))
+	if v := m.s.Ensemble(0).View; len(members[3:].Without(v.New...)) > 0 {
+		t.Fatalf("survivors are left out of %v", v)
+	}
+	m.must(AcceptLoss(ids, 2))
+	m.run(time.Minute)
+	if v := m.s.Ensemble(0).View; len(v.Old) != 5 || slices.ContainsFunc(v.Old, members.Has) {
+		t.Errorf("the ensemble ends as %v", v)
+	}
+}
+
+func TestNoMoveIsCalledOffOnTheStrengthOfLostMembers(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	e := clone(m.s.Ensemble(0))
+	spare := slices.IndexFunc(m.s.Nodes(), func(n *meta.Node) bool { return !e.View.Has(n.ID) })
+	gone, incoming := e.View.Old[:3], m.s.Nodes()[spare].ID
+	e.View, e.Revision = e.View.Begin(append(e.View.Old.Without(gone[0]), incoming)), m.s.Revision+1
+	m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: e.Revision, Records: []meta.Record{e}})
+	for _, id := range gone {
+		m.dead[id] = true
+	}
+	// The root hears that they are lost before it hears that they are silent.
+	m.root.Report(m.now, 0, meta.Report{Lost: gone})
+	m.decide()
+	m.run(time.Minute)
+	if v := m.s.Ensemble(0).View; !v.Has(incoming) {
+		t.Errorf("the incoming peer is left out of %v", v)
+	}
+}
+
+func TestNoDataIsGivenUpUnderARestore(t *testing.T) {
+	m := settledModel(t, 20, 1, 64)
+	m.root.Report(m.now, 0, meta.Report{Lost: m.s.Ensemble(0).View.Old})
+	m.must(func(s *meta.State) ([]meta.Record, error) {
+		c := clone(s.Cluster)
+		c.Restoring = 1
+		return []meta.Record{c}, nil
+	})
+	if err := m.try(AcceptLoss([]quorum.EnsembleID{0}, 1)); err == nil || !strings.Contains(err.Error(), "restore again") {
+		t.Errorf("the restore could finish without keys that it has sent: %v", err)
+	}
+}

@@ -109,7 +109,7 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				fmt.Fprintf(conn, "%s\r\n", command)
 				reply, _ = replies.ReadString('\n')
 			}
-			if !strings.HasPrefix(reply, "-MOVED") && !strings.HasPrefix(reply, "-TRYAGAIN") {
+			if !strings.HasPrefix(reply, "-MOVED") && !strings.HasPrefix(reply, "-NOTAPPLIED") {
 				return nil
 			}
 		}
@@ -254,6 +254,13 @@ func TestNoListeningBeyondLoopbackWithoutCredentials(t *testing.T) {
 	everywhere := strings.Replace(at, "127.0.0.1", "0.0.0.0", 1)
 	wantRefusal(t, "--insecure", serveArgs("n0", newData(t), everywhere, "--advertise", at)...)
 	wantRefusal(t, "--advertise", serveArgs("n0", newData(t), everywhere, "--insecure")...)
+}
+
+func TestACertificateMustCoverTheAdvertisedHost(t *testing.T) {
+	t.Parallel()
+	credentials := t.TempDir()
+	must(t, auth.Generate(credentials, []string{"elsewhere.example.com"}, time.Hour))
+	wantRefusal(t, "--hosts", serveArgs("n0", newData(t), spareAddrs(t)[0], "--credentials", credentials)...)
 }
 
 func TestWebPagesCannotUseANodeOnLoopback(t *testing.T) {

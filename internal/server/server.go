@@ -70,6 +70,12 @@ func (c Config) check() error {
 	case c.Advertise.Wildcard():
 		return refusal("other nodes and clients cannot be sent to %s: give --advertise HOST:PORT", c.Advertise)
 	}
+	if err := c.Credentials.Covers(c.Advertise.Host); err != nil {
+		return refusal("clients would refuse this node's certificate: %v; make one with `tutti certs --hosts`, and name every node's host", err)
+	}
+	if c.Credentials.HasTLS() && time.Now().After(c.Credentials.Expiry()) {
+		c.Log.Error("either the node's certificate has ended, and must be renewed with `tutti certs`, or the system clock is wrong", "ended", c.Credentials.Expiry())
+	}
 	return nil
 }
 
@@ -147,18 +153,18 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer s.listeners.close()
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, MaxOpenFiles: s.shares.store}
+	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
+	defer s.caller.Close()
 	if hooks, err := fault.Inherit(); err != nil {
 		return err
 	} else if hooks != nil {
 		s.Log.Warn("the parent process may inject faults into this node")
-		disk.FS, s.faults = hooks.Disk(), hooks
+		disk.FS, s.faults, s.caller.Before = hooks.Disk(), hooks, hooks.Calling
 	}
 	if s.store, err = store.Open(s.dir.storePath(), disk); err != nil {
 		return s.explain(err)
 	}
 	defer func() { err = errors.Join(err, s.store.Close()) }()
-	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
-	defer s.caller.Close()
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
@@ -270,8 +276,10 @@ func (s *server) explain(err error) error {
 		return s.dir.damaged(errors.New("its store has been emptied"))
 	case errors.Is(err, node.ErrRemoved):
 		return s.dir.removed()
-	case errors.Is(err, store.ErrCorrupt):
+	case errors.Is(err, store.ErrCorrupt), errors.Is(err, core.ErrDamaged):
 		return s.dir.damaged(err)
+	case errors.Is(err, store.ErrFormat), errors.Is(err, core.ErrLayout):
+		return refusal("cannot use data directory %s: %v", s.Data, err)
 	}
 	return err
 }

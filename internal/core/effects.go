@@ -66,6 +66,8 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 		c.reportSoon(c.peer(id))
 	case ensemble.ProofChanged:
 		c.noteProof(c.peer(id))
+	case ensemble.Withdrawn:
+		c.cfg.Log.Warn("withdrew writes that it could not commit, so that another peer can lead; check this node's network and MTU", "ensemble", id)
 	case ensemble.Stuck:
 		c.monitor.noteStuck(c.peer(id))
 	case ensemble.Installed:

@@ -56,6 +56,8 @@ const (
 	Stuck
 	// ProofChanged means that Peer.Proven has a new result, and what that rests on has been saved.
 	ProofChanged
+	// Withdrawn means that the peer has stopped leading, and has taken back its uncommitted writes.
+	Withdrawn
 )
 
 // Env is what all the peers of one node share. The node keeps it current.
@@ -117,6 +119,9 @@ type Env struct {
 
 	// repairTurn is the last peer that was allowed a repair while the node was overfull.
 	repairTurn *Peer
+
+	// tailBytes is what the leaders keep in order to withdraw writes.
+	tailBytes int
 
 	campaigns succession.Pace
 	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.

@@ -47,7 +47,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Poll:
 		p.onPoll(from)
 		if p.awaited(from, m.Proven) {
-			p.passOn(from, m)
+			p.passOn(from, polled)
 		}
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.

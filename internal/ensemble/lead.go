@@ -33,6 +33,8 @@ type leadership struct {
 	// worriedAt is when the leader found itself without a lease or, while sealing, last made
 	// progress; zero while it has a lease.
 	worriedAt mono.Time
+	// advancedAt is when a write was last committed, or a follower's repair last got further.
+	advancedAt mono.Time
 	// stirred is set when a follower has changed in a way that Tick should look at soon.
 	stirred bool
 	outbid  bool
@@ -47,6 +49,7 @@ type leadership struct {
 	waiters  []waiter
 	answered kv.Seq // no waiter is at or below this
 	undo     undo
+	tail     tail
 	erasures *kv.Erasures
 	expiry   expiring
 	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
@@ -61,7 +64,9 @@ type follower struct {
 	// the same for acknowledgements that it gave while proven. Only those make quorums.
 	acked, counted progress
 	grant          *lease.Grant
-	proven         bool // as of its last acknowledgement
+	// proven and boot are as of its last acknowledgement.
+	proven bool
+	boot   quorum.Boot
 
 	// vouch is the boot that seals will prove. Before that, trial is an unproven boot, and
 	// trialRound a round begun after the leader saw it.
@@ -129,7 +134,7 @@ func (l *leadership) underNewView() {
 		}
 	}
 	l.followers = followers
-	l.installed = false
+	l.installed, l.tail.wanted = false, true
 	l.handover = handover{lead: l}
 	l.leasedUntil = 0
 	l.viewRound = l.round + 1
@@ -209,6 +214,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
 	}
 	for _, change := range changes {
+		l.remember(m.Seq, change.Key)
 		p.change(change)
 		if change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
@@ -291,6 +297,7 @@ func (l *leadership) onAck(f *follower, m *Message) {
 		l.noteRepairStep(f)
 	}
 	f.acked.advance(m)
+	f.boot = m.Boot
 	f.stranding, f.restarts = stranding{}, 0
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
@@ -324,7 +331,7 @@ func (l *leadership) advance() {
 		f := &l.followers[i]
 		seq := f.counted.seq
 		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
-			l.committed = seq
+			l.committed, l.advancedAt = seq, p.env.Now
 			p.Watchdog.noteProgress()
 		}
 		// The round shows that this epoch was still the latest after that boot began, so
@@ -349,6 +356,7 @@ func (l *leadership) advance() {
 	}
 	l.handover.timeFollowers()
 	l.undo.forget(l.committed)
+	l.forgetTail(l.committed)
 	l.expiry.noteCommit(l.committed)
 	l.publish()
 	l.finishCommitted()
@@ -419,6 +427,13 @@ func (l *leadership) tick() mono.Time {
 			return env.Now
 		}
 	}
+	l.tail.wanted = l.where(func(f *follower) bool { return !l.countsOn(f) }) != 0
+	giveUp := l.givesUpAt()
+	if env.Now >= giveUp {
+		p.stop(0)
+		return env.Now
+	}
+	due = min(due, giveUp)
 	for i := range l.followers {
 		due = min(due, l.chase(&l.followers[i]))
 	}

@@ -64,7 +64,7 @@ const (
 	Release
 	// Stand asks the peer with the highest mark to stand at once, in place of one that is behind it.
 	Stand
-	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says that it got through.
+	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says how that goes.
 	Reach
 	Reached
 	kinds
@@ -108,11 +108,9 @@ type Message struct {
 	Released quorum.Epoch
 	// Heir is the peer that should stand next, if any.
 	Heir quorum.NodeID
-	// Member is the one to reach. Polled is set if it was not probed, but has polled the sender.
-	Member quorum.NodeID
-	Polled bool
-	// Spare is set if it has answered that nothing waits for it.
-	Spare bool
+	// Member is the one to reach, and Finding what a follower has to say of it.
+	Member  quorum.NodeID
+	Finding Finding
 	// Excuses is set in a vote if its sender lets the election do without one missing member.
 	Excuses bool
 
@@ -141,7 +139,7 @@ const (
 	fRequest
 	fReply // Reply, Urgent
 	fExcuses
-	fMember // Member, Polled, Spare
+	fMember // Member, Finding
 )
 
 var fieldsOf = [kinds]fields{
@@ -204,7 +202,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
 	}
 	if f&fMember != 0 {
-		b = codec.AppendBool(codec.AppendBool(codec.AppendFixed(b, m.Member), m.Polled), m.Spare)
+		b = codec.AppendUint(codec.AppendFixed(b, m.Member), m.Finding)
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
@@ -258,7 +256,7 @@ func (m *Message) Read(r *codec.Reader) {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
 	}
 	if f&fMember != 0 {
-		m.Member, m.Polled, m.Spare = quorum.NodeID(r.Fixed()), r.Bool(), r.Bool()
+		m.Member, m.Finding = quorum.NodeID(r.Fixed()), Finding(r.UintUpTo(int(findings)-1))
 	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)
@@ -285,7 +283,7 @@ func (m *Message) String() string {
 		s += fmt.Sprintf(" proven=%t", m.Proven)
 	}
 	if f&fMember != 0 {
-		s += fmt.Sprintf(" member=%v", m.Member)
+		s += fmt.Sprintf(" member=%v finding=%d", m.Member, m.Finding)
 	}
 	if f&fMark != 0 {
 		s += fmt.Sprintf(" mark=%v/%d", m.Mark.Epoch, m.Mark.Seq)

@@ -11,6 +11,7 @@
 package ensemble
 
 import (
+	"math"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -217,10 +218,16 @@ func (p *Peer) holds(e quorum.Epoch) bool {
 // releases its followers, which is what lets an heir stand without waiting out the lease.
 func (p *Peer) stop(heir quorum.NodeID) {
 	l := p.lead
+	withdraws := l != nil && l.mustWithdraw()
 	p.campaign, p.lead = nil, nil
 	if l == nil {
 		return
 	}
+	if withdraws {
+		l.withdraw()
+		p.env.Notify(p.id, Withdrawn)
+	}
+	l.forgetTail(math.MaxUint64)
 	l.closeFeed()
 	for _, f := range l.followers {
 		if f.id != p.env.Self {

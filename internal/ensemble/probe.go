@@ -84,8 +84,10 @@ func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	switch {
 	case m.Round == reachRound:
 		p.onReachProbe(from)
+	case m.Round == returnRound && m.Kind == Write:
+		p.passOn(from, probed)
 	case m.Round == returnRound:
-		p.passOn(from, m)
+		p.passOn(from, spare)
 	case m.Kind != Write:
 		w.countAnswer(&w.challenge.probe, from, m)
 		w.countAnswer(&w.selfTest, from, m)

@@ -22,6 +22,20 @@ import (
 //
 // None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
 
+// Finding is what a follower tells its leader about a stranded member.
+type Finding uint8
+
+const (
+	// trying only says that the leader's request has arrived.
+	trying Finding = iota
+	// probed means that probes have passed both ways, and polled that the member has polled the follower.
+	probed
+	polled
+	// spare means that the member says that nothing waits for it.
+	spare
+	findings
+)
+
 // stranding is what a leader knows of a member that it needs an answer from, and gets nowhere with.
 type stranding struct {
 	// since is when that began, or zero. All along, the member has had this boot, and has been up or not.
@@ -37,8 +51,8 @@ type stranding struct {
 	firstPoll, lastPoll mono.Time
 	// reachedBy is a follower that has done so, or zero.
 	reachedBy quorum.NodeID
-	// spare is set once it has said that nothing waits for it.
-	spare bool
+	// answered is set once a follower has said anything, and spare once that was that nothing waits for the member.
+	answered, spare bool
 }
 
 // repairee is what all the leaders of a node know of one neighbour's repairs.
@@ -66,13 +80,15 @@ const reachRound, returnRound = 1, 2
 // maxReachDoublings bounds the pause between two requests to reach a member, which begins at one lease.
 const maxReachDoublings = 4
 
+// unansweredAsks is how many requests may go without any answer before the leader draws its conclusion.
+const unansweredAsks = 3
+
 // checkStranded follows a member that is down or owes an answer, and returns when to call it again.
 func (l *leadership) checkStranded(f *follower) mono.Time {
 	p, env := l.peer, l.peer.env
 	n, s := env.neighbour(f.id), &f.stranding
-	knownProven := n.Up && f.proven && f.grant == n.Grant
 	// One that is overfull stays behind on purpose.
-	if !l.established || f.id == env.Self || knownProven || n.Room >= room.Overfull {
+	if !l.established || f.id == env.Self || l.countsOn(f) || n.Room >= room.Overfull {
 		*s = stranding{}
 		return mono.Never
 	}
@@ -96,6 +112,11 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	}
 	if len(helpers) == 0 {
 		return env.Now.Add(env.Leases.Period())
+	}
+	if !s.answered && s.asks >= unansweredAsks {
+		// The followers do not even answer, so the fault is this leader's.
+		s.reachedBy = helpers[0]
+		return env.Now
 	}
 	if !s.booked {
 		// Probes add to whatever ails the member's links, so until one gets through there are few.
@@ -124,6 +145,7 @@ func (l *leadership) strandedSince(f *follower) mono.Time {
 func (p *Peer) onReach(m *Message) {
 	if m.Epoch == p.leader && p.members.Has(m.Member) {
 		p.send(m.Member, newProbe(reachRound, MinProbeBytes))
+		p.passOn(m.Member, trying)
 	}
 }
 
@@ -145,15 +167,15 @@ func (p *Peer) onReachProbe(from quorum.NodeID) {
 	}
 }
 
-// passOn tells the leader that a member has answered such a probe, or has polled.
-func (p *Peer) passOn(member quorum.NodeID, m *Message) {
+// passOn tells the leader what this peer has found of a member.
+func (p *Peer) passOn(member quorum.NodeID, finding Finding) {
 	if !p.led() || member == p.leader.Node || member == p.env.Self {
 		return
 	}
-	if m.Kind == Write && !p.View.Old.Has(member) {
+	if finding == probed && !p.View.Old.Has(member) {
 		p.reachedUnder = p.View.Version
 	}
-	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Polled: m.Kind == Poll, Spare: m.Kind == Ack})
+	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Finding: finding})
 }
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {
@@ -162,8 +184,9 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 		return
 	}
 	s := &f.stranding
-	better := !m.Polled && s.asks > 0
-	if m.Polled && !s.up {
+	s.answered = true
+	better := (m.Finding == probed || m.Finding == spare) && s.asks > 0
+	if m.Finding == polled && !s.up {
 		// A node that has just started may take a moment longer to connect to one neighbour than to another.
 		if s.firstPoll == 0 || env.Now.Sub(s.lastPoll) > env.settling() {
 			s.firstPoll = env.Now
@@ -174,8 +197,8 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 	if better {
 		env.repairee(f.id).reachedAt = env.Now
 	}
-	s.spare = s.spare || better && m.Spare
-	if better && !m.Spare && l.handover.willing(by) {
+	s.spare = s.spare || better && m.Finding == spare
+	if better && !s.spare && l.handover.willing(by) {
 		s.reachedBy = by
 	}
 }
@@ -200,7 +223,7 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 
 func (l *leadership) noteRepairStep(f *follower) {
 	env := l.peer.env
-	env.repairee(f.id).steppedAt = env.Now
+	env.repairee(f.id).steppedAt, l.advancedAt = env.Now, env.Now
 }
 
 // movePatience is for how many leases a member that is being added may be stranded before the root is told.

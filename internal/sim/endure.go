@@ -53,9 +53,7 @@ const (
 	// whose fault no probe can see is tried again, with pauses that double, at two changes a try.
 	changesPerVictim = 9
 
-	// lastKind is the last that may be lost by its kind. Those after it are how a leader finds out that it
-	// loses some of the others, which no protocol could do if they were lost as well.
-	lastKind = ensemble.Stand
+	lastKind = ensemble.Reached
 )
 
 // lose drops the matching packets between a node and all or some others, one way or both.
@@ -91,7 +89,7 @@ func (n *node) loseSomeKinds() {
 		}
 	}
 	n.lose(func(_ *packet, m *ensemble.Message) bool {
-		return m != nil && m.Kind <= lastKind && kinds&(1<<m.Kind) != 0
+		return m != nil && kinds&(1<<m.Kind) != 0
 	})
 }
 

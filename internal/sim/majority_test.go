@@ -106,15 +106,52 @@ func (s *story) writeSmall(limit time.Duration, done func() bool) bool {
 	return done()
 }
 
+// takesAWrite reports whether ensemble 0 acknowledges a write in time. It leaves the key of largeWrite alone.
+func (s *story) takesAWrite(limit time.Duration) bool {
+	outcomes := map[kv.Outcome]int{}
+	for end := s.now + limit; s.now < end && outcomes[kv.Done] == 0; s.pass(50 * time.Millisecond) {
+		if n := s.leader(0); n != nil {
+			submit(n, bulk{first: 1, count: 1}, outcomes)
+		}
+	}
+	return outcomes[kv.Done] > 0
+}
+
+// The large write comes before the leader has found that it can repair neither of two peers. The other
+// two cannot elect without it, and can never fetch that write.
+func TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend(t *testing.T) {
+	for _, after := range []time.Duration{-time.Second, 0, time.Second} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			leader := cast[0]
+			s.drop(all(large, touching(leader)))
+			cast[1].crash()
+			cast[2].crash()
+			s.writeSmall(5*time.Second, notYet)
+			s.write(leader, 0)
+			s.after(max(-after, 0), func() { s.powerCut(cast[1:3]) })
+			s.pass(max(after, 0))
+			committed := leader.peer(0).Keys.Digest()
+			submit(leader, largeWrite, map[kv.Outcome]int{})
+			s.start(leader, set, 0)
+			s.start(leader, set, 0)
+			s.start(leader, erase, 1)
+			s.require(s.within(3*time.Second, func() bool { return !leader.serves(0) }), "the leader stays")
+			s.require(leader.peer(0).Keys.Digest() == committed, "the leader has not gone back to the committed state")
+			s.require(s.takesAWrite(2*time.Second), "the ensemble takes no more writes")
+		})
+	}
+}
+
 // The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
 // stay unproven, and no election could do without the first large write, which it can send to nobody.
 func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 	for name, lost := range map[string]func(cast []*node) filter{
-		"large packets":     func(cast []*node) filter { return all(large, touching(cast[0])) },
-		"large ones out":    func(cast []*node) filter { return all(large, from(cast[0])) },
-		"two cut links":     func(cast []*node) filter { return between(cast[0], cast[1], cast[2]) },
-		"heartbeats out":    func(cast []*node) filter { return all(heartbeats, from(cast[0]), to(cast[1], cast[2])) },
-		"two one-way links": func(cast []*node) filter { return all(from(cast[1], cast[2]), to(cast[0])) },
+		"large packets":      func(cast []*node) filter { return all(large, touching(cast[0])) },
+		"large ones out":     func(cast []*node) filter { return all(large, from(cast[0])) },
+		"two cut links":      func(cast []*node) filter { return between(cast[0], cast[1], cast[2]) },
+		"pulls and findings": func(cast []*node) filter { return all(kind(ensemble.Pull, ensemble.Reached), to(cast[0])) },
+		"heartbeats out":     func(cast []*node) filter { return all(heartbeats, from(cast[0]), to(cast[1], cast[2])) },
+		"two one-way links":  func(cast []*node) filter { return all(from(cast[1], cast[2]), to(cast[0])) },
 		"writes and acknowledgements": func(cast []*node) filter {
 			return all(kind(ensemble.Write, ensemble.Ack), between(cast[0], cast[1], cast[2]))
 		},
@@ -131,15 +168,9 @@ func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 					s.require(s.writeSmall(3*time.Second, n.peer(0).Proven), "%v is still not proven", n)
 				}
 				s.writeSmall(time.Minute, func() bool { return cast[0].serves(0) })
-				submit(s.awaitLeader(), largeWrite, map[kv.Outcome]int{})
-				outcomes := map[kv.Outcome]int{}
-				served := s.writeSmall(3*time.Second, func() bool {
-					if n := s.leader(0); n != nil {
-						submit(n, bulk{count: 1}, outcomes)
-					}
-					return outcomes[kv.Done] > 0
-				})
-				s.require(served, "the ensemble takes no more writes")
+				s.require(cast[0].serves(0), "the story needs the faulty leader")
+				submit(cast[0], largeWrite, map[kv.Outcome]int{})
+				s.require(s.takesAWrite(3*time.Second), "the ensemble takes no more writes")
 			})
 		})
 	}

@@ -43,8 +43,13 @@ func (t *Table) timeBeat(l *link, b Beat, now mono.Time) {
 	if b.Echo.Boot == t.boot && b.Echo.Sent != l.last.Echo.Sent {
 		// The sender will rely on this node's echo when that is about as old as its own echo is now,
 		// and until the next arrives.
-		needed := now.Sub(b.Echo.Sent) + t.interval()
-		l.forDistance.raise(needed*driftDivisor/(driftDivisor-1), now, 2*t.period)
+		needed := (now.Sub(b.Echo.Sent) + t.interval()) * driftDivisor / (driftDivisor - 1)
+		// Round trips that are this long vary, and the next may be longer than any that is remembered.
+		// So as soon as the usual term is too short the whole period is given, and each such trip renews that.
+		if needed > usualTermBeats*t.interval() {
+			needed = t.period
+		}
+		l.forDistance.raise(needed, now, 2*t.period)
 	}
 }
 

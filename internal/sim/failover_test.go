@@ -134,7 +134,7 @@ func TestALeaseHoldsOverLongLinks(t *testing.T) {
 			s.latency += 5 * ms
 			s.pass(s.lease)
 		}
-		s.never(20, "the lease lapses", func() bool { return !cast[0].serves(0) })
+		s.never(400, "the lease lapses", func() bool { return !cast[0].serves(0) })
 		s.latency = calm(1, 1).latency
 	})
 }

@@ -307,6 +307,8 @@ var catalog = []mutant{
 		[]edit{{"lease", "t.timeBeat(l, b, now) l.last = b", "l.last = b"}}},
 	{"stalls-teach-nothing", "a node that keeps stalling is taken for dead each time",
 		[]edit{{"lease", "2*b.Sent.Sub(l.last.Sent)", "0"}}},
+	{"terms-without-margin", "a term on a long link is only as long as the last round trips needed",
+		[]edit{{"lease", "needed = t.period", ""}}},
 	{"long-terms-last", "one hiccup slows failovers for good",
 		[]edit{{"lease", "|| now >= t.until", ""}}},
 	{"stale-echo-is-distance", "a node that asks for no support takes its old echoes for a long link",

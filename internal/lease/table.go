@@ -57,11 +57,11 @@ type link struct {
 	heardAt mono.Time
 
 	// Support lasts at least for the term that echo names, and at most for a period, from askedAt.
-	askedAt                mono.Time
-	supportUntil           mono.Time
-	echo                   Echo
-	forStalls, forDistance longTerm
-	grants                 grants
+	askedAt                         mono.Time
+	supportUntil                    mono.Time
+	echo                            Echo
+	forStalls, forDistance, forLoss longTerm
+	grants                          grants
 
 	belief   Neighbour
 	fitSince mono.Time
@@ -83,6 +83,8 @@ type Table struct {
 
 	// now is the time of the last Advance, and heardAt when any neighbour was last heard.
 	now, heardAt mono.Time
+	// resumedAt is when it last found that it had heard nobody for a while, as after a pause of its own.
+	resumedAt mono.Time
 }
 
 // New returns the table of a node that has just started.

@@ -17,6 +17,9 @@ const usualTermBeats = 5
 // stallMemory is for how many periods a stall lengthens the terms of the node that stalled.
 const stallMemory = 32
 
+// lossMemory is the same for a heartbeat that was held up on its way. A link that loses 1% does that every 50 periods or so.
+const lossMemory = 256
+
 // interval is the time between two heartbeats.
 func (t *Table) interval() time.Duration { return t.period / beatsPerPeriod }
 
@@ -39,6 +42,14 @@ func (t *Table) timeBeat(l *link, b Beat, now mono.Time) {
 		// A node that has stalled, as a busy one does every few seconds, will probably do so again,
 		// and perhaps for longer. The gap is on its own clock, so this node's stalls are no part of it.
 		l.forStalls.raise(2*b.Sent.Sub(l.last.Sent), now, stallMemory*t.period)
+		// A link that loses packets holds a heartbeat up now and then, which no pause of either node
+		// explains. Two such links at once would cost an election.
+		var needed time.Duration
+		heldUp := now.Sub(l.heardAt) - b.Sent.Sub(l.last.Sent)
+		if heldUp > usualTermBeats*t.interval()/2 && now.Sub(t.resumedAt) > t.interval() {
+			needed = t.period
+		}
+		l.forLoss.raise(needed, now, lossMemory*t.period)
 	}
 	if b.Echo.Boot == t.boot && b.Echo.Sent != l.last.Echo.Sent {
 		// The sender will rely on this node's echo when that is about as old as its own echo is now,
@@ -58,7 +69,7 @@ func (t *Table) termFor(l *link, b Beat) time.Duration {
 	if b.Echo.Boot != t.boot {
 		return t.period // No round trip has been timed yet.
 	}
-	return min(max(usualTermBeats*t.interval(), l.forStalls.term, l.forDistance.term), t.period)
+	return min(max(usualTermBeats*t.interval(), l.forStalls.term, l.forDistance.term, l.forLoss.term), t.period)
 }
 
 // Advance must be called before anything is asked of the table at a later time than before. A node
@@ -71,6 +82,7 @@ func (t *Table) Advance(now mono.Time) {
 	if now.Sub(t.heardAt) < grace {
 		return
 	}
+	t.resumedAt = now
 	for _, l := range t.links {
 		// Support that had ended when the table was last consulted stays so. This node's peers may have
 		// promised another leader since, so that needs a new generation (F5).

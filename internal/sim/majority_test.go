@@ -344,3 +344,21 @@ func TestAMajorityInARackThatLosesAllOtherDataTakesOver(t *testing.T) {
 		})
 	}
 }
+
+// Each link has lost a packet before, one at a time. Then it happens on all of them at once.
+func TestLinksThatLosePacketsGetLongerTerms(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		leader, epoch := cast[0], cast[0].peer(0).Promised
+		holdUp := func(followers ...*node) {
+			resent := s.hold(all(heartbeats, from(leader), to(followers...)))
+			s.pass(240 * time.Millisecond)
+			s.mend(resent)
+			s.pass(5 * time.Second)
+		}
+		for _, n := range cast[1:5] {
+			holdUp(n)
+		}
+		holdUp(cast[1:5]...)
+		s.require(leader.peer(0).Committed().Epoch == epoch, "there has been an election")
+	})
+}

@@ -80,3 +80,41 @@ func TestANoteSurvivesTheWire(t *testing.T) {
 		t.Errorf("read %+v, with the error %v", got, r.Err())
 	}
 }
+
+// accusesPausing reports whether a judge ever accuses the last of four neighbours, each of which is paused
+// for 120 ms in the rounds that are picked for it. It is paused while it holds a stamp.
+func accusesPausing(paused func(id quorum.NodeID, round int) bool) (accused bool) {
+	j := NewJudge(350*ms, soundFleet{})
+	now := mono.Time(time.Hour)
+	for round := range 200 {
+		now = now.Add(175 * ms)
+		for id := quorum.NodeID(1); id <= 4; id++ {
+			held := 40 * ms
+			if round > 0 && paused(id, round) {
+				held += 120 * ms
+			}
+			j.ReceiveNote(now, id, Note{Stamp: Stamp{Sent: now, Echo: now.Add(-held - ms), Held: held}})
+			j.ReceivePing(now, id, Stamp{Sent: now, Echo: now.Add(-ms)})
+		}
+		j.EndRound(now, 0, 0)
+		accused = accused || j.Note(now, 4).Accuses
+	}
+	return accused
+}
+
+func TestAPauseCountsWhileAStampIsHeld(t *testing.T) {
+	if !accusesPausing(func(id quorum.NodeID, round int) bool { return id == 4 && round%2 == 0 }) {
+		t.Error("a neighbour that is paused in every other round is not accused")
+	}
+}
+
+func TestABadSpellIsNoSicknessWhereEverybodyPauses(t *testing.T) {
+	for spell, want := range map[int]bool{7: false, 16: true} {
+		got := accusesPausing(func(id quorum.NodeID, round int) bool {
+			return round%16 == int(id) || id == 4 && 150 <= round && round < 150+spell
+		})
+		if got != want {
+			t.Errorf("after %d bad rounds in a row, accused is %t", spell, got)
+		}
+	}
+}

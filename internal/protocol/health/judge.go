@@ -30,6 +30,13 @@ const (
 	windowRounds  = 16
 	laggingRounds = 6
 	losingRounds  = 4
+	// Where every node stalls now and then, some node often has several stalls in one window. So each round
+	// that a typical neighbour has beyond both the limit and leastSpike adds spikeWeight to laggingRounds, up to
+	// mostLaggingRounds.
+	spikeWeight, mostLaggingRounds = 4, 12
+	leastSpike                     = 20 * time.Millisecond
+	// beatsPerRound is how many heartbeats package lease sends in a round.
+	beatsPerRound = 4
 	// normRounds is about how long the norm remembers.
 	normRounds = 64
 	// queueingRounds is about how long Queueing remembers.
@@ -57,9 +64,9 @@ type Judge struct {
 	// distances has the shortest round trip ever seen to each zone. That much is geography, not lag.
 	distances map[string]time.Duration
 
-	lagNorm, lossNorm norm
-	queueing          time.Duration
-	congested         bool
+	lagNorm, lossNorm, spikeNorm norm
+	queueing                     time.Duration
+	congested                    bool
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -102,13 +109,18 @@ func (w *window) mean() (mean float64) {
 
 // exceeds reports whether the mean is over a limit, and so were at least badRounds of the rounds.
 func (w *window) exceeds(limit float64, badRounds int) bool {
-	bad := 0
+	bad := w.beyond(limit)
+	return bad >= badRounds && w.mean() > limit
+}
+
+// beyond counts the rounds that were over a limit.
+func (w *window) beyond(limit float64) (rounds int) {
 	for _, value := range w {
 		if value > limit {
-			bad++
+			rounds++
 		}
 	}
-	return bad >= badRounds && w.mean() > limit
+	return rounds
 }
 
 // NewJudge returns the judge of a node that has just started. period is the lease's.
@@ -137,7 +149,7 @@ func (j *Judge) ReceiveNote(now mono.Time, from quorum.NodeID, note Note) {
 	}
 	n.heardAt = now
 	n.last = note
-	j.time(now, n, &n.heartbeats, note.Stamp)
+	j.time(now, n, &n.heartbeats, note.Stamp, j.round()/beatsPerRound)
 }
 
 // Pings yields the stamp that each neighbour must be sent behind the data, once in each round.
@@ -150,13 +162,13 @@ func (j *Judge) Pings(now mono.Time, send func(to quorum.NodeID, s Stamp)) {
 // ReceivePing takes in a stamp that came with a neighbour's data.
 func (j *Judge) ReceivePing(now mono.Time, from quorum.NodeID, s Stamp) {
 	if n := j.byID[from]; n != nil {
-		j.time(now, n, &n.data, s)
+		j.time(now, n, &n.data, s, j.round()+j.round()/beatsPerRound)
 	}
 }
 
 // time takes in a stamp, and the round trip that it completes.
-func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp) {
-	trip := connection.receive(now, s)
+func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp, gap time.Duration) {
+	trip := connection.receive(now, s, gap)
 	if trip <= 0 {
 		return
 	}
@@ -222,12 +234,17 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		// Everybody seems slow to this node, which says nothing of what is usual.
 		j.lagNorm = norm{}
 		j.lossNorm = norm{}
+		j.spikeNorm = norm{}
 	}
 	lagNorm := j.lagNorm.update(median(j.neighbours, func(n *neighbour) float64 { return n.lag.mean() }))
 	lossNorm := j.lossNorm.update(median(j.neighbours, func(n *neighbour) float64 { return n.loss.mean() }))
+	spikes := j.spikeNorm.update(median(j.neighbours, func(n *neighbour) float64 {
+		return float64(n.lag.beyond(max(normTimes*lagNorm+lagMargin.Seconds(), leastSpike.Seconds())))
+	}))
+	badRounds := min(laggingRounds+int(spikeWeight*spikes), mostLaggingRounds)
 	for _, n := range j.neighbours {
 		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
-		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), laggingRounds)
+		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), badRounds)
 		losing := n.loss.exceeds(normTimes*lossNorm+lossMargin, losingRounds)
 		n.accused = lagging || losing
 	}

@@ -54,8 +54,9 @@ func (w *stopwatch) stamp(now mono.Time) Stamp {
 	return s
 }
 
-// receive returns the round trip that a stamp completes, or zero.
-func (w *stopwatch) receive(now mono.Time, s Stamp) time.Duration {
+// receive returns the round trip that a stamp completes, or zero. The other end sends a stamp at least
+// once in gap, so if it has held this end's for longer it was paused, and that counts.
+func (w *stopwatch) receive(now mono.Time, s Stamp, gap time.Duration) time.Duration {
 	if w.unechoed == 0 {
 		w.unechoed = s.Sent
 		w.unechoedAt = now
@@ -64,7 +65,7 @@ func (w *stopwatch) receive(now mono.Time, s Stamp) time.Duration {
 		return 0
 	}
 	w.echoedAt = now
-	return now.Sub(s.Echo) - s.Held
+	return now.Sub(s.Echo) - min(s.Held, gap)
 }
 
 // Append encodes s.

@@ -78,15 +78,16 @@ type follower struct {
 	streaming bool
 	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
 	// all of those after pulledSeq. Its last pull came at pulledAt.
-	pulling   bool
-	pulledSeq kv.Seq
-	pulledAt  mono.Time
-	requestID uint64 // of its last pull
-	sealedSeq kv.Seq // of the last seal sent
-	served    uint64 // the serial of the last seal that answered a pull
-	restarts  int    // of its repair, since it last acknowledged
-	askedAt   mono.Time
-	asked     int // times since it last answered
+	pulling     bool
+	pulledSeq   kv.Seq
+	pulledAt    mono.Time
+	requestID   uint64 // of its last pull
+	sealedSeq   kv.Seq // of the last seal sent
+	served      uint64 // the serial of the last seal that answered a pull
+	servedBytes int    // of the reply in that seal
+	restarts    int    // of its repair, since it last acknowledged
+	askedAt     mono.Time
+	asked       int // times since it last answered
 
 	pace
 	stranding stranding
@@ -208,13 +209,14 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
-	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, sizeOf(changes))
+	bytes := sizeOf(changes)
+	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
 	if watched {
 		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
 	}
 	for _, change := range changes {
-		l.remember(m.Seq, change.Key)
+		l.remember(m.Seq, bytes, change.Key)
 		p.change(change)
 		if change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
@@ -282,7 +284,9 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.pulledAt = p.env.Now
 		f.streaming, f.pulling = false, true
 		f.asked = 0
-		l.sealWith(f, p.answer(&m.Request))
+		reply := p.answer(&m.Request)
+		_, f.servedBytes = reply.Size()
+		l.sealWith(f, reply)
 		f.served = l.seals
 	}
 }

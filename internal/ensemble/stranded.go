@@ -57,7 +57,7 @@ type stranding struct {
 
 // repairee is what all the leaders of a node know of one neighbour's repairs.
 type repairee struct {
-	// steppedAt is when one of them last got further.
+	// steppedAt is when one of them last got further by a large step.
 	steppedAt mono.Time
 	// askedAt is when a follower was last asked to reach it, and reachedAt when one last did.
 	askedAt, reachedAt mono.Time
@@ -223,7 +223,12 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 
 func (l *leadership) noteRepairStep(f *follower) {
 	env := l.peer.env
-	env.repairee(f.id).steppedAt, l.advancedAt = env.Now, env.Now
+	l.advancedAt = env.Now
+	// A small step holds up no other repair, and may get through where a large one never will.
+	if f.servedBytes >= MinProbeBytes {
+		env.repairee(f.id).steppedAt = env.Now
+	}
+	f.servedBytes = 0
 }
 
 // movePatience is for how many leases a member that is being added may be stranded before the root is told.

@@ -21,10 +21,10 @@ import (
 // maxTailBytes bounds what all the tails of a node keep in memory.
 const maxTailBytes = 16 << 20
 
-// tail remembers what a leader's uncommitted writes replaced. It does so only while some member
-// cannot be counted on, so that it costs a whole ensemble nothing.
+// tail remembers what a leader's uncommitted writes replaced. It does so only while some member cannot
+// be counted on, or from a large write on, so that it costs the ordinary writes of a whole ensemble nothing.
 type tail struct {
-	// wanted is set while that is so.
+	// wanted is set while some member cannot be counted on.
 	wanted bool
 	// replaced is oldest first, and covers every write after skipped.
 	replaced []replacement
@@ -37,10 +37,14 @@ type replacement struct {
 	old kv.Entry
 }
 
-// remember must come before a change of the write with the given seq is applied.
-func (l *leadership) remember(seq kv.Seq, key []byte) {
+// smallWriteBytes is the size of a write that fits in a packet on any link.
+const smallWriteBytes = 512
+
+// remember must come before a change of the write with the given seq and size is applied.
+func (l *leadership) remember(seq kv.Seq, writeBytes int, key []byte) {
 	p, t := l.peer, &l.tail
-	if !t.wanted || p.env.tailBytes >= maxTailBytes {
+	wanted := t.wanted || writeBytes > smallWriteBytes || len(t.replaced) > 0
+	if !wanted || p.env.tailBytes >= maxTailBytes {
 		t.skipped = seq
 		return
 	}

@@ -142,6 +142,18 @@ func TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend(t *testing
 	}
 }
 
+// The ensemble is whole when the write is made, and the two reboot before anybody has objected.
+func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.start(cast[0], set, 0)
+		s.pass(s.lease / 2)
+		s.powerCut(cast[1:3])
+		s.require(s.takesAWrite(4*time.Second), "the ensemble takes no more writes")
+	})
+}
+
 // The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
 // stay unproven, and no election could do without the first large write, which it can send to nobody.
 func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {

@@ -263,3 +263,33 @@ func TestARetiredPeerDoesNotSendClientsToAnOldHeir(t *testing.T) {
 		})
 	}
 }
+
+// In the leader's other ensembles, the same node keeps missing a large write and catching up by a small repair.
+func TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill(t *testing.T) {
+	tell(t, fleetOf(6, 5, 12), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		sick := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		other := quorum.EnsembleID(1)
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			for !state.Ensemble(other).View.Has(sick.id) || !state.Ensemble(other).View.Has(leader.id) {
+				other++
+			}
+			e := *state.Ensemble(other)
+			e.Preferred = leader.id
+			return []meta.Record{&e}, nil
+		})
+		s.await("one node leads both", func() bool { return leader.serves(other) })
+		submit(leader, bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
+		s.drop(all(large, to(sick)))
+		s.order(moveTo(0, append(s.view().Old.Without(s.view().Old.Without(leader.id)[0]), sick.id)))
+		s.await("the move begins", func() bool { return s.view().Changing() })
+		for end := s.now + 15*time.Second; s.view().Changing(); s.pass(s.lease) {
+			s.require(s.now < end, "the view stays pending")
+			for _, size := range []int{2000, 1} {
+				write := &kv.Request{Op: bulk{count: 1, value: make([]byte, size)}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+				leader.step(func() { leader.core.Submit(other, write) })
+			}
+		}
+	})
+}

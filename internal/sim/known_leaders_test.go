@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
+)
+
+// Scripts that show what is still wrong with who leads.
+
+// The leader restarts before it has withdrawn the write, and then no longer knows that it is uncommitted.
+func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.pass(s.lease / 2)
+		s.powerCut(cast[:3])
+		if !s.takesAWrite(20 * time.Second) {
+			failure = errors.New("all five run, only one is faulty, and the ensemble takes no write")
+		}
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
+	var failure error
+	for i := range 30 {
+		onFive(t, func(s *story, cast []*node) {
+			for _, n := range cast {
+				n.pauseAtRandom(30*ms, 500*ms)
+			}
+			s.sell(3*time.Second+time.Duration(i)*137*ms, notYet)
+			began := s.now
+			lags["short pauses"](cast[0])
+			if s.sell(time.Minute, s.ledByNoneOf(cast[0])); s.now-began > 3*time.Second {
+				failure = fmt.Errorf("the sick node led for %v", s.now-began)
+			}
+		})
+	}
+	knownbug.Allow(t, "R6", failure)
+}
+
+func TestKnownR6AZoneThatHasMovedFurtherAwayNeverReturns(t *testing.T) {
+	var failure error
+	onFive(t, func(s *story, cast []*node) {
+		far := cast[0]
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			rec := *state.Node(far.id)
+			rec.Zone = "far"
+			return []meta.Record{&rec}, nil
+		})
+		s.settle()
+		far.limp.delay = 10 * ms
+		s.require(s.sell(5*time.Second, far.isAside), "the story needs the node to be set aside")
+		if !s.within(5*time.Minute, func() bool { return !far.isAside() }) {
+			failure = errors.New("the node is still set aside after five minutes")
+		}
+	})
+	knownbug.Expect(t, "R6", failure)
+}
+
+// On real processes this has taken up to 3.4 s, for a cause that is not known. Slow disks are one way to it.
+func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		for _, n := range cast {
+			n.limp.sync = 300 * ms
+		}
+		s.sell(3*time.Second, notYet)
+		s.drop(all(large, touching(cast[0])))
+		began := s.now
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.require(s.writeSmall(20*time.Second, anyServes(cast[1:])), "the leader never gives way")
+		if s.now-began > 2*time.Second {
+			failure = fmt.Errorf("the next leader came after %v", s.now-began)
+		}
+	})
+	knownbug.Allow(t, "R7", failure)
+}

@@ -1,0 +1,23 @@
+# R6: slow nodes were found, and sound ones moved, partly by chance
+
+**How it showed.** A node that paused 100 ms three times a second led for up to 5.2 s on real processes, where 3 s is promised (earlier measurements). Several scripts of the simulator turned out to pass only on
+their one random stream, so that unrelated changes broke them. To measure that, give `newWorld` in `story_test.go` other seeds.
+
+**Causes and fixes.**
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| The time for which a node held a stamp was taken off the round trip, pauses included. So many pauses went unseen. | No more than the usual gap between stamps is taken off. | of 150 streams the median took 1.92 s, and the slowest 2.86 s | 1.58 s and 2.44 s |
+| Where all nodes stall, one often has six bad rounds by chance. | There it takes up to twelve. | `TestLongPausesOnEveryNodeSetNobodyAside` failed on 3 of 14 streams | 0 of 49 |
+| Two links that sent a heartbeat again at once cost an election. | Such a link gets the whole period as its term, for 256 leases. | `TestOrdinaryNoiseMovesNothing`, with 1% lost, failed on 2 of 14 | 0 of 14 |
+| On a long link the term only just covered the last round trips. | It is the whole period. | `TestALeaseHoldsOverLongLinks` failed on 29 of 40 | 0 of 60, watching twenty times as long |
+
+**Tests.** Those, `health.TestAPauseCountsWhileAStampIsHeld`, `health.TestABadSpellIsNoSicknessWhereEverybodyPauses` and `sim.TestLinksThatLosePacketsGetLongerTerms`.
+
+**What failed.** A limit of six times the norm, and seven bad rounds everywhere, did not spare the noisy fleet. Three losing rounds instead of four found lossy nodes no sooner.
+
+**What remains.** The promise is still missed at times. Among much noisier neighbours a pausing node leads for over 3 s on about 3 streams in 100. With two nodes that lose a tenth of their packets,
+`TestLeadershipsLeaveSlowNodesAndReturn` fails on about 2 streams in 100, since an idle link sends too few packets to tell. A zone that moves further away still never returns. See `sim.TestKnownR6…`.
+The 2 s for a stuck leader (R7) were not worked on: `sim.TestKnownR7…`.
+
+**Cost.** A dead leader is waited for 350 ms instead of 219 ms over a link that is long, or has held a heartbeat up in the last 90 s. Where all nodes stall, a slow one is found up to a second later.

@@ -1,0 +1,29 @@
+# S3: a leader that could repair nobody stayed
+
+**How it showed.** The leader's link lost large packets, which small writes did not notice. Two followers rebooted, a minute apart, and stayed unproven. One write of 2,000 bytes then
+stopped the ensemble until the link was mended (earlier measurements).
+
+**Cause.** Only a leader that could not commit gave way. By the time that this one could not, no election could do without its vote, and so without a write that it could send to nobody.
+
+**Fix.** There are two parts.
+
+- **It hands over early** (`ensemble/stranded.go`). If its repair of an unproven or added member gets nowhere for four leases, it asks its followers to probe that member, and hands over to one that gets
+  through both ways. If the fault is the member's, nothing moves. A member that the leader cannot even hear is known to live by its polls, which the followers pass on.
+- **It withdraws the write if that comes too late** (`ensemble/withdraw.go`). A stuck leader that the others cannot do without takes back its uncommitted writes as it stops. Only a leader counts
+  acknowledgements, so this is like a crash before those writes reached its disk. No unproven peer is counted, and no lease is cut short.
+
+**Tests.** `sim.TestALeaderThatCannotRepairAPeerHandsOver`, `sim.TestALeaderStaysIfNoOtherWouldRepairAPeerBetter`, `sim.TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend` and those beside them in
+`majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. `sim.TestHardships` reboots sound nodes beside a faulty one.
+
+**What failed.** A sketch handed over blindly once two members were behind, which does nothing for one and moves the lead for a member's own fault. An independent review then broke the first versions of the fix:
+
+- Repairs that only waited their turn on a slow link were taken for stranded: 1,276 changes of leader for one reboot. Progress is now judged for the whole node, and few probes are sent until one gets through.
+- A member that lost large packets outwards passed the probe, so the lead went round for ever. The answer is now a probe too.
+- Ensembles in which the member was already proven used up those few probes. The member now says so, and is not asked again.
+- The large write could come just before the two reboots, when nothing was being remembered. Writes of over 512 bytes now always are.
+
+**What remains.** If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link,
+as before: `sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`. The same holds if a node's uncommitted writes have replaced over 16 MiB. A stranded member also waits if no follower is fit to lead.
+
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A reboot beside a bad link costs two handovers in each
+ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.

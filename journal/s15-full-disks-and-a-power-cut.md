@@ -1,0 +1,13 @@
+# S15: full disks and a power cut left no leader
+
+**How it showed.** In the simulator, every disk was at the last level, and the power was cut while one write was on the leader's disk alone. No leader ever served again, so reads were refused too.
+
+**Cause.** The peer with that write won each election, and the others had no room to be sealed. As candidates they give way once before they fetch, but each of its seals gave them a new "once".
+
+**Fix.** A peer gives way again only after it has been sealed, or has had a leader with a quorum. So in the end the others fetch the write. That takes about 4 s.
+
+**Tests.** `sim.TestFullDisksElectALeaderAfterAPowerCut` and `sim.TestACandidateWithNoRoomAtAllCopiesNoLargeState`, with the planted bugs `overfull-gives-way-for-ever` and `no-room-candidate-copies`.
+
+**What failed.** An independent review showed that the first version let a node with no room at all fetch 20 MB, which would stall its other ensembles. At that level it now fetches only what grows it by a sixteenth.
+
+**Cost.** None known. An ensemble whose majority has no room at all, and is further behind than that, waits for room.

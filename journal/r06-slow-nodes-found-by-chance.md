@@ -20,4 +20,5 @@ their one random stream, so that unrelated changes broke them. To measure that, 
 `TestLeadershipsLeaveSlowNodesAndReturn` fails on about 2 streams in 100, since an idle link sends too few packets to tell. A zone that moves further away still never returns. See `sim.TestKnownR6…`.
 The 2 s for a stuck leader (R7) were not worked on: `sim.TestKnownR7…`.
 
-**Cost.** A dead leader is waited for 350 ms instead of 219 ms over a link that is long, or has held a heartbeat up in the last 90 s. Where all nodes stall, a slow one is found up to a second later.
+**Cost.** A dead leader is waited for 350 ms instead of 219 ms over a link that is long, or has held a heartbeat up in the last 90 s. Where all nodes stall, a slow one is found later, or not at all. In an independent review,
+with every node pausing 60 ms about every 2 s, one that was 10 ms late went unseen for 30 s in 7 trials of 15, against 3 before. With pauses of 30 ms nothing was worse.

@@ -12,7 +12,7 @@ the move stands still. The root calls it off, and plans no move onto that node f
 `sim.TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill`, with the planted bugs `stalled-move-…`, `shunned-for-ever` and `small-steps-hide-a-stall`.
 
 **What failed.** With a learner that answered probes and lost seals, handovers kept restarting the wait. Running the script on other random streams showed that. An independent review found that
-small repairs of the same node in other ensembles restarted it too; only steps of 16 KiB count now.
+small repairs of the same node in other ensembles restarted it too; only steps of 16 KiB count now, and only if the next request shows that they arrived.
 
 **What remains.** A founding view cannot be called off. A copy that gets on, but more slowly than the writes, is not called off either. A new leader of the root forgets which nodes to avoid, and finds out again in 11 s.
 

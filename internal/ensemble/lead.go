@@ -298,7 +298,8 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	if f.pulling {
-		l.noteRepairStep(f)
+		// That shows nothing of the last reply, whose keys may have been overwritten since.
+		l.advancedAt, f.servedBytes = env.Now, 0
 	}
 	f.acked.advance(m)
 	f.boot = m.Boot

@@ -228,7 +228,6 @@ func (l *leadership) noteRepairStep(f *follower) {
 	if f.servedBytes >= MinProbeBytes {
 		env.repairee(f.id).steppedAt = env.Now
 	}
-	f.servedBytes = 0
 }
 
 // movePatience is for how many leases a member that is being added may be stranded before the root is told.

@@ -286,7 +286,8 @@ func TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill(t *testing.T) {
 		s.await("the move begins", func() bool { return s.view().Changing() })
 		for end := s.now + 15*time.Second; s.view().Changing(); s.pass(s.lease) {
 			s.require(s.now < end, "the view stays pending")
-			for _, size := range []int{2000, 1} {
+			for _, size := range []int{20_000, 1} {
+				s.pass(s.lease / 2)
 				write := &kv.Request{Op: bulk{count: 1, value: make([]byte, size)}, Finish: func(kv.Outcome, quorum.NodeID) {}}
 				leader.step(func() { leader.core.Submit(other, write) })
 			}

@@ -12,5 +12,6 @@ node does not return, it fails and says so. If the node was away from the start,
 **Rejected on paper.** Having the root plan again by itself. It would have to remember a rebalance for as long as a node is down, and data might start to move at any later time, with nobody watching.
 
 **What remains.** A rebalance that nobody follows is not planned again. Running the command again does that.
+`root.TestKnownR2ARebalanceThatNobodyFollowsEndsUnevenAfterAPause` shows it.
 
 **Cost.** `rebalance --wait` asks for one status first.

@@ -16,5 +16,6 @@ captured, so it is not certain that this was its cause.
 clocks could then end holds early. A refusal is better than that.
 
 **What remains.** A follower may still be up to a quarter of a lease behind when `--healthy` passes. Under load, one nearly always lacks the very last write.
+`sim.TestKnownR3AFollowerCountsAsCaughtUpUntilItIsAskedAgain` shows it.
 
 **Cost.** `init` and `status --wait` also wait until the leaders have the time, which is normally at once.

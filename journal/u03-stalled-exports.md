@@ -9,6 +9,6 @@
 **Test.** `operate.TestReadersThatStallDoNotKeepABackupWaiting`.
 
 **What remains.** A client with the read password can still delay a backup, by reading steadily but slowly, or with hundreds of connections. Its requests are the same as those of a
-backup over a slow link, for which that password is enough.
+backup over a slow link, for which that password is enough. `operate.TestKnownU3EnoughReadersThatStallDelayABackup` shows it.
 
 **Cost.** Of two backups at once, one whose disk stalls for 2 s starts that ensemble again. Nothing else was tried.

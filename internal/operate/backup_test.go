@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/rpc"
@@ -214,8 +215,8 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	}
 }
 
-// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
-func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
+// startWithStalledReaders starts a node, and asks it for more of an export than the sockets hold.
+func startWithStalledReaders(t *testing.T, readers int) cluster {
 	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
 	cl, value := c.dial(), strings.Repeat("x", 512<<10)
 	for i := range 24 {
@@ -227,14 +228,27 @@ func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
 	status, err := operator.Status(devtest.Context(t), false)
 	must(t, err)
 	at := strings.TrimPrefix(c.Node("n0").URL, "http://")
-	for range 32 {
+	for range readers {
 		conn, err := net.Dial("tcp", at)
 		must(t, err)
-		defer conn.Close()
+		t.Cleanup(func() { conn.Close() })
 		_, err = fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\n\r\n", at, status.Cluster)
 		must(t, err)
 	}
-	c.backup()
+	return c
+}
+
+// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
+func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
+	startWithStalledReaders(t, 32).backup()
+}
+
+func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
+	c := startWithStalledReaders(t, 100)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
+	knownbug.Allow(t, "U3", err)
 }
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.

@@ -11,7 +11,7 @@ and 20 of 20 sales vanished when the cut healed (earlier measurements).
 - **Running.** Reports list the neighbours that a node hears. When anything is unavailable, the command line also calls the silent nodes itself, checks
   their identity, and shows the status of the side that serves most. A node that anybody hears is *cut off*: the advice is to mend the network, `--lost` refuses
   it, and `--accept-data-loss` refuses while there is one. No flag overrides that.
-- **Stopped.** Its machine refuses the connection, or another node answers at its address. `--lost` accepts it, as before.
+- **Stopped.** Its machine refuses the connection, or another process answers at its address. `--lost` accepts it, as before.
 - **Silent.** This shows nothing. If some ensemble has no majority without the node, then neither `status` nor the console suggests `recover`, which
   could not bring that ensemble back without loss anyway. `--lost` says what to make sure of, and wants `--yes`.
 
@@ -21,6 +21,9 @@ and 20 of 20 sales vanished when the cut healed (earlier measurements).
 and `admin.TestDeclaringANodeLostIsSuggestedOnlyIfThatGivesUpNothing`. The injected cuts used to spare the nodes' calls to each other, which is why no test had seen this.
 
 **What was not enough.** A first sketch only had `--lost` call its target. That leaves the advice wrong, and does nothing for an operator who is cut off too.
+
+At first only another *node* at the address counted as "stopped". `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders`, whose dead founder is a stub, then
+failed once, when the other founders had not joined yet and `--lost` wanted `--yes`.
 
 **What remains.** An operator who is cut off with the minority, and gives `--yes` without looking, can still split the cluster. No message can tell a machine that
 is destroyed from one that is out of reach, and a cluster must be able to go on without the first. A firewall that rejects connections looks like a stopped process to

@@ -221,6 +221,6 @@ func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) (
 		return r, false
 	}
 	answer, answered := errors.AsType[*rpc.Error](err)
-	anotherNode := err == nil || answered && answer.Code == http.StatusMisdirectedRequest
-	return nil, anotherNode || errors.Is(err, syscall.ECONNREFUSED)
+	anotherProcess := err == nil || answered && (answer.Code == http.StatusMisdirectedRequest || answer.Code == http.StatusNotFound)
+	return nil, anotherProcess || errors.Is(err, syscall.ECONNREFUSED)
 }

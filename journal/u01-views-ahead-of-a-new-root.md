@@ -12,6 +12,8 @@ the planner panic. Such a node is recorded as lost, under the name `unknown-` an
 
 **Test.** `sim.TestARefoundedRootGoesOnFromTheViewsThatPeersHold`, which catches the planted bug `new-root-ignores-peers`.
 
+At first the unknown node was given one port three times, which is no address, so that `status` could not have read its answer. The test now checks that too.
+
 **Rejected on paper.** Skipping a thousand versions, as the root does for itself, makes them unique. But it would go back to a list whose retired members have deleted their copies.
 
 **What remains.** A view that only destroyed nodes held cannot be known. If most of a move's new list is destroyed with the root, writes under that last view are lost, and `recover --accept-data-loss` now says so.

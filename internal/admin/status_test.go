@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -273,5 +275,17 @@ func TestARootThatLosesAFounderCanBeFoundedOnceMore(t *testing.T) {
 	}
 	if members, err := a.refounders(); err != nil || !members.Same(quorum.List{1}) {
 		t.Errorf("the root is founded again on %v: %v", members, err)
+	}
+}
+
+func TestReportsCarryTheViewsThatAreAheadOfGossip(t *testing.T) {
+	view := quorum.View{Version: 1, New: quorum.List{1, 2}}.Finish().Begin(quorum.List{1, 3})
+	encoded, _ := json.Marshal(report{Ahead: [][]byte{meta.AppendRecord(nil, &meta.Ensemble{ID: 7, View: view}, 0)}})
+	var r report
+	if err := json.Unmarshal(encoded, &r); err != nil {
+		t.Fatal(err)
+	}
+	if ahead := viewsAhead(map[quorum.NodeID]*report{1: &r}); len(ahead) != 1 || ahead[0].ID != 7 || !reflect.DeepEqual(ahead[0].View, view) {
+		t.Errorf("%v arrives as %+v", view, ahead)
 	}
 }

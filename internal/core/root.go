@@ -272,10 +272,9 @@ func adoptViews(state *meta.State, ahead []*meta.Ensemble, revision meta.Revisio
 		for _, id := range e.View.Members() {
 			// A node has its own record from its start, so one that nobody knows is not among those left.
 			if state.Node(id) == nil && !strangers.Has(id) {
-				const nowhere = "0.0.0.0:1"
 				strangers = append(strangers, id)
 				records = append(records, &meta.Node{Revision: revision, ID: id, Name: "unknown-" + id.String(),
-					ClientAddr: nowhere, PeerAddr: nowhere, HTTPAddr: nowhere, State: meta.Lost, Down: true})
+					ClientAddr: "0.0.0.0:1", PeerAddr: "0.0.0.0:2", HTTPAddr: "0.0.0.0:3", State: meta.Lost, Down: true})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -137,6 +138,8 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 				s.refoundRoot()
 				s.recoverAndAudit()
 				s.require(s.view().Version > held, "the root is at version %d, and the peers were at %d", s.view().Version, held)
+				_, err := address.Parse(address.Of(s.latest.Node(incoming.id)).String())
+				s.require(!stranger || err == nil, "no status that lists the node can be read: %v", err)
 			})
 		})
 	}

@@ -2,12 +2,18 @@ package resp
 
 import (
 	"fmt"
+	"net"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
@@ -170,4 +176,85 @@ func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	c := f.dial()
 	c.send(by+"TUTTI.RELAY 2 100 3 SET a 1 3 SET a 2", by+"SET b 1", "GET a")
 	c.expect("[TRYAGAIN the node is overloaded TRYAGAIN the node is overloaded]", "OK", "nil")
+}
+
+func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
+	t.Parallel()
+	f := start(t, Config{})
+	c := f.dial()
+	other := f.Ledger.Open(fair.ClientID{Address: auth.Source(c.LocalAddr().String())}, nil)
+	places := (&budget{account: other}).longScripts()
+	for places.TryEnter(other, turnCost) {
+	}
+	// A transaction pauses after so many calls, however fast the machine is.
+	long := func() string {
+		const calls = 500
+		go c.send(slices.Concat([]string{"MULTI", "EVAL return(1) 1 a"}, slices.Repeat([]string{"PING"}, calls), []string{"EXEC"})...)
+		for range 2 + calls {
+			c.reply()
+		}
+		return c.reply()
+	}
+	if reply := long(); !tooBusy(reply) {
+		t.Errorf("with no place free, a long request got %.50q", reply)
+	}
+	c.script("EVAL return(2) 1 a => 2")
+
+	own := c
+	near, far := net.Pipe()
+	f.admit(fromAddress{far, 1})
+	c = f.newClient(near)
+	f.await("another client's long request is served", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
+
+	c = own
+	places.Leave(other, turnCost, turnCost)
+	for range 2 {
+		f.await("the one free place is enough", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
+	}
+}
+
+// finishedInACrowd counts the long scripts that some callers get through two processors. Each has the
+// address that host gives it.
+func finishedInACrowd(t testing.TB, callers int, host func(caller int) byte, lasting time.Duration) int64 {
+	const longScript = "local x = 0 for i = 1, 150000 do x = x + i end return 1"
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	f := start(t, Config{})
+	var finished atomic.Int64
+	var calling sync.WaitGroup
+	end := time.Now().Add(lasting)
+	for i := range callers {
+		near, far := net.Pipe()
+		f.admit(fromAddress{far, host(i)})
+		c := f.newClient(near)
+		calling.Go(func() {
+			for time.Now().Before(end) {
+				if c.do("EVAL", longScript, "0"); c.reply() == "1" {
+					finished.Add(1)
+				}
+			}
+		})
+	}
+	calling.Wait()
+	return finished.Load()
+}
+
+func oneHost(int) byte { return 1 }
+
+func TestKnownA17LongScriptsOfManyClientsRunOutOfTimeTogether(t *testing.T) {
+	few := finishedInACrowd(t, 2, oneHost, time.Second)
+	crowd := finishedInACrowd(t, 250, func(i int) byte { return byte(i) }, time.Second)
+	var failure error
+	if crowd < few/2 {
+		failure = fmt.Errorf("%d scripts of 250 clients finished, and %d of one client's", crowd, few)
+	}
+	knownbug.Allow(t, "A17", failure)
+}
+
+// BenchmarkACrowdOfLongScripts counts those that finish in 4 s. Run it with -benchtime 1x.
+func BenchmarkACrowdOfLongScripts(b *testing.B) {
+	for _, callers := range []int{2, 200, 800} {
+		b.Run(fmt.Sprint(callers), func(b *testing.B) {
+			b.ReportMetric(float64(finishedInACrowd(b, callers, oneHost, 4*time.Second)), "finished")
+		})
+	}
 }

@@ -2,8 +2,12 @@ package resp
 
 import (
 	"context"
+	"net"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 func TestIoredisIsToldOfMaintenanceWhileItWatches(t *testing.T) {
@@ -24,14 +28,38 @@ func TestIoredisIsToldOfMaintenanceWhileItWatches(t *testing.T) {
 
 func TestAWatchingClientIsToldToStartAgainBeforeItIsRedirected(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
-	c.script("WATCH a => OK")
+	c, other := f.dial(), f.dial()
+	c.script("CLIENT SETINFO LIB-NAME ioredis => OK\nWATCH a => OK")
+	other.script("WATCH a => OK")
 	f.node.giveAway(0)
 	f.node.giveAway(3)
 	c.script(`
 		GET b => MOVED ...
-		GET a => ERR the watched keys may have a new leader...
-		WATCH a => MOVED ...`)
+		GET a => NOTAPPLIED the watched keys may have a new leader...`)
+	began := time.Now()
+	if c.send("GET a"); !strings.HasPrefix(c.reply(), "NOTAPPLIED") && time.Since(began) < holdBackFor/2 {
+		t.Error("a client that merely repeats its read is redirected")
+	}
+	c.script("WATCH a => MOVED ...")
+	other.script("GET a => MOVED ...")
+}
+
+func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
+	node := &watchedNode{fakeNode: newFakeNode()}
+	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
+	near, far := net.Pipe()
+	f.admit(far)
+	c := f.newClient(near)
+	node.with(func() { node.outcome = kv.NoQuorum })
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...\nCAS.WAIT 0 b 0 => MOVED 3300 10.0.0.2:7379")
+	node.with(func() { node.outcome = kv.Done })
+	c.script("CLIENT SETINFO LIB-NAME ioredis => OK\nWATCH b => OK")
+	node.giveAway(0)
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED the watched keys may have a new leader...")
+	for c := range f.conns {
+		c.watchLost.Store(new(time.Now().Add(-holdBackFor)))
+	}
+	c.script("CAS.WAIT 0 b 0 => MOVED ...")
 }
 
 func TestAShutdownLetsAWatchedTransactionFinish(t *testing.T) {

@@ -51,8 +51,6 @@ func (c *Core) UnixSecond() (uint32, error) {
 func (c *Core) roughTime() kv.Wall { return cmp.Or(c.env.Wall, c.cfg.Clock.Read().System) }
 
 // tickWall brings Env.Wall up to date, and reports whether the peers must tick because of it.
-// They must whenever the time is withdrawn: the next one may be later, so a leader has to treat
-// the timers that it has set as another clock's.
 func (c *Core) tickWall() bool {
 	news := &c.wallNews
 	c.wall.Tick(c.cfg.Clock.Read())
@@ -60,6 +58,14 @@ func (c *Core) tickWall() bool {
 	c.env.KnowsTime = c.wall.Status().Known
 	told := c.env.Wall != 0
 	changed := told != news.told || (told && news.lapsed)
+	if news.told && !told {
+		// This cannot be left to their ticks, since a round that is broken off may outlast the pause.
+		for _, h := range c.hosted {
+			h.mu.Lock()
+			h.LoseTime()
+			h.mu.Unlock()
+		}
+	}
 	news.told = told
 	news.lapsed = false
 	c.logWall()

@@ -69,6 +69,14 @@ func newExpiring(l *leadership) expiring {
 		horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
 }
 
+// LoseTime must be called when the time of day is withdrawn, before another is told. That one may be
+// later, so a leader has to treat the timers that it has set as another clock's.
+func (p *Peer) LoseTime() {
+	if l := p.lead; l != nil {
+		l.expiry.stamped, l.expiry.steadySince = p.Mark.Seq, p.env.Now
+	}
+}
+
 // noteChange follows every change that the leader makes, other than a delete.
 func (x *expiring) noteChange(change kv.Entry) {
 	if change.Expiry != 0 {

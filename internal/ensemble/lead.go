@@ -409,8 +409,7 @@ func (l *leadership) tick() mono.Time {
 		return env.Now
 	}
 	if env.Wall == 0 {
-		l.expiry.stamped = p.Mark.Seq
-		l.expiry.steadySince = env.Now
+		p.LoseTime()
 	}
 	if l.leased(env.Now) {
 		l.worriedAt = 0

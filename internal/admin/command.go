@@ -131,7 +131,11 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 			return root.Rebalance(c.Count)(s)
 		}
 	case CancelMoves:
-		return root.CancelMoves()
+		return func(s *meta.State) ([]meta.Record, error) {
+			// Writing the settings again tells whoever follows the rebalance; see Plan.Ordered.
+			records, err := root.CancelMoves()(s)
+			return append(records, new(*s.Cluster)), err
+		}
 	case Prefer:
 		return root.Prefer(c.Node, c.Count)
 	case AcceptLoss:

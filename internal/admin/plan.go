@@ -19,6 +19,8 @@ type Plan struct {
 	Joint     int           `json:"joint"`
 	Handovers int           `json:"handovers"`
 	Nodes     []Load        `json:"nodes"`
+	// Ordered rises whenever an operator cancels the moves, or changes a setting.
+	Ordered meta.Revision `json:"ordered,omitzero"`
 	// MaxMoves is as in meta.Cluster.
 	MaxMoves int `json:"max_moves,omitzero"`
 }
@@ -49,7 +51,7 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 
 func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
-	p.Cluster, p.MaxMoves = state.Cluster.ID.String(), state.Cluster.MaxMoves
+	p.Cluster, p.Ordered, p.MaxMoves = state.Cluster.ID.String(), state.Cluster.Revision, state.Cluster.MaxMoves
 	for _, l := range s.Nodes {
 		p.Nodes = append(p.Nodes, Load{
 			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),

@@ -269,6 +269,20 @@ func TestStatusFailsWhileHoldsAreRefusedForWantOfTheTime(t *testing.T) {
 }
 
 func TestARebalanceGoesOnWhenANodeThatPausedIsBack(t *testing.T) {
+	if peers := pauseARebalance(t, func(cluster) {}); slices.Max(peers) != 192 {
+		t.Errorf("the nodes have %v peers after a rebalance", peers)
+	}
+}
+
+func TestARebalanceThatIsCancelledDuringAPauseStaysCancelled(t *testing.T) {
+	if peers := pauseARebalance(t, func(c cluster) { c.succeeds("rebalance --cancel", "Cancelled") }); peers[3] == 192 {
+		t.Errorf("the nodes have %v peers after a cancelled rebalance", peers)
+	}
+}
+
+// pauseARebalance follows one onto a new node, which pauses until its moves are called off and
+// meanwhile has run. It returns the nodes' peers at the end.
+func pauseARebalance(t *testing.T, meanwhile func(cluster)) []int {
 	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 256})
 	added, err := c.Add(devtest.Context(t), 1)
 	must(t, err)
@@ -292,11 +306,11 @@ func TestARebalanceGoesOnWhenANodeThatPausedIsBack(t *testing.T) {
 	awaitPlan(true)
 	added[0].Freeze()
 	awaitPlan(false)
+	meanwhile(c)
 	added[0].Thaw()
 	must(t, <-ended)
-	if peers, _ := c.load(); slices.Max(peers) != 192 {
-		t.Errorf("the nodes have %v peers after a rebalance", peers)
-	}
+	peers, _ := c.load()
+	return peers
 }
 
 // A rule that compares a metric is silent when there is nobody to report it.

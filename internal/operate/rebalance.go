@@ -50,15 +50,21 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			return o.finish(ctx, end)
 		}
 		awaited := slices.DeleteFunc(short, func(id string) bool { return !faltered[id] })
-		if len(awaited) == 0 {
+		if len(awaited) > 0 && end.Ordered == plan.Ordered {
+			o.say("Interrupted by a node that went down: %s.", why)
+			if try < rebalanceTries {
+				end = o.awaitReturn(ctx, awaited, plan.Ordered)
+			}
+			if try == rebalanceTries || end == nil {
+				return fmt.Errorf("the cluster is not even: %s; once every node is up, run this again", why)
+			}
+		}
+		// What another operator has cancelled meanwhile must not be planned again.
+		if len(awaited) == 0 || end.Ordered != plan.Ordered {
 			if _, err = o.followHandovers(ctx, end); err == nil {
 				o.say("Ended, but %s. Once all is well, to even it out: tutti rebalance", why)
 			}
 			return err
-		}
-		o.say("Interrupted by a node that went down: %s.", why)
-		if try == rebalanceTries || !o.awaitReturn(ctx, awaited) {
-			return fmt.Errorf("the cluster is not even: %s; once every node is up, run this again", why)
 		}
 		if plan, err = o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: end.MaxMoves}); err != nil {
 			return err
@@ -83,17 +89,19 @@ func shortfall(planned, end *admin.Plan) (ids []string, why string) {
 	return ids, "moves were called off, so " + strings.Join(each[:min(len(each), screenful)], ", ")
 }
 
-// awaitReturn reports whether the nodes are all up in time.
-func (o Operator) awaitReturn(ctx context.Context, ids []string) bool {
+// awaitReturn returns the plan once the nodes are all up or an operator has given another order, or
+// nil if neither happens in time.
+func (o Operator) awaitReturn(ctx context.Context, ids []string, ordered meta.Revision) *admin.Plan {
 	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
 	defer cancel()
+	awaited := func(l admin.Load) bool { return l.Down && slices.Contains(ids, l.ID) }
 	for {
 		plan, err := o.Client.Plan(ctx)
-		if err == nil && !slices.ContainsFunc(plan.Nodes, func(l admin.Load) bool { return l.Down && slices.Contains(ids, l.ID) }) {
-			return true
+		if err == nil && (plan.Ordered != ordered || !slices.ContainsFunc(plan.Nodes, awaited)) {
+			return plan
 		}
 		if !wait.For(ctx, pollEvery) {
-			return false
+			return nil
 		}
 	}
 }

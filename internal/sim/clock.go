@@ -184,7 +184,8 @@ func (n *node) outvoted() bool {
 	isWrong := func(o *node) bool { return o.clock.step != 0 }
 	mostOf := func(wrong, all int) bool { return wrong > 0 && 2*wrong >= all }
 	wrong := n.w.count(members, isWrong)
-	return mostOf(wrong, len(members)) || mostOf(wrong-n.w.count(lost, isWrong), len(members)-len(lost))
+	mostlyLost := 2*len(lost) >= len(members)
+	return mostOf(wrong-n.w.count(lost, isWrong), len(members)-len(lost)) || mostlyLost && mostOf(wrong, len(members))
 }
 
 // checkTime holds the time that a node tells against the true one, which no node can read.

@@ -144,3 +144,19 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 		})
 	}
 }
+
+// Three clocks of five are wrong, but only one of the three nodes that are not lost has such a clock.
+func TestAFewLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		lost := s.nodes[3:]
+		for _, n := range lost {
+			n.lost = true
+		}
+		declareLost(s.nodes[0], lost...)
+		s.pass(censusTime)
+		setClocks(time.Hour, s.nodes[2:]...)
+		s.pass(4 * censusTime)
+		s.require(s.allKnowTime(), "the time is given up")
+	})
+}

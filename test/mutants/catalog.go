@@ -526,6 +526,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "c.known.countedAt = longAgo if !confirmed {", "c.known.countedAt = longAgo; if false {"}}},
 	{"lost-nodes-have-no-say", "a node that is recorded as lost has no say in the time, though it runs and votes",
 		[]edit{{"protocol/wallclock", "if !c.roster.isLost(id) { return }", "if true { return }"}}},
+	{"lost-clocks-tip-the-census", "a few lost nodes with wrong clocks outvote most of the others",
+		[]edit{{"protocol/wallclock", "!enough || lost == 0 || 2*lost >= len(c.samples)", "lost >= 0"}}},
 	{"time-outlives-a-return", "a time that was found without the lost nodes is kept when they come back",
 		[]edit{{"protocol/wallclock", "if c.known.withoutLost { c.forget() }", ""}}},
 	{"correction-never-followed", "a node keeps to its old time after most clocks have been set",

@@ -106,7 +106,7 @@ func (c *Clock) watch(r Reading) {
 // back, so it never follows a mistake that the fleet's clocks make for less than that.
 func (c *Clock) takeCensus(steady time.Duration) {
 	for age := c.roster.window(); age >= ageUnit/2; age /= 2 {
-		if truth, enough := count(c.samples, steady, age); enough {
+		if truth, enough := c.countAll(steady, age); enough {
 			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
 		}
 		if c.doesWithoutLost() {

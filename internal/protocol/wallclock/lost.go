@@ -61,6 +61,17 @@ func (c *Clock) doesWithoutLost() bool {
 	return c.lostSilent && (c.hurried() || c.known.withoutLost)
 }
 
+// countAll is the census of the whole roster. A lost machine may well be a broken one, so while the
+// lost are a minority they can only make the bounds wider than the rest would have them.
+func (c *Clock) countAll(steady, age time.Duration) (truth interval, enough bool) {
+	truth, enough = count(c.samples, steady, age)
+	if lost := len(c.roster.lost); !enough || lost == 0 || 2*lost >= len(c.samples) {
+		return truth, enough
+	}
+	rest, enough := count(c.samplesWithoutLost(), steady, age)
+	return interval{min(truth.earliest, rest.earliest), max(truth.latest, rest.latest)}, enough
+}
+
 func (c *Clock) samplesWithoutLost() (samples []sample) {
 	for i, id := range c.roster.members {
 		if !c.roster.isLost(id) {

@@ -43,14 +43,15 @@ var (
 // conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
 // and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
-	server   *Server
-	socket   net.Conn
-	id       uint64
-	address  netip.Addr
-	budget   budget
-	replies  replies
-	counters counters
-	sender   kv.Sender
+	server    *Server
+	socket    net.Conn
+	id        uint64
+	address   netip.Addr
+	chargedAs fair.ClientID
+	budget    budget
+	replies   replies
+	counters  counters
+	sender    kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
 	// withoutMajority counts the requests of a stock client that have been refused for want of one.
@@ -80,9 +81,11 @@ type conn struct {
 	// noticed is set while notice is at work.
 	notice  notice
 	noticed bool
-	// watchLost is set, on any goroutine, once the client has been told that its watch has lost its leader.
-	watchLost atomic.Bool
+	// watchLost, unless nil, is when the client was first told that its watch has lost its leader.
+	watchLost atomic.Pointer[time.Time]
 
+	// cutShort is the digest of the last script, if that ran out of time after it had begun.
+	cutShort string
 	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
 	endWait atomic.Pointer[context.CancelFunc]
 
@@ -97,6 +100,7 @@ type conn struct {
 
 	// The request in hand. These are fields so that passing them on allocates nothing.
 	call    command.Call
+	slot    int
 	op      operation
 	startBy mono.Time
 	// incarnation is that of startBy's clock, or zero if it is not this one.
@@ -122,8 +126,10 @@ type session struct {
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
-	// wantsNotices is set if it has asked to hear of maintenance, and otherLibrary if it has said that it is not ioredis.
-	wantsNotices, otherLibrary bool
+	// wantsNotices is set if it has asked to hear of maintenance.
+	wantsNotices bool
+	// One of these is set if it has named its library.
+	ioredis, otherLibrary bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
@@ -132,7 +138,8 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.budget.resources = s.resources
 	c.budget.life, c.budget.end = context.WithCancel(context.Background())
-	c.budget.account = s.Ledger.Open(fair.ClientID{Address: c.address}, c.recall)
+	c.chargedAs.Address = c.address
+	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
@@ -446,7 +453,9 @@ func (c *conn) settle() {
 	c.beginBatch()
 }
 
-func (c *conn) fail(err *wire.Error) {
+func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
+
+func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.audience().word(err))
+	c.out.Error(c.putTo(c.audience(), slot, c.mayLoseWatch(slot), err))
 }

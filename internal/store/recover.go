@@ -84,10 +84,11 @@ func (s *Store) recoverLogs() (err error) {
 	if s.witness, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, witnessName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	newest, err := s.witnessed()
+	witnessed, err := s.witnessed()
 	if err != nil {
 		return err
 	}
+	newest := witnessed
 	var logs [2]*logFile
 	var frames []frame
 	for i, name := range logNames {
@@ -118,7 +119,28 @@ func (s *Store) recoverLogs() (err error) {
 		return fmt.Errorf("only %d of its %d commits are left", s.commits, newest)
 	}
 	s.resume(chain)
+	if len(chain) > 0 && witnessed < s.commits {
+		return s.writeAgain(chain[len(chain)-1])
+	}
 	return nil
+}
+
+// writeAgain makes sure of the last frame, when nothing shows that its sync succeeded. If that failed,
+// the frame may have been read from a cache that no later sync will write out. But it may as well be
+// the only copy of an acknowledged commit, so it is written over only if there is no room for another.
+func (s *Store) writeAgain(f frame) error {
+	l, second := s.current, f
+	second.at = l.used
+	err := l.write(second, nil, f.changes)
+	if err == nil {
+		l.used = second.end()
+	} else if isNoRoom(err) {
+		err = f.log.write(f, nil, f.changes)
+	}
+	if err != nil {
+		return err
+	}
+	return s.testify()
 }
 
 // resume goes on in the log that has the last frame. The other log answers for every frame up to its own last.

@@ -82,7 +82,9 @@ func (s *Store) compactionDue(urgent bool) bool {
 		return true
 	}
 	fresh := space.fresh.Load()
-	return g.checkpoints >= maxCheckpoints || fresh >= space.allowance() || fresh+g.removedBytes >= space.worthCompacting()
+	// A reader opens all the checkpoints at once, and more are made while a compaction runs.
+	tooMany := g.checkpoints >= min(maxCheckpoints, s.maxOpenFiles/4)
+	return tooMany || fresh >= space.allowance() || fresh+g.removedBytes >= space.worthCompacting()
 }
 
 func (s *Store) beginCompaction() error {

@@ -8,6 +8,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,7 +98,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{dir: dir, fs: o.FS, log: o.Log, fuse: newFuse(o.Log),
 		wake: make(chan struct{}, 1), progress: make(chan struct{}, 1), closing: make(chan struct{})}
-	s.maxOpenFiles = o.MaxOpenFiles
+	s.maxOpenFiles = cmp.Or(o.MaxOpenFiles, 1000)
 	s.pacer.space = &s.space
 	s.pacer.hurry.Store(true)
 	if err := makeDir(s.fs, dir); err != nil {
@@ -170,7 +171,7 @@ func (s *Store) tuning() *pebble.Options {
 		Lock:                        s.lock,
 		Logger:                      s.fuse,
 		EventListener:               s.fuse.listener(),
-		MaxOpenFiles:                s.maxOpenFiles,
+		MaxOpenFiles:                s.maxOpenFiles / 2, // see readers
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   1 << 20,
@@ -202,7 +203,7 @@ func (s *Store) unreadable(err error) error {
 // overlap with a Commit.
 //
 // The splits, which must ascend, divide the keys into ranges. Each is visited in key order: the
-// first alone, and then the others at the same time, on all cores.
+// first alone, and then the others at the same time, on all cores if there are files enough.
 func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) error {
 	if err := s.fuse.check(); err != nil {
 		return err
@@ -243,13 +244,24 @@ func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) erro
 		return err
 	}
 	var others errgroup.Group
-	others.SetLimit(runtime.GOMAXPROCS(0))
+	others.SetLimit(s.readers())
 	for i := range splits {
 		others.Go(func() error { return scanRange(i + 1) })
 	}
 	err := others.Wait()
 	s.garbage.keys = keys.Load()
 	return err
+}
+
+// readers returns how many ranges may be read at once. Half of the store's files are for Pebble's cache.
+// Each reader holds every checkpoint open, and opens for itself any that have dropped out of the cache.
+func (s *Store) readers() int {
+	metrics, cores := s.db.Metrics(), runtime.GOMAXPROCS(0)
+	const notForTables = 10 // of the files that Pebble is allowed
+	if int(metrics.Total().TablesCount) <= s.maxOpenFiles/2-notForTables {
+		return cores
+	}
+	return min(max(s.maxOpenFiles/2/(int(metrics.Levels[0].TablesCount)+1), 1), cores)
 }
 
 func replay(changes []byte, onto *pebble.Batch) (err error) {

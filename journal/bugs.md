@@ -106,7 +106,7 @@ One line each: how it showed, the cause, the fix, and the test that guards it.
 - **The box office sold more than the fan agreed to, and its database took a seat in two orders** (an independent review, at 19f91e9). A payment named only the order, to which another tab could add. See [box-office](box-office.md). `TestAPaymentBuysOnlyWhatWasShown` and `TestTheDatabaseRefusesASeatInTwoOrders` in `examples/boxoffice`.
 - **A node whose disk another program had filled stayed full and stalled after every key was deleted** (`fulldisk.TestAnotherProgramFillsEveryDisk`, on one of 14 fresh machines, at 19f91e9). The store gave up all its ballast at once, while that program was still writing. See [full-disk](full-disk.md#the-ballast-was-given-away). `store.TestTheBallastOutlastsAProgramThatIsStillWriting`.
 - **A follower with a small disk filled it for good in one last burst** (`fulldisk.TestTwoDisksOfFiveFill`, twice, while that was being mended). Logs that awaited their checkpoints did not count against the room to grow, and an overgrown log was not cut when room was shortest. `store.TestTheLastBurstOfGrowthLeavesRoomToDelete`.
-- **Unexplained: `store.TestAStoreWithNoRoomAtAllStartsAndRecovers` failed once.** We do not have the message. At 19f91e9 it then passed 2,610 times of 2,610 on one or two overloaded cores, 30 of them under the race detector. By reading we found one way for it to fail: an overgrown log was deleted and made again, and if the disk filled just before, the new one had no space. Logs are now cut in place. `store.TestALongLogIsCutButKeepsItsAllocation`.
+- **`store.TestAStoreWithNoRoomAtAllStartsAndRecovers` failed once;** [a likely cause](t06-room-lags-behind-the-disk.md) was mended later. We do not have the message. At 19f91e9 it then passed 2,610 times of 2,610 on one or two overloaded cores, 30 of them under the race detector. By reading we found one way for it to fail: an overgrown log was deleted and made again, and if the disk filled just before, the new one had no space. Logs are now cut in place. `store.TestALongLogIsCutButKeepsItsAllocation`.
 - **One long shortage kept the ballast from the next** (an independent review, at 428f2d3). The pause between pieces that are spent in vain was never forgotten. After an hour of it, one such piece a day later paused the rest for 109 minutes. The pause now ends when the ballast grows again. `store.TestBallastIsSpentPromptlyAfterAnEarlierShortage`.
 - **No fault test ever cut a log** (the same review). The fault injector's files had no `Truncate`, so the store silently left their logs long, and no power cut met a cut one. `fault.TestPowerCutUndoesATruncationThatWasNotSynced` and `store.TestACutLogKeepsLaterCommits`.
 - **The examples confirmed one seat to two callers who shared an order id,** if one asked for a part of the other's hold (the same review). The value of a sale now has the number of its seats. `TestAReusedOrderBuysOnlyWhatItHolds` for each example.

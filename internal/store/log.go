@@ -203,10 +203,15 @@ func changesCapacity(needed int) int {
 }
 
 // reserve has the filesystem set blocks aside, so that the log can grow into them on a full disk.
-func (l *logFile) reserve(bytes int) {
-	if bytes > l.reserved && l.file.Preallocate(0, int64(bytes)) == nil {
+func (l *logFile) reserve(bytes int) error {
+	if bytes <= l.reserved {
+		return nil
+	}
+	err := l.file.Preallocate(0, int64(bytes))
+	if err == nil {
 		l.reserved = bytes
 	}
+	return err
 }
 
 // cut shortens a file that has been rewound, if it can be, as one on a real disk can.

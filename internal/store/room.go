@@ -147,8 +147,8 @@ func (s *Store) holdRoom(leave int64) {
 	tooSmall := space.logReserved.Load() < perLog || int64(s.other.reserved) < perLog
 	if tooSmall && space.free.Load()-s.ballast.bytes.Load() >= leave {
 		s.mu.Lock()
-		s.current.reserve(int(perLog))
-		s.other.reserve(int(perLog))
+		_ = s.current.reserve(int(perLog))
+		_ = s.other.reserve(int(perLog))
 		s.publishLog()
 		s.mu.Unlock()
 		s.measureFree()
@@ -167,7 +167,8 @@ func (s *Store) allocateAhead(l *logFile) {
 	unit := int(s.space.unit)
 	late := l.used >= (reservedLogUnits-1)*unit
 	if late && l.reserved < l.used+unit && !s.space.starved.Load() {
-		l.reserve(l.used + aheadLogUnits*unit)
+		// If there is no room, the store now counts as starved, and keeps what the log has left.
+		_ = s.withRoom(aheadLogUnits*s.space.unit, func() error { return l.reserve(l.used + aheadLogUnits*unit) })
 	}
 }
 

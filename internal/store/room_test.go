@@ -660,3 +660,30 @@ func (d sizedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	}
 	return vfs.DiskUsage{AvailBytes: d.total - min(used, d.total), TotalBytes: d.total}, err
 }
+
+// The disk fills while the background is held up, as on a busy machine, and while the logs are reused
+// and so do not grow. Commits must notice by themselves, and leave the end of the log to elections.
+func TestRoomKeepsUpWithADiskThatFillsWhileTheBackgroundIsBusy(t *testing.T) {
+	for _, ballast := range []int64{0, 2 * reserveUnits} {
+		t.Run(fmt.Sprint("with ballast of ", ballast, " units"), func(t *testing.T) {
+			disk := newSmallDisk(32 << 20)
+			n := newTenant(t, disk)
+			n.work.Lock()
+			defer n.work.Unlock()
+			for range 2 {
+				n.set(0)
+				must(t, n.current.write(frame{at: n.current.used}, nil, make([]byte, reservedLogUnits*int(n.space.unit)-n.current.used-blockBytes)))
+				must(t, n.checkpoint())
+			}
+			// While a compaction lags, the ballast alone can be more than the reserve.
+			n.ballast.grow(ballast * n.space.unit)
+			disk.fill(true)
+			for i := 0; n.Room() < room.Exhausted; i++ {
+				n.set(i)
+			}
+			if left := int64(n.current.reserved - n.current.used); left < n.space.unit/2 {
+				t.Errorf("ordinary writes have left %d bytes of the log", left)
+			}
+		})
+	}
+}

@@ -327,7 +327,7 @@ func (s *Store) commit(b *Batch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.current
-	sizeBefore := l.size
+	sizeBefore, usedBefore := l.size, l.used
 	err := s.withRoom(int64(b.Len())+maxGrowth+2*blockBytes, func() error { return l.append(s.commits+1, b.bytes) })
 	if isNoRoom(err) {
 		l.removesSince = time.Now().Add(-removalDelay) // A checkpoint would free a log.
@@ -341,7 +341,8 @@ func (s *Store) commit(b *Batch) error {
 	}
 	s.allocateAhead(l)
 	s.publishLog()
-	if l.size > sizeBefore {
+	// The background looks only between its pieces of work, and another program may fill the disk meanwhile.
+	if step := int(s.space.unit / 4); l.size > sizeBefore || l.used/step > usedBefore/step {
 		s.measureFree()
 	}
 	if int64(l.used) >= s.space.unit && !s.space.starved.Load() {

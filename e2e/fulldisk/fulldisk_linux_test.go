@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,12 +105,17 @@ func (c *cluster) eventually(try func() error) {
 	must(c.t, devcluster.Until(devtest.Context(c.t), 20*time.Millisecond, try))
 }
 
-// set writes a value that cannot be compressed, and that begins with its key.
-func (c *cluster) set(i int64) error {
-	value := make([]byte, valueBytes)
+func noise(bytes int) []byte {
+	value := make([]byte, bytes)
 	for at := range value {
 		value[at] = byte(rand.Uint32())
 	}
+	return value
+}
+
+// set writes a value that cannot be compressed, and that begins with its key.
+func (c *cluster) set(i int64) error {
+	value := noise(valueBytes)
 	key := fmt.Sprint("k", i)
 	copy(value, key+":")
 	_, err := c.client.Do(c.t.Context(), "SET", key, string(value))
@@ -335,6 +341,67 @@ func TestKeysFillEveryDisk(t *testing.T) {
 	c.grow(30)
 	c.growUntilRefused()
 	c.goOnWhileFull()
+}
+
+// The first values take little room, and a full cluster must accept the second ones.
+func TestWritesThatAreNoGrowthFitAFullDisk(t *testing.T) {
+	for name, w := range map[string]struct {
+		width, firstBytes, secondBytes int
+		timer                          []string
+		intruder                       bool
+	}{
+		"confirms":                    {400, 100, 350, []string{"PX", "3600000"}, false},
+		"confirms after an intruder":  {400, 100, 350, []string{"PX", "3600000"}, true},
+		"values that do not compress": {25, 4000, 4000, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, "tmpfs", 0)
+			send := func(row int64, command []string, value func() string, options ...string) error {
+				for seat := range w.width {
+					command = append(command, fmt.Sprintf("{row%d}:%d", row, seat))
+					if value != nil {
+						command = append(command, value())
+					}
+				}
+				_, err := c.client.Do(t.Context(), append(command, options...)...)
+				return err
+			}
+			var rows int64
+			for enough := int64(2 * *diskMiB << 20 / (w.width * w.firstBytes)); rows < enough; {
+				err := send(rows, []string{"MSETEX", fmt.Sprint(w.width)}, func() string { return string(zeroes[:w.firstBytes]) }, w.timer...)
+				if isOOM(err) {
+					break
+				} else if err == nil {
+					rows++
+				}
+				c.wantAllRunning()
+			}
+			if w.intruder {
+				c.awaitBallast(75)
+				c.intrude()
+			}
+			c.each(0, rows, func(row int64) error {
+				return send(row, []string{"MSET"}, func() string { return string(noise(w.secondBytes)) })
+			})
+			c.restart()
+			c.each(0, rows+1, func(row int64) error { return send(row, []string{"DEL"}, nil) })
+			c.wantRecovery()
+		})
+	}
+}
+
+// awaitBallast waits until each node has taken the given percentage of its disk.
+func (c *cluster) awaitBallast(percent uint64) {
+	c.t.Helper()
+	for _, n := range c.Nodes() {
+		c.eventually(func() error {
+			var disk syscall.Statfs_t
+			if err := syscall.Statfs(n.Data, &disk); err != nil || disk.Bavail*100 > disk.Blocks*(100-percent) {
+				return errors.Join(fmt.Errorf("%d blocks of %d are still free", disk.Bavail, disk.Blocks), err)
+			}
+			return nil
+		})
+	}
 }
 
 func TestAnotherProgramFillsEveryDisk(t *testing.T) {

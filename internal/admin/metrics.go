@@ -62,7 +62,7 @@ func (m sink) protocol(n *node.Node) {
 	m.counter("syncs_total", "Group commits to disk.", s.Syncs)
 	m.gauge("requests_waiting", "Requests that are submitted and not yet finished.", float64(s.Waiting))
 	m.gauge("keys", "Keys held by all the peers on this node.", float64(s.Keys))
-	m.gauge("key_bytes", "Memory taken by the keys and their values.", float64(s.KeyBytes))
+	m.gauge("key_bytes", "Memory taken by the keys and their values, or reserved for their confirms.", float64(s.KeyBytes))
 	m.counter("transport_sent_bytes_total", "Bytes sent to other nodes.", t.SentBytes)
 	m.counter("transport_sent_frames_total", "Frames sent to other nodes. Each takes at least one packet.", t.SentFrames)
 	m.gauge("transport_gap_seconds", "The pause between frames for one node, which grows with the queues that heartbeats meet.", n.Gap().Seconds())

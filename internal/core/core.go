@@ -81,7 +81,7 @@ type hosted struct {
 	id quorum.EnsembleID
 
 	due       mono.Time // mono.Never unless in Core.active
-	bytes     int64     // as counted in Core.keyBytes
+	needs     needs     // as counted in Core.needs
 	markDirty bool
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
@@ -104,8 +104,8 @@ type Core struct {
 	active   []*hosted
 	peersDue mono.Time
 	// regroup is set when the set of neighbours may have changed.
-	regroup  bool
-	keyBytes int64
+	regroup bool
+	needs   needs
 
 	outbox
 	fitness
@@ -286,16 +286,6 @@ func (c *Core) release(h *hosted, tickBy mono.Time) {
 	if h.id == quorum.Root && c.term != nil {
 		c.term.due = c.env.Now
 	}
-}
-
-func (c *Core) account(h *hosted) {
-	bytes := int64(h.Keys.Footprint())
-	if h.Draft != nil {
-		// The two share whatever the repair has not changed.
-		bytes = max(bytes, int64(h.Draft.Footprint()))
-	}
-	c.keyBytes += bytes - h.bytes
-	h.bytes = bytes
 }
 
 // wake makes sure that a peer ticks in the first round at or after the given time.

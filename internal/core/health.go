@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/lease"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
@@ -19,14 +20,42 @@ func (c *Core) Leave() { c.leaving, c.peersDue = true, 0 }
 // SetDiskRoom says which writes the disk has room for.
 func (c *Core) SetDiskRoom(level room.Level) { c.diskRoom = level }
 
+// needs is the room that keys will take once they have gained all that a full cluster allows them.
+type needs struct{ memory, disk int64 }
+
+// recordOverhead is the most that a key takes on disk beyond its name and value.
+const recordOverhead = 32
+
+func needsOf(keys *kv.Table) needs {
+	// A table keeps spare room in proportion to what it holds.
+	return needs{memory: int64(keys.Footprint() + keys.Reserved()*3/2),
+		disk: int64(keys.Bytes() + keys.Reserved() + keys.Len()*recordOverhead)}
+}
+
+func (c *Core) account(h *hosted) {
+	n := needsOf(&h.Keys)
+	if h.Draft != nil {
+		// The two share whatever the repair has not changed.
+		draft := needsOf(h.Draft)
+		n = needs{max(n.memory, draft.memory), max(n.disk, draft.disk)}
+	}
+	c.needs.memory += n.memory - h.needs.memory
+	c.needs.disk += n.disk - h.needs.disk
+	h.needs = n
+}
+
+// DiskNeeds returns what the keys may come to take on disk, if nothing about them can be compressed,
+// without any write that counts as growth.
+func (c *Core) DiskNeeds() int64 { return c.needs.disk }
+
 // memoryRoom judges the keys against the memory limit.
 func (c *Core) memoryRoom() room.Level {
 	// The margin is for writes that were under way when the node became full.
 	const leastMargin = 16 << 20
 	switch limit := c.cfg.MemoryLimit; {
-	case limit == 0 || c.keyBytes < limit:
+	case limit == 0 || c.needs.memory < limit:
 		return room.Plenty
-	case c.keyBytes-limit < max(limit/8, leastMargin):
+	case c.needs.memory-limit < max(limit/8, leastMargin):
 		return room.Full
 	}
 	return room.Overfull
@@ -64,7 +93,7 @@ func (c *Core) checkHealth() bool {
 		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(c.cutAt))
 	}
 	if health.Room > room.Plenty && env.Health.Room == room.Plenty {
-		log.Warn("no room to grow: free some disk, raise the memory limit or add nodes", "disk_full", c.diskRoom > room.Plenty, "key_bytes", c.keyBytes)
+		log.Warn("no room to grow: free some disk, raise the memory limit or add nodes", "disk_full", c.diskRoom > room.Plenty, "key_bytes", c.needs.memory)
 	}
 	changed := health != env.Health || timeChanged
 	env.Health = health

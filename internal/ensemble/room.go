@@ -8,18 +8,23 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// A sale must be able to finish on a full cluster, though what replaces a hold may be a little
-// longer than the hold. Neither allowance can be used again and again to grow one key.
-const (
-	// confirmBytes is how much longer a value may get in the write that takes its timer away.
-	confirmBytes = 256
-	// shortValueBytes is the length to which any value may grow, such as a counter's.
-	shortValueBytes = 64
-)
-
 // hasRoomFor reports whether a quorum has room for a write.
 func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
 	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
+}
+
+// findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that
+// is a way to delete them, but it reserves nothing for their confirms.
+func (p *Peer) findsRoomFor(changes []kv.Entry) bool {
+	if p.hasRoomFor(changes) {
+		return true
+	}
+	for i := range changes {
+		if old, _ := p.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
+			changes[i].ForgoConfirmAllowance()
+		}
+	}
+	return p.hasRoomFor(changes)
 }
 
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
@@ -32,35 +37,44 @@ func (p *Peer) membersBelow(level room.Level) quorum.Set {
 	})
 }
 
-// refusedAt returns the first level that has no room for a write.
+// refusedAt returns the first level that has no room for a write. The keys have been counted with their
+// allowances, so a write that stays within those is no growth.
 func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 	if len(changes) == 1 && kv.IsHorizon(changes[0].Key) {
 		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
 	}
-	growth := 0
+	growth, reserves := 0, 0
 	overwrites := false
 	for _, change := range changes {
-		if change.Deletes() || kv.IsHorizon(change.Key) {
-			growth += p.growth(change)
+		if kv.IsHorizon(change.Key) {
+			continue // Holds must end even when there is no room.
+		}
+		old, _ := p.Keys.Get(change.Key)
+		longer := countedSize(change) - countedSize(old)
+		confirms := !change.Deletes() && old.Expiry != 0 && change.Expiry == 0 && longer <= old.ConfirmAllowance()
+		if confirms {
+			growth += min(longer, 0)
 			continue
 		}
-		old, existed := p.Keys.Get(change.Key)
-		longer := p.growth(change)
-		confirms := existed && old.Expiry != 0 && change.Expiry == 0 && longer <= confirmBytes
-		staysShort := existed && len(change.Value) <= shortValueBytes
-		if confirms || staysShort {
-			longer = min(longer, 0)
-		}
 		growth += longer
-		overwrites = overwrites || !confirms
+		reserves += change.ConfirmAllowance() - old.ConfirmAllowance()
+		overwrites = overwrites || !change.Deletes()
 	}
 	switch {
-	case growth > 0:
+	case growth+max(reserves, 0) > 0:
 		return room.Full
 	case overwrites:
 		return room.Exhausted
 	}
 	return room.None
+}
+
+// countedSize is an entry's size as if its value were not short, or zero if it is absent.
+func countedSize(e kv.Entry) int {
+	if e.Deletes() {
+		return 0
+	}
+	return size(e) + e.ShortAllowance()
 }
 
 // A follower that took every write while the others had room would run out of memory, or of the

@@ -180,7 +180,7 @@ func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
-	case !p.hasRoomFor(changes):
+	case !p.findsRoomFor(changes):
 		return kv.Full
 	}
 	return kv.Done
@@ -198,19 +198,6 @@ func (l *leadership) senderWaits(sender *kv.Sender) bool {
 	p := l.peer
 	since := max(l.lastArrival, p.env.Now.Add(-senderTrust))
 	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
-}
-
-func (p *Peer) growth(change kv.Entry) (n int) {
-	if kv.IsHorizon(change.Key) {
-		return 0 // Holds must end even when there is no room.
-	}
-	if old, ok := p.Keys.Get(change.Key); ok {
-		n -= size(old)
-	}
-	if !change.Deletes() {
-		n += size(change)
-	}
-	return n
 }
 
 const entryOverhead = 16

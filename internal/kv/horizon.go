@@ -16,8 +16,11 @@ const SkewAllowance Wall = 500_000
 // another clock had stamped.
 const foreignClockBit Wall = 1
 
+// flagBits are the bits of an expiry that are no part of its time.
+const flagBits = foreignClockBit | unreservedBit
+
 // ExpiresAt returns the time that e's timer names, or zero if it has none.
-func (e Entry) ExpiresAt() Wall { return e.Expiry &^ foreignClockBit }
+func (e Entry) ExpiresAt() Wall { return e.Expiry &^ flagBits }
 
 // A Horizon says which of an ensemble's timers have ended. A clock alone never ends a key: it only
 // tells the leader to advance the horizon, which is a write. A key is absent from that write on,
@@ -85,7 +88,7 @@ func (h *Horizon) Ends(e Entry) bool {
 // latest returns a time after which no timer has ended.
 func (h *Horizon) latest() (latest Wall) {
 	for _, c := range h.allCutoffs() {
-		latest = max(latest, c.until|foreignClockBit)
+		latest = max(latest, c.until|flagBits)
 	}
 	return latest
 }

@@ -46,7 +46,7 @@ func (tx *Txn) readEverything() *Horizon {
 	b := &tx.basis
 	tx.depends = b.Next - 1
 	soonest := b.Keys.NextExpiry()
-	if soonest == NoExpiry || tx.Now() < soonest&^foreignClockBit {
+	if soonest == NoExpiry || tx.Now() < soonest&^flagBits {
 		return b.Horizon
 	}
 	tx.advance()

@@ -29,6 +29,8 @@ type Table struct {
 	keys   int
 	bytes  int
 	digest Digest
+	// reserved is the sum of the entries' allowances.
+	reserved int
 	// footprint is the sum of the pages' footprints, and of what large entries take.
 	footprint int
 	// soonest, here and in pages and parts, is a time before which none of their keys expires.
@@ -162,6 +164,7 @@ func (t *Table) count(e Entry, digest Digest, sign int) {
 		t.footprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
 	}
 	t.bytes += sign * (len(e.Key) + len(e.Value))
+	t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())
 }
 
 func (t *Table) pageOf(at tag) *page {

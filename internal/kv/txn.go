@@ -175,9 +175,9 @@ func (tx *Txn) stamp(key []byte) Seq {
 }
 
 // Set writes a key. The slices must stay unchanged until the request finishes. The expiry is
-// rounded up to an even microsecond.
+// rounded up to a multiple of four microseconds.
 func (tx *Txn) Set(key, value []byte, expiry Wall) {
-	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry + expiry&foreignClockBit})
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: (expiry + flagBits) &^ flagBits})
 }
 
 // Replace is Set with the timer of old, which is what Get returned for the key.

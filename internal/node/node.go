@@ -284,11 +284,17 @@ func (n *Node) syncBatches() {
 			return
 		}
 		n.mu.Lock()
-		n.core.SetDiskRoom(n.cfg.Store.Room())
+		n.judgeDisk()
 		n.core.Synced()
 		n.holdUntil.Store(0)
 		n.unlock()
 	}
+}
+
+// judgeDisk tells the core what the disk has room for. The caller holds the lock.
+func (n *Node) judgeDisk() {
+	n.cfg.Store.Expect(n.core.DiskNeeds())
+	n.core.SetDiskRoom(n.cfg.Store.Room())
 }
 
 // commit waits for room, however long that takes. To the core and to the other nodes, the disk has
@@ -314,7 +320,7 @@ func (n *Node) watch() {
 			n.fail(ErrRemoved)
 		}
 		n.mu.Lock()
-		n.core.SetDiskRoom(n.cfg.Store.Room())
+		n.judgeDisk()
 		n.mu.Unlock()
 		select {
 		case <-time.After(time.Second):

@@ -90,7 +90,9 @@ func (n *node) loseSomeKinds() {
 			n.w.say(n, "loses each %v", kind)
 		}
 	}
-	n.lose(func(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind <= lastKind && kinds&(1<<m.Kind) != 0 })
+	n.lose(func(_ *packet, m *ensemble.Message) bool {
+		return m != nil && m.Kind <= lastKind && kinds&(1<<m.Kind) != 0
+	})
 }
 
 // endure plays the act, on a cluster that has recovered.

@@ -156,7 +156,7 @@ func (n *node) boot() {
 		log = slog.NewTextHandler(n, &slog.HandlerOptions{ReplaceAttr: withoutTime})
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode,
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit,
 		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)

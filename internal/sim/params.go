@@ -27,6 +27,8 @@ type params struct {
 	holds      bool
 	// repairLimits is zero for the defaults. Small ones make a few dozen keys a large ensemble.
 	repairLimits repair.Limits
+	// memoryLimit is zero, for none, except in stories.
+	memoryLimit int64
 
 	latency, syncTime time.Duration
 	// inOrder keeps each lane first in, first out, as TCP would.

@@ -132,7 +132,8 @@ func (s *Store) roomToCheckpointAndCompact() bool {
 	}
 	copies := space.fresh.Load() + checkpoint
 	if c := s.compaction; c != nil {
-		copies = c.fresh * int64(len(c.bounds)+1) / int64(c.tables+1)
+		// What it has copied already needs no more room. The checkpoints made meanwhile do.
+		copies -= c.fresh - c.fresh*int64(len(c.bounds)+1)/int64(c.tables+1)
 	}
 	return space.free.Load() >= checkpoint+copies+2*space.unit
 }

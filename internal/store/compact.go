@@ -62,7 +62,8 @@ type compaction struct {
 // use when a compaction ends: those, their copies, and the checkpoints made meanwhile.
 func (s *space) allowance() int64 {
 	fresh := s.fresh.Load()
-	slack := s.free.Load() + fresh
+	outlook, _ := s.outlook()
+	slack := min(s.free.Load()+fresh, outlook)
 	affordable := max((slack-s.reserve())/3, min(slack, s.needed())/4)
 	return max(min(s.worthCompacting(), affordable), s.unit)
 }
@@ -102,7 +103,8 @@ func (s *Store) beginCompaction() error {
 	}
 	c.tables = len(c.bounds)
 	meanwhile := max(min(space.allowance(), (space.free.Load()-c.fresh)/2), space.unit)
-	c.pace = space.tables.Load()/meanwhile + 1
+	// Steps are measured before compression.
+	c.pace = max(space.tables.Load(), space.expected.Load())/meanwhile + 1
 	s.compaction = c
 	s.garbage.checkpoints = 0
 	s.garbage.removedBytes = 0

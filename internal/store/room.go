@@ -51,6 +51,8 @@ type space struct {
 	free atomic.Int64
 	// tables is the size of all tables, and fresh that of the checkpoints not yet compacted.
 	tables, fresh atomic.Int64
+	// expected is what Expect was last told.
+	expected atomic.Int64
 	// logUsed and logReserved describe the current log.
 	logUsed, logReserved atomic.Int64
 	// otherUsed is the length of the log that awaits its checkpoint, or zero.
@@ -61,7 +63,16 @@ type space struct {
 
 // needed returns the free space that the store needs to keep up with overwrites. It grows with the
 // data, because a compaction rewrites all of that for each time that overwrites use this up.
-func (s *space) needed() int64 { return max(reserveUnits*s.unit, (s.tables.Load()-s.fresh.Load())/4) }
+func (s *space) needed() int64 { return s.neededFor(s.tables.Load() - s.fresh.Load()) }
+
+func (s *space) neededFor(data int64) int64 { return max(reserveUnits*s.unit, data/4) }
+
+// outlook returns what will be free, and what will be needed, once the data takes what is expected
+// and the garbage is gone.
+func (s *space) outlook() (free, needed int64) {
+	expected := s.expected.Load()
+	return s.free.Load() + s.tables.Load() - expected, s.neededFor(expected)
+}
 
 func (s *space) reserve() int64 { return max(s.needed(), s.keepFree) }
 
@@ -79,7 +90,20 @@ func (s *space) logLimit() int64 {
 	return maxLogUnits * s.unit
 }
 
+// level also refuses growth for the sake of what is expected, which is no reason to refuse anything else.
 func (s *space) level() room.Level {
+	level := s.presentLevel()
+	switch free, needed := s.outlook(); {
+	case s.expected.Load() == 0:
+	case free < needed*3/4:
+		return max(level, room.Overfull)
+	case free < max(needed, s.keepFree):
+		return max(level, room.Full)
+	}
+	return level
+}
+
+func (s *space) presentLevel() room.Level {
 	logUsed, logLimit := s.logUsed.Load(), s.logLimit()
 	starved := s.starved.Load()
 	if starved {
@@ -101,6 +125,10 @@ func (s *space) level() room.Level {
 // Room says which writes the store has room for. It does no I/O, and is at most a second old.
 func (s *Store) Room() room.Level { return s.space.level() }
 
+// Expect says how large the data may get by writes that the caller does not count as growth. Those
+// can make values longer, or less compressible, so the room for them must be there beforehand.
+func (s *Store) Expect(bytes int64) { s.space.expected.Store(bytes) }
+
 // FreeBytes returns the room left for the store, which includes its ballast.
 func (s *Store) FreeBytes() (uint64, error) {
 	s.ballast.mu.Lock()
@@ -110,7 +138,12 @@ func (s *Store) FreeBytes() (uint64, error) {
 }
 
 // ReserveBytes returns the FreeBytes below which there is no room to grow.
-func (s *Store) ReserveBytes() uint64 { return uint64(s.space.reserve()) }
+func (s *Store) ReserveBytes() uint64 {
+	space := &s.space
+	expected := space.expected.Load()
+	toCome := expected - space.tables.Load()
+	return uint64(max(space.reserve(), toCome+max(space.neededFor(expected), space.keepFree)))
+}
 
 // BacklogBytes returns how much a caller should let wait for a commit: 64 MiB, or less on a small disk.
 func (s *Store) BacklogBytes() int { return int(maxLogUnits * s.space.unit) }
@@ -156,10 +189,16 @@ func (s *Store) holdRoom(leave int64) {
 
 	// Until a compaction ends, what it has copied from the checkpoints is on the disk twice.
 	wanted := min(2*inProportion, ballastUnits*space.unit) + space.fresh.Load()
+	// What is expected has been promised, so no other program may take its room either.
+	toCome := max(space.expected.Load()-space.tables.Load(), 0)
+	usual := wanted
+	wanted += toCome
 	if s.ballast.bytes.Load() > wanted+space.unit {
 		s.ballast.shrink(wanted)
 	}
-	s.ballast.grow(min(wanted, space.free.Load()-leave))
+	// That part may be large, and commits wait while the ballast grows, so it is added in steps.
+	step := max(usual, s.ballast.bytes.Load()+reservedLogUnits*space.unit)
+	s.ballast.grow(min(wanted, step, space.free.Load()-leave))
 }
 
 // allocateAhead leaves a late log room for elections, should another program fill the disk just then.

@@ -687,3 +687,45 @@ func TestRoomKeepsUpWithADiskThatFillsWhileTheBackgroundIsBusy(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsExpectedCountsAgainstTheRoomToGrow(t *testing.T) {
+	const total = 32 << 20
+	n := newTenant(t, newSmallDisk(total))
+	n.set(0)
+	for _, c := range []struct {
+		percent int64
+		want    room.Level
+	}{{50, room.Plenty}, {72, room.Full}, {80, room.Overfull}, {200, room.Overfull}, {50, room.Plenty}} {
+		n.Expect(total * c.percent / 100)
+		if got := n.Room(); got != c.want {
+			t.Errorf("with %d%% of the disk expected, the level is %d, not %d", c.percent, got, c.want)
+		}
+	}
+	n.await("ballast for what is expected", func() bool { n.wakeBackground(); return n.ballast.bytes.Load() >= total/2 })
+}
+
+// Such overwrites leave no garbage, so a compaction frees nothing until it ends. A follower takes them
+// in batches as large as its backlog.
+func TestOverwritesThatCompressLessLeaveRoomToCompact(t *testing.T) {
+	n := newTenant(t, newSmallDisk(16<<20))
+	const recordBytes = 4040
+	for n.Expect(1); n.Room() == room.Plenty || len(n.want)*recordBytes < 10<<20; n.Expect(int64(len(n.want)) * recordBytes) {
+		key := fmt.Sprint("k", len(n.want))
+		n.want[key] = string(make([]byte, 4000))
+		must(t, put(n.Store, key, n.want[key]))
+	}
+	b := n.NewBatch()
+	for key := range n.want {
+		n.want[key] = n.value()
+		b.Set([]byte(key), []byte(n.want[key]))
+		if b.Len() >= n.BacklogBytes()/2 {
+			n.await("commit", func() bool { return n.Commit(b) == nil })
+			b = n.NewBatch()
+		}
+	}
+	n.await("commit", func() bool { return n.Commit(b) == nil })
+	n.deleteAll()
+	n.Expect(1)
+	n.awaitPlenty()
+	n.restart()
+}

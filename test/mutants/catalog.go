@@ -47,6 +47,8 @@ var catalog = []mutant{
 		[]edit{{"store", "if int64(s.other.size) <= largest {", "if int64(s.other.size) <= largest || s.space.free.Load() < recoveredUnits*s.space.unit {"}}},
 	{"growth-ignores-logs", "growth goes on although the checkpoints to come will use up the reserve",
 		[]edit{{"store", "s.unclaimed() >= s.reserve()", "s.free.Load() >= s.reserve()"}}},
+	{"confirms-not-reserved", "a hold is counted without what its confirm may add",
+		[]edit{{"kv", "t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())", "t.reserved += sign * e.ShortAllowance()"}}},
 	{"overfull-follower-grows", "a follower takes growth however full it is",
 		[]edit{{"ensemble", "return own >= level && p.quorumBelow(level)", "return own >= level && false"}}},
 	{"overfull-follower-never-helps", "an overfull follower stays behind even when a quorum needs it",

@@ -1,0 +1,35 @@
+package kv
+
+// A sale must be able to finish on a full cluster, though what replaces a hold may be a little longer
+// than the hold. So a key is counted from the start with all that it may yet gain.
+const (
+	// ConfirmBytes is how much longer a value may get in the write that takes its timer away.
+	ConfirmBytes = 256
+	// ShortValueBytes is the length to which any value may grow, such as a counter's.
+	ShortValueBytes = 64
+)
+
+// unreservedBit is set in the expiry of a key that got its timer when there was no room to reserve
+// ConfirmBytes. Otherwise timers could be set and taken away in turn, to grow a value without end.
+const unreservedBit Wall = 2
+
+// ConfirmAllowance returns how much longer e's value may get when it loses its timer.
+func (e Entry) ConfirmAllowance() int {
+	if e.Expiry == 0 || e.Expiry&unreservedBit != 0 {
+		return 0
+	}
+	return ConfirmBytes
+}
+
+// ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it.
+func (e *Entry) ForgoConfirmAllowance() {
+	if e.Expiry != 0 {
+		e.Expiry |= unreservedBit
+	}
+}
+
+// ShortAllowance returns how much longer e's value may get because it is short.
+func (e Entry) ShortAllowance() int { return max(ShortValueBytes-len(e.Value), 0) }
+
+// Reserved returns how many bytes the values may gain even on a full cluster.
+func (t *Table) Reserved() int { return t.reserved }

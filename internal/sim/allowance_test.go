@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/kv"
+)
+
+// outcomeOf runs an op that is not recorded.
+func (s *story) outcomeOf(op kv.Op) (outcome kv.Outcome) {
+	outcomes := map[kv.Outcome]int{}
+	submit(s.awaitLeader(), op, outcomes)
+	s.await("the op has ended", func() bool { return len(outcomes) > 0 })
+	for outcome = range outcomes {
+	}
+	return outcome
+}
+
+func TestWhatAFullClusterAllowsStaysWithinTheMemoryLimit(t *testing.T) {
+	for name, c := range map[string]struct{ first, second bulk }{
+		"confirms":     {bulk{value: make([]byte, 70), ttl: time.Hour}, bulk{value: make([]byte, 70+kv.ConfirmBytes)}},
+		"short values": {bulk{}, bulk{value: make([]byte, kv.ShortValueBytes)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := calm(4, 1)
+			p.memoryLimit = 1 << 20
+			onStageWith(t, p, 3, func(s *story, cast []*node) {
+				const row = 100
+				c.first.count, c.second.count = row, row
+				for ; s.outcomeOf(c.first) != kv.Full; c.first.first += row {
+					s.pass(s.lease / 4)
+				}
+				for ; c.second.first < c.first.first; c.second.first += row {
+					s.require(s.outcomeOf(c.second) == kv.Done, "a write within the allowance is refused")
+				}
+				taken := int64(cast[0].peer(0).Keys.Footprint())
+				s.require(taken < p.memoryLimit*5/4, "the keys take %d bytes, under a limit of %d", taken, p.memoryLimit)
+				s.outcomeOf(bulkDelete{count: c.first.first})
+			})
+		})
+	}
+}
+
+func TestTimersCannotGrowAKeyOfAFullClusterWithoutEnd(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		set := func(bytes int, ttl time.Duration) kv.Outcome {
+			return s.outcomeOf(bulk{count: 1, value: make([]byte, bytes), ttl: ttl})
+		}
+		set(100, time.Hour)
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Full)
+		}
+		s.pass(s.lease)
+		const confirmed = 100 + kv.ConfirmBytes
+		s.require(set(100, 2*time.Hour) == kv.Done, "a hold cannot be extended")
+		s.require(set(confirmed, 0) == kv.Done, "a hold cannot be confirmed")
+		for range 2 {
+			s.require(set(confirmed, time.Hour) == kv.Done, "a key cannot be given a timer")
+			s.require(set(confirmed+1, 0) == kv.Full, "the allowance can be used again")
+		}
+		keys := cast[0].peer(0).Keys.ClientKeys()
+		s.require(set(confirmed, time.Second) == kv.Done, "a key cannot be given a timer")
+		s.await("the key has ended", func() bool { return s.awaitLeader().peer(0).Keys.ClientKeys() < keys })
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Plenty)
+		}
+	})
+}
+
+// bulkDelete deletes what a bulk has set.
+type bulkDelete struct{ first, count int }
+
+func (b bulkDelete) Run(tx *kv.Txn) {
+	for i := range b.count {
+		tx.Delete(binary.BigEndian.AppendUint32([]byte{'b'}, uint32(b.first+i)))
+	}
+}

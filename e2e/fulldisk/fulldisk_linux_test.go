@@ -390,6 +390,31 @@ func TestWritesThatAreNoGrowthFitAFullDisk(t *testing.T) {
 	}
 }
 
+// The old and the new values of the one ensemble do not both fit on the disks of the two that return.
+func TestARepairLeavesRoomToDelete(t *testing.T) {
+	c := start(t, "tmpfs", 0)
+	keys := int64(*diskMiB) << 20 * 52 / 100 / valueBytes
+	key := func(i int64) string { return fmt.Sprint("{gig}:", i) }
+	writeAll := func() {
+		c.each(0, keys, func(i int64) error {
+			_, err := c.client.Do(t.Context(), "SET", key(i), string(noise(valueBytes)))
+			return err
+		})
+	}
+	writeAll()
+	must(t, c.WaitHealthy(devtest.Context(t)))
+	away := c.Nodes()[3:]
+	devcluster.Kill(away...)
+	writeAll()
+	must(t, devcluster.StartAll(devtest.Context(t), away...))
+	time.Sleep(5 * time.Second) // for the repairs to go as far as they will
+	c.each(0, keys, func(i int64) error {
+		_, err := c.client.Do(t.Context(), "DEL", key(i))
+		return err
+	})
+	c.wantRecovery()
+}
+
 // awaitBallast waits until each node has taken the given percentage of its disk.
 func (c *cluster) awaitBallast(percent uint64) {
 	c.t.Helper()

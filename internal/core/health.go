@@ -10,8 +10,9 @@ import (
 
 // fitness is what the driver says of whether this node is fit to lead.
 type fitness struct {
-	leaving  bool
-	diskRoom room.Level
+	leaving     bool
+	diskRoom    room.Level
+	diskCramped bool
 }
 
 // Leave makes the node hand over what it leads, and stand last in elections.
@@ -19,6 +20,9 @@ func (c *Core) Leave() { c.leaving, c.peersDue = true, 0 }
 
 // SetDiskRoom says which writes the disk has room for.
 func (c *Core) SetDiskRoom(level room.Level) { c.diskRoom = level }
+
+// SetDiskCramped says whether repairs must pause, to leave the disk room to delete.
+func (c *Core) SetDiskCramped(cramped bool) { c.diskCramped = cramped }
 
 // needs is the room that keys will take once they have gained all that a full cluster allows them.
 type needs struct{ memory, disk int64 }
@@ -35,9 +39,10 @@ func needsOf(keys *kv.Table) needs {
 func (c *Core) account(h *hosted) {
 	n := needsOf(&h.Keys)
 	if h.Draft != nil {
-		// The two share whatever the repair has not changed.
-		draft := needsOf(h.Draft)
-		n = needs{max(n.memory, draft.memory), max(n.disk, draft.disk)}
+		// The two share whatever the repair has not changed. The rest is kept twice.
+		draft, drafted := needsOf(h.Draft), int64(h.Drafted())
+		unshared := min(drafted+int64(max(h.Keys.Copied(), h.Draft.Copied())), int64(h.Draft.Footprint()))
+		n = needs{max(n.memory+unshared, draft.memory), max(n.disk+drafted, draft.disk)}
 	}
 	c.needs.memory += n.memory - h.needs.memory
 	c.needs.disk += n.disk - h.needs.disk
@@ -48,10 +53,17 @@ func (c *Core) account(h *hosted) {
 // without any write that counts as growth.
 func (c *Core) DiskNeeds() int64 { return c.needs.disk }
 
+// leastMargin is for writes that were under way when the node became full.
+const leastMargin = 16 << 20
+
+// memoryCramped reports whether repairs have used up what the memory limit leaves for them.
+func (c *Core) memoryCramped() bool {
+	limit := c.cfg.MemoryLimit
+	return limit != 0 && c.needs.memory-limit >= max(limit/2, 2*leastMargin)
+}
+
 // memoryRoom judges the keys against the memory limit.
 func (c *Core) memoryRoom() room.Level {
-	// The margin is for writes that were under way when the node became full.
-	const leastMargin = 16 << 20
 	switch limit := c.cfg.MemoryLimit; {
 	case limit == 0 || c.needs.memory < limit:
 		return room.Plenty
@@ -95,6 +107,11 @@ func (c *Core) checkHealth() bool {
 	if health.Room > room.Plenty && env.Health.Room == room.Plenty {
 		log.Warn("no room to grow: free some disk, raise the memory limit or add nodes", "disk_full", c.diskRoom > room.Plenty, "key_bytes", c.needs.memory)
 	}
+	cramped := c.diskCramped || c.memoryCramped()
+	if cramped && !env.Cramped {
+		log.Warn("large repairs are paused until there is more room", "disk_full", c.diskCramped, "key_bytes", c.needs.memory)
+	}
+	env.Cramped = cramped
 	changed := health != env.Health || timeChanged
 	env.Health = health
 	return changed

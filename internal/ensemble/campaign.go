@@ -352,6 +352,8 @@ func (c *campaign) onState(m *Message) {
 	if p.catchUp(c.source, m) {
 		c.dropLatePromises()
 		c.win(m.Mark.Seq)
+	} else if p.lacksRoomToCopy(m.Summary) {
+		c.giveWay()
 	}
 }
 

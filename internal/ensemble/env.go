@@ -79,6 +79,8 @@ type Env struct {
 	Health lease.Health
 	// AnyFull is set if this node or a neighbour has no room to grow.
 	AnyFull bool
+	// Cramped is set if this node is so far beyond overfull that it cannot keep more second copies.
+	Cramped bool
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
 	// ResumeAfter is meta.Cluster.ResumeAfter.

@@ -65,6 +65,12 @@ type Peer struct {
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
 	p.Watchdog.peer = p
+	if p.Draft != nil {
+		for e := range p.Draft.All() {
+			marked, _ := p.Keys.Get(e.Key)
+			p.drafted += draftedSize(e, marked)
+		}
+	}
 }
 
 // Proven reports whether the peer counts towards quorums.
@@ -240,6 +246,11 @@ func (p *Peer) setMark(m Mark) {
 
 // change applies a change to Keys, and to any Draft too, since they share the key's record on disk.
 func (p *Peer) change(e kv.Entry) {
+	if p.Draft != nil {
+		marked, _ := p.Keys.Get(e.Key)
+		drafted, _ := p.Draft.Get(e.Key)
+		p.drafted -= draftedSize(drafted, marked)
+	}
 	p.Keys.Apply(e)
 	p.env.SaveKey(p.id, e)
 	if p.Draft != nil {

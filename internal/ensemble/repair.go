@@ -46,6 +46,8 @@ type repairing struct {
 	charged int
 	// unsyncedKeys and unsyncedBytes count what replies have brought since a request last waited for the disk.
 	unsyncedKeys, unsyncedBytes int
+	// unsyncedOriginals is the size of the originals that have been saved in that time.
+	unsyncedOriginals int
 }
 
 // The throttle counts bytes. A key costs it at least keyCost, since small keys take time out of
@@ -147,9 +149,16 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
 func (p *Peer) takeReply(reply *repair.Reply) {
 	r, env := p.repair, p.env
 	changes := r.Take(p.repaired(), reply)
-	for _, change := range changes {
+	originals := 0
+	for i, change := range changes {
+		if originals >= p.originalsLimit() {
+			changes = changes[:i] // A later pass finds the rest.
+			break
+		}
+		originals += p.originalSize(change.Key)
 		p.draft(change)
 	}
+	r.unsyncedOriginals += originals
 	_, bytes := reply.Size()
 	cost := costOf(len(changes), bytes)
 	env.RepairedBytes += uint64(bytes)
@@ -170,6 +179,14 @@ func (p *Peer) draftWrite(m *Message) {
 	if m.Seq <= p.repair.seq {
 		return
 	}
+	originals := 0
+	for _, change := range m.Changes {
+		originals += p.originalSize(change.Key)
+	}
+	if originals > 0 && p.repair.unsyncedOriginals+originals > p.originalsLimit() {
+		return // as if the write had been lost
+	}
+	p.repair.unsyncedOriginals += originals
 	p.repair.seq = m.Seq
 	for _, change := range m.Changes {
 		p.draft(change)
@@ -192,6 +209,7 @@ func (p *Peer) draft(change kv.Entry) {
 		marked.Key = change.Key
 		p.env.SaveOriginal(p.id, marked)
 	}
+	p.drafted += draftedSize(change, marked) - draftedSize(drafted, marked)
 	p.Draft.Apply(change)
 	p.env.SaveKey(p.id, change)
 }
@@ -199,7 +217,7 @@ func (p *Peer) draft(change kv.Entry) {
 // dropDraft forgets any Draft. The keys' records on disk must by now be those of Keys.
 func (p *Peer) dropDraft() {
 	if p.Draft != nil {
-		p.Draft = nil
+		p.Draft, p.drafted = nil, 0
 		p.env.DropOriginals(p.id)
 	}
 }
@@ -260,12 +278,12 @@ func (p *Peer) askSource() {
 	r.askedAt = env.Now
 	m := &Message{Kind: r.ask, Ensemble: p.id, View: p.View, Epoch: r.epoch, Serial: r.serial,
 		Request: r.Ask(p.repaired(), r.summary)}
-	if r.unsyncedKeys < env.RepairLimits.Keys && r.unsyncedBytes < env.RepairLimits.Bytes {
+	if r.unsyncedKeys < env.RepairLimits.Keys && max(r.unsyncedBytes, r.unsyncedOriginals) < env.RepairLimits.Bytes {
 		env.Send(r.source, m)
 		return
 	}
 	// Waiting for the disk now and then keeps a repair from outrunning it, and so keeps batches small.
-	r.unsyncedKeys, r.unsyncedBytes = 0, 0
+	r.unsyncedKeys, r.unsyncedBytes, r.unsyncedOriginals = 0, 0, 0
 	env.Answer(r.source, m)
 }
 

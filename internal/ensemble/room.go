@@ -86,12 +86,61 @@ func countedSize(e kv.Entry) int {
 type sparing struct {
 	// urgedSince is when the seals that it sits out became urgent, or zero.
 	urgedSince mono.Time
+	// drafted is the size of the entries that the Draft has and Keys have not.
+	drafted int
+}
+
+// Drafted returns how many bytes a repair keeps beside Keys.
+func (p *Peer) Drafted() int { return p.drafted }
+
+func draftedSize(drafted, marked kv.Entry) int {
+	if drafted.Deletes() || drafted.Equal(marked) {
+		return 0
+	}
+	return size(drafted)
+}
+
+// originalSize returns what drafting a change of a key would save besides the change.
+func (p *Peer) originalSize(key []byte) int {
+	marked, found := p.Keys.Get(key)
+	if drafted, _ := p.repaired().Get(key); !found || p.Mark.IsZero() || !drafted.Equal(marked) {
+		return 0
+	}
+	return size(marked)
+}
+
+// originalsLimit bounds the originals that a repair saves at a time. A delete is a few bytes in a
+// message, but its original may be a MiB, and a nearly full disk has no room for a large batch.
+func (p *Peer) originalsLimit() int {
+	if p.env.Health.Room >= room.Overfull {
+		return 2 * repair.DefaultLimits.Bytes
+	}
+	return 2 * kv.MaxWriteBytes
+}
+
+// A cramped node lets a repair keep this part of a peer's size, or leastProofBytes, beside its keys.
+const crampedDivisor = 64
+
+// lacksRoomToCopy reports whether a repair must pause, even one that the ensemble is waiting for.
+// It would take the room that the node needs to delete, and stall every other ensemble for good.
+// It goes on when there is room, or when the source has shrunk to what has been copied.
+func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
+	if !p.env.Cramped || p.id == quorum.Root {
+		return false
+	}
+	if p.Mark.IsZero() {
+		return source.Bytes > p.slightlyGrown()
+	}
+	return p.drafted > max(p.Keys.Bytes()/crampedDivisor, leastProofBytes) && source.Bytes > p.drafted
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
 // nothing. If it comes to that again, the others have had their turn and failed. But at the last level it
 // never takes on much more than it has, which would stall the disk, and every other ensemble with it.
 func (p *Peer) declinesFetch(source repair.Summary) bool {
+	if p.lacksRoomToCopy(source) {
+		return true
+	}
 	env := p.env
 	tooLarge := env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
 	return env.Health.Room >= room.Overfull && p.id != quorum.Root && (!p.gaveWay || tooLarge)
@@ -109,6 +158,9 @@ func (p *Peer) sitsOutWrite(m *Message) bool {
 
 func (p *Peer) sitsOutSeal(m *Message) bool {
 	env := p.env
+	if p.lacksRoomToCopy(m.Summary) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+		return true
+	}
 	// The root's few keys say where all the others are, so it is never sat out.
 	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
 		return false

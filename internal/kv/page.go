@@ -38,6 +38,8 @@ type page struct {
 	footprint int
 	// shared is set while a Snapshot or a fork of the table may be reading slots, parts and large.
 	shared bool
+	// borrowed is set while records is the memory that the page had when its table was forked.
+	borrowed bool
 }
 
 // A slot locates an entry: in records or, if at is negative, in large[^at].
@@ -202,7 +204,7 @@ func (p *page) compact(more int) {
 			fresh = append(fresh, p.record(s)...)
 		}
 	}
-	p.records = fresh
+	p.records, p.borrowed = fresh, false
 }
 
 func (p *page) split(h Hasher) (low, high page) {

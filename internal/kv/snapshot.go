@@ -118,8 +118,9 @@ func (c Census) Count() int {
 // as a change of t. Like Snapshot it copies no entry, only a few words for each page.
 func (t *Table) Fork() *Table {
 	for i := range t.pages {
-		t.pages[i].shared = true
+		t.pages[i].shared, t.pages[i].borrowed = true, true
 	}
+	t.copied = 0
 	fork := *t
 	fork.pages = slices.Clone(t.pages)
 	// Only one of the two may append to a page's records. The fork is expected to change more, so it
@@ -129,6 +130,10 @@ func (t *Table) Fork() *Table {
 	}
 	return &fork
 }
+
+// Copied returns about how much memory the table has taken since a Fork for pages that it used to share.
+// That leaves out large entries, which are never copied.
+func (t *Table) Copied() int { return t.copied }
 
 func (p *page) unshare() {
 	if !p.shared {

@@ -33,6 +33,7 @@ type Table struct {
 	reserved int
 	// footprint is the sum of the pages' footprints, and of what large entries take.
 	footprint int
+	copied    int
 	// soonest, here and in pages and parts, is a time before which none of their keys expires.
 	// Writes lower it, and Expired raises it.
 	soonest Wall
@@ -72,6 +73,7 @@ func (t *Table) Apply(change Entry) {
 	tag := tagOf(hash)
 	p := t.pageOf(tag)
 	p.unshare()
+	borrowed := p.borrowed
 	i, old, found := p.find(tag, change.Key)
 	if found {
 		digest := p.digest(t.hasher, p.slots[i], old, hash)
@@ -93,6 +95,9 @@ func (t *Table) Apply(change Entry) {
 	}
 	p.trim()
 	t.recount(p)
+	if borrowed && !p.borrowed {
+		t.copied += p.footprint
+	}
 	t.resize()
 }
 

@@ -295,6 +295,7 @@ func (n *Node) syncBatches() {
 func (n *Node) judgeDisk() {
 	n.cfg.Store.Expect(n.core.DiskNeeds())
 	n.core.SetDiskRoom(n.cfg.Store.Room())
+	n.core.SetDiskCramped(n.cfg.Store.Cramped())
 }
 
 // commit waits for room, however long that takes. To the core and to the other nodes, the disk has

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 )
 
 // outcomeOf runs an op that is not recorded.
@@ -77,4 +78,62 @@ func (b bulkDelete) Run(tx *kv.Txn) {
 	for i := range b.count {
 		tx.Delete(binary.BigEndian.AppendUint32([]byte{'b'}, uint32(b.first+i)))
 	}
+}
+
+// A repair keeps the old and the new value of every key that differs, also through a restart.
+func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
+	for _, valueBytes := range []int{200, 2000} {
+		p := calm(4, 1)
+		p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			a, c := cast[0], cast[2]
+			everything := bulk{count: 1000, value: make([]byte, valueBytes)}
+			s.outcomeOf(everything)
+			s.pass(s.lease)
+			memory, disk := c.core.Stats().KeyBytes, c.core.DiskNeeds()
+			c.crash()
+			s.outcomeOf(everything)
+			c.boot()
+			half := everything.count * valueBytes / 2
+			s.await("C has copied half", func() bool { return c.peer(0).Drafted() >= half })
+			for range 2 {
+				c.core.SetDiskCramped(true)
+				s.pass(s.lease)
+				drafted := c.peer(0).Drafted()
+				s.require(drafted >= half, "only %d bytes are drafted", drafted)
+				s.require(c.core.Stats().KeyBytes >= memory+int64(half), "the second copy is not counted in memory")
+				s.require(c.core.DiskNeeds() >= disk+int64(half), "the second copy is not counted on disk")
+				s.never(10, "C copies more", func() bool { return c.peer(0).Drafted() != drafted })
+				c.crash()
+				c.boot()
+			}
+			c.core.SetDiskCramped(true)
+			s.outcomeOf(bulkDelete{count: 700})
+			cramping := c.core.DiskNeeds()
+			s.await("C has caught up", func() bool {
+				c.core.SetDiskCramped(c.core.DiskNeeds() >= cramping)
+				return c.peer(0).Mark == a.peer(0).Mark
+			})
+			s.require(c.peer(0).Drafted() == 0 && c.core.DiskNeeds() < disk/2, "the second copy is still counted")
+			c.core.SetDiskCramped(false)
+		})
+	}
+}
+
+func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a, c := cast[0], cast[2]
+		const keys, valueBytes = 60, 100 << 10
+		s.outcomeOf(bulk{count: keys, value: make([]byte, valueBytes)})
+		s.pass(s.lease)
+		c.crash()
+		s.outcomeOf(bulkDelete{count: keys})
+		c.boot()
+		c.core.SetDiskRoom(room.Overfull)
+		before := len(c.disk.synced)
+		s.await("C has caught up", func() bool { return c.peer(0).Mark == a.peer(0).Mark })
+		batches := len(c.disk.synced) - before
+		s.require(batches >= keys*valueBytes/(640<<10), "the originals were saved in %d batches", batches)
+		c.core.SetDiskRoom(room.Plenty)
+	})
 }

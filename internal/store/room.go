@@ -125,6 +125,13 @@ func (s *space) presentLevel() room.Level {
 // Room says which writes the store has room for. It does no I/O, and is at most a second old.
 func (s *Store) Room() room.Level { return s.space.level() }
 
+// Cramped reports whether what is expected leaves little more than half of the room that the store needs.
+// That is still enough for a full log, its checkpoint and their compaction.
+func (s *Store) Cramped() bool {
+	free, needed := s.space.outlook()
+	return free < needed*9/16
+}
+
 // Expect says how large the data may get by writes that the caller does not count as growth. Those
 // can make values longer, or less compressible, so the room for them must be there beforehand.
 func (s *Store) Expect(bytes int64) { s.space.expected.Store(bytes) }

@@ -1,0 +1,23 @@
+# S14: a repair filled a follower's disk, and stalled that node for good
+
+**How it showed.** In earlier measurements, one ensemble took 55% of each disk, and was overwritten while two nodes were away. Their repairs filled their disks to the last byte.
+They stayed stalled after every key had been deleted, and through a restart. The second copy was not counted against `--memory-limit` either.
+
+**The cause.** A repair keeps the old and the new value of each key until it ends. An overfull follower judged it only by the size of the result, which was no more than it had.
+
+**The fix.**
+
+- A peer counts what its draft keeps beside its keys, also after a restart. That counts against the disk and the memory, as do the pages that the draft has had to copy.
+- Well beyond overfull, a node is *cramped*, and large repairs and fetches pause (`Peer.lacksRoomToCopy`). They go on when there is room, or when the source has shrunk to what has been copied.
+- A repair saves a bounded amount of old values at a time (`Peer.originalsLimit`), and leaves the rest to a later pass.
+
+**The tests.** `fulldisk.TestARepairLeavesRoomToDelete`, `sim.TestARepairCountsItsSecondCopyAndPausesWhenCramped` and `sim.TestARepairThatDeletesLargeValuesSavesThemInSmallBatches`.
+The planted bugs `cramped-repair-goes-on` and `originals-in-one-batch` each take a part of the fix away.
+
+**What failed.** The first two points mended the case that had shown the bug, but the new test still stalled both nodes. The store's figures showed why: the repair had paused in time, and then
+the deletes came. A delete is a few bytes in a message, but the repair saves the whole old value, so one batch took 6.5 MiB of the 7.5 that were left.
+
+We did not let the peer throw its old state away to make room. It may have acknowledged that state, and would then count as a lost disk.
+
+**The cost.** A paused follower is no protection against another failure, and an ensemble that has no majority without it waits until it is given room. Before, that repair went on, and either just fitted or stalled every ensemble of the node.
+A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.

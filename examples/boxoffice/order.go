@@ -32,7 +32,29 @@ func (o *Office) Hold(ctx context.Context, name string, request Hold) error {
 	if !wish.isOpen() {
 		return wish.answer()
 	}
+	return o.fulfil(ctx, name, wish)
+}
 
+// Resume carries on with the wishes of any requests that were cut short, so that the customer is never
+// told of seats that she cannot see.
+func (o *Office) Resume(ctx context.Context, name string) error {
+	customer, err := o.Settle(ctx, name)
+	if err != nil {
+		return err
+	}
+	// A block that is down must not keep her from the rest. Its wish then stays open, and counted.
+	ctx, cancel := context.WithTimeout(ctx, patience/10)
+	defer cancel()
+	for _, wish := range customer.Wishes {
+		if time.Now().Before(wish.Ends) {
+			_ = o.fulfil(ctx, name, wish)
+		}
+	}
+	return nil
+}
+
+// fulfil takes the seats of an open wish, and answers it. Any number of processes may do so at once.
+func (o *Office) fulfil(ctx context.Context, name string, wish Wish) (err error) {
 	hold := wish.Hold
 	if hold.wantsBest() {
 		err = o.takeBest(ctx, &hold)
@@ -56,7 +78,7 @@ func (o *Office) Hold(ctx context.Context, name string, request Hold) error {
 
 // makeWish counts a request against the customer's limit, unless an earlier copy of it has been.
 func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish Wish, err error) {
-	if _, err := o.Settle(ctx, name); err != nil {
+	if err := o.Resume(ctx, name); err != nil {
 		return wish, err
 	}
 	id := cmp.Or(request.ID, rand.Text())
@@ -67,10 +89,10 @@ func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish 
 			wish = *earlier
 			return nil
 		}
-		if err := c.mayAdd(request); err != nil {
-			return err
-		}
 		wish = Wish{ID: id, Hold: request, Ends: time.Now().Add(o.holdTime)}
+		if refusal := c.mayAdd(request); refusal != "" {
+			wish.refuse(refusal)
+		}
 		c.Wishes = append(c.Wishes, wish)
 		return nil
 	})
@@ -96,7 +118,7 @@ func (o *Office) answerWish(ctx context.Context, name, id string, hold Hold, ref
 			w.refuse(errOwnSeat)
 		case refusal != "":
 			w.refuse(refusal)
-		case time.Now().After(w.Ends):
+		case time.Until(w.Ends) < o.holdTime/2: // The whole order would end with it.
 			w.refuse(errTooSlow)
 		case c.Order != nil && c.Order.State != choosing:
 			w.refuse(errBusy)

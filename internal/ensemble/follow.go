@@ -32,6 +32,8 @@ type following struct {
 	highest uint64
 	// gaveWay is set if this peer has let another stand in its place since it was last sealed, or had a leader with a quorum.
 	gaveWay bool
+	// reachedUnder is the last view in which a probe of this peer's has reached a member that is being added.
+	reachedUnder quorum.Version
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
 }
@@ -45,7 +47,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Poll:
 		p.onPoll(from)
 		if p.awaited(from, m.Proven) {
-			p.passOn(from, true)
+			p.passOn(from, m)
 		}
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
@@ -231,6 +233,7 @@ func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
 }
 
 func (p *Peer) follow(e quorum.Epoch) {
+	p.heard = true
 	if p.leader != e {
 		p.leader = e
 		p.heir = 0

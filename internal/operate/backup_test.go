@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -210,5 +211,56 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	c.succeeds("status", "20,000 in")
 	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
 		t.Errorf("%s is %.10q", got.Key, got.Value)
+	}
+}
+
+// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
+func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	cl, value := c.dial(), strings.Repeat("x", 512<<10)
+	for i := range 24 {
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
+	}
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	status, err := operator.Status(devtest.Context(t), false)
+	must(t, err)
+	at := strings.TrimPrefix(c.Node("n0").URL, "http://")
+	for range 32 {
+		conn, err := net.Dial("tcp", at)
+		must(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\n\r\n", at, status.Cluster)
+		must(t, err)
+	}
+	c.backup()
+}
+
+// To another cluster, the last step of a restore would be a repeat of one that has succeeded.
+func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	other := devtest.Start(t, devcluster.Config{Nodes: 1})
+	var operators []*admin.Client
+	for _, begin := range []func(context.Context, *admin.Client) error{
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Transfer(ctx); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Status(ctx, false); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Plan(ctx); return err },
+	} {
+		operator, err := admin.NewClient(append(c.Addrs(), other.Addrs()...), auth.Client{})
+		must(t, err)
+		defer operator.Close()
+		other.Node("n0").Freeze()
+		c.eventually(func() error { return begin(devtest.Context(t), operator) })
+		other.Node("n0").Thaw()
+		operators = append(operators, operator)
+	}
+	c.Kill()
+	for i, operator := range operators {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if _, err := operator.Do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: 1}); err == nil {
+			t.Errorf("command %d was finished by another cluster", i)
+		}
+		cancel()
 	}
 }

@@ -18,6 +18,10 @@ import (
 // borrow that much. It is room for about two thousand writes.
 const maxBacklog = 4 << 20
 
+// A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
+// a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
+const shallowBacklog = 2 * allowance
+
 var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
 
 func newOutput() *wire.Output { return outputs.Get().(*wire.Output) }
@@ -52,7 +56,8 @@ type replies struct {
 
 	deadlineSet time.Time // belongs to the goroutine that is sending
 	// sentAt is the time.Duration since the server's start at which a reply was last sent.
-	sentAt atomic.Int64
+	sentAt  atomic.Int64
+	writing atomic.Bool
 }
 
 func (r *replies) lastSent() time.Time {
@@ -90,6 +95,11 @@ func (r *replies) pacedByCluster() (paced, borrowing bool) {
 	return paced, r.loan > 0
 }
 
+// stuck reports whether the client has been slow to take what is being sent to it.
+func (r *replies) stuck() bool {
+	return r.writing.Load() && time.Since(r.lastSent()) >= linger
+}
+
 // enqueue reserves the next place for s, after moving the replies in out into line. It
 // reports whether there is room for more.
 func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
@@ -102,6 +112,10 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 		r.last.next = s
 	}
 	r.last = s
+	if f := s.forwarded; f != nil && !f.Writes && r.backlog > shallowBacklog {
+		f.reserved = smallReply
+		s.cost += smallReply
+	}
 	r.backlog += s.cost
 	return r.hasRoom()
 }
@@ -113,8 +127,7 @@ func (r *replies) finished(s *submitted) {
 	s.done = true
 	r.anyFinished = true
 	if s.forwarded != nil && s.replyLoan == 0 {
-		// A gateway cannot know how long a reply will be, and room for the longest would keep pipelines shallow.
-		more := max(s.reply.Len()-len(s.forwarded.usualReply)-s.forwarded.reserved, 0)
+		more := max(s.reply.Len()-len(s.forwarded.usualReply), 0) - s.forwarded.reserved
 		s.cost += more
 		r.backlog += more
 		if more > 0 {
@@ -237,7 +250,9 @@ func (r *replies) send() {
 		if out.Len() > 2*batchOutput {
 			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
 		}
+		r.writing.Store(true)
 		broken = broken || out.Send(r) != nil
+		r.writing.Store(false)
 		if stalled != nil {
 			stalled.Stop()
 		}

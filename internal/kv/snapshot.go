@@ -117,10 +117,11 @@ func (c Census) Count() int {
 // Fork returns a table with the same entries, after which the two change independently. It counts
 // as a change of t. Like Snapshot it copies no entry, only a few words for each page.
 func (t *Table) Fork() *Table {
-	for i := range t.pages {
-		t.pages[i].shared, t.pages[i].borrowed = true, true
-	}
 	t.copied = 0
+	for i := range t.pages {
+		t.pages[i].borrowed = true
+		t.pages[i].shared = true
+	}
 	fork := *t
 	fork.pages = slices.Clone(t.pages)
 	// Only one of the two may append to a page's records. The fork is expected to change more, so it

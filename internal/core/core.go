@@ -156,6 +156,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
 	}
+	c.SetDiskCapacity(unlimited.full, unlimited.cramped)
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)

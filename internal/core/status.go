@@ -90,7 +90,7 @@ func (c *Core) Status() Status {
 // Stats returns the node's counters and gauges.
 func (c *Core) Stats() Stats {
 	s := c.stats
-	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.needs.memory
+	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.needs.memory.needed
 	up, silent := c.env.Leases.Neighbours(c.env.Now)
 	s.Neighbours = len(up) + len(silent)
 	for _, h := range c.hosted {

@@ -79,8 +79,11 @@ type Env struct {
 	Health lease.Health
 	// AnyFull is set if this node or a neighbour has no room to grow.
 	AnyFull bool
-	// Cramped is set if this node is so far beyond overfull that it cannot keep more second copies.
-	Cramped bool
+	// Headroom is how much the keys may grow before this node is full, and RepairRoom how much more
+	// repairs may keep before it is cramped. Both can be negative. Margin is how much growth it can
+	// take beyond being full, and FullSince is when it last became so.
+	Headroom, RepairRoom, Margin int64
+	FullSince                    mono.Time
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
 	// ResumeAfter is meta.Cluster.ResumeAfter.
@@ -119,6 +122,11 @@ type Env struct {
 
 	// repairTurn is the last peer that was allowed a repair while the node was overfull.
 	repairTurn *Peer
+	// largeRepair is the last peer with a large draft to take a step, which it did at largeRepairAt.
+	largeRepair   *Peer
+	largeRepairAt mono.Time
+	// growing is the most by which the writes that are waiting can grow the keys.
+	growing int64
 
 	campaigns succession.Pace
 	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.

@@ -159,6 +159,9 @@ func (p *Peer) takeReply(reply *repair.Reply) {
 		p.draft(change)
 	}
 	r.unsyncedOriginals += originals
+	if p.hasLargeDraft() {
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	}
 	_, bytes := reply.Size()
 	cost := costOf(len(changes), bytes)
 	env.RepairedBytes += uint64(bytes)
@@ -208,6 +211,8 @@ func (p *Peer) draft(change kv.Entry) {
 	if marked.Equal(drafted) {
 		marked.Key = change.Key
 		p.env.SaveOriginal(p.id, marked)
+	} else if change.Equal(marked) {
+		p.env.DropOriginal(p.id, change.Key) // or giving a draft up would keep the key twice
 	}
 	p.drafted += draftedSize(change, marked) - draftedSize(drafted, marked)
 	p.Draft.Apply(change)

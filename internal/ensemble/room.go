@@ -27,6 +27,34 @@ func (p *Peer) findsRoomFor(changes []kv.Entry) bool {
 	return p.hasRoomFor(changes)
 }
 
+// mostGrowth returns what a write would add to the room that the keys need, if they were all new.
+func mostGrowth(changes []kv.Entry) (bytes int64) {
+	for _, change := range changes {
+		bytes += int64(countedSize(change) + change.ConfirmAllowance())
+	}
+	return bytes
+}
+
+// paceGrowth returns why a write must not start although the levels allow it, or Done. Those come by
+// heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
+// also goes by its own node, which fills about when the others do, and leaves most of its room to other
+// leaders. Once it has been full for a lease, the others have had time to say that they are too.
+func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
+	env := p.env
+	most, share := mostGrowth(changes), env.Margin/4
+	fits := env.Headroom > -share && env.growing+most <= max(env.Headroom, 0)/4+share
+	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
+	switch {
+	case fits || settled || p.refusedAt(changes) != room.Full:
+		return kv.Done
+	case env.growing > 0 || env.Headroom <= -share:
+		return kv.Overloaded
+	case most > env.Headroom+env.Margin:
+		return kv.Full
+	}
+	return kv.Done
+}
+
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
 func (p *Peer) quorumBelow(level room.Level) bool { return p.rule.Met(p.membersBelow(level)) }
 
@@ -118,20 +146,33 @@ func (p *Peer) originalsLimit() int {
 	return 2 * kv.MaxWriteBytes
 }
 
-// A cramped node lets a repair keep this part of a peer's size, or leastProofBytes, beside its keys.
-const crampedDivisor = 64
+// A draft is large once it keeps this part of the peer's size, or leastProofBytes, beside its keys.
+const largeDraftDivisor = 64
+
+func (p *Peer) hasLargeDraft() bool {
+	return p.drafted > max(p.Keys.Bytes()/largeDraftDivisor, leastProofBytes)
+}
 
 // lacksRoomToCopy reports whether a repair must pause, even one that the ensemble is waiting for.
-// It would take the room that the node needs to delete, and stall every other ensemble for good.
-// It goes on when there is room, or when the source has shrunk to what has been copied.
+// On a cramped node it would take the room that is needed to delete, and stall every other ensemble
+// for good. It goes on when there is room, or when the source has shrunk to what has been copied.
+//
+// Unfinished drafts must not share all the room among them, or none could end and give its own back.
+// So a repair goes on freely only while it could end even if every key differed. That holds of
+// whichever took the last step. One that might not fit is tried when no other is at work.
 func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
-	if !p.env.Cramped || p.id == quorum.Root {
+	env := p.env
+	cramped := env.RepairRoom < 0
+	switch rest := int64(source.Bytes + source.Keys*entryOverhead - p.drafted); {
+	case p.id == quorum.Root:
+		return false
+	case p.Mark.IsZero():
+		return cramped && source.Bytes > p.slightlyGrown()
+	case !p.hasLargeDraft() || rest <= max(env.RepairRoom, 0):
 		return false
 	}
-	if p.Mark.IsZero() {
-		return source.Bytes > p.slightlyGrown()
-	}
-	return p.drafted > max(p.Keys.Bytes()/crampedDivisor, leastProofBytes) && source.Bytes > p.drafted
+	other := env.largeRepair
+	return cramped || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy

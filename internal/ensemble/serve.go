@@ -27,6 +27,8 @@ type waiter struct {
 	seq   kv.Seq
 	// wrote is the size of its write, and zero if it only read.
 	wrote int
+	// grew is the mostGrowth of that write.
+	grew int64
 }
 
 // deadline returns the earliest time at which the client can learn that the request timed out.
@@ -145,6 +147,8 @@ func (p *Peer) start(w waiter) bool {
 		l.write(changes, w.deadline(), w.Sender)
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
+		w.grew = mostGrowth(changes)
+		env.growing += w.grew
 		if env.Health.Stalled {
 			env.StalledBytes += w.wrote
 		}
@@ -183,7 +187,7 @@ func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
 	case !p.findsRoomFor(changes):
 		return kv.Full
 	}
-	return kv.Done
+	return p.paceGrowth(changes)
 }
 
 // senderTrust is how long a sender that was seen connected is taken to be so, if nothing has
@@ -293,5 +297,6 @@ func (p *Peer) abandon(w waiter) {
 func (p *Peer) finish(w waiter, outcome kv.Outcome, leader quorum.NodeID) {
 	p.env.Waiting--
 	p.env.WaitingBytes -= w.wrote
+	p.env.growing -= w.grew
 	w.Finish(outcome, leader)
 }

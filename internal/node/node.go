@@ -271,6 +271,7 @@ func (n *Node) syncBatches() {
 			n.mu.Unlock()
 			continue
 		}
+		n.judgeDisk()
 		n.core.Cut()
 		cutAt = n.clock.Now()
 		batch := n.batch
@@ -295,7 +296,7 @@ func (n *Node) syncBatches() {
 func (n *Node) judgeDisk() {
 	n.cfg.Store.Expect(n.core.DiskNeeds())
 	n.core.SetDiskRoom(n.cfg.Store.Room())
-	n.core.SetDiskCramped(n.cfg.Store.Cramped())
+	n.core.SetDiskCapacity(n.cfg.Store.Capacity())
 }
 
 // commit waits for room, however long that takes. To the core and to the other nodes, the disk has

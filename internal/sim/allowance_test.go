@@ -8,7 +8,11 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/quorum"
 )
+
+// ample is the capacity of a disk that does not fill.
+const ample = 1 << 50
 
 // outcomeOf runs an op that is not recorded.
 func (s *story) outcomeOf(op kv.Op) (outcome kv.Outcome) {
@@ -97,25 +101,21 @@ func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
 			half := everything.count * valueBytes / 2
 			s.await("C has copied half", func() bool { return c.peer(0).Drafted() >= half })
 			for range 2 {
-				c.core.SetDiskCramped(true)
+				c.core.SetDiskCapacity(0, 0)
 				s.pass(s.lease)
 				drafted := c.peer(0).Drafted()
 				s.require(drafted >= half, "only %d bytes are drafted", drafted)
-				s.require(c.core.Stats().KeyBytes >= memory+int64(half), "the second copy is not counted in memory")
+				s.require(c.core.Stats().KeyBytes >= memory+int64(half)*9/10, "the second copy is not counted in memory")
 				s.require(c.core.DiskNeeds() >= disk+int64(half), "the second copy is not counted on disk")
 				s.never(10, "C copies more", func() bool { return c.peer(0).Drafted() != drafted })
 				c.crash()
 				c.boot()
 			}
-			c.core.SetDiskCramped(true)
+			c.core.SetDiskCapacity(0, c.core.DiskNeeds()-1)
 			s.outcomeOf(bulkDelete{count: 700})
-			cramping := c.core.DiskNeeds()
-			s.await("C has caught up", func() bool {
-				c.core.SetDiskCramped(c.core.DiskNeeds() >= cramping)
-				return c.peer(0).Mark == a.peer(0).Mark
-			})
+			s.await("C has caught up", func() bool { return c.peer(0).Mark == a.peer(0).Mark })
 			s.require(c.peer(0).Drafted() == 0 && c.core.DiskNeeds() < disk/2, "the second copy is still counted")
-			c.core.SetDiskCramped(false)
+			c.core.SetDiskCapacity(ample, ample)
 		})
 	}
 }
@@ -135,5 +135,74 @@ func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
 		batches := len(c.disk.synced) - before
 		s.require(batches >= keys*valueBytes/(640<<10), "the originals were saved in %d batches", batches)
 		c.core.SetDiskRoom(room.Plenty)
+	})
+}
+
+// All the holds arrive between two heartbeats. Each is a few bytes in a message, but is promised hundreds.
+func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
+	p := calm(4, 1)
+	p.memoryLimit = 4 << 20
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		const rows, row = 150, 1000
+		outcomes := map[kv.Outcome]int{}
+		for i := range rows {
+			submit(cast[0], bulk{first: i * row, count: row, ttl: time.Hour}, outcomes)
+		}
+		s.pass(s.lease)
+		promised := cast[0].core.Stats().KeyBytes
+		s.require(outcomes[kv.Done] > 0 && promised < p.memoryLimit+16<<20, "%d MiB are promised, after %v", promised>>20, outcomes)
+		s.outcomeOf(bulkDelete{count: rows * row})
+	})
+}
+
+// The disk has room for the second copy of one ensemble, but not for two thirds of both.
+func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
+	p := calm(4, 1)
+	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		c := cast[2]
+		writeBoth := func() {
+			for id := range quorum.EnsembleID(2) {
+				n := s.leader(id)
+				n.step(func() {
+					n.core.Submit(id, &kv.Request{Op: bulk{count: 1000, value: make([]byte, 500)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+				})
+			}
+			s.pass(s.lease)
+		}
+		writeBoth()
+		needs := c.core.DiskNeeds()
+		c.crash()
+		s.pass(s.leases(4))
+		writeBoth()
+		c.boot()
+		c.core.SetDiskCapacity(needs, needs*8/5)
+		s.await("C has caught up", func() bool { return c.peer(0).Proven() && c.peer(1).Proven() })
+		c.core.SetDiskCapacity(ample, ample)
+	})
+}
+
+// The holds were confirmed while C was away, so the room that it has reserved for them is free for the repair.
+func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		c := cast[2]
+		seats := bulk{count: 40_000, value: make([]byte, 220), ttl: time.Hour}
+		writeAll := func() {
+			for half := seats; half.first < seats.count; half.first += half.count {
+				half.count = seats.count / 2
+				s.require(s.outcomeOf(half) == kv.Done, "a write failed")
+			}
+			s.pass(s.lease)
+		}
+		writeAll()
+		needs := c.core.DiskNeeds()
+		c.crash()
+		seats.ttl = 0
+		writeAll()
+		c.boot()
+		c.core.SetDiskCapacity(needs, needs*11/10)
+		s.await("C has caught up", c.peer(0).Proven)
+		c.core.SetDiskCapacity(ample, ample)
+		s.outcomeOf(bulkDelete{count: seats.count})
 	})
 }

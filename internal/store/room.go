@@ -125,11 +125,13 @@ func (s *space) presentLevel() room.Level {
 // Room says which writes the store has room for. It does no I/O, and is at most a second old.
 func (s *Store) Room() room.Level { return s.space.level() }
 
-// Cramped reports whether what is expected leaves little more than half of the room that the store needs.
-// That is still enough for a full log, its checkpoint and their compaction.
-func (s *Store) Cramped() bool {
-	free, needed := s.space.outlook()
-	return free < needed*9/16
+// Capacity returns how large the data can be before there is no room to grow, and before little more
+// than half of the room that the store needs is left. That is still enough for a full log, its
+// checkpoint and their compaction.
+func (s *Store) Capacity() (full, cramped int64) {
+	space := &s.space
+	all, needed := space.free.Load()+space.tables.Load(), space.neededFor(space.expected.Load())
+	return all - max(needed, space.keepFree), all - needed*9/16
 }
 
 // Expect says how large the data may get by writes that the caller does not count as growth. Those

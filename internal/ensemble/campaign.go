@@ -48,7 +48,6 @@ type ballot struct {
 	proven  bool
 	excuses bool
 	mark    Mark
-	floor   Mark
 	summary repair.Summary
 	// firstRound is the first round of confirming that can count this promise, and confirmed the
 	// last that the peer has answered.
@@ -178,7 +177,7 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
 		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
-			mark: m.Mark, floor: m.Floor, summary: m.Summary, firstRound: c.round + 1}
+			mark: m.Mark, summary: m.Summary, firstRound: c.round + 1}
 	case m.Kind == Confirmed && c.phase >= confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
 		b.confirmed = max(b.confirmed, m.Round)
@@ -296,12 +295,6 @@ func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) b
 	p, env := c.peer, c.peer.env
 	wait, limited := p.resumesIn()
 	waitIsOver := limited && wait == 0
-	var highest Mark
-	for _, id := range p.members {
-		if b, ok := ballots[id]; ok && counts(b) && highest.Less(b.mark) {
-			highest = b.mark
-		}
-	}
 	for i, id := range p.members {
 		if env.Lost.Has(id) {
 			v.Lost = v.Lost.With(i)
@@ -311,7 +304,7 @@ func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) b
 			continue
 		}
 		v.Given = v.Given.With(i)
-		if b.proven || !b.floor.IsZero() && !highest.Less(b.floor) {
+		if b.proven {
 			v.Proven = v.Proven.With(i)
 		}
 		if !b.mark.IsZero() {

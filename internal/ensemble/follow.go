@@ -70,7 +70,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 // has merely lost touch cannot depose a working leader by raising epochs.
 func (p *Peer) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
-		Summary: p.summary(), Excuses: p.env.excuses(), Floor: p.floor}
+		Summary: p.summary(), Excuses: p.env.excuses()}
 	holder, _ := p.candidate()
 	othersTurn := holder != 0 && holder != from
 	if p.retired() || p.env.Health.Stalled || othersTurn || p.field().PassesOver(p.env.neighbour(from)) || !p.mayPromise(from) {
@@ -118,7 +118,7 @@ func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
 	}
 	p.promise(m.Epoch)
 	p.court()
-	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses(), Floor: p.floor})
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
 }
 
 // onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
@@ -170,7 +170,6 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
 		if p.sitsOutSeal(m) {
 			p.suspendRepair(m.Epoch)
-			p.seekFloor(from, m)
 			return
 		}
 		if !p.catchUp(from, m) {

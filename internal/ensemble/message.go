@@ -67,14 +67,12 @@ const (
 	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says that it got through.
 	Reach
 	Reached
-	// SitsOut answers a Seal for which an unproven peer has no room, so that the leader may vouch for it all the same.
-	SitsOut
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached", "sits-out"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -119,8 +117,6 @@ type Message struct {
 	Excuses bool
 
 	Mark Mark
-	// Floor is Peer.Floor, in a vote.
-	Floor Mark
 	// Summary describes the sender's keys.
 	Summary repair.Summary
 	// Request and Reply are one step of a repair. Urgent is set when the ensemble is waiting for the
@@ -143,9 +139,9 @@ const (
 	fMark
 	fSummary
 	fRequest
-	fReply   // Reply, Urgent
-	fExcuses // Excuses, Floor
-	fMember  // Member, Polled, Spare
+	fReply // Reply, Urgent
+	fExcuses
+	fMember // Member, Polled, Spare
 )
 
 var fieldsOf = [kinds]fields{
@@ -168,7 +164,6 @@ var fieldsOf = [kinds]fields{
 	Release:   fReleased,
 	Reach:     fMember,
 	Reached:   fMember,
-	SitsOut:   fSender | fRound,
 }
 
 // HasLists reports whether the message carries its view whole.
@@ -203,7 +198,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = m.Leader.Append(m.Promised.Append(b))
 	}
 	if f&fExcuses != 0 {
-		b = m.Floor.Append(codec.AppendBool(b, m.Excuses))
+		b = codec.AppendBool(b, m.Excuses)
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
@@ -257,7 +252,7 @@ func (m *Message) Read(r *codec.Reader) {
 		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)
 	}
 	if f&fExcuses != 0 {
-		m.Excuses, m.Floor = r.Bool(), ReadMark(r)
+		m.Excuses = r.Bool()
 	}
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())

@@ -44,7 +44,6 @@ type Peer struct {
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
 	proven bool
-	floor  Mark
 
 	following
 	sparing
@@ -77,13 +76,7 @@ func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 // Proven reports whether the peer counts towards quorums.
 func (p *Peer) Proven() bool { return p.proven }
 
-// Floor returns the state in which a leader first vouched for this boot, if the peer had no room to
-// copy it and is still unproven. Otherwise it is zero. That state has all that the disk may have
-// forgotten, so the peer's vote counts as proven beside that of a peer whose mark is as high.
-func (p *Peer) Floor() Mark { return p.floor }
-
 func (p *Peer) setProven(proven bool) {
-	p.floor = Mark{}
 	if p.proven != proven {
 		p.proven = proven
 		p.env.Notify(p.id, ProofChanged)
@@ -138,7 +131,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRequest(from, m)
 	case Willing, Unwilling, Promise, Confirmed, State:
 		p.onVote(from, m)
-	case Ack, Gap, Pull, Reached, SitsOut:
+	case Ack, Gap, Pull, Reached:
 		p.onFollower(from, m)
 	case Refuse:
 		p.onOutbid(m)
@@ -195,7 +188,6 @@ func (p *Peer) adopt(v quorum.View) {
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {
 		p.stop(0)
-		p.floor = Mark{}
 	}
 	switch {
 	case p.retired() || outdated:

@@ -248,18 +248,6 @@ func (p *Peer) mustBeProven() bool {
 	return !p.proven && noneToSpare
 }
 
-// seekFloor follows a seal that this peer sits out. If it waited until it had room to be proven, there
-// might by then be no quorum to do that, and no way to elect one.
-func (p *Peer) seekFloor(leader quorum.NodeID, m *Message) {
-	switch {
-	case p.proven || !p.floor.IsZero():
-	case m.Vouch == p.env.Boot:
-		p.floor = Mark{m.Epoch, m.Seq}
-	default:
-		p.reply(leader, m, &Message{Kind: SitsOut, Round: m.Round})
-	}
-}
-
 // takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps
 // both the old and the new value of each key, and there is no room for that in all of them at once.
 func (p *Peer) takeRepairTurn() bool {

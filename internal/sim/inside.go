@@ -43,7 +43,6 @@ func (w *world) checkStep(n *node) {
 			w.checkElection(n, l.id)
 		}
 		w.checkNewProof(n, l)
-		w.checkFloor(n, l)
 		n.noteProof(l.id)
 		w.checkBinding(n, l)
 		w.noteKeys(n, l)
@@ -117,11 +116,7 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 		return n.up() && standingOf(n.peer(id)).view <= v.Version && !mark(source).Less(mark(n))
 	}
 	marked := func(n *node) bool { return votes(n) && !mark(n).IsZero() }
-	floored := func(n *node) bool {
-		p := n.peer(id)
-		return votes(n) && p != nil && p.View.Generation == v.Generation && !p.Floor().IsZero() && !mark(source).Less(p.Floor())
-	}
-	proven := func(n *node) bool { return marked(n) && n.peer(id).Status().Proven || floored(n) }
+	proven := func(n *node) bool { return marked(n) && n.peer(id).Status().Proven }
 	unanimous := func(list quorum.List) bool {
 		excuses := func(n *node) bool { return votes(n) && n.core.Meta().Cluster.ResumeAfter > 0 }
 		if len(list) >= 5 && !v.Founding() && w.count(voters(v), excuses) == len(voters(v))-1 {

@@ -36,9 +36,6 @@ type peerLedger struct {
 	proof      proof
 	// promisedProven is the highest epoch that it has told a candidate it promised while proven.
 	promisedProven quorum.Epoch
-	// floor is the last that it had, and promisedWithFloor what it had promised by then.
-	floor             ensemble.Mark
-	promisedWithFloor quorum.Epoch
 	// excusing is the epochs that it has promised while its metadata had --resume-after. An old disk
 	// cannot take back a vote that has been given.
 	excusing []quorum.Epoch

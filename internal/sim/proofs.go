@@ -68,7 +68,7 @@ func (w *world) checkVouch(sender *node, m *ensemble.Message) {
 	case ensemble.Confirmed, ensemble.Ack:
 		x.answered[sender.id] = max(x.answered[sender.id], x.asked[r])
 	}
-	speaks := m.Kind == ensemble.Promise || m.Kind == ensemble.Ack || m.Kind == ensemble.SitsOut
+	speaks := m.Kind == ensemble.Promise || m.Kind == ensemble.Ack
 	if speaks && x.spoke[m.Boot] == 0 {
 		x.spoke[m.Boot] = l.sent
 	}
@@ -97,28 +97,6 @@ func (w *world) checkNewProof(n *node, l *ledger) {
 	if least, ok := l.vouched[n.bootID]; !ok || p.Mark.Less(least) {
 		w.fail("proven too soon: %v holds only %v of ensemble %d, and was vouched for at %v", n, p.Mark, l.id, least)
 	}
-}
-
-// checkFloor checks that a peer's floor is no lower than a state that its boot was vouched for in.
-func (w *world) checkFloor(n *node, l *ledger) {
-	p, known := n.peer(l.id), &n.peers[l.id+1]
-	floor := p.Floor()
-	if floor.IsZero() {
-		return
-	}
-	if least, ok := l.vouched[n.bootID]; !ok || floor.Less(least) {
-		w.fail("proven too soon: %v has the floor %v in ensemble %d, and was vouched for at %v", n, floor, l.id, least)
-	}
-	known.floor, known.promisedWithFloor = floor, p.Promised
-}
-
-// votedWithFloor reports whether a peer has promised an epoch with a floor that a peer who promised it had reached.
-func (w *world) votedWithFloor(n *node, id quorum.EnsembleID, epoch quorum.Epoch) bool {
-	known := &n.peers[id+1]
-	reached := func(other *node) bool {
-		return !other.peers[id+1].promised.Less(epoch) && !other.peers[id+1].held.Less(known.floor)
-	}
-	return !known.promisedWithFloor.Less(epoch) && slices.ContainsFunc(w.nodes, reached)
 }
 
 // checkToken checks a node that has just started. It may now answer from all that its disk holds, so

@@ -107,9 +107,6 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
 	absent := func(n *node) bool { return n.peers[id+1].promised.Less(epoch) }
 	awaited := func(n *node) bool { return absent(n) && !n.lost }
 	proven := func(n *node) bool {
-		if w.votedWithFloor(n, id, epoch) {
-			return true
-		}
 		if n == leader {
 			return n.peers[id+1].proof.may
 		}

@@ -54,14 +54,22 @@ type resources struct {
 	rota *fair.Rota
 }
 
+// Burdened is a Backend that can tell when it is not keeping up. Fixed prices cannot know how fast
+// its machine is, nor how much it is being sent as a follower.
+type Burdened interface{ Behind() bool }
+
 func newResources(c Config) *resources {
 	l := c.Ledger
+	store := fair.Capacity{Rate: 1}
+	if backend, ok := c.Backend.(Burdened); ok {
+		store.Behind = backend.Behind
+	}
 	return &resources{
 		ledger:     l,
 		memory:     l.NewPool(int(c.BufferBytes), burst),
 		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
 		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
-		store:      l.NewQueue(fair.Capacity{Rate: 1}),
+		store:      l.NewQueue(store),
 		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
 		rota:       l.NewRota(),
 		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
@@ -75,6 +83,13 @@ type budget struct {
 	// life ends when the connection is evicted, or has ended.
 	life context.Context
 	end  context.CancelFunc
+}
+
+// longScripts has a few places, which scripts that prove long keep to the end of a run. Each client has its own,
+// or a greedy one could keep them all while its scripts waited behind its other work.
+func (b *budget) longScripts() *fair.Queue {
+	places := max(runtime.GOMAXPROCS(0)/2, 2)
+	return b.account.OwnQueue(fair.Capacity{Window: time.Duration(places+1) * turnCost})
 }
 
 func (b *budget) evicted() bool { return b.life.Err() != nil }

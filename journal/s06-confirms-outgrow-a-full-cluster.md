@@ -18,7 +18,17 @@ So did overwriting zeroes with random bytes. Under a memory limit, the confirms 
 overwrites that compress less leave no garbage, and the checkpoints outran the compaction. `store.TestOverwritesThatCompressLessLeaveRoomToCompact` then hung 6 times of 12, and with the third point never.
 We did not turn compression off, because names with a common prefix would still shrink. Refusing confirms would have broken the promise.
 
-**The cost.** A node holds fewer holds: each counts 384 bytes more in memory and 256 on disk, until it is confirmed or ends. A limit of 384 MiB takes 780,000 holds of 60 bytes.
+An independent review then had 32 clients make holds of one byte at once. A hold of 25 bytes is promised 360, so 168,000 were accepted between heartbeats where 120,000 fit, and their confirms wedged the cluster.
+A leader now also paces growth by its own node's room, which it knows at once (`Peer.paceGrowth`; `sim.TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs`). That case then accepted 136,000, and confirmed and deleted them all.
+This does not help where most of an ensemble's nodes have much less room than its leader's. A write is also charged 64 bytes for each key instead of 16, so that one large value cannot pay for many small keys that need more.
+
+**The cost.** Near the limit, a burst of growth gets some `TRYAGAIN`. A node holds fewer holds: each counts 384 bytes more in memory and 256 on disk, until it is confirmed or ends. A limit of 384 MiB takes 780,000 holds of 60 bytes.
 Short values count as 64 bytes, and compression no longer lets a disk hold more. `tutti_key_bytes` and `du` show the reserved room.
 
-Timers are rounded up to 4 µs instead of 2. The layout is unchanged, and older data opens. But it had nothing reserved, and about half of its timers have the new bit by chance: while the cluster is full, a longer confirm of those gets `OOM`.
+**Older data.** Timers are now rounded up to 4 µs instead of 2, which frees the bit. About half of the timers that 47501fc wrote, on disk or in a backup, have it set by chance. They are read rightly all the same, so those formats keep their versions:
+
+- Such a timer ends 2 µs sooner, on a clock that is promised only to 250 ms. A key that had ended stays ended. The keys of one hold have one timer, so they still end together.
+- The bit says that no room was reserved for the key's confirm, and that is true of everything that 47501fc wrote. It has no effect unless the cluster is full. Then a longer confirm of that key gets `OOM`, and the key stays as it was.
+- 47501fc would read a new timer with the bit as 2 µs later. Peers cannot disagree about it, because the two builds have different versions of the peer protocol.
+
+Since holds now count for more, an upgrade during a sale can make a cluster full: in the review, one at 30% of its limit came back at 122%, and refused 53 of 100 longer confirms. So the upgrade belongs between sales.

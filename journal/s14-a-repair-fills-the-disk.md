@@ -17,6 +17,13 @@ The planted bugs `cramped-repair-goes-on` and `originals-in-one-batch` each take
 **What failed.** The first two points mended the case that had shown the bug, but the new test still stalled both nodes. The store's figures showed why: the repair had paused in time, and then
 the deletes came. A delete is a few bytes in a message, but the repair saves the whole old value, so one batch took 6.5 MiB of the 7.5 that were left.
 
+An independent review found two repairs that the fix paused for ever, and that 47501fc had finished:
+
+- A draft was counted on top of the room reserved for the holds that it replaced. Confirms go to one of the two, never to both (`sim.TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces`). Reservations alone no longer stop a repair.
+- Eight drafts shared the room that any one of them needed to end. A large repair now goes on freely only while it could end even if every key differed, and otherwise only alone (`sim.TestRepairsThatFitOneByOneAllEnd`).
+
+`status` also said only "Wait a moment" of an ensemble that waited for such a peer, and now asks for room.
+
 We did not let the peer throw its old state away to make room. It may have acknowledged that state, and would then count as a lost disk.
 
 **The cost.** A paused follower is no protection against another failure, and an ensemble that has no majority without it waits until it is given room. Before, that repair went on, and either just fitted or stalled every ensemble of the node.

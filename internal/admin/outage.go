@@ -188,6 +188,12 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 	slices.Sort(waitingFor)
 	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return a.needed[m] })
 	why, remedy := explain(reason, waitingFor, needed)
+	if e := a.state.Ensemble(id); e != nil && (reason == Electing || reason == CutOff) {
+		isFull := func(m quorum.NodeID) bool { return a.reports[m] != nil && a.reports[m].Full }
+		if slices.ContainsFunc(e.View.Members(), isFull) {
+			remedy += " A full peer may also lack the room to catch up: then free some disk, or raise the memory limit, on the nodes that are full."
+		}
+	}
 	o := a.outages[why+remedy]
 	if o == nil {
 		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy, needed: needed}

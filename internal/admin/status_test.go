@@ -116,6 +116,13 @@ func TestOutagesNameWhoIsAwaited(t *testing.T) {
 	}
 }
 
+func TestAnOutageBesideAFullPeerAsksForRoom(t *testing.T) {
+	s := assessAfter(func(s scene) { s.silence(1); s.reports[2].Full = true })
+	if remedy := s.Unavailable[0].Remedy; !strings.Contains(remedy, "free some disk") {
+		t.Errorf("the advice is %q", remedy)
+	}
+}
+
 func TestALostNodeIsEmptiedOnlyWhenItsEnsemblesCanSpareIt(t *testing.T) {
 	returned := func(change func(scene)) *assessment {
 		return assess(stage(func(s scene) {

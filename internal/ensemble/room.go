@@ -97,12 +97,16 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 	return room.None
 }
 
+// keyOverhead is more than a key takes beyond its name and value, or a full cluster would let one
+// large value be exchanged for many small ones that need more room.
+const keyOverhead = 64
+
 // countedSize is an entry's size as if its value were not short, or zero if it is absent.
 func countedSize(e kv.Entry) int {
 	if e.Deletes() {
 		return 0
 	}
-	return size(e) + e.ShortAllowance()
+	return len(e.Key) + len(e.Value) + e.ShortAllowance() + keyOverhead
 }
 
 // A follower that took every write while the others had room would run out of memory, or of the

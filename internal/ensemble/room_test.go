@@ -15,6 +15,7 @@ func TestWhichWritesAFullNodeRefuses(t *testing.T) {
 	p.Keys.Apply(entry("held", 100, 1000))
 	p.Keys.Apply(entry("sold", 100, 0))
 	p.Keys.Apply(entry("counter", 1, 0))
+	p.Keys.Apply(entry("long", 150, 0))
 	unreserved := func(e kv.Entry) kv.Entry { e.ForgoConfirmAllowance(); return e }
 	p.Keys.Apply(unreserved(entry("late", 100, 1000)))
 	for name, c := range map[string]struct {
@@ -34,6 +35,7 @@ func TestWhichWritesAFullNodeRefuses(t *testing.T) {
 
 		"a timer that reserves":              {[]kv.Entry{entry("sold", 100, 1000)}, room.Full},
 		"a timer that does not":              {[]kv.Entry{unreserved(entry("sold", 100, 1000))}, room.Exhausted},
+		"two keys for one as long as both":   {[]kv.Entry{{Key: []byte("long")}, entry("a", 64, 0), entry("b", 64, 0)}, room.Full},
 		"a later timer":                      {[]kv.Entry{entry("held", 100, 2000)}, room.Exhausted},
 		"a new hold for an old":              {[]kv.Entry{{Key: []byte("held")}, entry("next", 100, 1000)}, room.Exhausted},
 		"a confirm that pays for a timer":    {[]kv.Entry{entry("held", 100+kv.ConfirmBytes, 0), entry("sold", 100, 1000)}, room.Full},

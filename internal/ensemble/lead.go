@@ -33,6 +33,8 @@ type leadership struct {
 	// worriedAt is when the leader found itself without a lease or, while sealing, last made
 	// progress; zero while it has a lease.
 	worriedAt mono.Time
+	// advancedAt is when a write was last committed, or a follower's repair last got further.
+	advancedAt mono.Time
 	// stirred is set when a follower has changed in a way that Tick should look at soon.
 	stirred bool
 	outbid  bool
@@ -47,6 +49,7 @@ type leadership struct {
 	waiters  []waiter
 	answered kv.Seq // no waiter is at or below this
 	undo     undo
+	tail     tail
 	erasures *kv.Erasures
 	expiry   expiring
 	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
@@ -61,7 +64,9 @@ type follower struct {
 	// the same for acknowledgements that it gave while proven. Only those make quorums.
 	acked, counted progress
 	grant          *lease.Grant
-	proven         bool // as of its last acknowledgement
+	// proven and boot are as of its last acknowledgement.
+	proven bool
+	boot   quorum.Boot
 
 	// vouch is the boot that seals will prove. Before that, trial is an unproven boot, and
 	// trialRound a round begun after the leader saw it.
@@ -73,15 +78,16 @@ type follower struct {
 	streaming bool
 	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
 	// all of those after pulledSeq. Its last pull came at pulledAt.
-	pulling   bool
-	pulledSeq kv.Seq
-	pulledAt  mono.Time
-	requestID uint64 // of its last pull
-	sealedSeq kv.Seq // of the last seal sent
-	served    uint64 // the serial of the last seal that answered a pull
-	restarts  int    // of its repair, since it last acknowledged
-	askedAt   mono.Time
-	asked     int // times since it last answered
+	pulling     bool
+	pulledSeq   kv.Seq
+	pulledAt    mono.Time
+	requestID   uint64 // of its last pull
+	sealedSeq   kv.Seq // of the last seal sent
+	served      uint64 // the serial of the last seal that answered a pull
+	servedBytes int    // of the reply in that seal
+	restarts    int    // of its repair, since it last acknowledged
+	askedAt     mono.Time
+	asked       int // times since it last answered
 
 	pace
 	stranding stranding
@@ -129,7 +135,7 @@ func (l *leadership) underNewView() {
 		}
 	}
 	l.followers = followers
-	l.installed = false
+	l.installed, l.tail.wanted = false, true
 	l.handover = handover{lead: l}
 	l.leasedUntil = 0
 	l.viewRound = l.round + 1
@@ -203,12 +209,14 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
-	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, sizeOf(changes))
+	bytes := sizeOf(changes)
+	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
 	if watched {
 		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
 	}
 	for _, change := range changes {
+		l.remember(m.Seq, bytes, change.Key)
 		p.change(change)
 		if change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
@@ -276,7 +284,9 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.pulledAt = p.env.Now
 		f.streaming, f.pulling = false, true
 		f.asked = 0
-		l.sealWith(f, p.answer(&m.Request))
+		reply := p.answer(&m.Request)
+		_, f.servedBytes = reply.Size()
+		l.sealWith(f, reply)
 		f.served = l.seals
 	}
 }
@@ -288,9 +298,11 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	if f.pulling {
-		l.noteRepairStep(f)
+		// That shows nothing of the last reply, whose keys may have been overwritten since.
+		l.advancedAt, f.servedBytes = env.Now, 0
 	}
 	f.acked.advance(m)
+	f.boot = m.Boot
 	f.stranding, f.restarts = stranding{}, 0
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
@@ -324,7 +336,7 @@ func (l *leadership) advance() {
 		f := &l.followers[i]
 		seq := f.counted.seq
 		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
-			l.committed = seq
+			l.committed, l.advancedAt = seq, p.env.Now
 			p.Watchdog.noteProgress()
 		}
 		// The round shows that this epoch was still the latest after that boot began, so
@@ -349,6 +361,7 @@ func (l *leadership) advance() {
 	}
 	l.handover.timeFollowers()
 	l.undo.forget(l.committed)
+	l.forgetTail(l.committed)
 	l.expiry.noteCommit(l.committed)
 	l.publish()
 	l.finishCommitted()
@@ -396,8 +409,7 @@ func (l *leadership) tick() mono.Time {
 		return env.Now
 	}
 	if env.Wall == 0 {
-		l.expiry.stamped = p.Mark.Seq
-		l.expiry.steadySince = env.Now
+		p.LoseTime()
 	}
 	if l.leased(env.Now) {
 		l.worriedAt = 0
@@ -419,6 +431,13 @@ func (l *leadership) tick() mono.Time {
 			return env.Now
 		}
 	}
+	l.tail.wanted = l.where(func(f *follower) bool { return !l.countsOn(f) }) != 0
+	giveUp := l.givesUpAt()
+	if env.Now >= giveUp {
+		p.stop(0)
+		return env.Now
+	}
+	due = min(due, giveUp)
 	for i := range l.followers {
 		due = min(due, l.chase(&l.followers[i]))
 	}

@@ -11,6 +11,7 @@
 package ensemble
 
 import (
+	"math"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -65,6 +66,12 @@ type Peer struct {
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
 	p.Watchdog.peer = p
+	if p.Draft != nil {
+		for e := range p.Draft.All() {
+			marked, _ := p.Keys.Get(e.Key)
+			p.drafted += draftedSize(e, marked)
+		}
+	}
 }
 
 // Proven reports whether the peer counts towards quorums.
@@ -217,10 +224,16 @@ func (p *Peer) holds(e quorum.Epoch) bool {
 // releases its followers, which is what lets an heir stand without waiting out the lease.
 func (p *Peer) stop(heir quorum.NodeID) {
 	l := p.lead
+	withdraws := l != nil && l.mustWithdraw()
 	p.campaign, p.lead = nil, nil
 	if l == nil {
 		return
 	}
+	if withdraws {
+		l.withdraw()
+		p.env.Notify(p.id, Withdrawn)
+	}
+	l.forgetTail(math.MaxUint64)
 	l.closeFeed()
 	for _, f := range l.followers {
 		if f.id != p.env.Self {
@@ -240,6 +253,11 @@ func (p *Peer) setMark(m Mark) {
 
 // change applies a change to Keys, and to any Draft too, since they share the key's record on disk.
 func (p *Peer) change(e kv.Entry) {
+	if p.Draft != nil {
+		marked, _ := p.Keys.Get(e.Key)
+		drafted, _ := p.Draft.Get(e.Key)
+		p.drafted -= draftedSize(drafted, marked)
+	}
 	p.Keys.Apply(e)
 	p.env.SaveKey(p.id, e)
 	if p.Draft != nil {

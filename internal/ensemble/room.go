@@ -8,18 +8,51 @@ import (
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
-// A sale must be able to finish on a full cluster, though what replaces a hold may be a little
-// longer than the hold. Neither allowance can be used again and again to grow one key.
-const (
-	// confirmBytes is how much longer a value may get in the write that takes its timer away.
-	confirmBytes = 256
-	// shortValueBytes is the length to which any value may grow, such as a counter's.
-	shortValueBytes = 64
-)
-
 // hasRoomFor reports whether a quorum has room for a write.
 func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
 	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
+}
+
+// findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that
+// is a way to delete them, but it reserves nothing for their confirms.
+func (p *Peer) findsRoomFor(changes []kv.Entry) bool {
+	if p.hasRoomFor(changes) {
+		return true
+	}
+	for i := range changes {
+		if old, _ := p.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
+			changes[i].ForgoConfirmAllowance()
+		}
+	}
+	return p.hasRoomFor(changes)
+}
+
+// mostGrowth returns what a write would add to the room that the keys need, if they were all new.
+func mostGrowth(changes []kv.Entry) (bytes int64) {
+	for _, change := range changes {
+		bytes += int64(countedSize(change) + change.ConfirmAllowance())
+	}
+	return bytes
+}
+
+// paceGrowth returns why a write must not start although the levels allow it, or Done. Those come by
+// heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
+// also goes by its own node, which fills about when the others do, and leaves most of its room to other
+// leaders. Once it has been full for a lease, the others have had time to say that they are too.
+func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
+	env := p.env
+	most, share := mostGrowth(changes), env.Margin/4
+	fits := env.Headroom > -share && env.growing+most <= max(env.Headroom, 0)/4+share
+	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
+	switch {
+	case fits || settled || p.refusedAt(changes) != room.Full:
+		return kv.Done
+	case env.growing > 0 || env.Headroom <= -share:
+		return kv.Overloaded
+	case most > env.Headroom+env.Margin:
+		return kv.Full
+	}
+	return kv.Done
 }
 
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
@@ -32,35 +65,48 @@ func (p *Peer) membersBelow(level room.Level) quorum.Set {
 	})
 }
 
-// refusedAt returns the first level that has no room for a write.
+// refusedAt returns the first level that has no room for a write. The keys have been counted with their
+// allowances, so a write that stays within those is no growth.
 func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 	if len(changes) == 1 && kv.IsHorizon(changes[0].Key) {
 		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
 	}
-	growth := 0
+	growth, reserves := 0, 0
 	overwrites := false
 	for _, change := range changes {
-		if change.Deletes() || kv.IsHorizon(change.Key) {
-			growth += p.growth(change)
+		if kv.IsHorizon(change.Key) {
+			continue // Holds must end even when there is no room.
+		}
+		old, _ := p.Keys.Get(change.Key)
+		longer := countedSize(change) - countedSize(old)
+		confirms := !change.Deletes() && old.Expiry != 0 && change.Expiry == 0 && longer <= old.ConfirmAllowance()
+		if confirms {
+			growth += min(longer, 0)
 			continue
 		}
-		old, existed := p.Keys.Get(change.Key)
-		longer := p.growth(change)
-		confirms := existed && old.Expiry != 0 && change.Expiry == 0 && longer <= confirmBytes
-		staysShort := existed && len(change.Value) <= shortValueBytes
-		if confirms || staysShort {
-			longer = min(longer, 0)
-		}
 		growth += longer
-		overwrites = overwrites || !confirms
+		reserves += change.ConfirmAllowance() - old.ConfirmAllowance()
+		overwrites = overwrites || !change.Deletes()
 	}
 	switch {
-	case growth > 0:
+	case growth+max(reserves, 0) > 0:
 		return room.Full
 	case overwrites:
 		return room.Exhausted
 	}
 	return room.None
+}
+
+// keyOverhead is more than a key takes beyond its name and value, or a full cluster would let one
+// large value be exchanged for many small ones that need more room.
+const keyOverhead = 64
+
+// countedSize is an entry's size as if its value were not short, or zero if it is absent.
+func countedSize(e kv.Entry) int {
+	if e.Deletes() {
+		return 0
+	}
+	return len(e.Key) + len(e.Value) + e.ShortAllowance() + keyOverhead
 }
 
 // A follower that took every write while the others had room would run out of memory, or of the
@@ -72,12 +118,74 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 type sparing struct {
 	// urgedSince is when the seals that it sits out became urgent, or zero.
 	urgedSince mono.Time
+	// drafted is the size of the entries that the Draft has and Keys have not.
+	drafted int
+}
+
+// Drafted returns how many bytes a repair keeps beside Keys.
+func (p *Peer) Drafted() int { return p.drafted }
+
+func draftedSize(drafted, marked kv.Entry) int {
+	if drafted.Deletes() || drafted.Equal(marked) {
+		return 0
+	}
+	return size(drafted)
+}
+
+// originalSize returns what drafting a change of a key would save besides the change.
+func (p *Peer) originalSize(key []byte) int {
+	marked, found := p.Keys.Get(key)
+	if drafted, _ := p.repaired().Get(key); !found || p.Mark.IsZero() || !drafted.Equal(marked) {
+		return 0
+	}
+	return size(marked)
+}
+
+// originalsLimit bounds the originals that a repair saves at a time. A delete is a few bytes in a
+// message, but its original may be a MiB, and a nearly full disk has no room for a large batch.
+func (p *Peer) originalsLimit() int {
+	if p.env.Health.Room >= room.Overfull {
+		return 2 * repair.DefaultLimits.Bytes
+	}
+	return 2 * kv.MaxWriteBytes
+}
+
+// A draft is large once it keeps this part of the peer's size, or leastProofBytes, beside its keys.
+const largeDraftDivisor = 64
+
+func (p *Peer) hasLargeDraft() bool {
+	return p.drafted > max(p.Keys.Bytes()/largeDraftDivisor, leastProofBytes)
+}
+
+// lacksRoomToCopy reports whether a repair must pause, even one that the ensemble is waiting for.
+// On a cramped node it would take the room that is needed to delete, and stall every other ensemble
+// for good. It goes on when there is room, or when the source has shrunk to what has been copied.
+//
+// Unfinished drafts must not share all the room among them, or none could end and give its own back.
+// So a repair goes on freely only while it could end even if every key differed. That holds of
+// whichever took the last step. One that might not fit is tried when no other is at work.
+func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
+	env := p.env
+	cramped := env.RepairRoom < 0
+	switch rest := int64(source.Bytes + source.Keys*entryOverhead - p.drafted); {
+	case p.id == quorum.Root:
+		return false
+	case p.Mark.IsZero():
+		return cramped && source.Bytes > p.slightlyGrown()
+	case !p.hasLargeDraft() || rest <= max(env.RepairRoom, 0):
+		return false
+	}
+	other := env.largeRepair
+	return cramped || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
 // nothing. If it comes to that again, the others have had their turn and failed. But at the last level it
 // never takes on much more than it has, which would stall the disk, and every other ensemble with it.
 func (p *Peer) declinesFetch(source repair.Summary) bool {
+	if p.lacksRoomToCopy(source) {
+		return true
+	}
 	env := p.env
 	tooLarge := env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
 	return env.Health.Room >= room.Overfull && p.id != quorum.Root && (!p.gaveWay || tooLarge)
@@ -95,6 +203,9 @@ func (p *Peer) sitsOutWrite(m *Message) bool {
 
 func (p *Peer) sitsOutSeal(m *Message) bool {
 	env := p.env
+	if p.lacksRoomToCopy(m.Summary) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+		return true
+	}
 	// The root's few keys say where all the others are, so it is never sat out.
 	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
 		return false

@@ -46,7 +46,7 @@ func (tx *Txn) readEverything() *Horizon {
 	b := &tx.basis
 	tx.depends = b.Next - 1
 	soonest := b.Keys.NextExpiry()
-	if soonest == NoExpiry || tx.Now() < soonest&^foreignClockBit {
+	if soonest == NoExpiry || tx.Now() < soonest&^flagBits {
 		return b.Horizon
 	}
 	tx.advance()
@@ -117,7 +117,9 @@ func (c Census) Count() int {
 // Fork returns a table with the same entries, after which the two change independently. It counts
 // as a change of t. Like Snapshot it copies no entry, only a few words for each page.
 func (t *Table) Fork() *Table {
+	t.copied = 0
 	for i := range t.pages {
+		t.pages[i].borrowed = true
 		t.pages[i].shared = true
 	}
 	fork := *t
@@ -129,6 +131,10 @@ func (t *Table) Fork() *Table {
 	}
 	return &fork
 }
+
+// Copied returns about how much memory the table has taken since a Fork for pages that it used to share.
+// That leaves out large entries, which are never copied.
+func (t *Table) Copied() int { return t.copied }
 
 func (p *page) unshare() {
 	if !p.shared {

@@ -29,8 +29,11 @@ type Table struct {
 	keys   int
 	bytes  int
 	digest Digest
+	// reserved is the sum of the entries' allowances.
+	reserved int
 	// footprint is the sum of the pages' footprints, and of what large entries take.
 	footprint int
+	copied    int
 	// soonest, here and in pages and parts, is a time before which none of their keys expires.
 	// Writes lower it, and Expired raises it.
 	soonest Wall
@@ -70,6 +73,7 @@ func (t *Table) Apply(change Entry) {
 	tag := tagOf(hash)
 	p := t.pageOf(tag)
 	p.unshare()
+	borrowed := p.borrowed
 	i, old, found := p.find(tag, change.Key)
 	if found {
 		digest := p.digest(t.hasher, p.slots[i], old, hash)
@@ -91,6 +95,9 @@ func (t *Table) Apply(change Entry) {
 	}
 	p.trim()
 	t.recount(p)
+	if borrowed && !p.borrowed {
+		t.copied += p.footprint
+	}
 	t.resize()
 }
 
@@ -162,6 +169,7 @@ func (t *Table) count(e Entry, digest Digest, sign int) {
 		t.footprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
 	}
 	t.bytes += sign * (len(e.Key) + len(e.Value))
+	t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())
 }
 
 func (t *Table) pageOf(at tag) *page {

@@ -274,6 +274,7 @@ func (n *Node) syncBatches() {
 			n.mu.Unlock()
 			continue
 		}
+		n.judgeDisk()
 		n.core.Cut()
 		cutAt = n.clock.Now()
 		batch := n.batch
@@ -287,11 +288,18 @@ func (n *Node) syncBatches() {
 			return
 		}
 		n.mu.Lock()
-		n.core.SetDiskRoom(n.cfg.Store.Room())
+		n.judgeDisk()
 		n.core.Synced()
 		n.holdUntil.Store(0)
 		n.unlock()
 	}
+}
+
+// judgeDisk tells the core what the disk has room for. The caller holds the lock.
+func (n *Node) judgeDisk() {
+	n.cfg.Store.Expect(n.core.DiskNeeds())
+	n.core.SetDiskRoom(n.cfg.Store.Room())
+	n.core.SetDiskCapacity(n.cfg.Store.Capacity())
 }
 
 // commit waits for room, however long that takes. To the core and to the other nodes, the disk has
@@ -317,7 +325,7 @@ func (n *Node) watch() {
 			n.fail(ErrRemoved)
 		}
 		n.mu.Lock()
-		n.core.SetDiskRoom(n.cfg.Store.Room())
+		n.judgeDisk()
 		n.mu.Unlock()
 		select {
 		case <-time.After(time.Second):

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -137,7 +138,25 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 				s.refoundRoot()
 				s.recoverAndAudit()
 				s.require(s.view().Version > held, "the root is at version %d, and the peers were at %d", s.view().Version, held)
+				_, err := address.Parse(address.Of(s.latest.Node(incoming.id)).String())
+				s.require(!stranger || err == nil, "no status that lists the node can be read: %v", err)
 			})
 		})
 	}
+}
+
+// Three clocks of five are wrong, but only one of the three nodes that are not lost has such a clock.
+func TestAFewLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		lost := s.nodes[3:]
+		for _, n := range lost {
+			n.lost = true
+		}
+		declareLost(s.nodes[0], lost...)
+		s.pass(censusTime)
+		setClocks(time.Hour, s.nodes[2:]...)
+		s.pass(4 * censusTime)
+		s.require(s.allKnowTime(), "the time is given up")
+	})
 }

@@ -1,7 +1,7 @@
 # T5: the test of hoards failed now and then
 
 **How it showed.** In `e2e.TestAClientThatHoardsMemoryFailsNoRequestOfAnother`, a polite request now and then got `TIMEOUT` or `TRYAGAIN` beside half-sent requests at a gateway (earlier measurements).
-With eight copies of the test on two cores, the old code passed 48 runs of 48. With eighteen copies on one core it failed all 19 runs that ended within 150 s, with those errors and others like them.
+With eight copies of the test on two cores, the old code passed 48 runs of 48. With eighteen copies on one core it failed all 19 runs that ended within 150 s, most with those errors or others like them, and seven while setting up.
 
 **The likely cause.** A hoarder that had to pay lost its connection, reconnected, and sent its 900 KB again, and so did 160 others, again and again. On a machine that was short of processors already,
 that starved the polite requests. We did not confirm this with a profile.

@@ -18,6 +18,11 @@ So large writes slow down to what the machine takes, a request that is only a li
 
 In two more runs of the same flood there was no election, no stalled disk and no failure of the other client, whose p99 was 92 and 95 ms. It is 2 ms without the flood. The machine was busy with other work, and less so in the later runs.
 
+## What stays open
+
+With 128 flooding connections on six busy cores, the audit (`test/audit/run -scenario flood -episodes wideflood`) saw 1,155 of 5,871 ordinary requests fail before. In two runs after, 2 of 18,090 and 9 of 13,177 did.
+All were writes that ended as unknown within 0.4 s. We have not found why. `e2e.TestKnownS8AWideFloodOfLargeWritesFailsAFewOrdinaryOnes` makes such a flood, and shows the failure only by chance.
+
 ## Tests
 
 `resp.TestLargeWritesWaitWhileTheNodeIsBehind`, `fair.TestWorkPausesByItsCostWhileItIsPilingUp` and `store.TestALongCopyDoesNotHoldUpTheProcess`. We tried no other remedy.

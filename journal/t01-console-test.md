@@ -12,3 +12,5 @@ It also demanded that the console suggest `recover --lost` for a majority that w
 It now demands the safe advice, and fails if `tutti recover` appears.
 
 **Cost.** The test takes up to 6 s longer. Nothing else was tried.
+
+The same handovers later moved a key between the moment when the test noted its leader and the moment when it looked at the page. It now waits for them there too.

@@ -32,3 +32,5 @@ Short values count as 64 bytes, and compression no longer lets a disk hold more.
 - 47501fc would read a new timer with the bit as 2 µs later. Peers cannot disagree about it, because the two builds have different versions of the peer protocol.
 
 Since holds now count for more, an upgrade during a sale can make a cluster full: in the review, one at 30% of its limit came back at 122%, and refused 53 of 100 longer confirms. So the upgrade belongs between sales.
+**That part is open:** `sim.TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster` is expected to fail. A mark that old data never has would need new formats for disks and backups, and would only let
+confirms through for which no room was ever reserved.

@@ -124,6 +124,8 @@ type Env struct {
 
 	// repairTurn is the last peer that was allowed a repair while the node was overfull.
 	repairTurn *Peer
+	// revertTurn is the last peer to have taken a step in giving up its draft.
+	revertTurn *Peer
 	// largeRepair is the last peer with a large draft to take a step, which it did at largeRepairAt.
 	largeRepair   *Peer
 	largeRepairAt mono.Time

@@ -170,6 +170,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
 		if p.sitsOutSeal(m) {
 			p.suspendRepair(m.Epoch)
+			p.yieldDraft()
 			return
 		}
 		if !p.catchUp(from, m) {

@@ -148,6 +148,9 @@ func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
 
 func (p *Peer) takeReply(reply *repair.Reply) {
 	r, env := p.repair, p.env
+	if p.hasLargeDraft() {
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	}
 	changes := r.Take(p.repaired(), reply)
 	originals := 0
 	for i, change := range changes {
@@ -159,9 +162,6 @@ func (p *Peer) takeReply(reply *repair.Reply) {
 		p.draft(change)
 	}
 	r.unsyncedOriginals += originals
-	if p.hasLargeDraft() {
-		env.largeRepair, env.largeRepairAt = p, env.Now
-	}
 	_, bytes := reply.Size()
 	cost := costOf(len(changes), bytes)
 	env.RepairedBytes += uint64(bytes)
@@ -303,7 +303,7 @@ func (p *Peer) revertDraft() mono.Time {
 	if env.Health.Stalled {
 		return mono.Never
 	}
-	if !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
+	if p.takeRevertTurn() && !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
 		r.copiedAt = env.Now
 		request := r.Ask(p.Draft, p.summary())
 		reply := p.answer(&request)

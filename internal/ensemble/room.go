@@ -120,6 +120,8 @@ type sparing struct {
 	urgedSince mono.Time
 	// drafted is the size of the entries that the Draft has and Keys have not.
 	drafted int
+	// keepsDraftUntil is when it may next give its Draft up for another's sake.
+	keepsDraftUntil mono.Time
 }
 
 // Drafted returns how many bytes a repair keeps beside Keys.
@@ -177,6 +179,34 @@ func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
 	}
 	other := env.largeRepair
 	return cramped || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
+}
+
+// yieldDraft follows a seal that this peer sits out. The room can shrink under repairs that fitted, and
+// then they hold what each other need. So on a cramped node all large drafts but one are given up.
+func (p *Peer) yieldDraft() {
+	env := p.env
+	if env.RepairRoom >= 0 || !p.hasLargeDraft() {
+		return
+	}
+	if keeper := env.largeRepair; keeper == nil || !keeper.hasLargeDraft() {
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	}
+	if env.largeRepair != p && env.Now >= p.keepsDraftUntil {
+		// If the node stays cramped, this peer would otherwise draft a step and give it up without a pause.
+		p.keepsDraftUntil = env.Now.Add(env.repairPatience())
+		p.endRepair()
+	}
+}
+
+// takeRevertTurn lets an overfull node give up one draft at a time, which keeps its batches small.
+func (p *Peer) takeRevertTurn() bool {
+	env := p.env
+	holder := env.revertTurn
+	if env.Health.Room >= room.Overfull && holder != nil && holder != p && holder.repair != nil && holder.repair.source == env.Self {
+		return false
+	}
+	env.revertTurn = p
+	return true
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy

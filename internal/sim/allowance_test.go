@@ -157,6 +157,11 @@ func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
 
 // The disk has room for the second copy of one ensemble, but not for two thirds of both.
 func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
+	twoRepairs(t, func(_ *story, c *node, needs int64) { c.core.SetDiskCapacity(needs, needs*8/5) })
+}
+
+// twoRepairs starts a node that has to copy all of two ensembles, and wants it to catch up.
+func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
 	p := calm(4, 1)
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -176,7 +181,7 @@ func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
 		s.pass(s.leases(4))
 		writeBoth()
 		c.boot()
-		c.core.SetDiskCapacity(needs, needs*8/5)
+		meanwhile(s, c, needs)
 		s.await("C has caught up", func() bool { return c.peer(0).Proven() && c.peer(1).Proven() })
 		c.core.SetDiskCapacity(ample, ample)
 	})
@@ -204,5 +209,19 @@ func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
 		s.await("C has caught up", c.peer(0).Proven)
 		c.core.SetDiskCapacity(ample, ample)
 		s.outcomeOf(bulkDelete{count: seats.count})
+	})
+}
+
+// The room shrinks while both repairs are under way, as it does when the logs grow. It is still enough for one.
+func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
+	twoRepairs(t, func(s *story, c *node, needs int64) {
+		// At a trickle, neither gets ahead of the other.
+		c.diskLags = true
+		for c.core.DiskNeeds() < needs*33/20 && s.now < time.Minute {
+			s.pass(time.Millisecond)
+		}
+		c.diskLags = false
+		s.require(!c.peer(0).Proven() && !c.peer(1).Proven(), "a repair has ended already")
+		c.core.SetDiskCapacity(needs, needs*8/5)
 	})
 }

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/internal/kv"
 )
 
 // The two have no room to be proven while there is still a quorum to do it. Afterwards there is none.
@@ -34,5 +36,31 @@ func TestKnownS16OverfullFollowersThatRebootedCannotHelpToElect(t *testing.T) {
 		knownbug.Expect(t, "S16", failure)
 		cast[2].boot()
 		s.write(s.awaitLeader(), 0)
+	})
+}
+
+// oldHold writes a hold with a timer that 47501fc could have written, at an even microsecond that is no multiple of four.
+type oldHold struct{}
+
+func (oldHold) Run(tx *kv.Txn) {
+	timer := (tx.Now()+kv.Wall(time.Hour.Microseconds()))&^3 + 2
+	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Expiry: timer})
+}
+
+func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.require(s.outcomeOf(oldHold{}) == kv.Done, "the hold was not made")
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Full)
+		}
+		s.pass(s.lease)
+		var failure error
+		if s.outcomeOf(bulk{count: 1, value: make([]byte, 150)}) != kv.Done {
+			failure = errors.New("a confirm that is 50 bytes longer is refused")
+		}
+		knownbug.Expect(t, "S6", failure)
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Plenty)
+		}
 	})
 }

@@ -14,8 +14,8 @@ uses it with a lost node's support.
 `sim.TestTheSurvivorsOfMostOfTheFleetFindTheTime` guards the other side.
 
 An independent review found that the first version had changed the assumption, and the simulator's check with it: a lost node with a wrong clock could tip a census in which most other clocks were right
-(seeds 468 and 1279, under the old check). So while the lost are a minority, the bounds now cover both the census with them and the one without. If those disagree, nothing is learned.
-`sim.TestAFewLostNodesWithWrongClocksMisleadNobody` catches the planted bug `lost-clocks-tip-the-census`. The old check is back, except while half of the fleet or more is lost.
+(seeds 468 and 1279, under the old check). So the bounds now cover both the census with them and the one without. If those disagree, nothing is learned.
+`sim.TestLostNodesWithWrongClocksMisleadNobody` catches the planted bug `lost-clocks-tip-the-census`. The old check is back, unchanged.
 
 **Rejected on paper.**
 
@@ -25,6 +25,6 @@ An independent review found that the first version had changed the assumption, a
 **What remains.** While every lost node is away, nothing shows that the loss was a mistake. If the rest have also restarted, or 12 minutes have passed, and half of their own clocks are wrong,
 they go by a wrong time. That is the documented assumption, applied to the only fleet that they can know of.
 
-**Cost.** While half of the fleet or more is lost, most of *all* clocks must be right, those of running lost nodes included, where it used to be most of the others. One right clock beside four wrong
-ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
+**Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
+that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
 started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.

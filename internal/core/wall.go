@@ -32,11 +32,8 @@ type wallNews struct {
 // TimeOfDay returns the fleet's time, or zero if it is not known. Any goroutine may call it.
 func (c *Core) TimeOfDay() kv.Wall { return c.wall.At(c.cfg.Clock.Now()) }
 
-// Timekeepers returns the nodes by whose clocks this one goes, for checkers to look at.
+// Timekeepers returns the nodes, other than lost ones, by whose clocks this one goes, for checkers to look at.
 func (c *Core) Timekeepers() quorum.List { return c.wall.Members() }
-
-// LostTimekeepers returns those of them that it does without, for as long as all are silent.
-func (c *Core) LostTimekeepers() quorum.List { return c.wall.Lost() }
 
 // UnixSecond returns TimeOfDay in the unit of generations, or ErrTimeUnknown.
 func (c *Core) UnixSecond() (uint32, error) {

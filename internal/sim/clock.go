@@ -180,12 +180,9 @@ func (n *node) outvoted() bool {
 	if !n.up() {
 		return false
 	}
-	members, lost := n.core.Timekeepers(), n.core.LostTimekeepers()
-	isWrong := func(o *node) bool { return o.clock.step != 0 }
-	mostOf := func(wrong, all int) bool { return wrong > 0 && 2*wrong >= all }
-	wrong := n.w.count(members, isWrong)
-	mostlyLost := 2*len(lost) >= len(members)
-	return mostOf(wrong-n.w.count(lost, isWrong), len(members)-len(lost)) || mostlyLost && mostOf(wrong, len(members))
+	members := n.core.Timekeepers()
+	wrong := n.w.count(members, func(o *node) bool { return o.clock.step != 0 })
+	return wrong > 0 && 2*wrong >= len(members)
 }
 
 // checkTime holds the time that a node tells against the true one, which no node can read.

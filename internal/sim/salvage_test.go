@@ -84,6 +84,10 @@ func TestNodesLostByMistakeKeepTheirSayInTheTime(t *testing.T) {
 						s.anyTime = false
 						s.require(s.leader(0) == nil || !s.holdFor(time.Minute), "a second fan wins the seat when %v is back", n)
 					}
+					// If nobody has carried the time, the two censuses disagree until the clocks are set right.
+					if restarts {
+						setClocks(0, wrong...)
+					}
 					s.await("all know the time", s.allKnowTime)
 					s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
 				})
@@ -145,18 +149,20 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 	}
 }
 
-// Three clocks of five are wrong, but only one of the three nodes that are not lost has such a clock.
-func TestAFewLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
-	tell(t, calm(5, 5), func(s *story) {
-		s.settle()
-		lost := s.nodes[3:]
-		for _, n := range lost {
-			n.lost = true
-		}
-		declareLost(s.nodes[0], lost...)
-		s.pass(censusTime)
-		setClocks(time.Hour, s.nodes[2:]...)
-		s.pass(4 * censusTime)
-		s.require(s.allKnowTime(), "the time is given up")
-	})
+// Most clocks are wrong, but not most of those of the nodes that are not lost.
+func TestLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
+	for _, c := range []struct{ left, right int }{{3, 2}, {1, 1}} {
+		tell(t, calm(5, 5), func(s *story) {
+			s.settle()
+			lost := s.nodes[c.left:]
+			for _, n := range lost {
+				n.lost = true
+			}
+			declareLost(s.nodes[0], lost...)
+			s.pass(censusTime)
+			setClocks(time.Hour, s.nodes[c.right:]...)
+			s.pass(4 * censusTime)
+			s.require(s.allKnowTime(), "the time is given up")
+		})
+	}
 }

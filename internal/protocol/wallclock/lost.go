@@ -27,9 +27,6 @@ type lostWatch struct {
 	graceGiven bool
 }
 
-// Lost returns the members that are recorded as lost. Do not modify the result.
-func (c *Clock) Lost() quorum.List { return c.roster.lost }
-
 // Heard notes that a node was running at the given time.
 func (c *Clock) Heard(at mono.Time, id quorum.NodeID) {
 	if !c.roster.isLost(id) {
@@ -61,11 +58,11 @@ func (c *Clock) doesWithoutLost() bool {
 	return c.lostSilent && (c.hurried() || c.known.withoutLost)
 }
 
-// countAll is the census of the whole roster. A lost machine may well be a broken one, so while the
-// lost are a minority they can only make the bounds wider than the rest would have them.
+// countAll is the census of the whole roster. A lost machine may well be a broken one, so the
+// bounds also cover those of the rest. If the two disagree they are too wide, and no time is learned.
 func (c *Clock) countAll(steady, age time.Duration) (truth interval, enough bool) {
 	truth, enough = count(c.samples, steady, age)
-	if lost := len(c.roster.lost); !enough || lost == 0 || 2*lost >= len(c.samples) {
+	if !enough || len(c.roster.lost) == 0 {
 		return truth, enough
 	}
 	rest, enough := count(c.samplesWithoutLost(), steady, age)

@@ -145,8 +145,13 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	}
 }
 
-// Members returns the nodes whose clocks count. Do not modify the result.
-func (c *Clock) Members() quorum.List { return c.roster.members }
+// Members returns the nodes whose clocks count, other than lost ones. Do not modify the result.
+func (c *Clock) Members() quorum.List {
+	if len(c.roster.lost) == 0 {
+		return c.roster.members
+	}
+	return c.roster.members.Without(c.roster.lost...)
+}
 
 // RosterVersion returns what a heartbeat must carry, for the receiver's HeardRoster.
 func (c *Clock) RosterVersion() uint64 { return c.roster.version }

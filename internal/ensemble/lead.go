@@ -298,7 +298,8 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
 	if f.pulling {
-		l.noteRepairStep(f)
+		// That shows nothing of the last reply, whose keys may have been overwritten since.
+		l.advancedAt, f.servedBytes = env.Now, 0
 	}
 	f.acked.advance(m)
 	f.boot = m.Boot
@@ -408,8 +409,7 @@ func (l *leadership) tick() mono.Time {
 		return env.Now
 	}
 	if env.Wall == 0 {
-		l.expiry.stamped = p.Mark.Seq
-		l.expiry.steadySince = env.Now
+		p.LoseTime()
 	}
 	if l.leased(env.Now) {
 		l.worriedAt = 0

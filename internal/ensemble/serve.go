@@ -27,6 +27,8 @@ type waiter struct {
 	seq   kv.Seq
 	// wrote is the size of its write, and zero if it only read.
 	wrote int
+	// grew is the mostGrowth of that write.
+	grew int64
 }
 
 // deadline returns the earliest time at which the client can learn that the request timed out.
@@ -145,6 +147,8 @@ func (p *Peer) start(w waiter) bool {
 		l.write(changes, w.deadline(), w.Sender)
 		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
 		env.WaitingBytes += w.wrote
+		w.grew = mostGrowth(changes)
+		env.growing += w.grew
 		if env.Health.Stalled {
 			env.StalledBytes += w.wrote
 		}
@@ -180,10 +184,10 @@ func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
-	case !p.hasRoomFor(changes):
+	case !p.findsRoomFor(changes):
 		return kv.Full
 	}
-	return kv.Done
+	return p.paceGrowth(changes)
 }
 
 // senderTrust is how long a sender that was seen connected is taken to be so, if nothing has
@@ -198,19 +202,6 @@ func (l *leadership) senderWaits(sender *kv.Sender) bool {
 	p := l.peer
 	since := max(l.lastArrival, p.env.Now.Add(-senderTrust))
 	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
-}
-
-func (p *Peer) growth(change kv.Entry) (n int) {
-	if kv.IsHorizon(change.Key) {
-		return 0 // Holds must end even when there is no room.
-	}
-	if old, ok := p.Keys.Get(change.Key); ok {
-		n -= size(old)
-	}
-	if !change.Deletes() {
-		n += size(change)
-	}
-	return n
 }
 
 const entryOverhead = 16
@@ -306,5 +297,6 @@ func (p *Peer) abandon(w waiter) {
 func (p *Peer) finish(w waiter, outcome kv.Outcome, leader quorum.NodeID) {
 	p.env.Waiting--
 	p.env.WaitingBytes -= w.wrote
+	p.env.growing -= w.grew
 	w.Finish(outcome, leader)
 }

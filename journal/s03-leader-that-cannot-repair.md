@@ -25,5 +25,6 @@ stopped the ensemble until the link was mended (earlier measurements).
 **What remains.** If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link,
 as before: `sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`. The same holds if a node's uncommitted writes have replaced over 16 MiB. A stranded member also waits if no follower is fit to lead.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A reboot beside a bad link costs two handovers in each
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws cannot know whether another would do better, so it also stops when none would, against the promise that it then
+stays: `sim.TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter`. A reboot beside a bad link costs two handovers in each
 ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.

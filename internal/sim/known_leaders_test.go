@@ -28,6 +28,20 @@ func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
+// A leader that nobody can do without cannot find out whether another would do better, so it withdraws and stops.
+func TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(messages, large))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		if s.within(5*time.Second, func() bool { return !cast[0].serves(0) }) {
+			failure = errors.New("every link loses large packets, and the leader has given way")
+		}
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 	var failure error
 	for i := range 30 {

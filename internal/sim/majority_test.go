@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -254,7 +255,9 @@ func (s *story) queueDataFor(n *node, perByte time.Duration) {
 // Each repair waits for seconds behind the others, although the link is sound and in full use.
 func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
 	const ensembles = 64
-	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
+	p := fleetOf(5, 5, ensembles)
+	p.repairLimits = repair.Limits{Keys: 1024, Bytes: 32 << 10}
+	tell(t, p, func(s *story) {
 		s.settle()
 		rebooted := s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) })
 		rebooted.crash()
@@ -262,7 +265,7 @@ func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
 		for id := range quorum.EnsembleID(ensembles) {
 			n := s.leader(id)
 			n.step(func() {
-				n.core.Submit(id, &kv.Request{Op: bulk{count: 6, value: make([]byte, 10_000)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+				n.core.Submit(id, &kv.Request{Op: bulk{count: 18, value: make([]byte, 10_000)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
 			})
 		}
 		s.pass(time.Second)
@@ -276,7 +279,7 @@ func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
 		s.queueDataFor(rebooted, 1500*time.Nanosecond)
 		s.powerCut([]*node{rebooted})
 		m := &machines{w: s.world, rebooted: rebooted}
-		s.require(s.within(8*time.Second, m.recovered), "the repairs take much longer than the 6 s that the link needs")
+		s.require(s.within(22*time.Second, m.recovered), "the repairs take much longer than the 17 s that the link needs")
 		s.require(handovers() == before, "there were %d handovers among the others", handovers()-before)
 	})
 }

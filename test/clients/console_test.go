@@ -149,6 +149,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	p.picture("healthy")
 
 	const key = "{row7}:ä & <b>"
+	awaitSettledLeaders(t, c)
 	where, err := c.Locate(devtest.Context(t), key)
 	devtest.Must(t, err)
 	p.do(chromedp.SendKeys("#key", key))

@@ -13,7 +13,7 @@ stopped the ensemble until the link was mended (earlier measurements).
   acknowledgements, so this is like a crash before those writes reached its disk. No unproven peer is counted, and no lease is cut short.
 
 **Tests.** `sim.TestALeaderThatCannotRepairAPeerHandsOver`, `sim.TestALeaderStaysIfNoOtherWouldRepairAPeerBetter`, `sim.TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend` and those beside them in
-`majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. `sim.TestHardships` reboots sound nodes beside a faulty one.
+`majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. The seeds check that a withdrawal leaves exactly the state that its mark names. `sim.TestHardships` reboots sound nodes beside a faulty one.
 
 **What failed.** A sketch handed over blindly once two members were behind, which does nothing for one and moves the lead for a member's own fault. An independent review then broke the first versions of the fix:
 

@@ -13,8 +13,8 @@ import (
 // cannot get; and the rest cannot be proven without a leader. So such a leader withdraws its uncommitted
 // writes as it stops.
 //
-// That is safe because only the leader counts acknowledgements. It has counted its own for none of those
-// writes, and never will, and it has promised no later epoch yet. So nobody can tell this from a crash
+// That is safe because only the leader counts acknowledgements. It has committed none of those writes, and
+// never will, and it has promised no later epoch yet. So nobody can tell this from a crash
 // that came before they reached its disk. Their clients are told that the outcome is unknown, and a
 // follower that has them may still bring them into the next epoch.
 

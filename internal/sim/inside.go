@@ -42,6 +42,7 @@ func (w *world) checkStep(n *node) {
 			known.sealing = p.Mark.Epoch
 			w.checkElection(n, l.id)
 		}
+		w.checkMark(n, l)
 		w.checkNewProof(n, l)
 		n.noteProof(l.id)
 		w.checkBinding(n, l)
@@ -51,6 +52,25 @@ func (w *world) checkStep(n *node) {
 			w.checkLease(n, l)
 		}
 	}
+}
+
+// checkMark checks that a mark names one state, on every peer and at all times.
+func (w *world) checkMark(n *node, l *ledger) {
+	p, known := n.peer(l.id), &n.peers[l.id+1]
+	before := known.mark
+	if known.mark = p.Mark; p.Mark == before || p.Mark.IsZero() {
+		return
+	}
+	if p.Mark.Epoch == before.Epoch && p.Mark.Epoch.Boot == n.bootID && p.Mark.Seq < before.Seq {
+		w.reach("writes withdrawn")
+	}
+	if l.digests == nil {
+		l.digests = map[ensemble.Mark]kv.Digest{}
+	}
+	if digest, ok := l.digests[p.Mark]; ok && digest != p.Keys.Digest() {
+		w.fail("%v has other keys under mark %v of ensemble %d than it or another peer had", n, p.Mark, l.id)
+	}
+	l.digests[p.Mark] = p.Keys.Digest()
 }
 
 func (w *world) checkLease(holder *node, l *ledger) {

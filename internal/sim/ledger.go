@@ -10,6 +10,9 @@ import (
 
 // ledger is what the checkers know of one ensemble.
 type ledger struct {
+	// digests has the state that each mark has been seen to name.
+	digests map[ensemble.Mark]kv.Digest
+
 	id quorum.EnsembleID
 	// views is those that the root has decided in the current generation, in the order seen.
 	views []quorum.View
@@ -24,6 +27,9 @@ type ledger struct {
 
 // peerLedger is what the checkers know of one node's peer of one ensemble.
 type peerLedger struct {
+	// mark is the last that it was seen to have.
+	mark ensemble.Mark
+
 	// promised and held are the highest that have ever been on its disk.
 	promised quorum.Epoch
 	held     ensemble.Mark

@@ -31,6 +31,7 @@ const fixedSlice, hardshipSlice = 1500, 200
 // rare is what the fixed slice must reach besides every fault and task. A simulator that has
 // stopped getting there passes for the wrong reason.
 var rare = []string{
+	"writes withdrawn",
 	"election", "handover", "fetch", "gap", "query", "refuse", "stand", "repair in several parts", "restart with a draft",
 	"commit under a joint view", "view change", "view change aborted", "view change of the root", "view change to a disjoint list",
 	"ambush", "crash drops unsynced writes", "crash keeps the batch being synced", "disk rolled back", "old disk is proven",

@@ -428,6 +428,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "if withdraws {", "if withdraws && false {"}}},
 	{"withdraws-committed", "a leader withdraws committed writes too",
 		[]edit{{"ensemble", "l.undo.forget(l.committed) l.forgetTail(l.committed)", "l.undo.forget(l.committed)"}}},
+	{"withdraws-without-timers", "a key that a withdrawal restores loses its expiry",
+		[]edit{{"ensemble", "l.peer.change(r.old)", "r.old.Expiry = 0; l.peer.change(r.old)"}}},
 	{"withdraws-in-order", "a key that was written twice goes back to the first of those writes",
 		[]edit{{"ensemble", "slices.Backward(l.tail.replaced)", "slices.All(l.tail.replaced)"}}},
 	{"small-steps-hide-a-stall", "a repair that ended without its large reply shows that the others only wait their turn",

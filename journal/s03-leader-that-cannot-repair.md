@@ -13,7 +13,7 @@ stopped the ensemble until the link was mended (earlier measurements).
   acknowledgements, so this is like a crash before those writes reached its disk. No unproven peer is counted, and no lease is cut short.
 
 **Tests.** `sim.TestALeaderThatCannotRepairAPeerHandsOver`, `sim.TestALeaderStaysIfNoOtherWouldRepairAPeerBetter`, `sim.TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend` and those beside them in
-`majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. `sim.TestHardships` reboots sound nodes beside a faulty one.
+`majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. The seeds check that a withdrawal leaves exactly the state that its mark names. `sim.TestHardships` reboots sound nodes beside a faulty one.
 
 **What failed.** A sketch handed over blindly once two members were behind, which does nothing for one and moves the lead for a member's own fault. An independent review then broke the first versions of the fix:
 
@@ -25,5 +25,6 @@ stopped the ensemble until the link was mended (earlier measurements).
 **What remains.** If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link,
 as before: `sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`. The same holds if a node's uncommitted writes have replaced over 16 MiB. A stranded member also waits if no follower is fit to lead.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A reboot beside a bad link costs two handovers in each
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws cannot know whether another would do better, so it also stops when none would, against the promise that it then
+stays: `sim.TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter`. A reboot beside a bad link costs two handovers in each
 ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.

@@ -58,3 +58,69 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [invariants](invariants.md) | checking what each peer owes, so that a planted bug needs no script |
 | [audit](audit.md), [review](review.md) | independent audits of the promises, and a review of the code |
 | [scripts and gateways reviewed](second-review-of-scripts-and-gateways.md) | what an independent review found in the sandbox, the gateway and the bounds on strangers |
+
+## The bugs of 47501fc
+
+Independent reviews and [an audit](audit-of-47501fc.md) found these. W is for lost data and wrong answers, S for stops and holes in security, R for other broken promises, T for tests that failed now and then,
+and U and A for what had only been suspected or admitted. The README lists [what is still open](../README.md#known-issues).
+
+| | |
+|---|---|
+| [W1](w01-one-sided-status.md) | following `status` in a partition split the cluster |
+| [W2](w02-survivors-left-out.md) | giving up lost data discarded copies that had survived |
+| [W3](w03-another-cluster.md) | a client adopted another cluster |
+| [W4](w04-watch-after-restore.md) | a watch kept the old number of ensembles |
+| [W5](w05-lost-nodes-clocks.md) | nodes that were lost by mistake had no say in the time |
+| [W6](w06-late-large-requests.md) | large requests waited unread, outside their timeout |
+| [W7](w07-pipelines-sent-again.md) | a refusal made stock clients send a whole pipeline again |
+| [W8](w08-restore-keeps-damage.md) | "Restored." covered a damaged key |
+| [W9](w09-two-backups.md) | two backups into one directory both said "Saved" |
+| [W10](w10-versions-in-scripts.md) | scripts rounded the versions of a restored cluster |
+| [W11](w11-double-click.md) | a double-click bought an order that the fan had not seen |
+| [W12](w12-repeated-requests.md) | the box office held seats twice, and misled the fan |
+| [W13](w13-late-holds.md) | a late copy of a hold took a seat that had been released |
+| [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
+| [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
+| [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
+| [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
+| [S4](s04-uncharged-memory.md) | a read-only password could exhaust memory |
+| [S5](s05-stalled-log.md) | the reader of the log could stop a node |
+| [S6](s06-confirms-outgrow-a-full-cluster.md) | writes that a full cluster accepts could wedge it |
+| [S7](s07-moves-that-stand-still.md) | one bad link left views pending for ever |
+| [S8](s08-flood-of-large-writes.md) | one client's large writes caused elections |
+| [S9](s09-busy-connections.md) | thousands of busy connections cost a node its leases |
+| [S10](s10-hang-up-holds-the-hall.md) | one customer could take the hall off sale |
+| [S11](s11-orders-on-a-full-cluster.md) | a full cluster left an order's seats pinned |
+| [S12](s12-renewing-certificates.md) | renewing certificates locked every client out |
+| [S13](s13-refounded-root-stuck.md) | a root that lost a founder stayed down for ever |
+| [S14](s14-a-repair-fills-the-disk.md) | a repair filled a follower's disk, and stalled that node for good |
+| [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader |
+| [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers reboot, one node dies, and the ensemble stays down |
+| [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
+| [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
+| [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders |
+| [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
+| [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
+| [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |
+| [R3](r03-status-ok-without-the-time.md) | `status` passed while every hold was refused |
+| [R4](r04-dead-idle-node.md) | a dead node that held no peers could not be replaced at a new address |
+| [R5](r05-old-backup-called-damaged.md) | a whole backup of an earlier release was called damaged |
+| [R6](r06-slow-nodes-found-by-chance.md) | slow nodes were found, and sound ones moved, partly by chance |
+| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (open) |
+| [R8](r08-box-office-stalls.md) | five ways in which the box office stalled |
+| [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
+| [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |
+| [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
+| [T1](t01-console-test.md) | the console's test failed now and then |
+| [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
+| [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |
+| [T4](t04-starved-clients.md) | `chaos.TestSlice` sees outages on a starved machine (open) |
+| [T5](t05-hoards-and-reconnections.md) | the test of hoards failed now and then |
+| [T6](t06-room-lags-behind-the-disk.md) | the store said that it had room on a disk that had filled |
+| [U1](u01-views-ahead-of-a-new-root.md) | a root that was founded again gave one view version two lists |
+| [U2](u02-failed-sync-read-from-the-cache.md) | a commit whose sync had failed was read back from the cache |
+| [U3](u03-stalled-exports.md) | readers that stalled kept backups waiting |
+| [U3](u03-tunnels.md) | through tunnels, one client counted as many |
+| [U4](u04-a-guard-without-a-test.md) | a guard had no test, and a test had an exemption |
+| [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
+| [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

@@ -34,7 +34,8 @@ In the last, 40 different mirrors compete for the gateway's 1 GiB.
 An independent review crashed the gateway with the first version. A mirror that found no room dropped its copy on a stream's goroutine, while events were still on their way into it
 (`gateway.TestAMirrorThatHasFailedTakesNoMoreEvents`).
 
-It also found that `UNSUBSCRIBE` kept an uncharged copy of all its arguments while its replies were unread. It no longer makes one.
+It also found that `UNSUBSCRIBE` kept an uncharged copy of all its arguments while its replies were unread. It no longer makes one
+(`resp.TestUnsubscribeKeepsNoUnchargedCopyOfItsArguments`).
 
 ## What it cost
 

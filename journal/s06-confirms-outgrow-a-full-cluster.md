@@ -20,7 +20,8 @@ We did not turn compression off, because names with a common prefix would still 
 
 An independent review then had 32 clients make holds of one byte at once. A hold of 25 bytes is promised 360, so 168,000 were accepted between heartbeats where 120,000 fit, and their confirms wedged the cluster.
 A leader now also paces growth by its own node's room, which it knows at once (`Peer.paceGrowth`; `sim.TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs`). That case then accepted 136,000, and confirmed and deleted them all.
-This does not help where most of an ensemble's nodes have much less room than its leader's. A write is also charged 64 bytes for each key instead of 16, so that one large value cannot pay for many small keys that need more.
+This does not help where most of an ensemble's nodes have much less room than its leader's
+(`sim.TestKnownS6ABurstOverfillsFollowersWithLessRoomThanTheirLeader`, which is expected to fail). A write is also charged 64 bytes for each key instead of 16, so that one large value cannot pay for many small keys that need more.
 
 **The cost.** Near the limit, a burst of growth gets some `TRYAGAIN`. A node holds fewer holds: each counts 384 bytes more in memory and 256 on disk, until it is confirmed or ends. A limit of 384 MiB takes 780,000 holds of 60 bytes.
 Short values count as 64 bytes, and compression no longer lets a disk hold more. `tutti_key_bytes` and `du` show the reserved room.

@@ -28,4 +28,5 @@ An independent review found two repairs that the fix paused for ever, and that 4
 We did not let the peer throw its old state away to make room. It may have acknowledged that state, and would then count as a lost disk.
 
 **The cost.** A paused follower is no protection against another failure, and an ensemble that has no majority without it waits until it is given room. Before, that repair went on, and either just fitted or stalled every ensemble of the node.
-A draft that is given up must be copied again. One that can never fit holds up the node's other large repairs until there is room. A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.
+A draft that is given up must be copied again. One that can never fit holds up the node's other large repairs until there is room
+(`sim.TestKnownS14ADraftThatCanNeverFitHoldsUpOtherRepairs`, which is expected to fail). A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.

@@ -11,6 +11,7 @@ A clock that was years ahead did the same.
 
 **The cost.** A node cannot tell that its own certificate has ended from a clock that is far ahead. So it now starts and logs an error, and nodes whose certificates have all ended go on talking to each other.
 Such a node also accepts the certificate that its own replaced, even after that has ended.
-Clients still refuse them. A clock that is wrong, but within the life of its own node's certificate, is believed, and refuses a certificate of another age that it takes to have ended or not begun.
+Clients still refuse them. A clock that is wrong, but within the life of its own node's certificate, is believed, and refuses a certificate of another age that it takes to have ended or not begun
+(`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode`, which is expected to fail).
 That can happen only while nodes have different certificates. It is what must happen if the clock is right: the first version of this fix accepted any certificate that had not begun, and an independent
 review showed that a renewal on a machine whose clock was ahead then locked every client out, at the last restart. `auth.TestACertificateThatHasNotBegunIsRefusedByASoundNode` guards that.

@@ -28,6 +28,7 @@ failed once, when the other founders had not joined yet and `--lost` wanted `--y
 **What remains.** An operator who is cut off with the minority, and gives `--yes` without looking, can still split the cluster. No message can tell a machine that
 is destroyed from one that is out of reach, and a cluster must be able to go on without the first. A firewall that rejects connections looks like a stopped process to
 `--lost`; `--accept-data-loss` still states its condition first.
+`server.TestKnownW1AFirewallThatRejectsMakesRunningNodesLookStopped` shows that, and is expected to fail.
 
 **Cost.** While something is unavailable, `status` takes up to a second longer if nodes are silent, and one more round of reports for each side. `--lost` takes
 a few seconds. Giving up a majority that is switched off takes `--yes` twice. A report grows by the ids of about 16 neighbours, and nodes have a new path, `/v1/identity`.

@@ -184,3 +184,25 @@ func untilStill(count *atomic.Int64) {
 		last = count.Load()
 	}
 }
+
+// Beyond its charge, a connection takes about 90 KiB here. A copy of the arguments would add 135.
+func TestUnsubscribeKeepsNoUnchargedCopyOfItsArguments(t *testing.T) {
+	const connections, perConnection = 64, 160 << 10
+	request := repeated("UNSUBSCRIBE", "x", 8000)
+	s := NewServer(Config{Backend: newFakeNode(), Patience: time.Hour})
+	defer s.Shutdown(t.Context())
+	before := liveHeap()
+	for range connections {
+		near, far := net.Pipe()
+		defer near.Close()
+		s.admit(far)
+		go near.Write(request)
+		// The server then waits, in the middle of the command, for the rest of its replies to be read.
+		if _, err := near.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if uncharged := (liveHeap() - before - s.resources.memory.Lent()) / connections; uncharged > perConnection {
+		t.Errorf("each connection holds %d KiB that are not charged", uncharged>>10)
+	}
+}

@@ -17,7 +17,8 @@ The wait counts towards a request's timeout, like [any other](w06-late-large-req
 
 **That cured the flood of `PING`, but the one in `MULTI` still failed in five runs of nine.** A profile showed a second cause. Each queued command took the ledger's lock, and in a shortage compared thousands of holdings under it.
 Goroutines that slept on that lock left their processors idle, so the rota let in more, and everybody who needed the ledger waited for about a second. A transaction now borrows 32 KiB at a time,
-and a shortage compares at most 256 of one client's holdings.
+and a shortage compares at most 256 of one client's holdings, besides those of over a 256th of the pool.
+The first version lacked that exception, and an independent review showed that a holder of 16 KiB could then pay beside hoards of 16 MiB. `fair.TestAHoardPaysAmongThousandsOfSmallHolders` guards it.
 
 With 8,000 connections against a node on two processors, on a busy machine, the polite client had 19 timeouts and there were 13 elections before. After both fixes there was no failure and no election in six runs.
 
@@ -33,4 +34,4 @@ With 8,000 connections against a node on two processors, on a busy machine, the 
 ## What it cost
 
 One more reading of the clock for each batch. While a process is crowded, each batch also takes a lock and two switches of goroutine.
-Of a client with over 256 connections that have borrowed, the one that pays is among the largest, and not always the very largest.
+Of a client with over 256 connections that have borrowed, and none a 256th of the pool, the one that pays is the largest of 256 picked at random.

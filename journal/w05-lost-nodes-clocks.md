@@ -28,3 +28,4 @@ they go by a wrong time. That is the documented assumption, applied to the only 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
 started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.
+While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only when the time that the nodes carry has run out, and not within seconds.

@@ -11,6 +11,8 @@ type Pool struct {
 	// lent leaves out leaving, which is what has been recalled and not yet given back.
 	lent, leaving int
 	holdings      map[*Account]*holding
+	// large is the holdings of over a mostWeighed-th of the pool, of which there can only be few.
+	large map[*holding]struct{}
 	// byClient divides up lent, and owed leaving.
 	byClient, owed map[*client]int
 }
@@ -45,7 +47,7 @@ const swampedShare = 32
 // for little against it. So memory that is in use, such as that of one large request or of a subscriber that
 // keeps up, is safe from hoards that are smaller.
 func (l *Ledger) NewPool(limit, burst int) *Pool {
-	return &Pool{ledger: l, limit: limit, burst: burst, holdings: make(map[*Account]*holding),
+	return &Pool{ledger: l, limit: limit, burst: burst, holdings: make(map[*Account]*holding), large: make(map[*holding]struct{}),
 		byClient: make(map[*client]int), owed: make(map[*client]int)}
 }
 
@@ -133,6 +135,11 @@ func (p *Pool) resize(h *holding, more int, now time.Duration) {
 		h.since = now - scale(h.age(now), h.size, h.size+more)
 	}
 	h.size += more
+	if least := p.limit / mostWeighed; h.size > least {
+		p.large[h] = struct{}{}
+	} else if h.size-more > least {
+		delete(p.large, h)
+	}
 	if h.recalled() {
 		count(&p.leaving, p.owed, h.client, more)
 		h.account.owes += more
@@ -168,7 +175,7 @@ func (p *Pool) recall(h *holding) {
 	go h.account.recall(h.repaid)
 }
 
-// mostWeighed is how many of one client's holdings are compared. Everybody waits for the ledger meanwhile.
+// mostWeighed is how many of one client's holdings are compared, besides the large ones. Everybody waits for the ledger meanwhile.
 const mostWeighed = 256
 
 // largest returns the holding that must pay. The asker loses ties, so that equals do not keep
@@ -187,17 +194,24 @@ func (p *Pool) largest(asker *holding, now time.Duration) *holding {
 		most = p.weight(asker, now)
 	}
 	weighed := 0
-	for _, h := range p.holdings {
+	weigh := func(h *holding) {
 		if h.client != client || h.recalled() {
-			continue
+			return
 		}
-		if weighed++; weighed > mostWeighed {
-			break // A map is gone through from a random place.
-		}
+		weighed++
 		if weight := p.weight(h, now); weight > most {
 			payer = h
 			most = weight
 		}
+	}
+	// A map is gone through from a random place.
+	for _, h := range p.holdings {
+		if weigh(h); weighed >= mostWeighed {
+			break
+		}
+	}
+	for h := range p.large {
+		weigh(h)
 	}
 	return payer
 }

@@ -104,8 +104,8 @@ func TestAStartOutwaitsTheLockOfADyingProcess(t *testing.T) {
 func TestRecordsThatCannotBeReadAreRefusedForGood(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{Nodes: 1})
-	c.Kill()
 	n := c.Node("n0")
+	n.Kill() // Killing the whole cluster would give its ports up to other tests.
 	for _, change := range []struct{ key, value, phrase string }{
 		{"z", "no such record", "is damaged"},
 		{"a", "\x01", "run the release that wrote it"},

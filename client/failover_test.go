@@ -333,8 +333,7 @@ func TestAWriteThatIsRefusedAtOnceAsLateGetsMoreTime(t *testing.T) {
 func TestWaitsForANodeThatReadsNothingTakeBoundedMemory(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})
-		f.nodes[0].freeze()
-		defer f.nodes[0].wake()
+		f.nodes[0].freeze() // for good, since a fake node knows nothing of streams
 		seen := slices.Repeat([]Item{{Key: strings.Repeat("k", 1000)}}, 100)
 		for range 200 {
 			c.sleepOn(t.Context(), time.Now(), seen)

@@ -261,7 +261,9 @@ func (m *mover) mostlyRunning(list quorum.List) bool {
 // onCourse reports whether a change of view is a step towards the ensemble's target.
 func onCourse(e *meta.Ensemble) bool {
 	added, dropped := e.View.New.Without(e.View.Old...), e.View.Old.Without(e.View.New...)
-	return len(added.Without(e.Target...)) == 0 && !slices.ContainsFunc(dropped, e.Target.Has)
+	// No later step could make the list shorter again.
+	overshoots := len(added) > len(dropped) && len(e.View.New) > len(e.Target)
+	return !overshoots && len(added.Without(e.Target...)) == 0 && !slices.ContainsFunc(dropped, e.Target.Has)
 }
 
 func (m *mover) count(v quorum.View) {

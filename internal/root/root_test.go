@@ -470,6 +470,22 @@ func TestAnyHistoryEndsWell(t *testing.T) {
 	})
 }
 
+// The list was growing when its only member went down, and healing has since planned to replace that one instead.
+func TestAListDoesNotOutgrowATargetThatHasShrunk(t *testing.T) {
+	m := settledModel(t, 1, 1, 1)
+	m.must(SetHealAfter(2 * time.Second))
+	m.join(1, 2)
+	m.kill(0)
+	m.run(4 * time.Second)
+	m.must(CancelMoves())
+	m.must(Drain(name(0)))
+	m.restartAll()
+	m.run(lease)
+	if m.settle(); m.load(0).Peers > 0 {
+		t.Errorf("the drain will never end: %+v", m.s.Ensemble(0))
+	}
+}
+
 func (m *model) restartAll() {
 	for _, n := range m.s.Nodes() {
 		m.dead[n.ID] = m.dead[n.ID] && n.State >= meta.Lost

@@ -1,7 +1,11 @@
 package history
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -246,6 +250,26 @@ func TestManyAbandonedWritesNeitherSwampNorExcuse(t *testing.T) {
 	}
 	if findWitness(append(ops, op(10, 11, Done, saw("a", "7"))), o, time.Now().Add(200*ms)) {
 		t.Error("a write was allowed to apply twice")
+	}
+}
+
+// This is one row of a real run, with the answers to twenty more writes left out, so it is sound. What
+// became of those shows only much later. Porcupine, and a search that goes back step by step, take over a minute.
+func TestARowWithManyUnansweredWritesIsQuickToCheck(t *testing.T) {
+	file, err := os.ReadFile("testdata/unanswered-writes.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	unpacked, err := gzip.NewReader(bytes.NewReader(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ops []*Op
+	if err := json.NewDecoder(unpacked).Decode(&ops); err != nil {
+		t.Fatal(err)
+	}
+	if err := Check(ops, Options{}).Err(); err != nil {
+		t.Error(err)
 	}
 }
 

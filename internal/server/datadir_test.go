@@ -24,7 +24,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	must(t, err)
 	wantRefusal(t, "may not run at another address", serveArgs(n.Name, string(copied), elsewhere)...)
 	wantRefusal(t, "belongs to node n2", serveArgs("n9", string(copied), elsewhere)...)
-	c.Kill()
+	devcluster.Kill(c.Nodes()...) // Killing the whole cluster would give its ports up to other tests.
 	wantRefusal(t, "belongs to another cluster", serveArgs(n.Name, n.Data, n.Addr, "--join", other.Addrs()[0])...)
 }
 

@@ -6,4 +6,12 @@
 
 **The fix.** All tunnelled connections with one password are one client. We did not have the node in the middle name the client's address, since the far node cannot check that, and any client could then name many.
 
+**An independent review broke that fix twice.**
+
+- A connection could borrow, say that it was tunnelled, and go on borrowing under the client that it had left. The ledger forgot that client with its last account, so each new connection was a new client.
+  The ledger now keeps a client for as long as it holds anything. The test is `resp.TestAClientIsOneWhateverItSaysAfterBorrowing`.
+- Places for connections still went by the middle node's address, so one client could keep them all. Tunnelled connections now count as one address. The test is `resp.TestOneClientCannotKeepEveryPlaceThroughTunnels`.
+
+A client that connects both directly and through tunnels still counts as two, as one with two addresses does.
+
 **What it cost.** Honest clients that all need tunnels have one share among them, instead of one for each node in the middle. Their ordinary requests are not charged in any case.

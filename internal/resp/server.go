@@ -255,12 +255,25 @@ func (s *Server) start(socket net.Conn) {
 		}
 		delete(s.evicted, c)
 		delete(s.conns, c)
-		s.byAddress[c.address]--
-		if s.byAddress[c.address] == 0 {
-			delete(s.byAddress, c.address)
-		}
+		s.uncount(c.address)
 		c.counters.addTo(&s.past)
 	})
+}
+
+// forgetAddress counts a connection's place with those of all others whose address is not known.
+func (s *Server) forgetAddress(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uncount(c.address)
+	c.address = netip.Addr{}
+	s.byAddress[c.address]++
+}
+
+// uncount is called with mu held.
+func (s *Server) uncount(address netip.Addr) {
+	if s.byAddress[address]--; s.byAddress[address] == 0 {
+		delete(s.byAddress, address)
+	}
 }
 
 // maxRejections bounds the sockets that are open beyond MaxConnections, to be told why not.

@@ -3,6 +3,7 @@ package resp
 import (
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,22 +109,60 @@ func (c fromAddress) RemoteAddr() net.Addr {
 	return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host), Port: 1}
 }
 
+func (f *fixture) dialFrom(host byte) *testClient {
+	near, far := net.Pipe()
+	f.admit(fromAddress{far, host})
+	return f.newClient(near)
+}
+
 func TestAClientIsOneThroughAnyNumberOfTunnels(t *testing.T) {
 	const tunnels, limit = 8, 1 << 20
 	f := start(t, Config{BufferBytes: limit, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
-	dialFrom := func(host byte) *testClient {
-		near, far := net.Pipe()
-		f.admit(fromAddress{far, host})
-		return f.newClient(near)
-	}
 	for host := range byte(tunnels) {
-		c := dialFrom(host)
+		c := f.dialFrom(host)
 		c.script("TUTTI.TUNNELLED => OK\nAUTH p => OK")
 		c.Write(encode("ECHO", strings.Repeat("v", 120_000))[:100_000])
 	}
 	// The polite client needs more than comes through any one tunnel, and less than through all.
-	polite := dialFrom(tunnels)
+	polite := f.dialFrom(tunnels)
 	polite.script("AUTH p => OK")
 	go polite.Write(encode("STRLEN", strings.Repeat("k", 200_000)))
 	polite.expect("ERR a key may hold at most...")
+}
+
+// Each connection borrows a little, leaves its client by saying that it is tunnelled, and then borrows more.
+func TestAClientIsOneWhateverItSaysAfterBorrowing(t *testing.T) {
+	f := start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
+	for range 8 {
+		c := f.dialFrom(1)
+		c.script("AUTH p => OK")
+		// It is one write, so that the input buffer stays borrowed throughout.
+		all := slices.Concat(
+			encode("STRLEN", strings.Repeat("k", 40_000)),
+			encode("TUTTI.TUNNELLED"),
+			encode("ECHO", strings.Repeat("v", 120_000))[:100_000])
+		written := make(chan struct{})
+		go func() {
+			c.Write(all)
+			close(written)
+		}()
+		c.expect("ERR a key may hold at most...")
+		c.expect("OK")
+		<-written
+	}
+	polite := f.dialFrom(2)
+	polite.script("AUTH p => OK")
+	go polite.Write(encode("STRLEN", strings.Repeat("k", 200_000)))
+	polite.expect("ERR a key may hold at most...")
+}
+
+func TestOneClientCannotKeepEveryPlaceThroughTunnels(t *testing.T) {
+	const places, middleNodes = 40, 4
+	f := start(t, Config{MaxConnections: places, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
+	for i := range byte(places) {
+		f.dialFrom(i % middleNodes).script("TUTTI.TUNNELLED => OK\nAUTH p => OK")
+	}
+	polite := f.dialFrom(99)
+	go polite.Write(encode("AUTH", "q"))
+	polite.expect("OK")
 }

@@ -38,9 +38,10 @@ func NewLedger() *Ledger { return &Ledger{began: time.Now(), clients: make(map[C
 func (l *Ledger) Now() time.Duration { return time.Since(l.began) }
 
 type client struct {
-	id       ClientID
-	accounts int
-	used     usage
+	id ClientID
+	// ties counts its accounts and its holdings. It is forgotten when it has neither.
+	ties int
+	used usage
 	// level is what the last of its accounts that had to wait had used. A new account starts there,
 	// so that nobody gets ahead by reconnecting.
 	level usage
@@ -125,13 +126,14 @@ func (a *Account) join(id ClientID) {
 		clients[id] = &client{id: id}
 	}
 	a.client = clients[id]
-	a.client.accounts++
+	a.client.ties++
 }
 
-func (a *Account) leave() {
-	a.client.accounts--
-	if a.client.accounts == 0 {
-		delete(a.ledger.clients, a.client.id)
+func (a *Account) leave() { a.ledger.untie(a.client) }
+
+func (l *Ledger) untie(c *client) {
+	if c.ties--; c.ties == 0 && l.clients[c.id] == c {
+		delete(l.clients, c.id)
 	}
 }
 

@@ -146,11 +146,18 @@ func (p *Pool) resize(h *holding, more int, now time.Duration) {
 	} else {
 		count(&p.lent, p.byClient, h.client, more)
 	}
+	existed := p.holdings[h.account] == h
 	if h.size > 0 {
-		p.holdings[h.account] = h
+		if !existed {
+			p.holdings[h.account] = h
+			h.client.ties++
+		}
 		return
 	}
-	delete(p.holdings, h.account)
+	if existed {
+		delete(p.holdings, h.account)
+		p.ledger.untie(h.client)
+	}
 	if h.recalled() {
 		h.account.recalls.Add(-1)
 		close(h.repaid)

@@ -39,7 +39,7 @@ This list ends at 47501fc, so "open" below means open then. [The index](README.m
 - **Not a bug in the system:** in seeds 758136, 881714 and 903350 the simulator's own operator, which bypasses the planner, put a node that had never started into the root's view. The root no longer does that, and now neither does the operator.
 - **The root of three stuck with one empty peer and one lost** (simulator, seed 996826). The same F11 as above, and within the promised faults: one disk of three was lost. The wait had only made it rare, and a short `heal-after` cut the wait to 2 leases in this seed. The election took a founder that was never sealed for a second lost disk. A founding view that ends without an install now says so in every view that follows ([root.md](root.md)). `sim.TestRootFoundedWithoutAMemberSurvivesALostDisk`.
 - **Unexplained, once:** `fleet.TestTooManyLostDisksNeedAnOperator` under `-race`, at a load average of 200, could not connect to a live node over loopback within its 1 s. The kernel accepts such a connection without the node, so we suspect the starved test process. The test is unchanged.
-- **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`. Since handovers stopped waiting for their heirs no decision is held back, and that deliberate bug is gone.
+- **A held-back root decision outlived its term** (an independent audit, by reading and then a script; no seed reached it). A handover parked the write, the heir decided something else and crashed, and the old leader, elected again, ran the parked write. That undid an acknowledged setting, and gave one view version two lists, which the simulator's checks did not notice; they now notice both (`go run ./test/mutants -run decision-outlives-term`). The write now does nothing outside the epoch that decided it. `sim.TestAHeldBackDecisionEndsWithItsTerm`. Since handovers stopped waiting for their heirs no decision is held back, and that deliberate bug is gone. So that test now passes without the check, which [has another test](u04-a-guard-without-a-test.md).
 - **Not a bug in the system:** `operate.TestARestoreKeepsExpiriesAndNeverRepeatsAVersion` reported views going backwards in 4 runs of 103. It gave up a cluster's ports while that cluster's watcher was still polling them, and the next cluster took them. A cluster now lets polls under way finish, and allows no more, before it gives up its ports. An independent check found it as strict as before. `devcluster.TestTheNextOwnerOfAClustersPortsIsNotJudged`, `TestAPollUnderWayWhenAClusterEndsIsJudged`.
 - **Not a bug in the system: an outage of about 4 s after a graceful stop** (`tutti chaos --seed 100 --duration 3m`, three soaks, one failed verdict). The test counted the next episode's outage against the `restart` as well. We had suspected the Go client's routes; [chaos.md](chaos.md#outages-that-belonged-to-the-next-episode) has the evidence. `chaos.TestAnOutageCountsAgainstTheEpisodesThatItFellIn`.
 - **Writes stopped for over 2 s under 30% loss** (`tutti chaos --each --faults loss`). A lost pull or part was asked for again only after a whole lease, and seals backed off after the first. Seals are now numbered, so that a follower can ask again at each one. `sim.TestARepairSoonMakesUpForLostMessages`, `sim.TestAPartOnItsWayIsNotSentAgain`.

@@ -49,7 +49,7 @@ durable commit (now `recover.go`, where the log's record numbers are the tally).
 
 Two limits remain. After a power cut the witness may be behind, so damage to the last few commits can pass for the cut; the
 protocol already distrusts a restarted peer's disk. And the check runs after Pebble has opened the store, by which time
-it may have deleted tables that a damaged manifest no longer names.
+it may have deleted tables that a damaged manifest no longer names. That second limit has since gone: a start opens Pebble only for reading until it has checked it.
 
 ## A failed sync
 

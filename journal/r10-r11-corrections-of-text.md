@@ -11,6 +11,7 @@ An independent audit read the documents against the code of 47501fc. These are t
 
 A second reading, of a107b7d, compared the documents with the code's names, constants and help texts, and ran their simpler commands.
 
+- **The advice of `TuttiCertificateExpiring`,** followed literally, made a new authority and new passwords. It now names `--dir`, and the two files to copy.
 - **The rehearsal of a restore** took ports 7379 and 6379, where a node and a gateway are expected, although the same line warns against such addresses. It now has `--port 0`.
 - **The gateway's example** in operations.md named hosts that the certificate of the same page does not cover.
 - **"TLS costs about 5% of a node's CPU."** Later runs had shown that to be too little. The page now gives the measured loss of 10 to 14% of the peak.

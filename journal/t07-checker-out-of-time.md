@@ -18,5 +18,7 @@ and one that reaches a known situation with fewer unanswered writes to spare.
 **The test.** `history.TestARowWithManyUnansweredWritesIsQuickToCheck` is a saved row with twenty more answers left out. The old search fails it after a minute, with the message that CI gave.
 
 **What remains.** Checking a history is hard in general, so some history will defeat any search. One in about 2,000 of the rows that were made harder took over a second, on a busy machine.
+An independent review found the checker as strict as before: of 66,046 random histories it passed none of the 10,279 that Porcupine rejects. It also made up counters with dozens of unanswered increments of mixed sizes,
+which the old search finished and this one does not. No saved row is of that kind.
 
 **The cost.** None to Tutti. An easy row takes this search about 2 ms, where it took 1.

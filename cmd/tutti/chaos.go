@@ -32,7 +32,7 @@ func chaosCommand() *cobra.Command {
 	var f chaosFlags
 	var kinds strings.Builder
 	for _, k := range slices.Concat(chaos.Kinds, chaos.GatewayKinds) {
-		fmt.Fprintf(&kinds, "\n  %-18s%s", k.Name, k.About)
+		fmt.Fprintf(&kinds, "\n  %-20s %s", k.Name, k.About)
 	}
 	cmd := &cobra.Command{
 		Use:   "chaos",

@@ -25,7 +25,8 @@ Node i listens on --port + 3i and logs to DIR/ni.log. A cluster already in DIR i
 as it was. Once every ensemble is serving, DIR/nodes.json lists each node's pid and the
 command that starts it again. Nodes that die are not restarted. Ctrl-C stops them all.
 
-A gateway runs in this process. Point any Redis client at the address that is printed.`,
+A gateway runs in this process. Point any Redis client at the address that is printed.
+Like a node, it refuses a command whose keys are in different slots.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd, cfg, gatewayAddr) },
 	}

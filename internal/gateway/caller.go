@@ -113,7 +113,7 @@ func (c *caller) mayWrite(f *resp.Forwarded, now time.Time) *wire.Error {
 
 // Login implements resp.Upstream.
 func (c *caller) Login(arrived time.Time, remoteAddr, user, password string) *wire.Error {
-	account, err := c.gateway.accounts.login(arrived.Add(answerWithin), auth.Source(remoteAddr), user, password)
+	account, err := c.gateway.accounts.login(c.gateway.answerBy(arrived), auth.Source(remoteAddr), user, password)
 	if err != nil {
 		return err
 	}

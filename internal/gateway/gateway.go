@@ -1,5 +1,6 @@
 // Package gateway puts one address in front of a cluster. To a Redis client it looks like one server
-// that never fails over. It keeps nothing that outlives a connection, so any number may run.
+// that never fails over, except that it refuses a command across slots. It keeps nothing that outlives
+// a connection, so any number may run.
 //
 // Package resp serves the callers' connections, just as on a node, and hands over each command that
 // names keys. Here those wait in a line for each connection and slot (line.go), which keeps them in
@@ -18,6 +19,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -64,6 +66,8 @@ type Gateway struct {
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 
+	// stoppedAt is nil until Stop.
+	stoppedAt      atomic.Pointer[time.Time]
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
 }
@@ -115,6 +119,7 @@ func (g *Gateway) Addrs() []string {
 // Stop accepts nothing more, answers every command that has been read, and closes all connections.
 // It returns an error if it had to give up on callers that would not take their replies.
 func (g *Gateway) Stop() error {
+	g.stoppedAt.CompareAndSwap(nil, new(time.Now()))
 	ctx, cancel := context.WithTimeout(context.Background(), 3*answerWithin)
 	defer cancel()
 	if g.http != nil {
@@ -128,6 +133,15 @@ func (g *Gateway) Stop() error {
 		return errors.New("some connections were closed before all their replies had been sent")
 	}
 	return nil
+}
+
+// answerBy returns the deadline of a command whose time runs from the given instant. None is later
+// than that of a command which arrived just as the gateway began to stop.
+func (g *Gateway) answerBy(from time.Time) time.Time {
+	if stopped := g.stoppedAt.Load(); stopped != nil && stopped.Before(from) {
+		from = *stopped
+	}
+	return from.Add(answerWithin)
 }
 
 // door is the gateway as package resp sees it.

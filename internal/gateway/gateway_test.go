@@ -141,12 +141,9 @@ func TestItStartsBeforeTheCluster(t *testing.T) {
 	c.script("GET k => nil")
 }
 
-func TestAStopAnswersWhatHasBeenRead(t *testing.T) {
-	n, g, c := setUp(t)
-	n.always(kv.Electing)
-	c.send("INCR k")
-	await(t, "the write has been tried", func() bool { return n.seen() > 0 })
-	stopped := make(chan error)
+// beginStop returns when the gateway has begun to stop.
+func beginStop(t *testing.T, g *Gateway) <-chan error {
+	stopped := make(chan error, 1)
 	go func() { stopped <- g.Stop() }()
 	await(t, "the port has closed", func() bool {
 		probe, err := net.Dial("tcp", g.Addrs()[0])
@@ -155,8 +152,34 @@ func TestAStopAnswersWhatHasBeenRead(t *testing.T) {
 		}
 		return err != nil
 	})
+	return stopped
+}
+
+func TestAStopAnswersWhatHasBeenRead(t *testing.T) {
+	n, g, c := setUp(t)
+	n.always(kv.Electing)
+	c.send("INCR k")
+	await(t, "the write has been tried", func() bool { return n.seen() > 0 })
+	stopped := beginStop(t, g)
 	n.always(kv.Done)
 	c.expect("1", "closed")
+	must(t, <-stopped)
+}
+
+// A connection with a watch is still read after a stop has begun. The node here recovers too late for
+// the stop, but not for a command that had all its usual time.
+func TestAWatchDoesNotProlongAStop(t *testing.T) {
+	n, g, c := setUp(t)
+	c.script("WATCH k => OK")
+	n.always(kv.Electing)
+	stopped := beginStop(t, g)
+	recovery := time.AfterFunc(1500*time.Millisecond, func() { n.always(kv.Done) })
+	defer recovery.Stop()
+	time.Sleep(500 * time.Millisecond)
+	c.send("INCR k")
+	if c.reply() == "1" {
+		t.Error("a command was still being tried 1.5 s after the stop began")
+	}
 	must(t, <-stopped)
 }
 

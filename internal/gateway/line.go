@@ -104,9 +104,9 @@ func (l *line) takeArrivals() {
 // being served is not held against it, or a long pipeline could fail on a healthy cluster.
 func (l *line) deadline(f *resp.Forwarded) time.Time {
 	if l.answered.After(f.Arrived) {
-		return l.answered.Add(answerWithin)
+		return l.caller.gateway.answerBy(l.answered)
 	}
-	return f.Arrived.Add(answerWithin)
+	return l.caller.gateway.answerBy(f.Arrived)
 }
 
 // advance sends the next run, or ends the line if it is empty.

@@ -36,7 +36,7 @@ type surveyed struct {
 // survey runs ask once it is this caller's turn and the cluster has been reached. It runs it again if the
 // answers came from a restored cluster with other ensembles.
 func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire.Error {
-	deadline := arrived.Add(answerWithin)
+	deadline := c.gateway.answerBy(arrived)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	for c.account.client.Load() == nil {

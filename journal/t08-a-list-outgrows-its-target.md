@@ -1,4 +1,4 @@
-# T7: a drain could never end, which a random test found now and then
+# T8: a drain could never end, which a random test found now and then
 
 **How it showed.** `root.TestAnyHistoryEndsWell` draws new histories in each run, and one of them failed. A second node joins a cluster of one, whose first node then goes down for longer than healing waits, and is drained.
 When it came back it kept a peer for good.

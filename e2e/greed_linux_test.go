@@ -3,8 +3,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
-	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/wait"
 )
@@ -288,21 +285,6 @@ func TestAClientThatHoardsMemoryFailsNoRequestOfAnother(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The flood would disturb the tests that run beside it, so this one runs only when it is asked for by name.
-func TestKnownS8AWideFloodOfLargeWritesFailsAFewOrdinaryOnes(t *testing.T) {
-	if !strings.Contains(flag.Lookup("test.run").Value.String(), "TestKnown") {
-		t.Skip("run it with -run TestKnownS8")
-	}
-	flood := greeds[slices.IndexFunc(greeds, func(g greed) bool { return g.name == "set-1MiB" })]
-	a := newArena(t, 5, true)
-	// The arena's keys all have one leader, and a flood is worst when it has them all.
-	flood.varies = true
-	flood.request = func(_ string, serial int) []byte { return request("SET", fmt.Sprint("large", serial%64), megabyte) }
-	_, failures := a.suffer(t, flood, 128, 8*time.Second)
-	failures = slices.DeleteFunc(failures, func(err error) bool { return !strings.HasPrefix(err.Error(), "hold") })
-	knownbug.Allow(t, "S8", errors.Join(failures...))
 }
 
 // BenchmarkGreed times a polite client's requests beside each kind of greed. Run it with -benchtime 1x.

@@ -21,11 +21,25 @@ In two more runs of the same flood there was no election, no stalled disk and no
 ## What stays open
 
 With 128 flooding connections on six busy cores, the audit (`test/audit/run -scenario flood -episodes wideflood`) saw 1,155 of 5,871 ordinary requests fail before. In two runs after, 2 of 18,090 and 9 of 13,177 did.
-All were writes that ended as unknown within 0.4 s. We have not found why. `e2e.TestKnownS8AWideFloodOfLargeWritesFailsAFewOrdinaryOnes` makes such a flood, and shows the failure only by chance.
+All were writes that ended as unknown within 0.4 s.
+
+Such writes are under way at a leader when it is replaced. We confined five nodes to one core, beside programs that never rest, and flooded them for 8 s through a gateway on another core. These are single runs:
+
+| Busy programs | Elections | Ordinary writes that failed | The same, when no large write is admitted at all |
+|--:|--:|--:|---|
+| 0 | 0 | 0 of 2,071 | |
+| 3 | 0 | 0 of 1,160 | |
+| 8 | 273 | 14 of 573 | 376 elections, 10 of 2,940 |
+| 16 | 829 | 79 of 554 | 818 elections, 41 of 1,786 |
+
+Without the flood nothing failed in any of them. The client's changes of path are not the cause, since it made none. **Nor can stricter admission mend it,** as the last column shows: merely
+receiving and refusing the requests is enough to hold up a starved node's heartbeats. A remedy would have to slow the reading of large requests by what the processors can spare, at nodes and gateways alike. That has not been built.
+
+`go test -v -tags clients -run TestKnownS8 ./e2e` runs the last row, and is expected to fail.
 
 ## Tests
 
-`resp.TestLargeWritesWaitWhileTheNodeIsBehind`, `fair.TestWorkPausesByItsCostWhileItIsPilingUp` and `store.TestALongCopyDoesNotHoldUpTheProcess`. We tried no other remedy.
+`resp.TestLargeWritesWaitWhileTheNodeIsBehind`, `fair.TestWorkPausesByItsCostWhileItIsPilingUp` and `store.TestALongCopyDoesNotHoldUpTheProcess`.
 
 ## What it cost
 

@@ -1,0 +1,96 @@
+//go:build clients
+
+// The flood here would disturb the tests that run beside it, so it has the tag that keeps it out of go test ./...
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/internal/wait"
+)
+
+// shareOneCore confines the arena's nodes to a core, with some programs that never rest.
+func (a arena) shareOneCore(t *testing.T, programs int) {
+	var allowed, one unix.CPUSet
+	devtest.Must(t, unix.SchedGetaffinity(0, &allowed))
+	for core := 0; one.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	var pids []int
+	for _, n := range a.cluster.Nodes() {
+		pids = append(pids, n.PID())
+	}
+	for range programs {
+		busy := exec.CommandContext(t.Context(), "sh", "-c", "while kill -0 $PPID; do :; done")
+		devtest.Must(t, busy.Start())
+		t.Cleanup(func() { _ = busy.Wait() })
+		pids = append(pids, busy.Process.Pid)
+	}
+	for _, pid := range pids {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		devtest.Must(t, err)
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, &one) // It may have ended.
+		}
+	}
+}
+
+func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
+	a := newArena(t, 5, true)
+	a.shareOneCore(t, 16)
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Addrs(), Timeout: 1500 * time.Millisecond})
+	devtest.Must(t, err)
+	defer c.Close()
+	// The flood and the holds both go to every leader.
+	failedHolds := func(connections int, lasting time.Duration) (failures []error) {
+		ctx, stop := context.WithTimeout(t.Context(), lasting)
+		defer stop()
+		var clients sync.WaitGroup
+		for i := range connections {
+			large := request("SET", fmt.Sprint("large", i%64), megabyte)
+			clients.Go(func() { greed{}.indulge(ctx, a.process.Addr, func() []byte { return large }) })
+		}
+		var mu sync.Mutex
+		holds := 0
+		for fan := range 32 {
+			clients.Go(func() {
+				for wait.For(ctx, 50*time.Millisecond) {
+					_, err := c.Do(t.Context(), "SET", fmt.Sprint("seat", fan), "held")
+					mu.Lock()
+					if holds++; err != nil {
+						failures = append(failures, err)
+					}
+					mu.Unlock()
+				}
+			})
+		}
+		clients.Wait()
+		t.Logf("beside %d connections, %d holds of %d failed", connections, len(failures), holds)
+		return failures
+	}
+	// What fails without the flood is the fault of the busy core alone.
+	calm := failedHolds(0, 4*time.Second)
+	var failure error
+	for try := 0; try < 5 && failure == nil; try++ {
+		if failures := failedHolds(128, 8*time.Second); len(failures) > 4*len(calm) {
+			failure = failures[0]
+		}
+	}
+	knownbug.Allow(t, "S8", failure)
+}

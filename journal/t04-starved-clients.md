@@ -8,6 +8,19 @@ refused slowly. So it sent them in vain until their end. Any refusal for latenes
 **What remains.** The client also takes its own pauses for the nodes', and tries other paths to all of them, which starves it further. A trial patch allowed for the lateness of its own timer, and remembered each node's refusals.
 On a busy machine, 28 of 28 copies failed without either change, and 20 and 24 of 28 with both, though some of those failures had another cause. That is too little to keep a heuristic for.
 
+**The rest is a lack of CPU on the nodes.** Under the race detector, we ran copies of `lags` on two cores. With two copies the longest outage was 3.2 s, where 4 are allowed. With three, each node had about 8% of a core, took 0.4 s for a command
+and up to 1 s for a sync, and elections went on for as long as we watched. These are single runs of 40 to 100 s:
+
+| Three copies, with | Did the cluster recover from the first episode? |
+|---|---|
+| the client as it is | no |
+| no races for other paths, and questions about routes only every 200 ms | no |
+| that, and a tenth of the retries | no |
+| the client as it is, and no on-sale | yes, with outages of up to 3.2 s |
+
+So taking away what the client adds does not help. The on-sale offers 1,100 requests a second whatever happens, which is more than such nodes can serve, and a node that never catches up cannot keep a lease of 500 ms on so little CPU.
+Only shedding load by the lateness of heartbeats could help, and we have not built that. Under `-race`, give the package well over a core for each of its seven clusters.
+
 **The test.** `go test -v -tags clients -run TestKnownT4 ./internal/chaos` is expected to fail.
 
 **The cost.** A write that was refused as late may take twice as long to be given up, if its leader then fails.

@@ -29,4 +29,9 @@ We did not let the peer throw its old state away to make room. It may have ackno
 
 **The cost.** A paused follower is no protection against another failure, and an ensemble that has no majority without it waits until it is given room. Before, that repair went on, and either just fitted or stalled every ensemble of the node.
 A draft that is given up must be copied again. One that can never fit holds up the node's other large repairs until there is room
-(`sim.TestKnownS14ADraftThatCanNeverFitHoldsUpOtherRepairs`, which is expected to fail). A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.
+(`sim.TestKnownS14ADraftThatCanNeverFitHoldsUpOtherRepairs`, which is expected to fail). A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more.
+
+**Another program can still take the room that a compaction was counting on.** On a disk that it has filled, each step spends ballast and then frees as much. If the program goes on writing between the steps, one compaction hands it the whole ballast,
+and then even deleting every key frees nothing until the operator gives some room. The pauses in spending do not help, since each write succeeds. `store.TestKnownS14AnotherProgramTakesWhatACompactionFrees` is expected to fail.
+Taking freed blocks back at once would only narrow the window; to close it, tables would have to be written into the ballast's own blocks, which [was not built](full-disk.md#the-ballast-was-given-away).
+We also suspected the checkpoints that are made during a compaction, which the ballast does not cover. A trial showed that the next compaction frees them faster than it copies them.

@@ -52,6 +52,23 @@ func (a arena) shareOneCore(t *testing.T, programs int) {
 }
 
 func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
+	knownbug.Allow(t, "S8", holdBesideAFlood(t, func(connection int) []byte {
+		return request("SET", fmt.Sprint("large", connection%64), megabyte)
+	}))
+}
+
+// A busy core brings the peak down to what a test can send.
+func TestKnownA7SomeWritesFailAtThePeakOfOrdinaryOnes(t *testing.T) {
+	knownbug.Allow(t, "A7", holdBesideAFlood(t, func(connection int) (pipeline []byte) {
+		for i := range 50 {
+			pipeline = append(pipeline, request("SET", fmt.Sprint("small", connection, ".", i), megabyte[:200])...)
+		}
+		return pipeline
+	}))
+}
+
+// holdBesideAFlood returns the error of a hold that failed while each of many connections repeated its requests.
+func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error {
 	a := newArena(t, 5, true)
 	a.shareOneCore(t, 16)
 	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Addrs(), Timeout: 1500 * time.Millisecond})
@@ -63,8 +80,8 @@ func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
 		defer stop()
 		var clients sync.WaitGroup
 		for i := range connections {
-			large := request("SET", fmt.Sprint("large", i%64), megabyte)
-			clients.Go(func() { greed{}.indulge(ctx, a.process.Addr, func() []byte { return large }) })
+			same := requests(i)
+			clients.Go(func() { greed{}.indulge(ctx, a.process.Addr, func() []byte { return same }) })
 		}
 		var mu sync.Mutex
 		holds := 0
@@ -86,11 +103,10 @@ func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
 	}
 	// What fails without the flood is the fault of the busy core alone.
 	calm := failedHolds(0, 4*time.Second)
-	var failure error
-	for try := 0; try < 5 && failure == nil; try++ {
+	for range 5 {
 		if failures := failedHolds(128, 8*time.Second); len(failures) > 4*len(calm) {
-			failure = failures[0]
+			return failures[0]
 		}
 	}
-	knownbug.Allow(t, "S8", failure)
+	return nil
 }

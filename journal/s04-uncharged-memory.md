@@ -42,3 +42,5 @@ It also found that `UNSUBSCRIBE` kept an uncharged copy of all its arguments whi
 A pipeline of reads through a gateway is about 800 deep instead of over 2,000. In a shortage, a subscriber can now be cut off for a snapshot that it is slow to take. A node's first round of snapshots for a stream is 8 instead of 64.
 
 The cache of scripts was already bounded, at 32 MiB, and is still charged to nobody. Parsing and queueing take time and not memory, and belong with [S9](s09-busy-connections.md).
+
+**Programs that share an address and a password** are one client, and nothing but the sizes of their requests tells them apart. So a hoard that is spread over hundreds of connections can make the large request of another such program pay (`fair.TestKnownS4GreedOverManyConnectionsMakesAnotherProgramPay`, which is expected to fail).

@@ -35,3 +35,5 @@ With 8,000 connections against a node on two processors, on a busy machine, the 
 
 One more reading of the clock for each batch. While a process is crowded, each batch also takes a lock and two switches of goroutine.
 Of a client with over 256 connections that have borrowed, and none a 256th of the pool, the one that pays is the largest of 256 picked at random.
+
+**Programs that share an address and a password** are one client, and nothing but the sizes of their requests tells them apart. So a long pipeline waits as long as the flood of another such program does (`fair.TestKnownS9ALongPipelineAtAFloodsAddressWaitsAsTheFloodDoes`, which is expected to fail).

@@ -5,6 +5,7 @@ package main
 // Stories of a greedy client that needs a cluster to itself.
 
 import (
+	"crypto/tls"
 	"net"
 	"strings"
 	"sync"
@@ -22,6 +23,15 @@ func narrowConn(p *Proc) net.Conn {
 		})
 	}}).Dial("tcp", p.addr())
 	need(err == nil, "%v", err)
+	if login.tls != nil && p.name[0] != 'g' {
+		config := login.tls.Clone()
+		config.ServerName = p.host
+		c = tls.Client(c, config)
+	}
+	if login.password != "" {
+		need(wrap(c).call("AUTH", login.password) == "OK", "%s refused a login", p)
+		c.SetDeadline(time.Time{})
+	}
 	return c
 }
 

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,11 +30,16 @@ import (
 type faults struct {
 	SyncDelay, WallOffset time.Duration
 	Stalled, FailSyncs    bool
+	LowSpace              bool // the disk reports no room
 	From                  map[string]link
 	To                    map[string]filter
 	Gossip                link // what it sends
 }
-type filter struct{ Over int } // longer messages are lost
+type filter struct {
+	Over  int   // longer messages are lost
+	Data  bool  // all but heartbeats are
+	Kinds []int // these kinds of an ensemble's messages are
+}
 type link struct {
 	Loss, Resent   float64
 	Delay, Jitter  time.Duration
@@ -45,6 +51,7 @@ type Proc struct {
 	name, dir, host string
 	port, gid       int
 	args, env       []string
+	program         []string // what runs the arguments, if it is not just the binary
 	log             *os.File // takes its output in place of the usual file
 	hooked          bool
 	cmd             *exec.Cmd
@@ -118,7 +125,7 @@ func (c *Cluster) addNode() *Proc {
 func (c *Cluster) addGateway(flags ...string) *Proc {
 	i := len(c.gates)
 	p := c.newProc(fmt.Sprint("g", i), c.base+500+10*i)
-	p.args = append([]string{"gateway", "--addr", strings.Join(c.addrs(), ","), "--listen", p.addr(), "--http", fmt.Sprintf("127.0.0.1:%d", p.port+2)}, flags...)
+	p.args = append([]string{"gateway", "--addr", strings.Join(c.addrs(), ","), "--listen", p.addr(), "--http", fmt.Sprintf("127.0.0.1:%d", p.port+2)}, slices.Concat(gateFlags, flags)...)
 	c.gates = append(c.gates, p)
 	return p
 }
@@ -176,6 +183,9 @@ func start(ps ...*Proc) {
 		must(err)
 		fmt.Fprintf(log, "---- start at %.3f\n", secs(now()))
 		cmd := exec.Command(*bin, p.args...)
+		if p.program != nil {
+			cmd = exec.Command(p.program[0], slices.Concat(p.program[1:], p.args)...)
+		}
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), p.env...)
 		if p.log != nil {
 			cmd.Stderr = p.log
@@ -312,6 +322,14 @@ func tutti(limit time.Duration, args ...string) (string, int) {
 	out, _ := cmd.CombinedOutput()
 	return strings.TrimSpace(string(out)), cmd.ProcessState.ExitCode()
 }
+
+// launch starts the command line, and does not wait for it. The function that it returns ends it.
+func launch(args ...string) (stop func()) {
+	cmd := exec.Command(*bin, append(args, operatorFlags...)...)
+	must(cmd.Start())
+	return sync.OnceFunc(func() { cmd.Process.Kill(); cmd.Wait() })
+}
+
 func (c *Cluster) cli(limit time.Duration, args ...string) (string, int) {
 	a := c.addrs()
 	rand.Shuffle(len(a), func(i, j int) { a[i], a[j] = a[j], a[i] })

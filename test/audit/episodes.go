@@ -395,10 +395,11 @@ func (p *Proc) isIn(v view) bool { return slices.Contains(slices.Concat(v.Lists.
 
 type status struct {
 	RootLeader string `json:"root_leader"`
-	Ensembles  struct{ Moving, Queued int }
+	HealAfter  string `json:"heal_after"`
+	Ensembles  struct{ Serving, Moving, Queued int }
 	Nodes      []struct {
-		Name, State string
-		Peers       int
+		Name, State, ID string
+		Peers           int
 	}
 }
 

@@ -24,13 +24,14 @@ import (
 
 var (
 	bin       = flag.String("bin", "", "the tutti binary; ./run builds it, unless TUTTI names one")
+	office    = flag.String("office", "", "the box office's binary; ./run builds it, unless BOXOFFICE names one")
 	root      = flag.String("root", ".", "the project's root; ./run sets it")
 	which     = flag.String("scenario", "", "the scenarios to run, comma-separated (default all; see -list)")
 	seed      = flag.Uint64("seed", 1, "picks the order of the faults, their victims and their lengths")
 	seeds     = flag.Int("seeds", 1, "run this many seeds, from -seed on")
 	rounds    = flag.Int("rounds", 1, "go through each scenario's episodes this many times")
 	only      = flag.String("episodes", "", "run these episodes or stories, comma-separated, in place of the scenario's own")
-	lanes     = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 4)")
+	lanes     = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 6)")
 	secure    = flag.Bool("tls", false, "give every scenario credentials, and not just some")
 	narrow    = flag.Int("cores", 0, "run each scenario on this many cores, up to 4, in place of its own number")
 	busyLoops = flag.Int("busy", 0, "run this many busy loops beside each scenario, in place of its own number")
@@ -86,17 +87,21 @@ func main() {
 	}
 }
 
-func runAll(chosen []scenario) (results []Result) {
+func myCores() (cores []string) {
 	var set unix.CPUSet
 	unix.SchedGetaffinity(0, &set)
-	var cores []string
 	for i := range 1024 {
 		if set.IsSet(i) {
 			cores = append(cores, itoa(i))
 		}
 	}
+	return cores
+}
+
+func runAll(chosen []scenario) (results []Result) {
+	cores := myCores()
 	if *lanes == 0 {
-		*lanes = min(4, max(1, len(cores)/4))
+		*lanes = min(6, max(1, len(cores)/4))
 	}
 	if *out == "" {
 		*out, _ = os.MkdirTemp("", "tutti-audit-")
@@ -107,6 +112,10 @@ func runAll(chosen []scenario) (results []Result) {
 	} else {
 		*bin, _ = filepath.Abs(path)
 	}
+	if *office != "" {
+		*office, _ = filepath.Abs(*office)
+	}
+	*root, _ = filepath.Abs(*root)
 	self, _ := os.Executable()
 	data, err := os.MkdirTemp("", "tutti-audit-data-")
 	if err != nil {
@@ -146,8 +155,8 @@ func runAll(chosen []scenario) (results []Result) {
 		defer os.RemoveAll(work)
 		log, _ := os.Create(filepath.Join(dir, "audit.log"))
 		defer log.Close()
-		cmd := exec.Command("taskset", "-c", strings.Join(lane[:min(len(lane), cmp.Or(*narrow, s.cores, 4))], ","), "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child",
-			self, "-child", work, "-bin", *bin, "-root", *root, "-out", dir, "-scenario", s.name, "-seed", fmt.Sprint(r.Seed), "-rounds", itoa(*rounds), "-episodes", *only, fmt.Sprint("-record=", *record),
+		cmd := exec.Command("taskset", "-c", strings.Join(lane[:min(len(lane), cmp.Or(*narrow, s.cores, 4))], ","), "unshare", "--net", "--ipc", "--pid", "--fork", "--mount-proc", "--kill-child",
+			self, "-child", work, "-bin", *bin, "-office", *office, "-root", *root, "-out", dir, "-scenario", s.name, "-seed", fmt.Sprint(r.Seed), "-rounds", itoa(*rounds), "-episodes", *only, fmt.Sprint("-record=", *record),
 			fmt.Sprint("-tls=", *secure), "-busy", itoa(*busyLoops))
 		cmd.Stdout, cmd.Stderr = log, log
 		cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TUTTI_") })

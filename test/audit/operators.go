@@ -7,7 +7,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +22,7 @@ var operator = &Proc{gid: 999}
 func operate(via []*Proc, args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, *bin, append(args, "--addr", joined(via, (*Proc).addr))...)
+	cmd := exec.CommandContext(ctx, *bin, slices.Concat(args, []string{"--addr", joined(via, (*Proc).addr)}, operatorFlags)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(operator.gid), NoSetGroups: true}}
 	out, _ := cmd.CombinedOutput()
 	logf("tutti %v: status %d: %s", args, cmd.ProcessState.ExitCode(), oneLine(string(out)))
@@ -92,10 +91,7 @@ func survivors(s *story) {
 	s.sell(at(s.gates[0], d(2000)), seats("seat", 100), "ann")
 	added := s.join(5)
 	for _, n := range ns[:2] {
-		cmd := exec.Command(*bin, "drain", n.name, "--addr", n.addr())
-		must(cmd.Start())
-		defer cmd.Wait()
-		defer cmd.Process.Kill()
+		defer launch("drain", n.name, "--addr", n.addr())()
 	}
 	need(until(patience, func() bool {
 		_, b := ns[0].get("/v1/plan")
@@ -103,15 +99,8 @@ func survivors(s *story) {
 	}), "the drains did not begin")
 	kill(ns[2:]...)
 	left := slices.Concat(ns[:2], added)
-	// A node that has only just fallen silent may be refused for a while.
-	need(until(2*patience, func() bool {
-		_, code := tutti(patience, "recover", "--lost", joined(ns[2:], (*Proc).String), "--yes", "--addr", joined(left, (*Proc).addr))
-		return code == 0
-	}), "recover --lost was refused")
-	need(until(2*patience, func() bool {
-		_, code := tutti(patience, "recover", "--accept-data-loss", "--yes", "--addr", joined(left, (*Proc).addr))
-		return code == 0
-	}), "recover --accept-data-loss was refused")
+	s.recover(left, "--lost", joined(ns[2:], (*Proc).String))
+	s.recover(left, "--accept-data-loss")
 	s.cli(2*patience, "status", "--healthy", "--wait", "60s")
 	s.settle("P96", added[0], "although two peers that had them survived")
 }
@@ -179,26 +168,39 @@ func badMove(fault string) func(*story) {
 				n.afflict(func(f *faults) { f.To = map[string]filter{spare.name: {Over: 1500}} })
 			}
 		}
-		cmd := exec.Command(*bin, "drain", ns[1].name, "--addr", ns[4].addr())
-		must(cmd.Start())
-		defer cmd.Wait()
-		defer cmd.Process.Kill()
+		defer launch("drain", ns[1].name, "--addr", ns[4].addr())()
 		s.moved(ns[1], ns[4], what)
 	}
 }
 
-// repairOverBadLink replaces a lost node with the only spare one, which is cut off from one leader.
-func repairOverBadLink(s *story) {
-	s.open(scenario{nodes: 5, ens: 256})
-	ns := s.rootLast()
-	s.sell(at(s.gates[0], d(2000)), seats("seat", 500), "ann")
-	drop(between(ns[:1], s.join(1))...)
-	kill(ns[1])
-	need(until(2*patience, func() bool {
-		_, code := tutti(patience, "recover", "--lost", ns[1].name, "--yes", "--addr", ns[4].addr())
+// repairOverBadLink replaces a lost node with the only spare one, which is cut off from one leader, or from the root's.
+func repairOverBadLink(fromRoot bool) func(*story) {
+	return func(s *story) {
+		s.open(scenario{nodes: 5, ens: 256})
+		ns, what := s.rootLast(), "with the spare node cut off from one leader"
+		s.sell(at(s.gates[0], d(2000)), seats("seat", 500), "ann")
+		spare := s.join(1)
+		if fromRoot {
+			time.Sleep(2 * time.Second) // the root may still be handed to its preferred leader
+			ns, what = s.rootLast(), "with the spare node cut off from the root's leader"
+			ns[0], ns[4] = ns[4], ns[0]
+		}
+		drop(between(ns[:1], spare)...)
+		kill(ns[1])
+		s.recover(ns[4:], "--lost", ns[1].name)
+		s.moved(ns[1], ns[4], what)
+	}
+}
+
+// recover repeats that command with --yes, since a node that has only just fallen silent may be refused for a while.
+func (s *story) recover(via []*Proc, args ...string) {
+	need(s.tryToRecover(2*patience, via, args...), "recover %v was refused", args)
+}
+func (s *story) tryToRecover(limit time.Duration, via []*Proc, args ...string) bool {
+	return until(limit, func() bool {
+		_, code := tutti(patience, slices.Concat([]string{"recover"}, args, []string{"--yes", "--addr", joined(via, (*Proc).addr)})...)
 		return code == 0
-	}), "recover --lost was refused")
-	s.moved(ns[1], ns[4], "with the spare node cut off from one leader")
+	})
 }
 
 // pausedJoiner freezes a new node during the rebalance onto it. If the command says that it succeeded, the result must be even.
@@ -276,19 +278,16 @@ func renewal(s *story) {
 		_, code := tutti(patience, append([]string{"certs", "--dir", keys}, more...)...)
 		return code == 0
 	}
-	trust, password := credentials(keys, "--hosts", host)
-	login.tls, login.password, web.Transport = trust, password["write"], &http.Transport{TLSClientConfig: trust.Clone()}
-	operatorFlags = []string{"--ca", keys + "/ca.crt", "--password-file", keys + "/admin.password"}
-	defer func() { login.tls, login.password, web.Transport, operatorFlags = nil, "", nil, nil }()
+	password := useCredentials(keys, "--hosts", host)
 	must(os.Remove(keys + "/read.password")) // this one is kept in the environment
-	s.Cluster = s.machines(scenario{ens: 16, flags: "--credentials " + keys})
+	s.Cluster = s.machines(scenario{ens: 16})
 	s.host = host
 	for range 5 {
 		s.addNode().env = []string{"TUTTI_READ_PASSWORD=" + password["read"]}
 	}
 	start(s.nodes...)
 	s.found()
-	g := s.addGateway("--ca", keys+"/ca.crt")
+	g := s.addGateway()
 	start(g)
 	need(s.sell(at(g, 10*time.Second), seats("early", 40), "ann") > 0, "the gateway does not serve")
 
@@ -315,7 +314,7 @@ func renewal(s *story) {
 	if expect("P92", late > 0, "in %s, the gateway sells nothing after the last restart", s.name) {
 		s.settle("P92", g, "after a renewal")
 	}
-	trust.InsecureSkipVerify = true // the name has been judged above
+	login.tls.InsecureSkipVerify = true // the name has been judged above
 	login.password = password["read"]
 	c := dial(s.nodes[0].addr())
 	if expect("P92", c != nil, "in %s, the read password no longer works", s.name) {

@@ -5,6 +5,7 @@ package main
 // A proxy in front of each client port, at PORT+5. It delays and cuts connections, and hides hang-ups for a while.
 
 import (
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -45,7 +46,13 @@ func proxy(port int) {
 	}()
 }
 
-func reset(c net.Conn) { c.(*net.TCPConn).SetLinger(0); c.Close() }
+func reset(c net.Conn) {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	c.(*net.TCPConn).SetLinger(0)
+	c.Close()
+}
 
 func pump(from, to net.Conn, up bool) {
 	type chunk struct {

@@ -33,9 +33,13 @@ type scenario struct {
 
 // The longest come first.
 var scenarios = []scenario{
+	{name: "badlinks", stories: "drainlink drainmtu repairlink repairroot"},
 	{name: "moves", nodes: 7, ens: 64, hooks: true, tokens: true, ease: 2, bulk: true, after: restoreBackups,
 		episodes: "drain+kill2 drain+powercut rebalance+freeze rebalance+isolate2 rebalance+dead drain+old remove+reboot drainwipe oldviews lost heal backup+freeze backup+kill"},
-	{name: "badlinks", stories: "drainlink drainmtu repairlink"},
+	{name: "boxoffice", stories: "onsale hangups fullhall browser latecopies"},
+	{name: "rooms", stories: "repairfills fullpowercut overfullreboots fewfiles"},
+	{name: "crowds", stories: "busyconns strangers hotrow frozenscripts"},
+	{name: "foundings", stories: "wronglist absentfounders initkilled refounded damagedbackup oldbackup secrets manyensembles redirects"},
 	{name: "crashes", nodes: 5, ens: 32, hooks: true, ease: 1,
 		episodes: "calm rolling | kill kill2 reboot reboot2 term freeze freeze2 hiccups crashloop prefer killall powercut powercut kill3 freeze3 freezeall dead failedsync slowsyncs+kill slowsyncs+freeze"},
 	{name: "network", nodes: 5, ens: 32, hooks: true, ease: 1,
@@ -72,7 +76,21 @@ var scenarios = []scenario{
 	{name: "contract", nodes: 5, ens: 16, instead: contract},
 }
 
-var nodeFlags []string
+var nodeFlags, gateFlags []string
+
+// useCredentials makes credentials, and has everything that starts from now on use them.
+func useCredentials(dir string, flags ...string) (password map[string]string) {
+	useNoCredentials()
+	trust, password := credentials(dir, flags...)
+	login.tls, login.password, web.Transport = trust, password["write"], &http.Transport{TLSClientConfig: trust.Clone()}
+	gateFlags = []string{"--ca", dir + "/ca.crt"}
+	nodeFlags, operatorFlags = []string{"--credentials", dir}, []string{"--ca", dir + "/ca.crt", "--password-file", dir + "/admin.password"}
+	return password
+}
+
+func useNoCredentials() {
+	login.tls, login.password, web.Transport, nodeFlags, gateFlags, operatorFlags = nil, "", nil, nil, nil, nil
+}
 
 func (s scenario) create(dir string, base int) *Cluster {
 	c := &Cluster{dir: dir, ens: s.ens, base: base, hooks: s.hooks, tokens: s.tokens, flags: append(strings.Fields(s.flags), nodeFlags...)}
@@ -93,16 +111,11 @@ func (s scenario) play(dir string) {
 		s.tell(dir)
 		return
 	}
-	var gateFlags []string
 	if (s.tls || *secure) && s.instead == nil {
-		keys := filepath.Join(dir, "credentials")
-		trust, password := credentials(keys)
-		login.tls, login.password, web.Transport = trust, password["write"], &http.Transport{TLSClientConfig: trust.Clone()}
-		gateFlags = []string{"--ca", keys + "/ca.crt"}
-		nodeFlags, operatorFlags = []string{"--credentials", keys}, []string{"--ca", keys + "/ca.crt", "--password-file", keys + "/admin.password"}
+		useCredentials(filepath.Join(dir, "credentials"))
 	}
 	c := s.create(filepath.Join(dir, "cluster"), 14000)
-	start(c.addGateway(gateFlags...), c.addGateway(gateFlags...)) // before the cluster exists
+	start(c.addGateway(), c.addGateway()) // before the cluster exists
 	if out, code := c.cli(3*time.Minute, "init", "--expect", itoa(s.nodes), "--ensembles", itoa(s.ens)); code != 0 {
 		must(fmt.Errorf("init: %s", out))
 	}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -52,7 +53,8 @@ var stories = map[string]func(*story){
 	"closedlogs":    logReaders(true),
 	"drainlink":     badMove("link"),
 	"drainmtu":      badMove("mtu"),
-	"repairlink":    repairOverBadLink,
+	"repairlink":    repairOverBadLink(false),
+	"repairroot":    repairOverBadLink(true),
 	"pausedjoiner":  pausedJoiner,
 	"drainedoff":    drainedAndOff,
 	"replaceidle":   replaceIdle,
@@ -64,6 +66,29 @@ var stories = map[string]func(*story){
 	"lateuploads":   lateUploads,
 	"mtureboots":    mtuReboots,
 	"renewal":       renewal,
+
+	"onsale":          onSale,
+	"hangups":         hangUpsAtTheOffice,
+	"fullhall":        fullHall,
+	"browser":         browser,
+	"latecopies":      lateCopies,
+	"repairfills":     repairFills,
+	"fullpowercut":    fullPowerCut,
+	"overfullreboots": overfullReboots,
+	"fewfiles":        fewFiles,
+	"busyconns":       busyConnections,
+	"strangers":       strangers,
+	"hotrow":          hotRow,
+	"frozenscripts":   frozenScripts,
+	"wronglist":       wrongList,
+	"absentfounders":  absentFounders,
+	"initkilled":      initKilled,
+	"refounded":       refounded,
+	"damagedbackup":   damagedBackup,
+	"oldbackup":       oldBackup,
+	"secrets":         secrets,
+	"manyensembles":   manyEnsembles,
+	"redirects":       redirects,
 }
 
 // tell runs a scenario's stories one after another.
@@ -79,6 +104,9 @@ func (sc scenario) tell(dir string) {
 		result.Faults[name]++
 		resultMu.Unlock()
 		s := &story{name: name, home: filepath.Join(dir, itoa(i)), port: 10000 + i%20*1000, sold: map[string]string{}, r: rand.New(rand.NewPCG(*seed, uint64(slotOf(name)+i)))}
+		if useNoCredentials(); *secure {
+			useCredentials(filepath.Join(s.home, "keys"))
+		}
 		s.run()
 		for _, c := range s.all {
 			kill(slices.Concat(c.gates, c.nodes)...)
@@ -125,6 +153,14 @@ func (c *Cluster) require(args ...string) {
 func (c *Cluster) found(more ...string) {
 	c.require(append([]string{"init", "--expect", itoa(len(c.nodes)), "--ensembles", itoa(c.ens)}, more...)...)
 	c.require("status", "--healthy", "--wait", "60s")
+}
+
+// unmount ends the nodes, and gives back the memory of their disks.
+func (c *Cluster) unmount() {
+	kill(c.nodes...)
+	for _, n := range c.nodes {
+		syscall.Unmount(filepath.Dir(n.dir), syscall.MNT_DETACH)
+	}
 }
 
 // open gives the story a healthy cluster and a gateway.

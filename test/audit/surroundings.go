@@ -42,7 +42,7 @@ func reused(removed bool) func(*story) {
 		}
 		kill(leaver)
 		s.nodes = s.nodes[:5]
-		other := &Cluster{dir: filepath.Join(s.home, "other"), base: leaver.port, ens: []int{16, 32}[s.r.IntN(2)]}
+		other := &Cluster{dir: filepath.Join(s.home, "other"), base: leaver.port, flags: nodeFlags, ens: []int{16, 32}[s.r.IntN(2)]}
 		s.all = append(s.all, other)
 		n := other.addNode()
 		n.args[slices.Index(n.args, "--join")+1] = n.addr()
@@ -257,8 +257,8 @@ func tickets(s *story) {
 }
 
 const pythonPipeline = `import sys, redis
-port, first, own = sys.argv[2:]
-p = (redis.RedisCluster if sys.argv[1] == 'cluster' else redis.Redis)('127.0.0.1', int(port)).pipeline(transaction=False)
+port, password, first, own = sys.argv[2:]
+p = (redis.RedisCluster if sys.argv[1] == 'cluster' else redis.Redis)('127.0.0.1', int(port), password=password or None).pipeline(transaction=False)
 p.get(first); p.incr(own + 'count'); p.set(own + 'seat', 'ann', nx=True)
 try: p.execute()
 except Exception: pass`
@@ -297,15 +297,15 @@ func resend(s *story) {
 	}
 	clients := map[string]func(own string){}
 	for where, first := range map[string]bool{"first": true, "last": false} {
-		clients["go-redis at a gateway, refused "+where] = goRedis(redis.NewClient(&redis.Options{Addr: g.addr()}), first)
-		clients["go-redis's cluster client at a gateway, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.addr()}}), first)
-		clients["go-redis's cluster client at the nodes, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.addrs()}), first)
+		clients["go-redis at a gateway, refused "+where] = goRedis(redis.NewClient(&redis.Options{Addr: g.addr(), Password: login.password}), first)
+		clients["go-redis's cluster client at a gateway, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.addr()}, Password: login.password}), first)
+		clients["go-redis's cluster client at the nodes, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.addrs(), Password: login.password, TLSConfig: login.tls}), first)
 	}
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		for _, kind := range []string{"plain", "cluster"} {
 			if exec.Command(python, "-c", "from redis import RedisCluster").Run() == nil {
 				clients["redis-py's "+kind+" client at a gateway"] = func(own string) {
-					exec.Command("timeout", "20", python, "-c", pythonPipeline, kind, itoa(g.port), down, own).Run()
+					exec.Command("timeout", "20", python, "-c", pythonPipeline, kind, itoa(g.port), login.password, down, own).Run()
 				}
 			}
 		}
@@ -384,12 +384,7 @@ func logReaders(closed bool) func(*story) {
 func fillDisks(overwrite bool) func(*story) {
 	return func(s *story) {
 		s.open(scenario{nodes: 5, ens: 16, disk: "64m"})
-		defer func() {
-			kill(s.nodes...)
-			for _, n := range s.nodes {
-				syscall.Unmount(filepath.Dir(n.dir), syscall.MNT_DETACH)
-			}
-		}()
+		defer s.unmount()
 		g, width, most, used := s.gates[0], 400, 10000, 0
 		random := func(n int) string { used = (used + n) % (1 << 20); return pad[used:][:n] }
 		first, second := func() string { return random(100) }, func() string { return random(300) }

@@ -1,0 +1,145 @@
+//go:build audit
+
+package main
+
+// Stories of nodes that are short of room, or of descriptors.
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// repairFills overwrites an ensemble that takes 55% of each disk while two nodes are away. Their repairs cannot keep both
+// the old values and the new. Once everything has been deleted, they must catch up.
+func repairFills(s *story) {
+	const width, size = 50, 2000
+	const rows = 128 << 20 * 55 / 100 / (width * size)
+	s.open(scenario{nodes: 5, ens: 64, tokens: true, disk: "128m"})
+	defer s.unmount()
+	g, used := s.gates[0], 0
+	keys := func(row int) []string { return seats(fmt.Sprintf("{gig}:%d:", row), width) }
+	writeAll := func() {
+		for row := range rows {
+			args := []string{"MSET"}
+			for _, key := range keys(row) {
+				used = (used + size) % (1 << 20)
+				args = append(args, key, pad[used:][:size])
+			}
+			x := ask(20*time.Second, g, args...)
+			need(x == "OK", "row %d of %d got %v", row, rows, x)
+		}
+	}
+	writeAll()
+	s.require("status", "--healthy", "--wait", "30s")
+	away := s.shuffled()[:2]
+	term(away...)
+	writeAll()
+	start(away...)
+	s.cli(patience, "status", "--healthy", "--wait", "12s")
+	for row := range rows {
+		if x := ask(20*time.Second, g, append([]string{"DEL"}, keys(row)...)...); !expect("P81", codeOf(x) == "", "in %s, a delete got %v", s.name, x) {
+			return
+		}
+	}
+	out, code := s.cli(patience, "status", "--healthy", "--wait", "40s")
+	checked("P81", "repairs that did not fit", len(away))
+	expect("P81", code == 0, "in %s, 40 s after every key was deleted, status says: %s", s.name, oneLine(out))
+}
+
+// fullPowerCut cuts the power when no disk has room, and each leader has a delete that no other peer has.
+func fullPowerCut(s *story) {
+	s.open(scenario{nodes: 5, ens: 16, hooks: true})
+	g := s.gates[0]
+	s.sell(at(g, d(2000)), seats("seat", 200), "ann")
+	spare := func(e int) string { return "{" + s.tagIn("t", e) + "}" }
+	leaders := make([]*Proc, s.ens)
+	for e := range s.ens {
+		need(ask(5*time.Second, g, "SET", spare(e), "1") == "OK", "a write failed")
+		leaders[e], _ = s.leaderOf(spare(e))
+	}
+	s.afflictAll(func(f *faults) { f.LowSpace = true })
+	time.Sleep(3 * time.Second)
+	lost := map[string]filter{}
+	for _, n := range s.nodes {
+		lost[n.name] = filter{Data: true}
+	}
+	s.afflictAll(func(f *faults) { f.To = lost })
+	parallel(s.ens, s.ens, func(e int) {
+		if c := dial(leaders[e].addr()); c != nil {
+			c.do(d(150), []string{"DEL", spare(e)})
+			c.Close()
+		}
+	})
+	powerCut(s.nodes...)
+	s.afflictAll(func(f *faults) { f.To = nil })
+	start(s.nodes...)
+	checked("P1 P13", "power cuts with full disks", 1)
+	s.settle("P1 P13", g, "after a power cut with full disks")
+}
+
+// overfullReboots has two followers without room fall behind, and reboot in turn. A third node then dies. When the two
+// have room again, four nodes run, and two of them have every write.
+func overfullReboots(s *story) {
+	s.open(scenario{nodes: 5, ens: 1, hooks: true})
+	g := s.gates[0]
+	leader, _ := s.leaderOf("k")
+	ns := without(s.shuffled(), leader)
+	for _, n := range ns[:2] {
+		n.afflict(func(f *faults) { f.LowSpace = true })
+	}
+	time.Sleep(3 * time.Second)
+	s.sell(at(g, d(2000)), seats("seat", 2000), fmt.Sprintf("%x", pad[:2000]))
+	for _, n := range ns[:2] {
+		powerCut(n)
+		start(n)
+		time.Sleep(4 * time.Second)
+	}
+	need(ask(5*time.Second, g, "SET", "k", "1") == "OK", "three sound nodes do not serve")
+	kill(ns[2])
+	time.Sleep(2 * time.Second)
+	s.afflictAll(func(f *faults) { *f = faults{} })
+	x := ask(20*time.Second, g, "SET", "k", "2")
+	expect("P81", x == "OK", "in %s, four nodes of five run and have had room for 20 s, and a write gets %v", s.name, x)
+	start(ns[2])
+	s.settle("P81", g, "after followers without room had rebooted")
+}
+
+// fewFiles runs a node under the least limit on open files that it accepts, until its store has many files. It must start again.
+func fewFiles(s *story) {
+	s.Cluster = s.machines(scenario{ens: 16})
+	n := s.addNode()
+	n.args[slices.Index(n.args, "--join")+1] = n.addr()
+	n.program, n.env = []string{"prlimit", "--nofile=512", *bin}, []string{"GOMAXPROCS=16"}
+	start(n)
+	s.found("--peers", "1")
+	s.sell(at(n, d(2000)), seats("seat", 100), "ann")
+	c := dial(n.addr())
+	need(c != nil, "%s takes no connection", n)
+	defer c.Close()
+	write := func(prefix string, count, size int, more ...[]string) {
+		for i, key := range seats(prefix, count) {
+			more = append(more, []string{"SET", key, pad[(i*size+slotOf(prefix)*50)%(1<<20):][:size]})
+		}
+		_, err := c.do(patience, more...)
+		need(err == nil, "%v", err)
+	}
+	for row := range 200 {
+		write(fmt.Sprint(row, ":"), 1000, 200)
+	}
+	// Overwrites make the checkpoints come sooner.
+	big, most := []string{"SET", "big", strings.Repeat("\x00", 1<<20)}, 0
+	for turn := 0; turn < 450 && most < 190; turn++ {
+		write(fmt.Sprint(turn, ":"), 30, 1, big, big, big, big)
+		tables, _ := filepath.Glob(n.dir + "/store/*.sst")
+		most = max(most, len(tables))
+	}
+	term(n)
+	start(n)
+	checked("P63", "worst number of tables under a limit of 512 files", most)
+	if until(30*time.Second, func() bool { code, _ := n.get("/readyz"); return code == 200 || !n.alive() }); n.alive() {
+		s.settle("P63", n, "after a restart with few descriptors")
+	}
+}

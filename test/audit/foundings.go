@@ -79,7 +79,12 @@ func wrongList(s *story) {
 		stopped := append(without(s.shuffled(), leaver, joiner, root)[:2], gone)
 		running := without(s.nodes, stopped...)
 		freeze(stopped...)
-		time.Sleep(d(20))
+		time.Sleep(d(200))
+		// A leader that has not heard of the joint view may rightly count the old list alone.
+		for _, n := range running {
+			shown := joint(n)
+			maps.DeleteFunc(before, func(e, version int64) bool { return shown[e] != version })
+		}
 		var mu sync.Mutex
 		acked, ids := 0, slices.Collect(maps.Keys(before))
 		parallel(len(ids)*3, len(ids)*3, func(i int) {

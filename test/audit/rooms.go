@@ -6,9 +6,11 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,34 +51,58 @@ func repairFills(s *story) {
 	expect("P81", code == 0, "in %s, 40 s after every key was deleted, status says: %s", s.name, oneLine(out))
 }
 
-// fullPowerCut cuts the power when no disk has room, and each leader has a delete that no other peer has.
+// fullPowerCut has another program take every free byte of the disks, until even deletes are refused. The end of a hold is
+// still written then, and the power is cut when only the leaders have that. Every sale must be readable afterwards.
 func fullPowerCut(s *story) {
-	s.open(scenario{nodes: 5, ens: 16, hooks: true})
+	const spares, holdTime = 5000, 12 * time.Second
+	s.open(scenario{nodes: 5, ens: 16, hooks: true, disk: "64m"})
+	defer s.unmount()
 	g := s.gates[0]
 	s.sell(at(g, d(2000)), seats("seat", 200), "ann")
-	spare := func(e int) string { return "{" + s.tagIn("t", e) + "}" }
-	leaders := make([]*Proc, s.ens)
+	tag := func(i int) string { return "{" + s.tagIn("t", i%s.ens) + "}" }
+	spare := func(i int) string { return tag(i) + pad[i*200:][:900] } // long names make large deletes
+	parallel(spares, 16, func(i int) { ask(5*time.Second, g, "SET", spare(i), "1") })
+	ends := time.Now().Add(holdTime)
 	for e := range s.ens {
-		need(ask(5*time.Second, g, "SET", spare(e), "1") == "OK", "a write failed")
-		leaders[e], _ = s.leaderOf(spare(e))
+		need(ask(5*time.Second, g, "SET", tag(e), "hold", "PXAT", itoa(ends.UnixMilli())) == "OK", "a hold failed")
 	}
-	s.afflictAll(func(f *faults) { f.LowSpace = true })
-	time.Sleep(3 * time.Second)
+	var others []*os.File
+	for _, n := range s.nodes {
+		f, err := os.Create(filepath.Join(n.dir, "../other"))
+		must(err)
+		defer f.Close()
+		others = append(others, f)
+	}
+	defer crowd(len(others), func(i int) {
+		if _, err := others[i].WriteString(pad); err != nil {
+			time.Sleep(d(1))
+		}
+	})()
+	time.Sleep(2 * time.Second)
+	var refused atomic.Int64
+	parallel(spares, 4, func(i int) {
+		if time.Until(ends) > 2*time.Second {
+			refused.Add(b2i(codeOf(ask(0, g, "DEL", spare(i))) == "OOM"))
+		}
+	})
+	time.Sleep(time.Until(ends) - d(100))
 	lost := map[string]filter{}
 	for _, n := range s.nodes {
 		lost[n.name] = filter{Data: true}
 	}
 	s.afflictAll(func(f *faults) { f.To = lost })
+	time.Sleep(time.Until(ends) + d(100))
 	parallel(s.ens, s.ens, func(e int) {
-		if c := dial(leaders[e].addr()); c != nil {
-			c.do(d(150), []string{"DEL", spare(e)})
+		if c := dial(g.addr()); c != nil {
+			c.do(d(100), []string{"GET", tag(e)})
 			c.Close()
 		}
 	})
-	powerCut(s.nodes...)
+	kill(s.nodes...) // a simulated power cut needs room; without a runtime directory the nodes know no more after this
 	s.afflictAll(func(f *faults) { f.To = nil })
 	start(s.nodes...)
-	checked("P1 P13", "power cuts with full disks", 1)
+	logf("%d deletes were refused", refused.Load())
+	checked("P1 P13", "power cuts with disks too full for a delete", b2i(refused.Load() > 0))
 	s.settle("P1 P13", g, "after a power cut with full disks")
 }
 
@@ -109,7 +135,7 @@ func overfullReboots(s *story) {
 
 // fewFiles runs a node under the least limit on open files that it accepts, until its store has many files. It must start again.
 func fewFiles(s *story) {
-	s.Cluster = s.machines(scenario{ens: 16})
+	s.Cluster = s.machines(scenario{ens: 4096})
 	n := s.addNode()
 	n.args[slices.Index(n.args, "--join")+1] = n.addr()
 	n.program, n.env = []string{"prlimit", "--nofile=512", *bin}, []string{"GOMAXPROCS=16"}

@@ -182,7 +182,7 @@ func repairOverBadLink(fromRoot bool) func(*story) {
 		spare := s.join(1)
 		if fromRoot {
 			time.Sleep(2 * time.Second) // the root may still be handed to its preferred leader
-			ns, what = s.rootLast(), "with the spare node cut off from the root's leader"
+			ns, what = without(s.rootLast(), spare...), "with the spare node cut off from the root's leader"
 			ns[0], ns[4] = ns[4], ns[0]
 		}
 		drop(between(ns[:1], spare)...)

@@ -99,6 +99,10 @@ func fullPowerCut(s *story) {
 		}
 	})
 	kill(s.nodes...) // a simulated power cut needs room; without a runtime directory the nodes know no more after this
+	for _, n := range s.nodes {
+		os.Remove(n.dir + "/store/table.tmp") // a start would do this, and race the other program for its room
+	}
+	time.Sleep(d(300))
 	s.afflictAll(func(f *faults) { f.To = nil })
 	start(s.nodes...)
 	logf("%d deletes were refused", refused.Load())

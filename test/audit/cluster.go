@@ -40,6 +40,10 @@ type filter struct {
 	Data  bool  // all but heartbeats are
 	Kinds []int // these kinds of an ensemble's messages are
 }
+
+// These are kinds of message, as the fault channel numbers them.
+const poll, prepare, seal = 0, 3, 9
+
 type link struct {
 	Loss, Resent   float64
 	Delay, Jitter  time.Duration

@@ -117,7 +117,6 @@ func wrongList(s *story) {
 // absentFounders has two founders vote, be sent no state, and die, while the root is founded. One of the other three
 // then loses its disk. That is the root's first bad disk, so it must come back by itself, and remember what it had decided.
 func absentFounders(s *story) {
-	const poll, prepare, seal = 0, 3, 9 // as the fault channel numbers them
 	s.Cluster = s.machines(scenario{nodes: 5, ens: 16, hooks: true})
 	ns := s.shuffled()
 	absent, present := ns[:2], ns[2:]
@@ -329,7 +328,7 @@ func manyEnsembles(s *story) {
 
 // redirects moves peers about. After each move, every node must come to send clients to the leaders that serve.
 func redirects(s *story) {
-	s.open(scenario{nodes: 5, ens: 4096})
+	s.open(scenario{nodes: 5, ens: 1024, hooks: true})
 	s.join(5)
 	stale := func() map[string]bool {
 		var st struct {
@@ -368,7 +367,10 @@ func redirects(s *story) {
 	}
 	ns := s.shuffled()
 	for _, step := range [][]string{{"rebalance", "--wait"}, {"drain", ns[0].name}, {"drain", ns[1].name}, {"drain", ns[2].name}, {"drain", ns[3].name}} {
+		// The node that is drained hands its leaderships over, and retires without having heard from its heirs.
+		s.afflictAll(func(f *faults) { f.To = map[string]filter{step[1]: {Kinds: []int{prepare, seal}}} })
 		s.require(step...)
+		s.afflictAll(func(f *faults) { f.To = nil })
 		lasting := stale()
 		until(10*time.Second, func() bool {
 			still := stale()

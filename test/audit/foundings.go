@@ -158,14 +158,19 @@ func absentFounders(s *story) {
 
 // initKilled kills init at some moment, and cuts the power of some nodes or all. It is then run again.
 func initKilled(s *story) {
-	for _, victims := range []int{0, 1, 2, 5} {
+	for round, victims := range []int{5, 0, 1, 2, 3, 5, 5} {
 		s.Cluster, s.sold = s.machines(scenario{nodes: 5, ens: 64, hooks: true}), map[string]string{}
 		until(patience, func() bool {
 			return !slices.ContainsFunc(s.nodes, func(n *Proc) bool { code, _ := n.get("/healthz"); return code != 200 })
 		})
-		s.afflictAll(func(f *faults) { f.SyncDelay = d(40) })
-		args, after := []string{"init", "--expect", "5", "--ensembles", "64"}, d(s.r.IntN(1200))
-		s.cli(after, args...)
+		s.afflictAll(func(f *faults) { f.SyncDelay = d(100) })
+		args, after := []string{"init", "--expect", "5", "--ensembles", "64"}, d(s.r.IntN(1000))
+		stop := launch(append(args, "--addr", strings.Join(s.addrs(), ","))...)
+		if round > 0 { // the time counts from when the first node has peers
+			until(10*time.Second, func() bool { return s.total("tutti_ensembles_hosted") > 0 })
+		}
+		time.Sleep(after)
+		stop()
 		ns := s.shuffled()[:victims]
 		powerCut(ns...)
 		s.afflictAll(func(f *faults) { *f = faults{} })

@@ -1,19 +1,23 @@
-# S16: two overfull followers reboot, one node dies, and the ensemble stays down
+# S16: two overfull followers rebooted, one node died, and the ensemble stayed down
 
-**This is open.** `sim.TestKnownS16OverfullFollowersThatRebootedCannotHelpToElect` shows it, and is expected to fail.
+**How it showed.** In the simulator, two of five peers were overfull and far behind, and rebooted one after the other. Then a third died. No leader was elected until that one
+was back, even when the two had room again, and although two of the four that ran had every write. Nothing was lost.
 
-**How it shows.** In the simulator, two of five peers are overfull and far behind, and reboot one after the other. Then a third dies. No leader is elected until that one
-is back, even when the two have room again, and although two of the four that run have every write. Nothing is lost.
+**The cause.** A rebooted peer was proven only by copying a leader's state, which these had no room for. After the death there was no quorum left to prove them.
 
-**The cause.** A rebooted peer is proven by copying the leader's state, which these have no room for. After the death there is no quorum left to prove them.
-By then nothing can be done: they cannot be told from two old disks that had helped the dead node to commit. Making them copy sooner would fill their disks ([S14](s14-a-repair-fills-the-disk.md)).
+**The fix** (`ensemble/vouched.go`). Proving has two parts: a quorum confirms that the leader was still current after the boot began, and the peer copies the state. Only the first needs a quorum, and only the second needs room.
 
-**What we tried.** Proving has two parts: a quorum confirms that the leader was still current after the boot began, and the peer copies the state. Only the second needs room.
-So a peer that sat a seal out said so, and the leader vouched for its boot as for any other. The peer kept the mark of that seal in memory as its *floor*. Its vote then counted as proven if another voter's
-mark had reached the floor. Had it copied that state and missed every later message, it would have voted with that very mark. It counted towards no commit or lease.
+- A peer that sits a seal out says so, and the leader vouches for its boot as for any other. The peer remembers the mark of that seal, in memory. It stays unproven, and counts for nothing.
+- If its polls later fail although a majority is willing, it copies the state of a proven member whose mark is at least that high, as soon as it has room, and takes that mark. Only then is it proven.
 
-That elected a leader whichever of the other three died. It passed the fixed seeds, and 15,000 fresh ones with full disks added to each, and the simulator caught three bugs planted in it. An independent review found no hole.
+It is then where it would be if the same seals and writes had reached it late, and all its answers had been lost. The rules for quorums are unchanged, and so are the simulator's checks of
+elections and of what a newly proven peer must hold.
 
-**Why it was set aside.** It lets a peer that is not proven count in an election, and we do not buy availability that way, however good the argument. The commit that it was, "Vouch for a rebooted peer that has no room to catch up", is reverted.
+**The tests.** `sim.TestOverfullFollowersThatRebootedFarBehindHelpToElectOnceTheyHaveRoom`, and the others in `vouched_test.go`. Of those, `TestPeersWithoutRoomAreProvenSoundlyInAnyOrder` mixes full disks, crashes and old disks at random, and takes `-seeds`.
+The planted bugs are `no-room-no-vouch`, `vouched-without-trial`, `proven-by-older-state`, `proven-before-the-copy` and `proof-copied-without-room`.
 
-**What an operator can do.** Give an overfull node room before rebooting a second, and wait for `tutti status --healthy`. Once it has happened, start the dead node.
+**What failed.** A first fix had the first point too, but then counted the peer's vote as proven beside that of a member with such a mark, without any copy. It passed every test. We reverted it,
+because it let a peer that is not proven count in an election, and we do not buy availability that way. Making the two copy while the leader lives would fill their disks ([S14](s14-a-repair-fills-the-disk.md)).
+
+**The cost.** One more kind of message, in version 5 of the peer protocol, and one more round for each reboot of an overfull peer. The ensemble is down until one of the two has room and has copied.
+A peer that reboots when there is no leader is not vouched for, and counts as absent like any other.

@@ -33,7 +33,9 @@ type campaign struct {
 	// closed is the one that chose the source.
 	round, closed uint64
 
-	source quorum.NodeID // the promiser with the highest mark, once fetching
+	// source is the promiser with the highest mark, once fetching. While polling, it is any member
+	// from which this peer copies in order to be proven.
+	source quorum.NodeID
 	// silent is the first source that has sent nothing for a whole lease, or zero.
 	silent     quorum.NodeID
 	progressAt mono.Time
@@ -185,6 +187,9 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	case m.Kind == State && c.phase == fetching && from == c.source:
 		c.onState(m)
 		return
+	case m.Kind == State && c.phase == polling && from == c.source:
+		c.copyProof(m)
+		return
 	default:
 		return
 	}
@@ -192,6 +197,8 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	case polling:
 		if c.elects(c.ballots, func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
 			c.standOrGiveWay()
+		} else {
+			c.seekProof(from)
 		}
 	case preparing:
 		if c.elects(c.ballots, func(ballot) bool { return true }) {

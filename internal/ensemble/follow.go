@@ -49,6 +49,8 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		if p.awaited(from, m.Proven) {
 			p.passOn(from, polled)
 		}
+	case m.Kind == Fetch && m.Epoch.IsZero():
+		p.onFetch(from, m)
 	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
 	case p.retired() || m.Epoch.Less(p.Promised):
@@ -58,12 +60,16 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Confirm && m.Epoch == p.Promised:
 		p.onConfirm(from, m)
 	case m.Kind == Fetch:
-		p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
+		p.onFetch(from, m)
 	case m.Kind == Seal:
 		p.onSeal(from, m)
 	case m.Kind == Write:
 		p.onWrite(from, m)
 	}
+}
+
+func (p *Peer) onFetch(from quorum.NodeID, m *Message) {
+	p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
 }
 
 // onPoll answers at once, since the answer promises nothing. Polls exist so that a peer that
@@ -171,6 +177,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 		if p.sitsOutSeal(m) {
 			p.suspendRepair(m.Epoch)
 			p.yieldDraft()
+			p.seekVouch(from, m)
 			return
 		}
 		if !p.catchUp(from, m) {

@@ -255,6 +255,9 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	switch m.Kind {
 	case Ack:
 		l.onAck(f, m)
+	case SitsOut:
+		l.tryBoot(f, m)
+		l.advance()
 	case Reached:
 		l.onReached(from, m)
 	case Gap:
@@ -309,20 +312,27 @@ func (l *leadership) onAck(f *follower, m *Message) {
 		f.counted.advance(m)
 		f.grant = env.Leases.Grant(f.id, lease.Generation{Boot: m.Boot, Count: m.Count})
 	}
-	if m.Boot == f.trial && m.Round >= f.trialRound {
-		f.trialPassed = true
-	}
 	restIsOnItsWay := f.pulling && m.Seq >= f.pulledSeq
 	if m.Seq == p.Mark.Seq || restIsOnItsWay {
 		f.streaming, f.pulling = true, false
 	}
-	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
-		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
-		l.startRound()
-	} else if !f.streaming && m.Seq >= f.sealedSeq {
+	if !l.tryBoot(f, m) && !f.streaming && m.Seq >= f.sealedSeq {
 		l.seal(f)
 	}
 	l.advance()
+}
+
+// tryBoot takes the trial of the boot that sent an answer a step further, and reports whether that began a round.
+func (l *leadership) tryBoot(f *follower, m *Message) bool {
+	if m.Boot == f.trial && m.Round >= f.trialRound {
+		f.trialPassed = true
+	}
+	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
+		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
+		l.startRound()
+		return true
+	}
+	return false
 }
 
 // advance draws every conclusion that the acknowledgements so far allow.

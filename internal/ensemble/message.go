@@ -47,6 +47,7 @@ const (
 	Confirm
 	Confirmed
 	// Fetch asks the promiser with the highest mark for what the candidate lacks; State answers.
+	// With no epoch, it asks for the state that will prove its sender (vouched.go).
 	Fetch
 	State
 	// Seal describes the leader's state, with the reply to a Pull if there was one. It is also
@@ -67,12 +68,14 @@ const (
 	// Reach asks a follower to probe a member that the leader gets nowhere with; Reached says how that goes.
 	Reach
 	Reached
+	// SitsOut answers a Seal for which an unproven peer has no room, so that the leader may vouch for it all the same.
+	SitsOut
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached", "sits-out"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -162,6 +165,7 @@ var fieldsOf = [kinds]fields{
 	Release:   fReleased,
 	Reach:     fMember,
 	Reached:   fMember,
+	SitsOut:   fSender | fRound,
 }
 
 // HasLists reports whether the message carries its view whole.

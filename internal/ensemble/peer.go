@@ -45,6 +45,9 @@ type Peer struct {
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
 	proven bool
+	// vouchedAt is the state in which a leader first vouched for this boot, if the peer had no room to
+	// copy it and is still unproven. Otherwise it is zero.
+	vouchedAt Mark
 
 	following
 	sparing
@@ -78,6 +81,7 @@ func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 func (p *Peer) Proven() bool { return p.proven }
 
 func (p *Peer) setProven(proven bool) {
+	p.vouchedAt = Mark{}
 	if p.proven != proven {
 		p.proven = proven
 		p.env.Notify(p.id, ProofChanged)
@@ -132,7 +136,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRequest(from, m)
 	case Willing, Unwilling, Promise, Confirmed, State:
 		p.onVote(from, m)
-	case Ack, Gap, Pull, Reached:
+	case Ack, Gap, Pull, Reached, SitsOut:
 		p.onFollower(from, m)
 	case Refuse:
 		p.onOutbid(m)
@@ -189,6 +193,9 @@ func (p *Peer) adopt(v quorum.View) {
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {
 		p.stop(0)
+	}
+	if v.Founding() {
+		p.vouchedAt = Mark{}
 	}
 	switch {
 	case p.retired() || outdated:

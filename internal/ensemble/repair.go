@@ -247,7 +247,8 @@ func (p *Peer) tickRepair() mono.Time {
 		return p.revertDraft()
 	}
 	// The repair keeps its place, and goes on when a source next speaks.
-	sourceIsGone := r.epoch != p.Promised || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(env.repairPatience())
+	outbid := !r.epoch.IsZero() && r.epoch != p.Promised
+	sourceIsGone := outbid || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(env.repairPatience())
 	campaignIsOver := r.ask == Fetch && !p.holds(r.epoch)
 	if sourceIsGone || campaignIsOver {
 		return mono.Never

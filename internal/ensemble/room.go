@@ -210,15 +210,16 @@ func (p *Peer) takeRevertTurn() bool {
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
-// nothing. If it comes to that again, the others have had their turn and failed. But at the last level it
-// never takes on much more than it has, which would stall the disk, and every other ensemble with it.
+// nothing. If it comes to that again, the others have had their turn and failed.
 func (p *Peer) declinesFetch(source repair.Summary) bool {
-	if p.lacksRoomToCopy(source) {
-		return true
-	}
-	env := p.env
-	tooLarge := env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
-	return env.Health.Room >= room.Overfull && p.id != quorum.Root && (!p.gaveWay || tooLarge)
+	return p.lacksRoomToFetch(source) || p.env.Health.Room >= room.Overfull && p.id != quorum.Root && !p.gaveWay
+}
+
+// lacksRoomToFetch is lacksRoomToCopy for a peer that an election waits for. At the last level it never
+// takes on much more than it has, which would stall the disk, and every other ensemble with it.
+func (p *Peer) lacksRoomToFetch(source repair.Summary) bool {
+	tooLarge := p.env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
+	return p.lacksRoomToCopy(source) || tooLarge && p.id != quorum.Root
 }
 
 func (p *Peer) sitsOutWrite(m *Message) bool {

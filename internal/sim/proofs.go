@@ -68,7 +68,7 @@ func (w *world) checkVouch(sender *node, m *ensemble.Message) {
 	case ensemble.Confirmed, ensemble.Ack:
 		x.answered[sender.id] = max(x.answered[sender.id], x.asked[r])
 	}
-	speaks := m.Kind == ensemble.Promise || m.Kind == ensemble.Ack
+	speaks := m.Kind == ensemble.Promise || m.Kind == ensemble.Ack || m.Kind == ensemble.SitsOut
 	if speaks && x.spoke[m.Boot] == 0 {
 		x.spoke[m.Boot] = l.sent
 	}

@@ -8,12 +8,20 @@ node's places for incoming copies, and `drain`, `remove` and the replacement of 
 **Fix.** For one bad link, the leader hands over to a peer that reaches the learner ([S3](s03-leader-that-cannot-repair.md)). If none does for 32 leases, or the heir does no better, the leader reports that
 the move stands still. The root calls it off, and plans no move onto that node for 96 leases; other copies onto it that are under way go on. After that it is tried again, since there may be no other place.
 
-**Tests.** `sim.TestALeaderThatCannotReachALearnerHandsOver`, `sim.TestAMoveThatStandsStillIsCalledOffAndPlannedRound`, `sim.TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay` and
+Two more kinds of move never ended, and were fixed later:
+
+- **A copy that gets on, but more slowly than the writes.** One copy of the state is enough for a learner that follows the writes. So once a leader has sent it eight times the state's size, over at least 32 leases, that move too is reported and called off.
+- **A founding view,** which needs every member, and cannot be aborted. After 96 leases, a member that has long polled in vain or a leader that gets nowhere names the founder that is missing. The root founds the ensemble
+  again without it, as it does without one that is down, so long as most of a whole list remains. It finishes its own founding view early. The node gets its peers later, by ordinary moves.
+
+**Tests.** `sim.TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound`, `sim.TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff` and `sim.TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp` show those two, with the planted bugs
+`outrun-copy-goes-on`, `long-copy-called-off`, `silent-founder-unreported`, `all-founders-shunned` and `root-awaits-shunned-founder`. For the rest there are `sim.TestALeaderThatCannotReachALearnerHandsOver`, `sim.TestAMoveThatStandsStillIsCalledOffAndPlannedRound`, `sim.TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay` and
 `sim.TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill`, with the planted bugs `stalled-move-…`, `shunned-for-ever` and `small-steps-hide-a-stall`.
 
 **What failed.** With a learner that answered probes and lost seals, handovers kept restarting the wait. Running the script on other random streams showed that. An independent review found that
 small repairs of the same node in other ensembles restarted it too; only steps of 16 KiB count now, and only if the next request shows that they arrived.
 
-**What remains.** A founding view cannot be called off. A copy that gets on, but more slowly than the writes, is not called off either. A new leader of the root forgets which nodes to avoid, and finds out again in 11 s.
+**What remains.** The very first election of a new cluster's root needs every founder, because nobody is proven yet, and there is no root to do without one. Leaving one out would count unproven peers, so this stays open:
+`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)). A new leader of the root forgets which nodes to avoid, and finds out again in 11 s.
 
-**Cost.** A leader's report has one more field, in version 5 of the peer protocol. A copy that is called off starts again from nothing.
+**Cost.** A leader's report has two more fields, in version 5 of the peer protocol. A copy that is called off starts again from nothing.

@@ -70,7 +70,7 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 		c.cfg.Log.Warn("withdrew writes that it could not commit, so that another peer can lead; check this node's network and MTU", "ensemble", id)
 	case ensemble.Stuck:
 		c.monitor.noteStuck(c.peer(id))
-	case ensemble.Installed:
+	case ensemble.Installed, ensemble.FounderMissing:
 		c.reportSoon(c.peer(id))
 	}
 }

@@ -88,7 +88,9 @@ func (c *Core) leadsToReport(repeat bool) (leads []meta.Lead) {
 		lead, leading := h.Lead()
 		rec := c.Meta().Ensemble(h.id)
 		news := leading && (rec == nil || rec.Leader.Less(lead.Epoch) || max(lead.Installed, lead.Stalled) >= rec.View.Version)
-		if news && lead.Stalled > h.reported.Stalled {
+		if news && lead.Stalled > h.reported.Stalled && lead.Founder != 0 {
+			c.cfg.Log.Warn("a node holds up the founding of an ensemble; check its network and MTU", "ensemble", h.id, "node", c.nameOf(lead.Founder))
+		} else if news && lead.Stalled > h.reported.Stalled {
 			c.cfg.Log.Warn("a move stands still, and will be called off; check the network and MTU of the node that it adds",
 				"ensemble", h.id, "node", c.nameOf(h.View.New.Without(h.View.Old...)[0]))
 		}

@@ -59,6 +59,12 @@ type ballot struct {
 // hopeless reports whether polls have failed for so long that clients should not wait.
 func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.asked > 7 }
 
+// isFresh reports whether an answer to the poll is recent enough to count.
+func (c *campaign) isFresh(b ballot) bool {
+	env := c.peer.env
+	return env.Now < b.at.Add(env.Leases.Period())
+}
+
 func (c *campaign) tick() mono.Time {
 	p, env := c.peer, c.peer.env
 	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
@@ -70,6 +76,9 @@ func (c *campaign) tick() mono.Time {
 		c.askAt = env.Now
 	}
 	if env.Now >= c.askAt {
+		if p.missingFounder() != 0 {
+			env.Notify(p.id, FounderMissing)
+		}
 		c.ask()
 	}
 	return c.askAt
@@ -195,7 +204,7 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	}
 	switch c.phase {
 	case polling:
-		if c.elects(c.ballots, func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
+		if c.elects(c.ballots, c.isFresh) {
 			c.standOrGiveWay()
 		} else {
 			c.seekProof(from)

@@ -58,6 +58,8 @@ const (
 	ProofChanged
 	// Withdrawn means that the peer has stopped leading, and has taken back its uncommitted writes.
 	Withdrawn
+	// FounderMissing means that Peer.Lead has a report, although the peer does not lead.
+	FounderMissing
 )
 
 // Env is what all the peers of one node share. The node keeps it current.

@@ -170,14 +170,18 @@ func (h *handover) finish() {
 // outgoing reports whether finishing the change of view would retire this peer.
 func (p *Peer) outgoing() bool { return p.View.Changing() && !p.View.New.Has(p.env.Self) }
 
-// Lead returns what this peer would report to the root, if it leads. A leader that the change of
-// view would retire keeps quiet about the install while it has an heir to hand over to.
+// Lead returns what this peer would report to the root, if it leads or a founder is missing. A leader that
+// the change of view would retire keeps quiet about the install while it has an heir to hand over to.
 func (p *Peer) Lead() (meta.Lead, bool) {
 	l := p.lead
-	if l == nil || !l.established {
-		return meta.Lead{}, false
+	lead := meta.Lead{Ensemble: p.id, Founder: p.missingFounder()}
+	if lead.Founder != 0 {
+		lead.Stalled = p.View.Version
 	}
-	lead := meta.Lead{Ensemble: p.id, Epoch: l.epoch}
+	if l == nil || !l.established {
+		return lead, lead.Founder != 0
+	}
+	lead.Epoch = l.epoch
 	if l.installed {
 		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
 			lead.Installed = p.View.Version

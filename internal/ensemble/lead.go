@@ -91,6 +91,7 @@ type follower struct {
 
 	pace
 	stranding stranding
+	copy      copyEffort
 }
 
 type progress struct {
@@ -289,6 +290,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.asked = 0
 		reply := p.answer(&m.Request)
 		_, f.servedBytes = reply.Size()
+		f.copy.note(p.env.Now, f.servedBytes, p.summary())
 		l.sealWith(f, reply)
 		f.served = l.seals
 	}

@@ -41,6 +41,8 @@ type Peer struct {
 	members   quorum.List // of View
 	rule      quorum.Rule // of View
 	preferred quorum.NodeID
+	// adoptedAt is when this boot first had View.
+	adoptedAt mono.Time
 
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
@@ -67,7 +69,7 @@ type Peer struct {
 // Start sets a peer up with what its disk held, which may be nothing. It starts proven only if it was
 // so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
-	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
+	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), adoptedAt: env.Now, proven: proven}
 	p.Watchdog.peer = p
 	if p.Draft != nil {
 		for e := range p.Draft.All() {
@@ -189,6 +191,7 @@ func (p *Peer) adopt(v quorum.View) {
 	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
+	p.adoptedAt = p.env.Now
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {

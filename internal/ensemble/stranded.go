@@ -1,10 +1,12 @@
 package ensemble
 
 import (
-	"slices"
+	"cmp"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -236,16 +238,74 @@ const movePatience = 32
 
 // moveStandsStill reports whether the change of view waits for a member that no leader seems able to repair.
 func (l *leadership) moveStandsStill() bool {
+	return !l.peer.View.Founding() && l.hopelessMember(movePatience) != 0
+}
+
+// hopelessMember returns a member that is being added, and has been stranded for so many leases or is
+// outrun by the writes. If there is none it returns zero.
+func (l *leadership) hopelessMember(leases int) quorum.NodeID {
 	p, env := l.peer, l.peer.env
-	patience := movePatience * env.Leases.Period()
+	whole := time.Duration(leases) * env.Leases.Period()
+	patience := whole
 	if p.reachedUnder == p.View.Version {
 		// This peer's probe got through, and yet it does no better. More handovers would only restart the wait.
 		patience = env.settling()
 	}
-	return !p.View.Founding() && slices.ContainsFunc(l.followers, func(f follower) bool {
-		stranded := !p.View.Old.Has(f.id) && f.stranding.since != 0
-		return stranded && env.Now.Sub(l.strandedSince(&f)) >= patience+env.diskWait(env.SyncTime(f.id))
-	})
+	for i := range l.followers {
+		f := &l.followers[i]
+		stranded := f.stranding.since != 0 && env.Now.Sub(l.strandedSince(f)) >= patience+env.diskWait(env.SyncTime(f.id))
+		outrun := f.counted.round == 0 && f.copy.sent > maxCopies*f.copy.largest && env.Now.Sub(f.copy.began) >= whole
+		if !p.View.Old.Has(f.id) && (stranded || outrun) {
+			return f.id
+		}
+	}
+	return 0
+}
+
+// copyEffort is what a leader has spent on repairing a member under the current view. One copy of the state
+// is enough for a member that can follow the writes, and no number is for one that cannot.
+type copyEffort struct {
+	began mono.Time
+	// sent is the size of all the replies, and largest the largest that the state has been meanwhile.
+	sent, largest int
+}
+
+// maxCopies is how many times the size of its state a leader sends before it finds a member outrun.
+const maxCopies = 8
+
+func (c *copyEffort) note(now mono.Time, replyBytes int, state repair.Summary) {
+	c.began = cmp.Or(c.began, now)
+	c.sent += replyBytes
+	c.largest = max(c.largest, state.Size())
+}
+
+// foundingPatience is movePatience for a founding view. It is longer, because all the ensembles are founded
+// at once, which may keep sound nodes very busy.
+const foundingPatience = 96
+
+// missingFounder returns a member that has long held up a founding view, or zero. It has not answered
+// polls that a quorum has, or the leader gets nowhere with it.
+func (p *Peer) missingFounder() quorum.NodeID {
+	env, c := p.env, p.campaign
+	patience := foundingPatience * env.Leases.Period()
+	if !p.View.Founding() || env.Now.Sub(p.adoptedAt) < patience {
+		return 0
+	}
+	if l := p.lead; l != nil && l.established && !l.installed {
+		return l.hopelessMember(movePatience)
+	}
+	if c == nil || c.phase != polling || c.asked < 2*movePatience { // A poll is repeated twice in a lease.
+		return 0
+	}
+	if !p.rule.Met(c.votes(c.ballots, c.isFresh).Given) {
+		return 0
+	}
+	for _, id := range p.members {
+		if b, answered := c.ballots[id]; id != env.Self && (!answered || env.Now.Sub(b.at) >= patience) {
+			return id
+		}
+	}
+	return 0
 }
 
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.

@@ -29,6 +29,9 @@ type Lead struct {
 	Installed quorum.Version
 	// Stalled is the version of one whose added peer has long got nowhere, or zero.
 	Stalled quorum.Version
+	// Founder is that peer, if the view is a founding one. Any member may report it, with no Epoch,
+	// since such a view has no leader until all have voted.
+	Founder quorum.NodeID
 }
 
 // Empty reports whether there is nothing to tell.
@@ -40,7 +43,7 @@ func (r Report) Append(b []byte) []byte {
 	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
 	for _, l := range r.Leads {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
-		b = codec.AppendUint(b, l.Stalled)
+		b = codec.AppendFixed(codec.AppendUint(b, l.Stalled), l.Founder)
 	}
 	return b
 }
@@ -50,7 +53,7 @@ func ReadReport(r *codec.Reader) Report {
 	const smallestLead = 20
 	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
-		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint())})
+		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint()), quorum.NodeID(r.Fixed())})
 	}
 	return rep
 }

@@ -120,9 +120,12 @@ func (r *Root) recordLost(d *draft) {
 
 // shunAdded has a move called off that stands still, and planned round the node that it adds. The root hears
 // that node, or the move would have been aborted. But it may lose large packets, or not hear the ensemble.
-func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble) {
+// A founding view adds all its members, so there it is only the founder that has been reported.
+func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble, founder quorum.NodeID) {
 	for _, id := range e.View.New.Without(e.View.Old...) {
-		r.health.shunned[id] = r.now.Add(leases(s, shunFor))
+		if !e.View.Founding() || id == founder {
+			r.health.shunned[id] = r.now.Add(leases(s, shunFor))
+		}
 	}
 	r.health.stalled[e.ID], r.mustPlan = true, true
 }

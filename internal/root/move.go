@@ -53,7 +53,7 @@ func (r *Root) recordLeads(d *draft) (learned map[quorum.EnsembleID]bool) {
 			r.mustPlan = r.mustPlan || e.View.Founding()
 		}
 		if !goesOn && e.View.Changing() && l.Stalled == e.View.Version {
-			r.shunAdded(d.State, e)
+			r.shunAdded(d.State, e, l.Founder)
 		}
 		if next.Leader != e.Leader || next.View.Version != e.View.Version {
 			changed = append(changed, &next)
@@ -275,7 +275,7 @@ func (m *mover) count(v quorum.View) {
 // The stable view has the same list and so the same quorums, one of which is committing
 // this very decision. The missing member is then replaced like any other.
 func (m *mover) rescueRoot(e *meta.Ensemble, h *health) bool {
-	missing := func(id quorum.NodeID) bool { return h.verdict(id) >= absent }
+	missing := func(id quorum.NodeID) bool { return h.verdict(id) >= absent || h.shunned[id] != 0 }
 	if e.ID != quorum.Root || !slices.ContainsFunc(e.View.New, missing) {
 		return false
 	}

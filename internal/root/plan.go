@@ -231,7 +231,9 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 		case e.View.Founding():
 			// A founding view cannot be aborted and needs all its members, so it goes on
 			// without the missing. After a loss, though, a down member may hold the last copy.
-			if n.State == meta.Lost || v >= absent && e.View.Generation == fix.s.Cluster.Generation {
+			// One that only holds the view up is left out while most of a whole list remains.
+			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > fix.s.Cluster.Peers
+			if n.State == meta.Lost || (v >= absent || holdsUp) && e.View.Generation == fix.s.Cluster.Generation {
 				list = list.Without(id)
 			}
 		case open(n) && e.View.Has(id) && !fix.health.stalled[e.ID]:

@@ -74,7 +74,9 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 			known.Epoch = l.Epoch
 		}
 		known.Installed = max(known.Installed, l.Installed)
-		known.Stalled = max(known.Stalled, l.Stalled)
+		if l.Stalled > known.Stalled {
+			known.Stalled, known.Founder = l.Stalled, l.Founder
+		}
 		r.leads[l.Ensemble] = known
 	}
 	for _, id := range rep.Lost {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,8 +9,10 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -224,6 +227,102 @@ func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
 		}
 	}
 }
+
+// Every step of the copy gets on, but the learner's link has no room for the writes.
+func TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound(t *testing.T) {
+	p := fleetOf(7, 5, 1)
+	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
+	for which := range 2 {
+		tell(t, p, func(s *story) {
+			s.settle()
+			const keys = 200
+			s.outcomeOf(bulk{count: keys, value: make([]byte, 600)})
+			spare := s.nodesWhere(func(n *node) bool { return !s.view().Has(n.id) })[which]
+			pace := 30 * time.Millisecond
+			s.delayBy(all(kind(ensemble.Seal), to(spare)), &pace)
+			s.drop(all(kind(ensemble.Write), to(spare), func(_ *packet, m *ensemble.Message) bool { return m.Seq%2 == 1 }))
+			drained := s.node(s.view().Old.Without(s.leader(0).id)[0])
+			s.order(root.Drain(drained.name))
+			for end := s.now + 30*time.Second; s.view().Has(drained.id) || s.view().Changing(); s.pass(20 * time.Millisecond) {
+				s.require(s.now < end, "the view is still %v", s.view())
+				if n := s.leader(0); n != nil {
+					submit(n, bulk{first: s.rand.IntN(keys - 5), count: 5, value: make([]byte, 600)}, map[kv.Outcome]int{})
+				}
+			}
+			s.require(!s.view().Has(spare.id), "the story needs a copy that cannot end")
+			s.recoverAndAudit()
+		})
+	}
+}
+
+// The copy takes much longer than a move may stand still, but the learner follows the writes.
+func TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff(t *testing.T) {
+	p := fleetOf(6, 5, 1)
+	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.outcomeOf(bulk{count: 2000, value: make([]byte, 600)})
+		spare, pace := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) }), 100*time.Millisecond
+		s.delayBy(all(messages, to(spare)), &pace)
+		s.order(root.Drain(s.node(s.view().Old.Without(s.leader(0).id)[0]).name))
+		s.await("the move begins", func() bool { return s.view().Changing() })
+		began := s.now
+		s.writeSmall(2*time.Minute, func() bool { return !s.view().Changing() })
+		s.require(s.view().Old.Has(spare.id), "the move was called off after %v", s.now-began)
+		s.require(s.now-began > 15*time.Second, "the story needs a long copy")
+	})
+}
+
+// The founder sends heartbeats, so the root never finds it down.
+func TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp(t *testing.T) {
+	for name, lost := range map[string]func(faulty *node) filter{
+		"no data in":  func(faulty *node) filter { return all(data, to(faulty)) },
+		"no data out": func(faulty *node) filter { return all(data, from(faulty)) },
+		"no seals":    func(faulty *node) filter { return all(anySeal, touching(faulty)) },
+	} {
+		for _, nodes := range []int{5, 7} {
+			t.Run(fmt.Sprint(name, ", ", nodes, " nodes"), func(t *testing.T) {
+				tell(t, fleetOf(nodes, 5, 4), func(s *story) {
+					// The root's first election needs every founder, so the fault begins with the first seal.
+					began := false
+					s.drop(all(func(p *packet, m *ensemble.Message) bool {
+						began = began || anySeal(p, m)
+						return began
+					}, lost(s.node(s.latest.Ensemble(quorum.Root).View.New[2]))))
+					founding := func(l *ledger) bool {
+						e := s.latest.Ensemble(l.id)
+						return e == nil || e.View.Founding()
+					}
+					s.require(s.within(time.Minute, func() bool { return !slices.ContainsFunc(s.ledgers, founding) }), "a founding view is still pending")
+					s.require(s.takesAWrite(5*time.Second), "the ensemble takes no write")
+					for _, l := range s.ledgers {
+						list := s.latest.Ensemble(l.id).View.Old
+						s.require(len(list) >= min(nodes-1, 5), "ensemble %d has only %v", l.id, list)
+					}
+					s.sitOutProbations()
+					s.pass(time.Minute)
+					s.recoverAndAudit()
+				})
+			})
+		}
+	}
+}
+
+// Nobody is proven yet, so the first election needs every founder, and there is no root to do without one.
+func TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData(t *testing.T) {
+	var failure error
+	tell(t, fleetOf(5, 5, 4), func(s *story) {
+		s.drop(all(data, to(s.node(s.latest.Ensemble(quorum.Root).View.New[2]))))
+		if !s.within(2*time.Minute, func() bool { return s.leader(quorum.Root) != nil }) {
+			failure = errors.New("four of five founders are sound, and the root has no leader after two minutes")
+		}
+		s.sitOutProbations()
+		s.recoverAndAudit()
+	})
+	knownbug.Expect(t, "S7", failure)
+}
+
+func anySeal(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Seal }
 
 func TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay(t *testing.T) {
 	tell(t, fleetOf(6, 5, 1), func(s *story) {

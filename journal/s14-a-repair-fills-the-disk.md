@@ -23,10 +23,12 @@ An independent review found two repairs that the fix paused for ever, and that 4
 - Eight drafts shared the room that any one of them needed to end. A large repair now goes on freely only while it could end even if every key differed, and otherwise only alone (`sim.TestRepairsThatFitOneByOneAllEnd`).
   That still left a node stuck in one run of three, probably because the room shrinks as the logs grow. So on a cramped node all large drafts but one are now given up (`sim.TestRepairsThatHoldEachOthersRoomGiveWay`).
 
+That one draft then kept the room even if it could never fit, and the node's other large repairs waited for ever. Now another displaces it once it has taken no step for 32 leases, and it displaces none itself for six minutes
+(`sim.TestADraftThatCanNeverFitHoldsUpNoOtherRepair` and `sim.TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn`, with the planted bugs `misfit-keeps-the-room` and `misfits-take-turns`).
+
 `status` also said only "Wait a moment" of an ensemble that waited for such a peer, and now asks for room.
 
 We did not let the peer throw its old state away to make room. It may have acknowledged that state, and would then count as a lost disk.
 
 **The cost.** A paused follower is no protection against another failure, and an ensemble that has no majority without it waits until it is given room. Before, that repair went on, and either just fitted or stalled every ensemble of the node.
-A draft that is given up must be copied again. One that can never fit holds up the node's other large repairs until there is room
-(`sim.TestKnownS14ADraftThatCanNeverFitHoldsUpOtherRepairs`, which is expected to fail). A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.
+A draft that is given up must be copied again. One that can never fit holds up the node's other large repairs for 11 to 17 s each. A node refuses growth sooner during a large repair. A start during a repair reads that peer's draft once more. Another program can still take the room that a compaction was counting on.

@@ -122,6 +122,8 @@ type sparing struct {
 	drafted int
 	// keepsDraftUntil is when it may next give its Draft up for another's sake.
 	keepsDraftUntil mono.Time
+	// waitsUntil is how long it leaves the room to other drafts, after its own has been found not to fit.
+	waitsUntil mono.Time
 }
 
 // Drafted returns how many bytes a repair keeps beside Keys.
@@ -183,12 +185,18 @@ func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
 
 // yieldDraft follows a seal that this peer sits out. The room can shrink under repairs that fitted, and
 // then they hold what each other need. So on a cramped node all large drafts but one are given up.
+// If that one then still cannot go on, it does not fit even alone, and another has its turn.
 func (p *Peer) yieldDraft() {
 	env := p.env
 	if env.RepairRoom >= 0 || !p.hasLargeDraft() {
 		return
 	}
-	if keeper := env.largeRepair; keeper == nil || !keeper.hasLargeDraft() {
+	switch keeper := env.largeRepair; {
+	case keeper == nil || !keeper.hasLargeDraft():
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	case keeper == p:
+		p.waitsUntil = env.Now.Add(misfitPatience * env.repairPatience())
+	case env.Now >= env.largeRepairAt.Add(2*env.repairPatience()) && env.Now >= p.waitsUntil:
 		env.largeRepair, env.largeRepairAt = p, env.Now
 	}
 	if env.largeRepair != p && env.Now >= p.keepsDraftUntil {
@@ -197,6 +205,10 @@ func (p *Peer) yieldDraft() {
 		p.endRepair()
 	}
 }
+
+// misfitPatience is for how many times repairPatience a draft that did not fit displaces no other: six minutes.
+// Otherwise two that can never fit would be copied and given up in turn without a pause.
+const misfitPatience = 64
 
 // takeRevertTurn lets an overfull node give up one draft at a time, which keeps its batches small.
 func (p *Peer) takeRevertTurn() bool {

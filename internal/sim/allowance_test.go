@@ -225,3 +225,49 @@ func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
 		c.core.SetDiskCapacity(needs, needs*8/5)
 	})
 }
+
+// C has room for a second copy of the small ensemble, but never for one of the large ensemble.
+func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
+	p := calm(4, 1)
+	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		const large, small = 0, 1
+		c := cast[2]
+		overwrite := func(id quorum.EnsembleID, keys int) {
+			n := s.leader(id)
+			n.step(func() {
+				n.core.Submit(id, &kv.Request{Op: bulk{count: keys, value: make([]byte, 500)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+			})
+			s.pass(s.lease)
+		}
+		overwrite(large, 2000)
+		overwrite(small, 200)
+		needs := c.core.DiskNeeds()
+		catchesUpAfterMissing := func(id quorum.EnsembleID, keys int) bool {
+			c.crash()
+			s.pass(s.leases(4))
+			overwrite(id, keys)
+			c.boot()
+			c.core.SetDiskCapacity(needs, needs*3/2)
+			return s.within(s.leases(100), func() bool { return c.peer(id).Proven() && c.peer(id).Mark == s.leader(id).peer(id).Mark })
+		}
+		s.require(catchesUpAfterMissing(small, 200), "the small repair does not fit even by itself")
+		s.require(!catchesUpAfterMissing(large, 2000), "the large repair fits")
+		s.require(catchesUpAfterMissing(small, 200), "a repair that fits by itself has not ended after 100 leases")
+		c.core.SetDiskCapacity(ample, ample)
+		s.await("C has caught up", func() bool { return c.peer(large).Proven() && c.peer(small).Proven() })
+	})
+}
+
+func TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn(t *testing.T) {
+	twoRepairs(t, func(s *story, c *node, needs int64) {
+		c.core.SetDiskCapacity(needs, needs*5/4)
+		s.pass(s.leases(200))
+		before := c.core.Stats().RepairBytes
+		s.pass(s.leases(400))
+		copied := int64(c.core.Stats().RepairBytes - before)
+		s.require(!c.peer(0).Proven() && !c.peer(1).Proven(), "the story needs repairs that do not fit")
+		s.require(copied < needs, "another %d bytes were copied, and the keys have %d", copied, needs)
+		c.core.SetDiskCapacity(ample, ample)
+	})
+}

@@ -12,6 +12,10 @@ stopped the ensemble until the link was mended (earlier measurements).
 - **It withdraws the write if that comes too late** (`ensemble/withdraw.go`). A stuck leader that the others cannot do without takes back its uncommitted writes as it stops. Only a leader counts
   acknowledgements, so this is like a crash before those writes reached its disk. No unproven peer is counted, and no lease is cut short.
 
+At first such a leader also stopped when no other could do better, because no probe can reach a proven quorum without it. Now its heartbeats say that it would withdraw, and the followers' probes then take answers from unproven members too, whom the
+election would prove. A probe only decides who stands, never what is committed. If nobody objects, the leader withdraws and is its own heir, so the ensemble goes on and the lead stays
+(`sim.TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter` and `sim.TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter`; `withdrawal-gives-way` and `withdrawal-unchallenged`).
+
 **Tests.** `sim.TestALeaderThatCannotRepairAPeerHandsOver`, `sim.TestALeaderStaysIfNoOtherWouldRepairAPeerBetter`, `sim.TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend` and those beside them in
 `majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. The seeds check that a withdrawal leaves exactly the state that its mark names. `sim.TestHardships` reboots sound nodes beside a faulty one.
 
@@ -22,9 +26,15 @@ stopped the ensemble until the link was mended (earlier measurements).
 - Ensembles in which the member was already proven used up those few probes. The member now says so, and is not asked again.
 - The large write could come just before the two reboots, when nothing was being remembered. Writes of over 512 bytes now always are.
 
-**What remains.** If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link,
-as before: `sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`. The same holds if a node's uncommitted writes have replaced over 16 MiB. A stranded member also waits if no follower is fit to lead.
+**What remains.** Each of these has a test that is expected to fail.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws cannot know whether another would do better, so it also stops when none would, against the promise that it then
-stays: `sim.TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter`. A reboot beside a bad link costs two handovers in each
+- If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link
+  (`sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`). No election can safely drop that write. Had the two acknowledged it, and then come back with old disks, all five disks would be just the same, and a client would have been told that it was done.
+  The leader could tell the two apart only by syncing every commit before it answers, which would double the time of a write.
+- The same holds if a node's uncommitted writes have replaced over 16 MiB (`sim.TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB`). One write may replace any amount, so any bound can be passed, and without one a client could use up the node's memory.
+  Refusing such writes would fail honest deletes on sound links.
+- A stranded member waits if no follower is fit to lead (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead`). An unfit heir must hand the lead straight back, before it has repaired anybody. The ensemble serves meanwhile.
+
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
+A reboot beside a bad link costs two handovers in each
 ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.

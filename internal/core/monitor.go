@@ -237,11 +237,11 @@ func (m *monitor) listStalls() {
 }
 
 func appendStall(b []byte, s ensemble.Stall) []byte {
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since), s.NeedsRoom)
+	return codec.AppendBool(codec.AppendBool(codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since), s.NeedsRoom), s.Withdraws)
 }
 
 func readStall(r *codec.Reader) ensemble.Stall {
-	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool()}
+	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool(), Withdraws: r.Bool()}
 }
 
 // onStalls has this node's peers challenge a neighbour's stuck leaders.

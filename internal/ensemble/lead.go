@@ -446,7 +446,7 @@ func (l *leadership) tick() mono.Time {
 	l.tail.wanted = l.where(func(f *follower) bool { return !l.countsOn(f) }) != 0
 	giveUp := l.givesUpAt()
 	if env.Now >= giveUp {
-		p.stop(0)
+		p.stop(env.Self)
 		return env.Now
 	}
 	due = min(due, giveUp)

@@ -24,8 +24,10 @@ type probe struct {
 	// began is when it was first sent. Answers echo it, so those of an earlier attempt do not count.
 	began, sentAt mono.Time
 	// without is a member that is not asked, or zero.
-	without  quorum.NodeID
-	answered quorum.List
+	without quorum.NodeID
+	// asksUnproven is set if the question is who could commit after an election that proves every member.
+	asksUnproven bool
+	answered     quorum.List
 	// declined lists the members that were being repaired when they were asked, the last of them at
 	// declinedAt. timedFrom is began or, if one of those has answered since, that later time.
 	declined              quorum.List
@@ -111,7 +113,7 @@ func (w *Watchdog) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
 		pr.declinedAt = p.env.Now
 		return
 	}
-	if !m.Proven {
+	if !m.Proven && !pr.asksUnproven {
 		return
 	}
 	// The wait for a member that declined says nothing of how slow its disk or its link is.

@@ -25,6 +25,9 @@ type Stall struct {
 	Since mono.Time
 	// NeedsRoom is set if the leader refuses growth because it cannot reach enough members with room.
 	NeedsRoom bool
+	// Withdraws is set if the leader will withdraw its writes as it stops (withdraw.go). It can then vote,
+	// and the election proves the members that are not proven yet.
+	Withdraws bool
 }
 
 // Watchdog is a peer's part in noticing stuck leaders, itself included.
@@ -110,7 +113,9 @@ func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
 	if w.waitingSince == 0 || waited < period || forgotten {
 		return Stall{}, 0, false
 	}
-	return Stall{p.id, w.waitingSince, p.cutOffFromRoom()}, w.largestWrite, true
+	stall = Stall{Ensemble: p.id, Since: w.waitingSince, NeedsRoom: p.cutOffFromRoom()}
+	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections()
+	return stall, w.largestWrite, true
 }
 
 // Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
@@ -126,7 +131,7 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 		return false
 	}
 	if c.leader != p.leader || c.stall != stall {
-		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from}}
+		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from, asksUnproven: stall.Withdraws}}
 	}
 	w.sendProbe(&c.probe, bytes)
 	if c.passedAt == 0 {

@@ -79,19 +79,23 @@ func (l *leadership) countsOn(f *follower) bool {
 	return n.Up && f.proven && f.boot == n.Boot
 }
 
-// mustWithdraw reports whether this leader is stuck on writes that it could withdraw, and no election
-// could do without it.
+// mustWithdraw reports whether this leader is stuck, and must withdraw its writes as it stops.
 func (l *leadership) mustWithdraw() bool {
+	stall, _, _ := l.peer.Watchdog.Stuck()
+	return stall.Withdraws
+}
+
+// holdsUpElections reports whether this leader has writes that it could withdraw, and no election could do without it.
+func (l *leadership) holdsUpElections() bool {
 	p := l.peer
-	_, _, stuck := p.Watchdog.Stuck()
-	if !stuck || !l.established || l.committed == p.Mark.Seq || l.tail.skipped > l.committed {
+	if !l.established || l.committed == p.Mark.Seq || l.tail.skipped > l.committed {
 		return false
 	}
 	return !p.rule.Met(l.where(func(f *follower) bool { return f.id != p.env.Self && l.countsOn(f) }))
 }
 
-// givesUpAt returns when a leader that must withdraw stops. No follower can object to it, since no probe
-// reaches a quorum without it. It stays while anything gets on, or if there is nobody left to prove.
+// givesUpAt returns when a leader that must withdraw does so although no follower has objected. Nobody could
+// do better then, so it is its own heir, and the election proves the others. It waits while anything gets on, or if there is nobody left to prove.
 func (l *leadership) givesUpAt() mono.Time {
 	p, env := l.peer, l.peer.env
 	unproven := func(f *follower) bool { return env.neighbour(f.id).Up && !l.countsOn(f) }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
@@ -28,16 +29,40 @@ func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
-// A leader that nobody can do without cannot find out whether another would do better, so it withdraws and stops.
-func TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter(t *testing.T) {
+// The write replaces more than a node may remember, so the leader cannot withdraw it.
+func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
-		s.drop(all(messages, large))
-		submit(cast[0], largeWrite, map[kv.Outcome]int{})
-		s.powerCut(cast[1:3])
-		if s.within(5*time.Second, func() bool { return !cast[0].serves(0) }) {
-			failure = errors.New("every link loses large packets, and the leader has given way")
+		const values = 18
+		for i := range values {
+			s.require(s.outcomeOf(bulk{first: 1000 + i, count: 1, value: make([]byte, kv.MaxValueBytes)}) == kv.Done, "a write failed")
 		}
+		cut := s.drop(all(large, touching(cast[0])))
+		submit(cast[0], bulk{first: 1000, count: values, value: make([]byte, 2000)}, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		if !s.takesAWrite(20 * time.Second) {
+			failure = errors.New("all five run, only one is faulty, and the ensemble takes no write")
+		}
+		s.mend(cut)
+		s.sitOutProbations()
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// A follower that is full would hand the lead straight back, so none is asked to reach the member.
+func TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		behind := cast[1]
+		behind.crash()
+		s.outcomeOf(largeWrite)
+		giveRoom(room.Full, cast[2:5]...)
+		s.drop(all(large, between(cast[0], behind)))
+		s.powerCut([]*node{behind})
+		if !s.within(30*time.Second, behind.peer(0).Proven) {
+			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
+		}
+		giveRoom(room.Plenty, cast[2:5]...)
 	})
 	knownbug.Expect(t, "S3", failure)
 }

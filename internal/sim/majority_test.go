@@ -155,6 +155,35 @@ func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
 	})
 }
 
+// Every link loses large packets. The ensemble gets going again, and the lead goes to nobody else.
+func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(messages, large))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		var unserved time.Duration
+		for range 5000 {
+			s.pass(time.Millisecond)
+			s.require(!anyServes(cast[1:])() && !cast[0].isAside(), "the leader has given way")
+			if !cast[0].serves(0) {
+				unserved += time.Millisecond
+			}
+		}
+		s.require(unserved < 10*time.Millisecond, "there was no leader for %v", unserved)
+		s.require(s.takesAWrite(time.Second), "the ensemble takes no more writes")
+	})
+}
+
+// Only the leader loses large packets, and the others are a quorum only with the two that have rebooted.
+func TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		s.require(s.within(2*time.Second, anyServes(cast[1:])) && cast[0].isAside(), "the leader has not been set aside and replaced")
+	})
+}
+
 // The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
 // stay unproven, and no election could do without the first large write, which it can send to nobody.
 func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {

@@ -104,6 +104,7 @@ func (c *Core) measureRoom() {
 		memory = capacity{limit, limit + max(limit/2, 2*leastMargin)}
 	}
 	env.Margin = int64(min(cmp.Or(c.cfg.BacklogBytes, leastMargin), leastMargin))
+	env.Needed = c.needs.memory.needed
 	env.Headroom = min(memory.full-c.needs.memory.needed, c.diskCapacity.full-c.needs.disk.needed)
 	// A byte that a repair copies may take two of memory.
 	env.RepairRoom = min(c.needs.memory.spare(memory, env.Margin)/2, c.needs.disk.spare(c.diskCapacity, env.Margin/2))

@@ -74,6 +74,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(from, roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
+				c.env.NoteHeadroom(from, note.Headroom, note.Short)
 				c.monitor.onNote(from, note)
 			}
 		case tagTimeQuestion:
@@ -190,7 +191,9 @@ func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
 func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
 	c.buf = codec.AppendUint(b.Append(c.start(tagBeat)), c.wall.RosterVersion())
-	c.buf = c.monitor.judge.Note(c.env.Now, to).Append(c.buf)
+	note := c.monitor.judge.Note(c.env.Now, to)
+	note.Short, note.Headroom = c.env.Headroom < health.ShortBelow, c.env.Headroom
+	c.buf = note.Append(c.buf)
 	c.buf = append(c.buf, c.monitor.stalls...)
 	c.transmit(to, LeaseTraffic, c.buf)
 }

@@ -88,6 +88,8 @@ type Env struct {
 	// take beyond being full, and FullSince is when it last became so.
 	Headroom, RepairRoom, Margin int64
 	FullSince                    mono.Time
+	// Needed is how much room this node's keys need.
+	Needed int64
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
 	// ResumeAfter is meta.Cluster.ResumeAfter.
@@ -133,6 +135,9 @@ type Env struct {
 	largeRepairAt mono.Time
 	// growing is the most by which the writes that are waiting can grow the keys.
 	growing int64
+	// fullAt has, for each neighbour that is short of room, the value of Needed at which it would be
+	// full if it grew as this node does.
+	fullAt map[quorum.NodeID]int64
 
 	// tailBytes is what the leaders keep in order to withdraw writes.
 	tailBytes int

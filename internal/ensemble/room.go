@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"math"
+
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
@@ -37,22 +39,74 @@ func mostGrowth(changes []kv.Entry) (bytes int64) {
 
 // paceGrowth returns why a write must not start although the levels allow it, or Done. Those come by
 // heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
-// also goes by its own node, which fills about when the others do, and leaves most of its room to other
-// leaders. Once it has been full for a lease, the others have had time to say that they are too.
+// also goes by its own node, and by what a quorum has probably got left, and leaves most of that room to other
+// leaders. Once its own node has been full for a lease, the others have had time to say that they are too.
 func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
 	env := p.env
-	most, share := mostGrowth(changes), env.Margin/4
-	fits := env.Headroom > -share && env.growing+most <= max(env.Headroom, 0)/4+share
+	headroom := p.quorumHeadroom()
 	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
+	if !settled {
+		headroom = min(headroom, env.Headroom)
+	}
+	most, share := mostGrowth(changes), env.Margin/4
+	fits := headroom > -share && env.growing+most <= max(headroom, 0)/4+share
 	switch {
-	case fits || settled || p.refusedAt(changes) != room.Full:
+	case fits || p.refusedAt(changes) != room.Full:
 		return kv.Done
-	case env.growing > 0 || env.Headroom <= -share:
+	case env.growing > 0 || headroom <= -share:
 		return kv.Overloaded
-	case most > env.Headroom+env.Margin:
+	case most > headroom+env.Margin:
 		return kv.Full
 	}
 	return kv.Done
+}
+
+// ampleRoom stands for room without a limit.
+const ampleRoom = math.MaxInt64 / 4
+
+// NoteHeadroom takes in what a neighbour's heartbeat says of how much it may grow before it is full.
+func (e *Env) NoteHeadroom(id quorum.NodeID, headroom int64, short bool) {
+	if !short {
+		delete(e.fullAt, id)
+		return
+	}
+	if e.fullAt == nil {
+		e.fullAt = map[quorum.NodeID]int64{}
+	}
+	e.fullAt[id] = e.Needed + headroom
+}
+
+// quorumHeadroom returns the most by which a quorum can probably still grow. It takes each member to have
+// grown as much since its last heartbeat as this node has.
+func (p *Peer) quorumHeadroom() int64 {
+	env := p.env
+	if len(env.fullAt) == 0 {
+		return ampleRoom
+	}
+	var each [2 * quorum.MaxPeers]int64
+	for i, id := range p.members {
+		fullAt, short := env.fullAt[id]
+		switch {
+		case id == env.Self:
+			each[i] = env.Headroom
+		case !env.neighbour(id).Up:
+			each[i] = -ampleRoom
+		case short:
+			each[i] = fullAt - env.Needed
+		default:
+			each[i] = ampleRoom
+		}
+	}
+	best := int64(-ampleRoom)
+	for _, least := range each[:len(p.members)] {
+		if least > best && p.rule.Met(p.membersWhere(func(i int, _ quorum.NodeID) bool { return each[i] >= least })) {
+			best = least
+		}
+	}
+	if best == -ampleRoom {
+		return ampleRoom // No quorum is up, which is no matter of room.
+	}
+	return best
 }
 
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.

@@ -271,3 +271,36 @@ func TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn(t *testing.T) {
 		c.core.SetDiskCapacity(ample, ample)
 	})
 }
+
+// This is a burst like that of TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs, but the leader's own node has plenty of room.
+func TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader(t *testing.T) {
+	const limit = 4 << 20
+	p := calm(4, 1)
+	p.memoryLimit = limit
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		s.memoryLimit = 1 << 30 // A node reads this when it starts.
+		cast[0].crash()
+		cast[0].boot()
+		s.settle()
+		s.crown(cast[0])
+		s.pass(s.lease)
+
+		const rows, row = 60, 1000
+		outcomes := map[kv.Outcome]int{}
+		for i := range rows {
+			submit(cast[0], bulk{first: i * row, count: row, ttl: time.Hour}, outcomes)
+		}
+		// What is refused comes again, and again before the next heartbeat.
+		late := s.hold(all(heartbeats, to(cast[0])))
+		for i := range rows {
+			s.pass(time.Millisecond)
+			submit(cast[0], bulk{first: i * row, count: row, ttl: time.Hour}, outcomes)
+		}
+		s.mend(late)
+		s.pass(s.lease)
+		s.require(outcomes[kv.Done] > 0, "no hold was made: %v", outcomes)
+		promised := min(cast[1].core.Stats().KeyBytes, cast[2].core.Stats().KeyBytes)
+		s.require(promised < limit+16<<20, "%d MiB are promised on two nodes of three whose limit is %d, by %d holds", promised>>20, limit>>20, outcomes[kv.Done]*row)
+		s.outcomeOf(bulkDelete{count: rows * row})
+	})
+}

@@ -15,7 +15,13 @@ type Note struct {
 	Loss float64
 	// Accuses is set if the receiver keeps doing worse than the sender's other neighbours.
 	Accuses bool
+	// Short is set if the sender's keys may grow by less than ShortBelow before it is full. Headroom is then by how much.
+	Short    bool
+	Headroom int64
 }
+
+// ShortBelow is more than any burst of writes can be promised between two heartbeats.
+const ShortBelow = 1 << 30
 
 // Figures is what a node measures of itself.
 type Figures struct {
@@ -81,16 +87,31 @@ func ReadStamp(r *codec.Reader) Stamp {
 // lossParts is how finely a loss is encoded.
 const lossParts = 1000
 
+// The flags of a note share a byte.
+const accusesFlag, shortFlag = 1, 2
+
 // Append encodes n.
 func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
-	return codec.AppendBool(codec.AppendUint(b, int(n.Loss*lossParts)), n.Accuses)
+	b = codec.AppendUint(b, int(n.Loss*lossParts))
+	flags := 0
+	if n.Accuses {
+		flags = accusesFlag
+	}
+	if n.Short {
+		return codec.AppendInt(codec.AppendUint(b, flags|shortFlag), n.Headroom)
+	}
+	return codec.AppendUint(b, flags)
 }
 
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note {
 	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
 	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
-	n.Accuses = r.Bool()
+	flags := r.UintUpTo(accusesFlag | shortFlag)
+	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0
+	if n.Short {
+		n.Headroom = r.Int()
+	}
 	return n
 }

@@ -106,7 +106,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R4](r04-dead-idle-node.md) | a dead node that held no peers could not be replaced at a new address |
 | [R5](r05-old-backup-called-damaged.md) | a whole backup of an earlier release was called damaged |
 | [R6](r06-slow-nodes-found-by-chance.md) | slow nodes were found, and sound ones moved, partly by chance |
-| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (open) |
+| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (partly open) |
 | [R8](r08-box-office-stalls.md) | five ways in which the box office stalled |
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |

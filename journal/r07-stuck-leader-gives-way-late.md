@@ -1,7 +1,30 @@
-# R7: a leader that cannot commit gives way late (open)
+# R7: a leader that cannot commit gives way late (partly open)
 
 **How it shows.** It is promised to give way within 2 s. In an earlier measurement on overloaded real processes it took up to 3.4 s.
 
-**The cause** of that is not known, and no fix has been tried yet. The simulator shows one route: beside followers with slow disks it takes 2.2 s.
+**The cause,** as far as the simulator shows it. A follower whose probe had passed waited twice as long again before it objected, so that a hiccup which ends for everybody moves nothing. A probe waits for up to two syncs,
+so slow disks were waited for six times over. But the probe's answers show that those disks have synced whatever the leader had sent them.
 
-**The test.** `sim.TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s` is expected to fail. No test of real processes guards the 2 s.
+**The fix.** A stuck leader says when nothing has got on for longer than the disks can explain. Its followers then leave the disks' part out of that second wait.
+These are the slowest of eight trials each, with every disk that slow and in use:
+
+| Time for a sync | The leader stops, before | now | The next one serves, before | now |
+|---|--:|--:|--:|--:|
+| 200 ms | 1.5 s | 1.4 s | 2.0 s | 1.8 s |
+| 300 ms | 2.6 s | 1.9 s | 3.3 s | 2.7 s |
+| 400 ms | 2.5 s | 1.9 s | 3.6 s | 2.8 s |
+| 500 ms | 3.2 s | 2.3 s | 4.5 s | 3.5 s |
+| 650 ms | 4.3 s | 2.9 s | 5.7 s | 4.5 s |
+
+**The tests.** `sim.TestAStuckLeaderOnSlowDisksStopsInTime`, with the planted bug `objection-awaits-disks-again`. `sim.TestASoundLeaderStaysOnSlowAndUnevenDisks` and `sim.TestNothingMovesWhenNoPeerCouldDoBetter` show that nothing more moves.
+
+**The two seeds** that passed the simulator's limit at 47501fc now take other courses, so we traced them there. Neither was this bug, and neither cause has been changed.
+
+- In 880017741 the leader lost its writes but not its seals. Repairs of four keys a step went on committing some of them, and followers decline probes while a repair gets on. Real links do not lose messages by their kind.
+- In 880029091 the root's leader had a disk that took 1.2 leases for a sync. It committed at once, so it was not stuck, but the root publishes a decision only after its own sync. It was found slow after 4.3 leases, which is 1.5 s at the default.
+
+**What remains.** On slow disks the election that follows takes several syncs more, and from about 500 ms a sync the leader itself stops too late: the writes before the stuck one and the probe each wait for two syncs, and that alone can pass 2 s.
+Without the probe, nothing tells this leader from a sound one. `sim.TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s` is expected to fail. A probe that is slow for lack of CPU is still waited for three times over, on purpose,
+since an overloaded leader is often slower than its followers. That may well be what the 3.4 s were; we have not measured it again, and no test of real processes guards the 2 s.
+
+**The cost.** One more byte for each stall that a heartbeat reports.

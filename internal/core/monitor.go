@@ -237,11 +237,12 @@ func (m *monitor) listStalls() {
 }
 
 func appendStall(b []byte, s ensemble.Stall) []byte {
-	return codec.AppendBool(codec.AppendBool(codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since), s.NeedsRoom), s.Withdraws)
+	b = codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, s.NeedsRoom), s.Withdraws), s.Still)
 }
 
 func readStall(r *codec.Reader) ensemble.Stall {
-	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool(), Withdraws: r.Bool()}
+	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool(), Withdraws: r.Bool(), Still: r.Bool()}
 }
 
 // onStalls has this node's peers challenge a neighbour's stuck leaders.
@@ -271,7 +272,7 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	if h == nil {
 		return
 	}
-	if stall, _, stuck := h.Watchdog.Stuck(); !stuck || stall != objected {
+	if stall, _, stuck := h.Watchdog.Stuck(); !stuck || !stall.Is(objected) {
 		return
 	}
 	m.testPeer = h

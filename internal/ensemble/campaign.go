@@ -88,13 +88,19 @@ func (c *campaign) tick() mono.Time {
 // is under way and then for its own, and a step of a fetch may do so on this peer's disk as well.
 func (p *Peer) electionPatience() time.Duration {
 	env := p.env
+	return env.stall() + p.slowestDiskWait() + env.diskWait(env.SyncTime(env.Self))
+}
+
+// slowestDiskWait is how long an answer may wait for the disk of any other member that is up.
+func (p *Peer) slowestDiskWait() time.Duration {
+	env := p.env
 	var slowest time.Duration
 	for _, id := range p.members {
 		if id != env.Self && env.neighbour(id).Up {
 			slowest = max(slowest, env.SyncTime(id))
 		}
 	}
-	return env.stall() + env.diskWait(slowest) + env.diskWait(env.SyncTime(env.Self))
+	return env.diskWait(slowest)
 }
 
 // concede ends a campaign. This peer has had its turn, so it stands again only after all the others.

@@ -28,6 +28,15 @@ type Stall struct {
 	// Withdraws is set if the leader will withdraw its writes as it stops (withdraw.go). It can then vote,
 	// and the election proves the members that are not proven yet.
 	Withdraws bool
+	// Still is set while nothing has got on for longer than the members' disks can explain.
+	// It may change in the course of one stall.
+	Still bool
+}
+
+// Is reports whether two reports are of the same stall.
+func (s Stall) Is(other Stall) bool {
+	other.Still = s.Still
+	return s == other
 }
 
 // Watchdog is a peer's part in noticing stuck leaders, itself included.
@@ -115,6 +124,7 @@ func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
 	}
 	stall = Stall{Ensemble: p.id, Since: w.waitingSince, NeedsRoom: p.cutOffFromRoom()}
 	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections()
+	stall.Still = p.lead != nil && p.lead.established && p.env.Now.Sub(p.lead.advancedAt) >= period+p.slowestDiskWait()
 	return stall, w.largestWrite, true
 }
 
@@ -130,7 +140,7 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
 		return false
 	}
-	if c.leader != p.leader || c.stall != stall {
+	if c.leader != p.leader || !c.stall.Is(stall) {
 		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from, asksUnproven: stall.Withdraws}}
 	}
 	w.sendProbe(&c.probe, bytes)
@@ -139,7 +149,12 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	}
 	// The probe left after the leader's write, and waited for the same disks. If the leader is
 	// still stuck well after it has passed, they did not merely both come to the end of a hiccup.
-	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*c.passedAt.Sub(c.timedFrom)))
+	took := c.passedAt.Sub(c.timedFrom)
+	if stall.Still {
+		// The disks have just synced whatever the leader had sent them, so their part need not be waited for again.
+		took -= p.slowestDiskWait()
+	}
+	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*took))
 }
 
 // CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.

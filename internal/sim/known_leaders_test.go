@@ -104,21 +104,13 @@ func TestKnownR6AZoneThatHasMovedFurtherAwayNeverReturns(t *testing.T) {
 	knownbug.Expect(t, "R6", failure)
 }
 
-// On real processes this has taken up to 3.4 s, for a cause that is not known. Slow disks are one way to it.
+// The writes before the stuck one, the probe, the promises and the seal each wait for up to two syncs.
 func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
-	var failure error
-	atDefaultLease(t, func(s *story, cast []*node) {
-		for _, n := range cast {
-			n.limp.sync = 300 * ms
+	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
+		var failure error
+		if stopped, replaced := stickLeaderOnSlowDisks(t, sync, 0); replaced > 2*time.Second {
+			failure = fmt.Errorf("with syncs of %v, the leader stopped after %v, and the next came after %v", sync, stopped, replaced)
 		}
-		s.sell(3*time.Second, notYet)
-		s.drop(all(large, touching(cast[0])))
-		began := s.now
-		submit(cast[0], largeWrite, map[kv.Outcome]int{})
-		s.require(s.writeSmall(20*time.Second, anyServes(cast[1:])), "the leader never gives way")
-		if s.now-began > 2*time.Second {
-			failure = fmt.Errorf("the next leader came after %v", s.now-began)
-		}
-	})
-	knownbug.Allow(t, "R7", failure)
+		knownbug.Expect(t, "R7", failure)
+	}
 }

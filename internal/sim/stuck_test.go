@@ -625,3 +625,50 @@ func TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir(t *testing.T) {
 		s.require(epochs <= 30, "a minute took %d epochs", epochs)
 	})
 }
+
+// stickLeaderOnSlowDisks has a leader lose large packets during a sale, and returns when it stopped and when another served.
+func stickLeaderOnSlowDisks(t *testing.T, sync, offset time.Duration) (stopped, replaced time.Duration) {
+	t.Helper()
+	atDefaultLease(t, func(s *story, cast []*node) {
+		for _, n := range cast {
+			n.limp.sync = sync
+		}
+		s.sell(3*time.Second+offset, notYet)
+		s.drop(all(large, touching(cast[0])))
+		began := s.now
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.writeSmall(20*time.Second, func() bool { return !cast[0].serves(0) })
+		stopped = s.now - began
+		s.require(s.writeSmall(20*time.Second, anyServes(cast[1:])), "the leader never gives way")
+		replaced = s.now - began
+	})
+	return stopped, replaced
+}
+
+func TestAStuckLeaderOnSlowDisksStopsInTime(t *testing.T) {
+	for _, sync := range []time.Duration{200 * ms, 300 * ms, 400 * ms} {
+		for i := range 8 {
+			if stopped, _ := stickLeaderOnSlowDisks(t, sync, time.Duration(i)*83*ms); stopped > 2*time.Second {
+				t.Errorf("with syncs of %v, the leader stopped after %v", sync, stopped)
+			}
+		}
+	}
+}
+
+// The syncs vary, and most writes time out before they are committed.
+func TestASoundLeaderStaysOnSlowAndUnevenDisks(t *testing.T) {
+	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
+		for _, gap := range []time.Duration{20 * ms, 180 * ms, 420 * ms} {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				for range 200 {
+					for _, n := range cast {
+						n.limp.sync = sync/3 + s.upTo(sync*2/3)
+					}
+					submit(cast[0], largeWrite, map[kv.Outcome]int{})
+					s.pass(s.upTo(gap))
+					s.require(!cast[0].isAside(), "with syncs of up to %v, the leader is set aside", sync)
+				}
+			})
+		}
+	}
+}

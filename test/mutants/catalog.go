@@ -446,6 +446,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "if env.Now >= giveUp { p.stop(env.Self)", "if env.Now >= giveUp { p.stop(0)"}}},
 	{"withdrawal-unchallenged", "no probe can pass beside a leader that nobody can do without",
 		[]edit{{"ensemble", "asksUnproven: stall.Withdraws", "asksUnproven: false"}}},
+	{"objection-awaits-disks-again", "a follower waits twice as long again as its probe has waited for the disks",
+		[]edit{{"ensemble", "took -= p.slowestDiskWait()", ""}}},
 	{"never-withdraws", "a leader keeps a write that it can send to nobody, although no election can do without it",
 		[]edit{{"ensemble", "if withdraws {", "if withdraws && false {"}}},
 	{"withdraws-committed", "a leader withdraws committed writes too",

@@ -11,14 +11,17 @@ their one random stream, so that unrelated changes broke them. To measure that, 
 | Where all nodes stall, one often has six bad rounds by chance. | There it takes up to twelve. | `TestLongPausesOnEveryNodeSetNobodyAside` failed on 3 of 14 streams | 0 of 49 |
 | Two links that sent a heartbeat again at once cost an election. | Such a link gets the whole period as its term, for 256 leases. | `TestOrdinaryNoiseMovesNothing`, with 1% lost, failed on 2 of 14 | 0 of 14 |
 | On a long link the term only just covered the last round trips. | It is the whole period. | `TestALeaseHoldsOverLongLinks` failed on 29 of 40 | 0 of 60, watching twenty times as long |
+| Two lossy nodes of five find all their neighbours lossy, and accuse nobody. So each needed all three others at once, and an idle link has only five packets a round to tell by. | A node says what its links lose together. A neighbour goes by that too, if its own link has lost anything. | of 300 streams the median took 2.26 s, and 34 over 3 s | 1.62 s, and 1 |
+| The distance to a zone was the shortest round trip ever seen. | For another zone it follows the shortest of the last two to four minutes, up to 20 ms further. | the zone never returned | it returns within five minutes |
 
-**Tests.** Those, `health.TestAPauseCountsWhileAStampIsHeld`, `health.TestABadSpellIsNoSicknessWhereEverybodyPauses` and `sim.TestLinksThatLosePacketsGetLongerTerms`.
+**Tests.** Those, `health.TestAPauseCountsWhileAStampIsHeld`, `health.TestABadSpellIsNoSicknessWhereEverybodyPauses`, `sim.TestLinksThatLosePacketsGetLongerTerms`, `sim.TestTwoNodesThatLosePacketsAreFoundInTime`,
+`sim.TestLinksToLossyNodesAreNotHeldAgainstSoundOnes` and `sim.TestAZoneThatHasMovedALittleFurtherAwayReturns`. The last three catch `loss-by-one-link-alone`, `others-loss-counts`, `zones-never-move` and `any-lag-becomes-distance`.
 
 **What failed.** A limit of six times the norm, and seven bad rounds everywhere, did not spare the noisy fleet. Three losing rounds instead of four found lossy nodes no sooner.
+Leaving only the worst link out of a node's own figure would blame a sound node for two lossy neighbours, so it leaves out all that lose four times as much as a typical one.
 
-**What remains.** The promise is still missed at times. Among much noisier neighbours a pausing node leads for over 3 s on about 3 streams in 100. With two nodes that lose a tenth of their packets,
-`TestLeadershipsLeaveSlowNodesAndReturn` fails on about 2 streams in 100, since an idle link sends too few packets to tell. A zone that moves further away still never returns. See `sim.TestKnownR6…`.
-The 2 s for a stuck leader (R7) were not worked on: `sim.TestKnownR7…`.
+**What remains.** The promise is still missed at times, and `sim.TestKnownR6…` show both ways. Among much noisier neighbours a pausing node leads for over 3 s on about 3 streams in 100. Asking for fewer bad rounds there sets sound nodes aside, as the table shows.
+Two lossy nodes lead for that long on about 1 stream in 300, when some link happens to lose nothing. The 2 s for a stuck leader are [R7](r07-stuck-leader-gives-way-late.md).
 
-**Cost.** A dead leader is waited for 350 ms instead of 219 ms over a link that is long, or has held a heartbeat up in the last 90 s. Where all nodes stall, a slow one is found later, or not at all. In an independent review,
+**Cost.** A node that is alone in its zone, and stays up to 20 ms late, cannot be told from one that has moved, and now leads again after some minutes. A dead leader is waited for 350 ms instead of 219 ms over a link that is long, or has held a heartbeat up in the last 90 s. Where all nodes stall, a slow one is found later, or not at all. In an independent review,
 with every node pausing 60 ms about every 2 s, one that was 10 ms late went unseen for 30 s in 7 trials of 15, against 3 before. With pauses of 30 ms nothing was worse.

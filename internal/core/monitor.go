@@ -63,6 +63,8 @@ func (f fleet) ZoneOf(id quorum.NodeID) string {
 	return ""
 }
 
+func (f fleet) OwnZone() string { return f.ZoneOf(f.core.cfg.Self) }
+
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
 // syncTime implements ensemble.Env.SyncTime.

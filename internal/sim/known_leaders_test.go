@@ -9,7 +9,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
 )
 
 // Scripts that show what is still wrong with who leads.
@@ -67,14 +66,15 @@ func TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
+// About three trials in a hundred are late.
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 	var failure error
-	for i := range 30 {
+	for i := 0; i < 1000 && failure == nil; i++ {
 		onFive(t, func(s *story, cast []*node) {
 			for _, n := range cast {
 				n.pauseAtRandom(30*ms, 500*ms)
 			}
-			s.sell(3*time.Second+time.Duration(i)*137*ms, notYet)
+			s.sell(3*time.Second+time.Duration(i)*137*ms%(5*time.Second), notYet)
 			began := s.now
 			lags["short pauses"](cast[0])
 			if s.sell(time.Minute, s.ledByNoneOf(cast[0])); s.now-began > 3*time.Second {
@@ -82,25 +82,17 @@ func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 			}
 		})
 	}
-	knownbug.Allow(t, "R6", failure)
+	knownbug.Expect(t, "R6", failure)
 }
 
-func TestKnownR6AZoneThatHasMovedFurtherAwayNeverReturns(t *testing.T) {
+// About one trial in two hundred is late, because some link has happened to lose nothing.
+func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
 	var failure error
-	onFive(t, func(s *story, cast []*node) {
-		far := cast[0]
-		s.order(func(state *meta.State) ([]meta.Record, error) {
-			rec := *state.Node(far.id)
-			rec.Zone = "far"
-			return []meta.Record{&rec}, nil
-		})
-		s.settle()
-		far.limp.delay = 10 * ms
-		s.require(s.sell(5*time.Second, far.isAside), "the story needs the node to be set aside")
-		if !s.within(5*time.Minute, func() bool { return !far.isAside() }) {
-			failure = errors.New("the node is still set aside after five minutes")
+	for i := 0; i < 5000 && failure == nil; i++ {
+		if took := leadOfTwoLossyNodes(t, i); took > 3*time.Second {
+			failure = fmt.Errorf("in trial %d they led for %v", i, took)
 		}
-	})
+	}
 	knownbug.Expect(t, "R6", failure)
 }
 

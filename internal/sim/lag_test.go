@@ -215,6 +215,94 @@ func TestAZoneThatHasAlwaysBeenFarAwayIsNotSlow(t *testing.T) {
 	})
 }
 
+func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
+	for name, c := range map[string]struct {
+		others, own string
+		delay       time.Duration
+		returns     bool
+	}{
+		"a little further":          {"near", "far", 10 * ms, true},
+		"too late for any distance": {"near", "far", 100 * ms, false},
+		"late in the same zone":     {"near", "near", 10 * ms, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFive(t, func(s *story, cast []*node) {
+				far := cast[0]
+				s.order(func(state *meta.State) (records []meta.Record, _ error) {
+					for _, n := range cast {
+						rec := *state.Node(n.id)
+						if rec.Zone = c.others; n == far {
+							rec.Zone = c.own
+						}
+						records = append(records, &rec)
+					}
+					return records, nil
+				})
+				s.settle()
+				s.pass(s.lease)
+				far.limp.delay = c.delay
+				s.require(s.sell(5*time.Second, far.isAside), "the story needs the node to be set aside")
+				returned := s.within(5*time.Minute, func() bool { return !far.isAside() })
+				s.require(returned == c.returns, "after five minutes, its return is %t", returned)
+				s.sell(20*time.Second, notYet)
+				s.require(s.timesSetAside() == 1, "nodes were set aside %d times", s.timesSetAside())
+			})
+		})
+	}
+}
+
+// The two find all their neighbours lossy, and accuse nobody. So each needs all three of the others to
+// accuse it, and one idle link has few packets to tell by.
+func TestTwoNodesThatLosePacketsAreFoundInTime(t *testing.T) {
+	late := 0
+	const trials = 100
+	for i := range trials {
+		if leadOfTwoLossyNodes(t, i) > 3*time.Second {
+			late++
+		}
+	}
+	if late > trials/25 {
+		t.Errorf("they led for over 3 s in %d trials of %d", late, trials)
+	}
+}
+
+// leadOfTwoLossyNodes returns for how long two nodes of five lead after they have begun to lose packets.
+func leadOfTwoLossyNodes(t *testing.T, trial int) (took time.Duration) {
+	t.Helper()
+	s := &story{newWorld(uint64(trial+1), nil)}
+	s.params = fleetOf(5, 5, 2)
+	err := s.try(func() {
+		s.found()
+		s.crown(s.nodes[0])
+		sick, began := s.nodes[:2], s.now
+		for _, n := range sick {
+			lags["lost packets"](n)
+		}
+		s.sell(10*time.Second, s.ledByNoneOf(sick...))
+		took = s.now - began
+	}).Err
+	if err != nil {
+		t.Fatal(err)
+	}
+	return took
+}
+
+func TestLinksToLossyNodesAreNotHeldAgainstSoundOnes(t *testing.T) {
+	tell(t, fleetOf(9, 5, 24), func(s *story) {
+		s.settle()
+		for i, n := range s.nodes {
+			n.limp = limp{resendOdds: 0.01, busy: true}
+			if i < 3 {
+				n.limp.resendOdds = 0.6
+			}
+		}
+		s.sell(30*time.Second, notYet)
+		for i, n := range s.nodes {
+			s.require(n.core.Stats().SetAside > 0 == (i < 3), "%v was set aside %d times", n, n.core.Stats().SetAside)
+		}
+	})
+}
+
 func TestASlowNodeLeadsIfNobodyElseCan(t *testing.T) {
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]

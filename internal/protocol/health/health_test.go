@@ -23,6 +23,7 @@ type conduct struct {
 type soundFleet struct{}
 
 func (soundFleet) ZoneOf(quorum.NodeID) string  { return "" }
+func (soundFleet) OwnZone() string              { return "" }
 func (soundFleet) LossTo(quorum.NodeID) float64 { return 0 }
 
 // accusesLast reports whether a judge ever accuses the last of four neighbours, and whether it does in the end.
@@ -73,7 +74,7 @@ func TestLoadIsNotSickness(t *testing.T) {
 }
 
 func TestANoteSurvivesTheWire(t *testing.T) {
-	sent := Note{Stamp: Stamp{1, 2, 3}, Figures: Figures{4, 5}, Loss: 0.125, Accuses: true}
+	sent := Note{Stamp: Stamp{1, 2, 3}, Figures: Figures{4, 5, 0.25}, Loss: 0.125, Accuses: true, Short: true, Headroom: -6}
 	r := codec.NewReader(sent.Append(nil))
 	got := ReadNote(&r)
 	if r.Err() != nil || r.More() || got != sent {

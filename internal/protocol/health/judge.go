@@ -49,6 +49,7 @@ const (
 // Fleet is what a judge must be told about other nodes.
 type Fleet interface {
 	ZoneOf(quorum.NodeID) string
+	OwnZone() string
 	// LossTo returns the share of packets for a node that have been lost since it was last asked.
 	LossTo(quorum.NodeID) float64
 }
@@ -61,8 +62,7 @@ type Judge struct {
 	// neighbours has those that have been heard in the last period.
 	neighbours []*neighbour
 	byID       map[quorum.NodeID]*neighbour
-	// distances has the shortest round trip ever seen to each zone. That much is geography, not lag.
-	distances map[string]time.Duration
+	distances  map[string]*distance
 
 	lagNorm, lossNorm, spikeNorm norm
 	queueing                     time.Duration
@@ -89,7 +89,9 @@ type neighbour struct {
 	// lag is in seconds. On a busy link lost packets add little to it, and yet now and then hold a
 	// client up for long, so loss is a measure of its own.
 	lag, loss window
-	accused   bool
+	// wideLoss is what it says of its links together. Those carry enough packets to tell soon, where one idle link does not.
+	wideLoss window
+	accused  bool
 }
 
 // window has one measure of a neighbour for each of the last rounds, the latest first.
@@ -125,7 +127,7 @@ func (w *window) beyond(limit float64) (rounds int) {
 
 // NewJudge returns the judge of a node that has just started. period is the lease's.
 func NewJudge(period time.Duration, fleet Fleet) *Judge {
-	return &Judge{period: period, fleet: fleet, byID: map[quorum.NodeID]*neighbour{}, distances: map[string]time.Duration{}}
+	return &Judge{period: period, fleet: fleet, byID: map[quorum.NodeID]*neighbour{}, distances: map[string]*distance{}}
 }
 
 // Note returns what goes with a heartbeat that is about to be sent.
@@ -173,13 +175,35 @@ func (j *Judge) time(now mono.Time, n *neighbour, connection *stopwatch, s Stamp
 		return
 	}
 	zone := j.fleet.ZoneOf(n.id)
-	distance, known := j.distances[zone]
-	if !known || trip < distance {
-		distance = trip
-		j.distances[zone] = distance
+	d := j.distances[zone]
+	if d == nil {
+		d = &distance{now: trip, ever: trip, lately: trip, since: now}
+		j.distances[zone] = d
 	}
-	connection.trips.add(trip - distance)
+	d.now, d.ever, d.lately = min(d.now, trip), min(d.ever, trip), min(d.lately, trip)
+	if now.Sub(d.since) >= distanceMemory {
+		// A route to another zone can change. The way to a node next door cannot.
+		if zone != j.fleet.OwnZone() {
+			d.now = min(d.lately, d.ever+longestDetour)
+		}
+		d.lately, d.since = trip, now
+	}
+	connection.trips.add(trip - d.now)
 }
+
+// distance is the shortest round trip to a zone. That much is geography, not lag.
+type distance struct {
+	// now is what counts as the distance. ever is the shortest trip of all, and lately the shortest after since.
+	now, ever, lately time.Duration
+	since             mono.Time
+}
+
+// A zone has moved if no round trip to it has been shorter for distanceMemory. But no more than longestDetour
+// is put down to that, or a zone whose every node is sick would come to seem well.
+const (
+	distanceMemory = 2 * time.Minute
+	longestDetour  = 20 * time.Millisecond
+)
 
 // Synced takes in how long a sync of this node's disk took.
 func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
@@ -229,7 +253,9 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		n.lag.push(j.takeLag(now, n).Seconds())
 		n.lossTo = j.fleet.LossTo(n.id)
 		n.loss.push(max(n.lossTo, n.last.Loss))
+		n.wideLoss.push(n.last.WideLoss)
 	}
+	j.own.WideLoss = j.wideLoss()
 	if j.Verdict().Slow() {
 		// Everybody seems slow to this node, which says nothing of what is usual.
 		j.lagNorm = norm{}
@@ -246,8 +272,23 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
 		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), badRounds)
 		losing := n.loss.exceeds(normTimes*lossNorm+lossMargin, losingRounds)
-		n.accused = lagging || losing
+		losingWidely := n.wideLoss.exceeds(normTimes*lossNorm+lossMargin, laggingRounds) && n.loss.mean() > 0
+		n.accused = lagging || losing || losingWidely
 	}
+}
+
+// wideLoss returns the mean loss of this node's links in the last round. A link that has lately lost
+// far more than a typical one does not count, since that is probably the fault of its other end.
+func (j *Judge) wideLoss() float64 {
+	typical := median(j.neighbours, func(n *neighbour) float64 { return n.loss.mean() })
+	total, links := 0.0, 0
+	for _, n := range j.neighbours {
+		if n.loss.mean() <= normTimes*typical {
+			total += n.loss[0]
+			links++
+		}
+	}
+	return min(total/float64(max(links, 1)), 1)
 }
 
 // takeLag returns a neighbour's lag in the round that is ending: its round trip, in which both

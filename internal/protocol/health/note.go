@@ -29,6 +29,8 @@ type Figures struct {
 	SyncTime time.Duration
 	// Load is how many requests a second it has lately served.
 	Load uint64
+	// WideLoss is the share of packets that its links lost in its last round, leaving out those that lose far more than most.
+	WideLoss float64
 }
 
 // Stamp times round trips in both directions, with no message that is only an answer.
@@ -88,30 +90,40 @@ func ReadStamp(r *codec.Reader) Stamp {
 const lossParts = 1000
 
 // The flags of a note share a byte.
-const accusesFlag, shortFlag = 1, 2
+const accusesFlag, shortFlag, wideLossFlag = 1, 2, 4
 
 // Append encodes n.
 func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
 	b = codec.AppendUint(b, int(n.Loss*lossParts))
-	flags := 0
-	if n.Accuses {
-		flags = accusesFlag
-	}
+	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag))
 	if n.Short {
-		return codec.AppendInt(codec.AppendUint(b, flags|shortFlag), n.Headroom)
+		b = codec.AppendInt(b, n.Headroom)
 	}
-	return codec.AppendUint(b, flags)
+	if n.WideLoss > 0 {
+		b = codec.AppendUint(b, int(n.WideLoss*lossParts))
+	}
+	return b
+}
+
+func flagIf(set bool, flag int) int {
+	if set {
+		return flag
+	}
+	return 0
 }
 
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note {
 	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
 	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
-	flags := r.UintUpTo(accusesFlag | shortFlag)
+	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag)
 	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0
 	if n.Short {
 		n.Headroom = r.Int()
+	}
+	if flags&wideLossFlag != 0 {
+		n.WideLoss = float64(r.UintUpTo(lossParts)) / lossParts
 	}
 	return n
 }

@@ -14,7 +14,14 @@ Two more kinds of move never ended, and were fixed later:
 - **A founding view,** which needs every member, and cannot be aborted. After 96 leases, a member that has long polled in vain or a leader that gets nowhere names the founder that is missing. The root founds the ensemble
   again without it, as it does without one that is down, so long as most of a whole list remains. It finishes its own founding view early. The node gets its peers later, by ordinary moves.
 
-**Tests.** `sim.TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound`, `sim.TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff` and `sim.TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp` show those two, with the planted bugs
+An independent audit and a review then found two more:
+
+- **The root's leader was cut off from the only spare node,** and recorded it as down, so nothing was planned onto it. It now asks the root's other members to listen for a node that it does not hear, and one that most of them hear is not down
+  (`core/witness.go`; `sim.TestANodeThatOnlyTheRootsLeaderCannotHearTakesPeers` and the test after it; `root-asks-no-witness`, `witness-does-not-listen` and `one-witness-is-enough`). While a node is down, that costs the root's leader a small message to each member four times in a lease.
+- **A learner that rebooted or dropped out every 8 s, or a handover as often, restarted the wait for ever.** Each peer now also adds up how long it has led under the view while the learner took no keys in, and reports at 64 leases
+  (`sim.TestAMoveThatStandsStillIsCalledOffThoughTheWaitIsInterrupted`; `interrupted-stall-unreported` and `handover-restarts-the-wait`).
+
+**Tests.** `sim.TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound`, `sim.TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff` and `sim.TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp` show the first two, with the planted bugs
 `outrun-copy-goes-on`, `long-copy-called-off`, `silent-founder-unreported`, `all-founders-shunned` and `root-awaits-shunned-founder`. For the rest there are `sim.TestALeaderThatCannotReachALearnerHandsOver`, `sim.TestAMoveThatStandsStillIsCalledOffAndPlannedRound`, `sim.TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay` and
 `sim.TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill`, with the planted bugs `stalled-move-…`, `shunned-for-ever` and `small-steps-hide-a-stall`.
 

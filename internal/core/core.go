@@ -116,6 +116,7 @@ type Core struct {
 	outbox
 	fitness
 	reporter
+	witness
 	monitor  monitor
 	term     *term
 	wallNews wallNews
@@ -204,6 +205,7 @@ func (c *Core) WaitingBytes() int { return c.env.WaitingBytes }
 func (c *Core) Tick() {
 	c.begin()
 	env := &c.env
+	c.tickWitness()
 	if c.regroup {
 		c.regroup = false
 		env.Leases.Want(env.Now, c.neighbours())
@@ -364,5 +366,6 @@ func (c *Core) neighbours() quorum.List {
 	if c.term != nil {
 		add(c.term.watching)
 	}
+	add(c.listensFor)
 	return list
 }

@@ -40,6 +40,7 @@ type term struct {
 	writing, refused bool
 	watching         quorum.List
 	toConfirm        []booted
+	inquiry
 }
 
 type booted struct {
@@ -131,8 +132,7 @@ func (c *Core) confirm(revision meta.Revision) {
 func (c *Core) decide(h *hosted) {
 	t, now, state := c.term, c.env.Now, c.Meta()
 	if now >= max(t.Due(), t.decideAt) {
-		hears := func(id quorum.NodeID) bool { return id == c.cfg.Self || c.env.Leases.Neighbour(id).Up }
-		records := t.Decide(now, state, hears)
+		records := t.Decide(now, state, c.rootHears)
 		if len(records) > 0 {
 			t.deciding = true
 			c.commit(h, records)
@@ -142,6 +142,7 @@ func (c *Core) decide(h *hosted) {
 	if watching := t.Watching(); !slices.Equal(watching, t.watching) {
 		t.watching, c.regroup = slices.Clone(watching), true
 	}
+	c.askWitnesses()
 	t.due = max(t.Due(), t.decideAt)
 }
 

@@ -29,6 +29,8 @@ const (
 	tagTimeAnswer
 	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
 	tagPing          // a health.Stamp
+	tagListen        // the nodes that the root's leader watches, and does not hear
+	tagHeard         // those of them that a member of the root hears
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -111,6 +113,14 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 		case tagPing:
 			if stamp := health.ReadStamp(&r); r.Err() == nil {
 				c.monitor.judge.ReceivePing(c.env.Now, from, stamp)
+			}
+		case tagListen:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onListen(from, nodes)
+			}
+		case tagHeard:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onHeard(from, nodes)
 			}
 		case tagCheckRoot:
 			c.onCheckRoot()

@@ -24,6 +24,7 @@ type leadership struct {
 	// round rises whenever the leader needs acknowledgements of something sent from now on.
 	// Those of rounds before viewRound were sent under another view, and never count (F3).
 	round, viewRound uint64
+	viewSince        mono.Time
 	followers        []follower // one for each member, this peer included, in order
 	seals            uint64     // sent so far
 
@@ -85,13 +86,13 @@ type follower struct {
 	sealedSeq   kv.Seq // of the last seal sent
 	served      uint64 // the serial of the last seal that answered a pull
 	servedBytes int    // of the reply in that seal
+	servedKeys  int    // likewise
 	restarts    int    // of its repair, since it last acknowledged
 	askedAt     mono.Time
 	asked       int // times since it last answered
 
 	pace
 	stranding stranding
-	copy      copyEffort
 }
 
 type progress struct {
@@ -139,7 +140,7 @@ func (l *leadership) underNewView() {
 	l.installed, l.tail.wanted = false, true
 	l.handover = handover{lead: l}
 	l.leasedUntil = 0
-	l.viewRound = l.round + 1
+	l.viewRound, l.viewSince = l.round+1, p.env.Now
 	l.startRound()
 }
 
@@ -264,6 +265,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	case Gap:
 		if m.Seq == 0 {
 			f.stranding = stranding{}
+			p.effort(f.id).progress(p.env.Now)
 		}
 		wasSentWrites := f.streaming || f.pulling
 		if wasSentWrites && m.Seq > f.sealedSeq {
@@ -289,8 +291,8 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.streaming, f.pulling = false, true
 		f.asked = 0
 		reply := p.answer(&m.Request)
-		_, f.servedBytes = reply.Size()
-		f.copy.note(p.env.Now, f.servedBytes, p.summary())
+		f.servedKeys, f.servedBytes = reply.Size()
+		p.effort(f.id).note(p.env.Now, f.servedBytes, p.summary())
 		l.sealWith(f, reply)
 		f.served = l.seals
 	}

@@ -216,6 +216,8 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 	}
 	if requestID != f.requestID+1 {
 		f.restarts++
+	} else if f.servedKeys > 0 {
+		l.peer.effort(f.id).progress(l.peer.env.Now)
 	}
 	if f.restarts <= maxRestarts {
 		f.stranding = stranding{}
@@ -254,20 +256,69 @@ func (l *leadership) hopelessMember(leases int) quorum.NodeID {
 	for i := range l.followers {
 		f := &l.followers[i]
 		stranded := f.stranding.since != 0 && env.Now.Sub(l.strandedSince(f)) >= patience+env.diskWait(env.SyncTime(f.id))
-		outrun := f.counted.round == 0 && f.copy.sent > maxCopies*f.copy.largest && env.Now.Sub(f.copy.began) >= whole
-		if !p.View.Old.Has(f.id) && (stranded || outrun) {
+		e := cmp.Or(p.efforts[f.id], new(copyEffort))
+		outrun := e.sent > maxCopies*e.largest && env.Now.Sub(e.began) >= whole
+		// A member that restarts or drops out now and then, or a lead that moves, never lets a stranding last.
+		idle := l.idleFor(f.id, e) >= 2*whole+env.diskWait(env.SyncTime(f.id))
+		if !p.View.Old.Has(f.id) && (stranded || f.counted.round == 0 && (outrun || idle)) {
 			return f.id
 		}
 	}
 	return 0
 }
 
-// copyEffort is what a leader has spent on repairing a member under the current view. One copy of the state
+// copyEffort is what a peer has, as leader, spent on repairing a member under the current view. One copy of the state
 // is enough for a member that can follow the writes, and no number is for one that cannot.
 type copyEffort struct {
 	began mono.Time
 	// sent is the size of all the replies, and largest the largest that the state has been meanwhile.
 	sent, largest int
+	// progressAt is when the member last took keys in, or said that it waits for its own pace.
+	// idleBefore is how long this peer had led since then when it last stopped.
+	progressAt mono.Time
+	idleBefore time.Duration
+}
+
+// effort returns the record for a member. Only those that the view adds have one that is kept.
+func (p *Peer) effort(id quorum.NodeID) *copyEffort {
+	if p.View.Old.Has(id) {
+		return new(copyEffort)
+	}
+	if p.efforts == nil {
+		p.efforts = map[quorum.NodeID]*copyEffort{}
+	}
+	if p.efforts[id] == nil {
+		p.efforts[id] = new(copyEffort)
+	}
+	return p.efforts[id]
+}
+
+func (c *copyEffort) progress(now mono.Time) { c.progressAt, c.idleBefore = now, 0 }
+
+// idleFor returns how long this peer has led, in all, since a member last got on. That includes large steps in
+// this node's other ensembles, behind which this one may wait.
+func (l *leadership) idleFor(id quorum.NodeID, e *copyEffort) time.Duration {
+	env := l.peer.env
+	if last := max(e.progressAt, env.repairee(id).steppedAt); last >= l.viewSince {
+		return env.Now.Sub(last)
+	}
+	return e.idleBefore + env.Now.Sub(l.viewSince)
+}
+
+// pauseEfforts follows the end of a leadership.
+func (l *leadership) pauseEfforts() {
+	p := l.peer
+	if !l.established || l.viewSince < p.adoptedAt {
+		return
+	}
+	for i := range l.followers {
+		if f := &l.followers[i]; f.counted.round != 0 {
+			delete(p.efforts, f.id)
+		} else if !p.View.Old.Has(f.id) {
+			e := p.effort(f.id)
+			e.idleBefore = l.idleFor(f.id, e)
+		}
+	}
 }
 
 // maxCopies is how many times the size of its state a leader sends before it finds a member outrun.

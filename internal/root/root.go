@@ -117,8 +117,8 @@ func (r *Root) Due() mono.Time {
 }
 
 // Decide returns one batch of changed records, each key once, for the caller to commit
-// atomically. s must be exactly the root's committed state. hears says whether this node
-// has lately heard from one that Watching lists.
+// atomically. s must be exactly the root's committed state. hears says whether this node,
+// or most of the root's other members, have lately heard from one that Watching lists.
 func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bool) []meta.Record {
 	if r.committing || r.stopped {
 		return nil

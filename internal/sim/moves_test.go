@@ -228,6 +228,91 @@ func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
 	}
 }
 
+// The learner gets nothing but heartbeats, and something restarts the leader's wait every 8 s.
+func TestAMoveThatStandsStillIsCalledOffThoughTheWaitIsInterrupted(t *testing.T) {
+	for name, interrupt := range map[string]func(s *story, spare *node, staying quorum.List){
+		"reboots": func(s *story, spare *node, _ quorum.List) { s.powerCut([]*node{spare}) },
+		"drop-outs": func(s *story, spare *node, _ quorum.List) {
+			cut := s.drop(touching(spare))
+			s.pass(500 * time.Millisecond)
+			s.mend(cut)
+		},
+		"handovers": func(s *story, _ *node, staying quorum.List) {
+			s.prefer(s.node(staying.Without(s.awaitLeader().id)[0]))
+		},
+	} {
+		for fault, lost := range map[string]filter{"small MTU": large, "no messages": messages} {
+			t.Run(name+", "+fault, func(t *testing.T) {
+				tell(t, fleetOf(8, 5, 1), func(s *story) {
+					s.settle()
+					s.outcomeOf(bulk{count: 20, value: make([]byte, 600)})
+					spare := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) && n != s.leader(quorum.Root) })
+					staying := s.view().Old.Without(s.view().Old.Without(s.leader(0).id)[0])
+					s.drop(all(lost, touching(spare)))
+					s.order(moveTo(0, append(slices.Clone(staying), spare.id)))
+					version := s.view().Version
+					for turn := 0; !s.within(8*time.Second, func() bool { return s.view().Version != version }); turn++ {
+						s.require(turn < 8, "the view is still pending after a minute")
+						interrupt(s, spare, staying)
+					}
+					s.sitOutProbations()
+					s.recoverAndAudit()
+				})
+			})
+		}
+	}
+}
+
+// joinSpare adds a node that holds no peers.
+func (s *story) joinSpare() *node {
+	spare := s.newNode("spare")
+	s.join(spare)
+	s.await("the spare has joined", spare.member)
+	s.settle()
+	return spare
+}
+
+// The spare holds nothing, so no other node has had any reason to listen for it.
+func TestANodeThatOnlyTheRootsLeaderCannotHearTakesPeers(t *testing.T) {
+	tell(t, fleetOf(5, 5, 8), func(s *story) {
+		s.settle()
+		spare := s.joinSpare()
+		leader := s.leader(quorum.Root)
+		s.drop(between(leader, spare))
+		leaving := s.anyNode(func(n *node) bool { return n != leader && n != spare })
+		s.order(root.Drain(leaving.name))
+		holds := func(l *ledger) bool { return s.latest.Ensemble(l.id).View.Has(leaving.id) }
+		done := func() bool {
+			s.require(!s.latest.Node(spare.id).Down, "the spare is recorded as down")
+			return !slices.ContainsFunc(s.ledgers, holds)
+		}
+		s.require(s.within(30*time.Second, done), "the drain stands still")
+		s.never(100, "the spare is recorded as down", func() bool { return s.latest.Node(spare.id).Down })
+		s.recoverAndAudit()
+	})
+}
+
+func TestANodeThatWasDownReturnsThoughTheRootsLeaderCannotHearIt(t *testing.T) {
+	tell(t, fleetOf(5, 5, 2), func(s *story) {
+		s.settle()
+		spare := s.joinSpare()
+		spare.crash()
+		s.order(root.Drain(s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) && n != spare }).name))
+		down := func() bool { return s.latest.Node(spare.id).Down }
+		s.await("the spare is down", down)
+		s.pass(s.leases(40))
+		leader := s.leader(quorum.Root)
+		s.drop(between(leader, spare))
+		witness := s.anyNode(func(n *node) bool { return n != leader && n != spare })
+		alone := s.drop(all(touching(spare), not(touching(witness))))
+		spare.boot()
+		s.never(20, "a node that only one other hears is up", func() bool { return !down() })
+		s.mend(alone)
+		s.await("the spare is up", func() bool { return !down() })
+		s.recoverAndAudit()
+	})
+}
+
 // Every step of the copy gets on, but the learner's link has no room for the writes.
 func TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound(t *testing.T) {
 	p := fleetOf(7, 5, 1)

@@ -25,6 +25,8 @@ election would prove. A probe only decides who stands, never what is committed. 
 - A member that lost large packets outwards passed the probe, so the lead went round for ever. The answer is now a probe too.
 - Ensembles in which the member was already proven used up those few probes. The member now says so, and is not asked again.
 - The large write could come just before the two reboots, when nothing was being remembered. Writes of over 512 bytes now always are.
+- Probes that took answers from unproven members set a sound leader aside for a follower's fault, although those members had acknowledged its write too. Such a leader now asks for no such probes
+  (`sim.TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault`; `withdrawal-blames-the-leader`).
 
 **What remains.** Each of these has a test that is expected to fail.
 

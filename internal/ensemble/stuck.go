@@ -25,8 +25,8 @@ type Stall struct {
 	Since mono.Time
 	// NeedsRoom is set if the leader refuses growth because it cannot reach enough members with room.
 	NeedsRoom bool
-	// Withdraws is set if the leader will withdraw its writes as it stops (withdraw.go). It can then vote,
-	// and the election proves the members that are not proven yet.
+	// Withdraws is set if the leader's writes do not get through, and it will withdraw them as it stops
+	// (withdraw.go). It can then vote, and the election proves the members that are not proven yet.
 	Withdraws bool
 	// Still is set while nothing has got on for longer than the members' disks can explain.
 	// It may change in the course of one stall.
@@ -123,7 +123,7 @@ func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
 		return Stall{}, 0, false
 	}
 	stall = Stall{Ensemble: p.id, Since: w.waitingSince, NeedsRoom: p.cutOffFromRoom()}
-	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections()
+	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections() && !p.lead.getsThrough()
 	stall.Still = p.lead != nil && p.lead.established && p.env.Now.Sub(p.lead.advancedAt) >= period+p.slowestDiskWait()
 	return stall, w.largestWrite, true
 }

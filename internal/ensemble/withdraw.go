@@ -81,8 +81,14 @@ func (l *leadership) countsOn(f *follower) bool {
 
 // mustWithdraw reports whether this leader is stuck, and must withdraw its writes as it stops.
 func (l *leadership) mustWithdraw() bool {
-	stall, _, _ := l.peer.Watchdog.Stuck()
-	return stall.Withdraws
+	_, _, stuck := l.peer.Watchdog.Stuck()
+	return stuck && l.holdsUpElections()
+}
+
+// getsThrough reports whether a write would be committed if only more members were proven. A probe
+// that they answer then shows nothing against this leader.
+func (l *leadership) getsThrough() bool {
+	return l.peer.rule.Met(l.where(func(f *follower) bool { return f.acked.seq > l.committed }))
 }
 
 // holdsUpElections reports whether this leader has writes that it could withdraw, and no election could do without it.

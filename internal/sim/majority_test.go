@@ -174,6 +174,17 @@ func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
 	})
 }
 
+// The two that have rebooted acknowledge the write, and would answer a probe no better.
+func TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(large, touching(cast[4])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		s.require(!s.within(5*time.Second, cast[0].isAside), "the sound leader's node is set aside")
+		s.require(s.takesAWrite(time.Second), "the ensemble takes no more writes")
+	})
+}
+
 // Only the leader loses large packets, and the others are a quorum only with the two that have rebooted.
 func TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {

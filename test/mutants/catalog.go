@@ -456,6 +456,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/health", "d.now = min(d.lately, d.ever+longestDetour)", ""}}},
 	{"any-lag-becomes-distance", "a zone that stays late for long is taken to have moved, however late it is",
 		[]edit{{"protocol/health", "min(d.lately, d.ever+longestDetour)", "d.lately"}}},
+	{"withdrawal-blames-the-leader", "a leader is set aside for answers to a probe that its own write has had too",
+		[]edit{{"ensemble", "&& !p.lead.getsThrough()", ""}}},
 	{"never-withdraws", "a leader keeps a write that it can send to nobody, although no election can do without it",
 		[]edit{{"ensemble", "if withdraws {", "if withdraws && false {"}}},
 	{"withdraws-committed", "a leader withdraws committed writes too",

@@ -27,8 +27,9 @@ An independent audit and a review then found two more:
 
 **What failed.** With a learner that answered probes and lost seals, handovers kept restarting the wait. Running the script on other random streams showed that. An independent review found that
 small repairs of the same node in other ensembles restarted it too; only steps of 16 KiB count now, and only if the next request shows that they arrived.
+Another found that two faulty founders took turns in the list for ever, so a founder is now left out for 384 leases, and that a cluster of three could never leave one out (`sim.TestAFoundingViewGoesOnWithoutAnyMinority`; `founder-returns-too-soon`).
 
 **What remains.** The very first election of a new cluster's root needs every founder, because nobody is proven yet, and there is no root to do without one. Leaving one out would count unproven peers, so this stays open:
-`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)). A new leader of the root forgets which nodes to avoid, and finds out again in 11 s.
+`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. A founder that answers polls and loses only its promises, which no real link does, is never named (`sim.TestKnownS7AFounderThatLosesOnlyItsPromisesHoldsAViewUp`). After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)). A new leader of the root forgets which nodes to avoid, and finds out again in 11 s.
 
 **Cost.** A leader's report has two more fields, in version 5 of the peer protocol. A copy that is called off starts again from nothing.

@@ -21,6 +21,9 @@ const (
 	healEvery = 10
 	// shunFor is how long no move is planned onto a node after one has stood still there.
 	shunFor = 96
+	// shunFounderFor is the same for a founder. Founders are named one at a time, 96 leases apart,
+	// and the first must not be back in the list before the last has left it.
+	shunFounderFor = 4 * 96
 )
 
 // verdict is how far the root has gone in doing without a node.
@@ -123,8 +126,12 @@ func (r *Root) recordLost(d *draft) {
 // A founding view adds all its members, so there it is only the founder that has been reported.
 func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble, founder quorum.NodeID) {
 	for _, id := range e.View.New.Without(e.View.Old...) {
+		until := r.now.Add(leases(s, shunFor))
+		if e.View.Founding() {
+			until = r.now.Add(leases(s, shunFounderFor))
+		}
 		if !e.View.Founding() || id == founder {
-			r.health.shunned[id] = r.now.Add(leases(s, shunFor))
+			r.health.shunned[id] = max(r.health.shunned[id], until)
 		}
 	}
 	r.health.stalled[e.ID], r.mustPlan = true, true

@@ -180,10 +180,10 @@ type fixer struct {
 	s *meta.State
 	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
 	// back empty under the names of lost ones.
-	unfit  map[quorum.NodeID]verdict
-	heirs  map[quorum.NodeID]quorum.NodeID
-	open   int
-	health *health
+	unfit        map[quorum.NodeID]verdict
+	heirs        map[quorum.NodeID]quorum.NodeID
+	open, active int
+	health       *health
 
 	repairable, unbalanced, leaderLeaving bool
 }
@@ -191,6 +191,7 @@ type fixer struct {
 func newFixer(s *meta.State, h *health) *fixer {
 	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
 	for _, n := range s.Nodes() {
+		fix.active += rank(n.State == meta.Active)
 		if open(n) && h.shunned[n.ID] == 0 {
 			fix.open++
 		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull || h.shunned[n.ID] != 0) {
@@ -232,7 +233,7 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 			// A founding view cannot be aborted and needs all its members, so it goes on
 			// without the missing. After a loss, though, a down member may hold the last copy.
 			// One that only holds the view up is left out while most of a whole list remains.
-			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > fix.s.Cluster.Peers
+			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > min(fix.s.Cluster.Peers, fix.active)
 			if n.State == meta.Lost || (v >= absent || holdsUp) && e.View.Generation == fix.s.Cluster.Generation {
 				list = list.Without(id)
 			}

@@ -374,23 +374,61 @@ func TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp(t *testing.T) {
 						began = began || anySeal(p, m)
 						return began
 					}, lost(s.node(s.latest.Ensemble(quorum.Root).View.New[2]))))
-					founding := func(l *ledger) bool {
-						e := s.latest.Ensemble(l.id)
-						return e == nil || e.View.Founding()
-					}
-					s.require(s.within(time.Minute, func() bool { return !slices.ContainsFunc(s.ledgers, founding) }), "a founding view is still pending")
+					s.require(s.within(time.Minute, s.allFounded), "a founding view is still pending")
 					s.require(s.takesAWrite(5*time.Second), "the ensemble takes no write")
 					for _, l := range s.ledgers {
 						list := s.latest.Ensemble(l.id).View.Old
 						s.require(len(list) >= min(nodes-1, 5), "ensemble %d has only %v", l.id, list)
 					}
 					s.sitOutProbations()
-					s.pass(time.Minute)
+					s.pass(3 * time.Minute) // The root must have tried the node again before the audit.
 					s.recoverAndAudit()
 				})
 			})
 		}
 	}
+}
+
+// faultAfterFirstElection drops some packets from when the root's first leader has been acknowledged.
+func (s *story) faultAfterFirstElection(lost filter) {
+	began := false
+	s.drop(all(func(_ *packet, m *ensemble.Message) bool {
+		began = began || m != nil && m.Kind == ensemble.Ack
+		return began
+	}, lost))
+}
+
+func (s *story) allFounded() bool {
+	return !slices.ContainsFunc(s.ledgers, func(l *ledger) bool {
+		e := s.latest.Ensemble(l.id)
+		return e == nil || e.View.Founding()
+	})
+}
+
+func TestAFoundingViewGoesOnWithoutAnyMinority(t *testing.T) {
+	for _, c := range []struct{ nodes, faulty int }{{3, 1}, {5, 2}, {6, 2}, {7, 2}} {
+		tell(t, fleetOf(c.nodes, 5, 4), func(s *story) {
+			for _, id := range s.latest.Ensemble(quorum.Root).View.New[2:][:c.faulty] {
+				s.faultAfterFirstElection(all(data, touching(s.node(id))))
+			}
+			s.require(s.within(90*time.Second, s.allFounded), "with %d of %d nodes faulty, a founding view is still pending", c.faulty, c.nodes)
+		})
+	}
+}
+
+// The founder answers polls, so nobody names it. Real links do not lose messages by their kind.
+func TestKnownS7AFounderThatLosesOnlyItsPromisesHoldsAViewUp(t *testing.T) {
+	var failure error
+	tell(t, fleetOf(5, 5, 4), func(s *story) {
+		faulty := s.node(s.latest.Ensemble(quorum.Root).View.New[2])
+		s.faultAfterFirstElection(all(touching(faulty), func(_ *packet, m *ensemble.Message) bool {
+			return m != nil && m.Kind == ensemble.Promise
+		}))
+		if !s.within(2*time.Minute, s.allFounded) {
+			failure = errors.New("a founding view is still pending after two minutes")
+		}
+	})
+	knownbug.Expect(t, "S7", failure)
 }
 
 // Nobody is proven yet, so the first election needs every founder, and there is no root to do without one.

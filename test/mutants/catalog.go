@@ -645,6 +645,8 @@ var catalog = []mutant{
 		[]edit{{"core", "add(c.listensFor)", ""}}},
 	{"one-witness-is-enough", "a node that only one member of the root hears counts as up",
 		[]edit{{"core", "return 2*hearing > running", "return hearing > 0"}}},
+	{"founder-returns-too-soon", "one faulty founder is back in the list when the next is named",
+		[]edit{{"root", "shunFounderFor = 4 * 96", "shunFounderFor = 96"}}},
 	{"shunned-for-ever", "a node on which a move stood still is never tried again",
 		[]edit{{"root", "delete(r.health.shunned, id)", "_ = id"}}},
 	{"heir-for-ever", "a retired peer sends clients to the last heir that it heard of",

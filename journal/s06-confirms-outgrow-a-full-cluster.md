@@ -21,7 +21,8 @@ We did not turn compression off, because names with a common prefix would still 
 An independent review then had 32 clients make holds of one byte at once. A hold of 25 bytes is promised 360, so 168,000 were accepted between heartbeats where 120,000 fit, and their confirms wedged the cluster.
 A leader now also paces growth by its own node's room, which it knows at once (`Peer.paceGrowth`; `sim.TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs`). That case then accepted 136,000, and confirmed and deleted them all.
 That did not help where most of an ensemble's nodes had much less room than its leader's. So a node with under 1 GiB to go says how much in its heartbeats. A leader takes off what its own node has grown since, and paces by what a quorum has left
-(`sim.TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader`, with the planted bugs `growth-paced-by-the-leader-alone` and `followers-room-goes-stale`). Such a heartbeat is up to 5 bytes longer. A write is also charged 64 bytes for each key instead of 16, so that one large value cannot pay for many small keys that need more.
+(`sim.TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader`, with the planted bugs `growth-paced-by-the-leader-alone` and `followers-room-goes-stale`). A review then showed that several leaders each handed out all of that room, so the growth is taken off once for each of the follower's neighbours
+(`sim.TestSeveralLeadersDoNotOverfillTheFollowersThatTheyShare`; `followers-room-unshared`). Such a heartbeat is about 6 bytes longer. A write is also charged 64 bytes for each key instead of 16, so that one large value cannot pay for many small keys that need more.
 
 **The cost.** Near the limit, a burst of growth gets some `TRYAGAIN`. A node holds fewer holds: each counts 384 bytes more in memory and 256 on disk, until it is confirmed or ends. A limit of 384 MiB takes 780,000 holds of 60 bytes.
 Short values count as 64 bytes, and compression no longer lets a disk hold more. `tutti_key_bytes` and `du` show the reserved room.

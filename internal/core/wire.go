@@ -76,7 +76,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(from, roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
-				c.env.NoteHeadroom(from, note.Headroom, note.Short)
+				c.env.NoteHeadroom(from, note.Short, note.Headroom, note.Sharers)
 				c.monitor.onNote(from, note)
 			}
 		case tagTimeQuestion:

@@ -135,9 +135,8 @@ type Env struct {
 	largeRepairAt mono.Time
 	// growing is the most by which the writes that are waiting can grow the keys.
 	growing int64
-	// fullAt has, for each neighbour that is short of room, the value of Needed at which it would be
-	// full if it grew as this node does.
-	fullAt map[quorum.NodeID]int64
+	// shortages has the last word of each neighbour that is short of room.
+	shortages map[quorum.NodeID]shortage
 
 	// tailBytes is what the leaders keep in order to withdraw writes.
 	tailBytes int

@@ -64,35 +64,39 @@ func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
 // ampleRoom stands for room without a limit.
 const ampleRoom = math.MaxInt64 / 4
 
-// NoteHeadroom takes in what a neighbour's heartbeat says of how much it may grow before it is full.
-func (e *Env) NoteHeadroom(id quorum.NodeID, headroom int64, short bool) {
+// shortage is how much a neighbour may grow before it is full, how many nodes may make it grow, and
+// what Env.Needed was when it said so.
+type shortage struct{ headroom, sharers, needed int64 }
+
+// NoteHeadroom takes in what a neighbour's heartbeat says of its room.
+func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers int) {
 	if !short {
-		delete(e.fullAt, id)
+		delete(e.shortages, id)
 		return
 	}
-	if e.fullAt == nil {
-		e.fullAt = map[quorum.NodeID]int64{}
+	if e.shortages == nil {
+		e.shortages = map[quorum.NodeID]shortage{}
 	}
-	e.fullAt[id] = e.Needed + headroom
+	e.shortages[id] = shortage{headroom, int64(max(sharers, 1)), e.Needed}
 }
 
-// quorumHeadroom returns the most by which a quorum can probably still grow. It takes each member to have
-// grown as much since its last heartbeat as this node has.
+// quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
+// neighbours to have made it grow as much, since its last heartbeat, as this node has grown.
 func (p *Peer) quorumHeadroom() int64 {
 	env := p.env
-	if len(env.fullAt) == 0 {
+	if len(env.shortages) == 0 {
 		return ampleRoom
 	}
 	var each [2 * quorum.MaxPeers]int64
 	for i, id := range p.members {
-		fullAt, short := env.fullAt[id]
+		said, short := env.shortages[id]
 		switch {
 		case id == env.Self:
 			each[i] = env.Headroom
 		case !env.neighbour(id).Up:
 			each[i] = -ampleRoom
 		case short:
-			each[i] = fullAt - env.Needed
+			each[i] = said.headroom - said.sharers*max(env.Needed-said.needed, 0)
 		default:
 			each[i] = ampleRoom
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -302,5 +303,42 @@ func TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader(t *testing.T)
 		promised := min(cast[1].core.Stats().KeyBytes, cast[2].core.Stats().KeyBytes)
 		s.require(promised < limit+16<<20, "%d MiB are promised on two nodes of three whose limit is %d, by %d holds", promised>>20, limit>>20, outcomes[kv.Done]*row)
 		s.outcomeOf(bulkDelete{count: rows * row})
+	})
+}
+
+func TestSeveralLeadersDoNotOverfillTheFollowersThatTheyShare(t *testing.T) {
+	const leaders, limit = 6, 4 << 20
+	p := calm(leaders+3, 1)
+	p.memoryLimit, p.ensembles = limit, leaders
+	tell(t, p, func(s *story) {
+		s.settle()
+		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
+		small, roomy := cast[:2], cast[2:]
+		s.memoryLimit = 1 << 32 // A node reads this when it starts.
+		for i, n := range roomy {
+			s.move(quorum.EnsembleID(i), small[0], small[1], n)
+		}
+		for i, n := range roomy {
+			n.crash()
+			n.boot()
+			s.settle()
+			s.order(func(state *meta.State) ([]meta.Record, error) {
+				e := *state.Ensemble(quorum.EnsembleID(i))
+				e.Preferred = n.id
+				return []meta.Record{&e}, nil
+			})
+			s.await(n.String()+" leads", func() bool { return n.serves(quorum.EnsembleID(i)) })
+		}
+		s.pass(s.lease)
+		for row := range 120 {
+			for i, n := range roomy {
+				holds := &kv.Request{Op: bulk{first: row * 1000, count: 1000, ttl: time.Hour}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+				n.step(func() { n.core.Submit(quorum.EnsembleID(i), holds) })
+			}
+			s.pass(500 * time.Microsecond)
+		}
+		s.pass(s.lease)
+		promised := small[0].core.Stats().KeyBytes
+		s.require(limit <= promised && promised < limit+16<<20, "%d MiB are promised on a node whose limit is %d", promised>>20, limit>>20)
 	})
 }

@@ -132,7 +132,7 @@ func NewJudge(period time.Duration, fleet Fleet) *Judge {
 
 // Note returns what goes with a heartbeat that is about to be sent.
 func (j *Judge) Note(now mono.Time, to quorum.NodeID) Note {
-	note := Note{Stamp: Stamp{Sent: now}, Figures: j.own}
+	note := Note{Stamp: Stamp{Sent: now}, Figures: j.own, Sharers: len(j.neighbours)}
 	if n := j.byID[to]; n != nil {
 		note.Stamp = n.heartbeats.stamp(now)
 		note.Loss = n.lossTo

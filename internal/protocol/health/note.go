@@ -18,6 +18,8 @@ type Note struct {
 	// Short is set if the sender's keys may grow by less than ShortBelow before it is full. Headroom is then by how much.
 	Short    bool
 	Headroom int64
+	// Sharers is, with Short, how many nodes may be leading the sender's peers.
+	Sharers int
 }
 
 // ShortBelow is more than any burst of writes can be promised between two heartbeats.
@@ -89,6 +91,9 @@ func ReadStamp(r *codec.Reader) Stamp {
 // lossParts is how finely a loss is encoded.
 const lossParts = 1000
 
+// maxSharers is more than any cluster has nodes.
+const maxSharers = 1 << 16
+
 // The flags of a note share a byte.
 const accusesFlag, shortFlag, wideLossFlag = 1, 2, 4
 
@@ -98,7 +103,7 @@ func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(b, int(n.Loss*lossParts))
 	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag))
 	if n.Short {
-		b = codec.AppendInt(b, n.Headroom)
+		b = codec.AppendUint(codec.AppendInt(b, n.Headroom), n.Sharers)
 	}
 	if n.WideLoss > 0 {
 		b = codec.AppendUint(b, int(n.WideLoss*lossParts))
@@ -120,7 +125,7 @@ func ReadNote(r *codec.Reader) Note {
 	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag)
 	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0
 	if n.Short {
-		n.Headroom = r.Int()
+		n.Headroom, n.Sharers = r.Int(), r.UintUpTo(maxSharers)
 	}
 	if flags&wideLossFlag != 0 {
 		n.WideLoss = float64(r.UintUpTo(lossParts)) / lossParts

@@ -67,7 +67,8 @@ func (c *campaign) isFresh(b ballot) bool {
 
 func (c *campaign) tick() mono.Time {
 	p, env := c.peer, c.peer.env
-	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
+	hasCause := p.quorumInReach() || c.phase == polling && p.hasCauseToPoll()
+	if env.Health.Stalled || !hasCause || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
 		c.concede()
 		return env.Now
 	}

@@ -294,7 +294,7 @@ func (p *Peer) tickFollow() mono.Time {
 	if p.campaign != nil {
 		return p.campaign.tick()
 	}
-	if env.Health.Stalled || !p.quorumInReach() {
+	if env.Health.Stalled || !p.hasCauseToPoll() {
 		p.orphanedAt = 0
 		return mono.Never
 	}
@@ -321,6 +321,12 @@ func (p *Peer) tickFollow() mono.Time {
 }
 
 func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }
+
+// hasCauseToPoll reports whether this peer could be elected, or is being added. Then its polls tell the
+// members that it does reach that it cannot hear the leader (stranded.go).
+func (p *Peer) hasCauseToPoll() bool {
+	return p.quorumInReach() || !p.View.Founding() && !p.View.Old.Has(p.env.Self)
+}
 
 // stays reports whether a member is one however the current change of view ends.
 func (p *Peer) stays(id quorum.NodeID) bool {

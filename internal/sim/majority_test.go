@@ -238,6 +238,15 @@ func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
 	}
 }
 
+// The learner hears only two of the five, so it could never be elected. But those two reach both it and a quorum.
+func TestALeaderHandsOverForALearnerThatHearsNoQuorum(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		cast[4].crash()
+		s.drop(between(cast[5], cast[0], cast[1]))
+		s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
+	})
+}
+
 func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 	for name, fault := range map[string]func(s *story, behind *node){
 		"the peer gets no large packets":  func(s *story, behind *node) { s.drop(all(large, to(behind))) },

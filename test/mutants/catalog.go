@@ -649,6 +649,8 @@ var catalog = []mutant{
 		[]edit{{"core", "return 2*hearing > running", "return hearing > 0"}}},
 	{"founder-returns-too-soon", "one faulty founder is back in the list when the next is named",
 		[]edit{{"root", "shunFounderFor = 4 * 96", "shunFounderFor = 96"}}},
+	{"cut-off-learner-keeps-quiet", "a learner that hears no quorum does not poll, so nobody knows that it lives",
+		[]edit{{"ensemble", "p.quorumInReach() || !p.View.Founding() && !p.View.Old.Has(p.env.Self)", "p.quorumInReach()"}}},
 	{"shunned-for-ever", "a node on which a move stood still is never tried again",
 		[]edit{{"root", "delete(r.health.shunned, id)", "_ = id"}}},
 	{"heir-for-ever", "a retired peer sends clients to the last heir that it heard of",

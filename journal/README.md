@@ -95,7 +95,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S13](s13-refounded-root-stuck.md) | a root that lost a founder stayed down for ever |
 | [S14](s14-a-repair-fills-the-disk.md) | a repair filled a follower's disk, and stalled that node for good |
 | [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader |
-| [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers reboot, one node dies, and the ensemble stays down |
+| [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders |
@@ -106,7 +106,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R4](r04-dead-idle-node.md) | a dead node that held no peers could not be replaced at a new address |
 | [R5](r05-old-backup-called-damaged.md) | a whole backup of an earlier release was called damaged |
 | [R6](r06-slow-nodes-found-by-chance.md) | slow nodes were found, and sound ones moved, partly by chance |
-| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (open) |
+| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (partly open) |
 | [R8](r08-box-office-stalls.md) | five ways in which the box office stalled |
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |

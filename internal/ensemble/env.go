@@ -58,6 +58,8 @@ const (
 	ProofChanged
 	// Withdrawn means that the peer has stopped leading, and has taken back its uncommitted writes.
 	Withdrawn
+	// FounderMissing means that Peer.Lead has a report, although the peer does not lead.
+	FounderMissing
 )
 
 // Env is what all the peers of one node share. The node keeps it current.
@@ -86,6 +88,8 @@ type Env struct {
 	// take beyond being full, and FullSince is when it last became so.
 	Headroom, RepairRoom, Margin int64
 	FullSince                    mono.Time
+	// Needed is how much room this node's keys need.
+	Needed int64
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
 	// ResumeAfter is meta.Cluster.ResumeAfter.
@@ -131,6 +135,8 @@ type Env struct {
 	largeRepairAt mono.Time
 	// growing is the most by which the writes that are waiting can grow the keys.
 	growing int64
+	// shortages has the last word of each neighbour that is short of room.
+	shortages map[quorum.NodeID]shortage
 
 	// tailBytes is what the leaders keep in order to withdraw writes.
 	tailBytes int

@@ -41,10 +41,17 @@ type Peer struct {
 	members   quorum.List // of View
 	rule      quorum.Rule // of View
 	preferred quorum.NodeID
+	// adoptedAt is when this boot first had View.
+	adoptedAt mono.Time
+	// efforts has what this peer has spent on the members that View adds, in all its times as leader.
+	efforts map[quorum.NodeID]*copyEffort
 
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
 	proven bool
+	// vouchedAt is the state in which a leader first vouched for this boot, if the peer had no room to
+	// copy it and is still unproven. Otherwise it is zero.
+	vouchedAt Mark
 
 	following
 	sparing
@@ -64,7 +71,7 @@ type Peer struct {
 // Start sets a peer up with what its disk held, which may be nothing. It starts proven only if it was
 // so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
-	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), proven: proven}
+	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), adoptedAt: env.Now, proven: proven}
 	p.Watchdog.peer = p
 	if p.Draft != nil {
 		for e := range p.Draft.All() {
@@ -78,6 +85,7 @@ func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 func (p *Peer) Proven() bool { return p.proven }
 
 func (p *Peer) setProven(proven bool) {
+	p.vouchedAt = Mark{}
 	if p.proven != proven {
 		p.proven = proven
 		p.env.Notify(p.id, ProofChanged)
@@ -132,7 +140,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onRequest(from, m)
 	case Willing, Unwilling, Promise, Confirmed, State:
 		p.onVote(from, m)
-	case Ack, Gap, Pull, Reached:
+	case Ack, Gap, Pull, Reached, SitsOut:
 		p.onFollower(from, m)
 	case Refuse:
 		p.onOutbid(m)
@@ -185,10 +193,14 @@ func (p *Peer) adopt(v quorum.View) {
 	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
+	p.adoptedAt, p.efforts = p.env.Now, nil
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {
 		p.stop(0)
+	}
+	if v.Founding() {
+		p.vouchedAt = Mark{}
 	}
 	switch {
 	case p.retired() || outdated:
@@ -233,6 +245,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 		l.withdraw()
 		p.env.Notify(p.id, Withdrawn)
 	}
+	l.pauseEfforts()
 	l.forgetTail(math.MaxUint64)
 	l.closeFeed()
 	for _, f := range l.followers {

@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"math"
+
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/mono"
@@ -37,22 +39,78 @@ func mostGrowth(changes []kv.Entry) (bytes int64) {
 
 // paceGrowth returns why a write must not start although the levels allow it, or Done. Those come by
 // heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
-// also goes by its own node, which fills about when the others do, and leaves most of its room to other
-// leaders. Once it has been full for a lease, the others have had time to say that they are too.
+// also goes by its own node, and by what a quorum has probably got left, and leaves most of that room to other
+// leaders. Once its own node has been full for a lease, the others have had time to say that they are too.
 func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
 	env := p.env
-	most, share := mostGrowth(changes), env.Margin/4
-	fits := env.Headroom > -share && env.growing+most <= max(env.Headroom, 0)/4+share
+	headroom := p.quorumHeadroom()
 	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
+	if !settled {
+		headroom = min(headroom, env.Headroom)
+	}
+	most, share := mostGrowth(changes), env.Margin/4
+	fits := headroom > -share && env.growing+most <= max(headroom, 0)/4+share
 	switch {
-	case fits || settled || p.refusedAt(changes) != room.Full:
+	case fits || p.refusedAt(changes) != room.Full:
 		return kv.Done
-	case env.growing > 0 || env.Headroom <= -share:
+	case env.growing > 0 || headroom <= -share:
 		return kv.Overloaded
-	case most > env.Headroom+env.Margin:
+	case most > headroom+env.Margin:
 		return kv.Full
 	}
 	return kv.Done
+}
+
+// ampleRoom stands for room without a limit.
+const ampleRoom = math.MaxInt64 / 4
+
+// shortage is how much a neighbour may grow before it is full, how many nodes may make it grow, and
+// what Env.Needed was when it said so.
+type shortage struct{ headroom, sharers, needed int64 }
+
+// NoteHeadroom takes in what a neighbour's heartbeat says of its room.
+func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers int) {
+	if !short {
+		delete(e.shortages, id)
+		return
+	}
+	if e.shortages == nil {
+		e.shortages = map[quorum.NodeID]shortage{}
+	}
+	e.shortages[id] = shortage{headroom, int64(max(sharers, 1)), e.Needed}
+}
+
+// quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
+// neighbours to have made it grow as much, since its last heartbeat, as this node has grown.
+func (p *Peer) quorumHeadroom() int64 {
+	env := p.env
+	if len(env.shortages) == 0 {
+		return ampleRoom
+	}
+	var each [2 * quorum.MaxPeers]int64
+	for i, id := range p.members {
+		said, short := env.shortages[id]
+		switch {
+		case id == env.Self:
+			each[i] = env.Headroom
+		case !env.neighbour(id).Up:
+			each[i] = -ampleRoom
+		case short:
+			each[i] = said.headroom - said.sharers*max(env.Needed-said.needed, 0)
+		default:
+			each[i] = ampleRoom
+		}
+	}
+	best := int64(-ampleRoom)
+	for _, least := range each[:len(p.members)] {
+		if least > best && p.rule.Met(p.membersWhere(func(i int, _ quorum.NodeID) bool { return each[i] >= least })) {
+			best = least
+		}
+	}
+	if best == -ampleRoom {
+		return ampleRoom // No quorum is up, which is no matter of room.
+	}
+	return best
 }
 
 // quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
@@ -122,6 +180,8 @@ type sparing struct {
 	drafted int
 	// keepsDraftUntil is when it may next give its Draft up for another's sake.
 	keepsDraftUntil mono.Time
+	// waitsUntil is how long it leaves the room to other drafts, after its own has been found not to fit.
+	waitsUntil mono.Time
 }
 
 // Drafted returns how many bytes a repair keeps beside Keys.
@@ -183,12 +243,18 @@ func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
 
 // yieldDraft follows a seal that this peer sits out. The room can shrink under repairs that fitted, and
 // then they hold what each other need. So on a cramped node all large drafts but one are given up.
+// If that one then still cannot go on, it does not fit even alone, and another has its turn.
 func (p *Peer) yieldDraft() {
 	env := p.env
 	if env.RepairRoom >= 0 || !p.hasLargeDraft() {
 		return
 	}
-	if keeper := env.largeRepair; keeper == nil || !keeper.hasLargeDraft() {
+	switch keeper := env.largeRepair; {
+	case keeper == nil || !keeper.hasLargeDraft():
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	case keeper == p:
+		p.waitsUntil = env.Now.Add(misfitPatience * env.repairPatience())
+	case env.Now >= env.largeRepairAt.Add(2*env.repairPatience()) && env.Now >= p.waitsUntil:
 		env.largeRepair, env.largeRepairAt = p, env.Now
 	}
 	if env.largeRepair != p && env.Now >= p.keepsDraftUntil {
@@ -197,6 +263,10 @@ func (p *Peer) yieldDraft() {
 		p.endRepair()
 	}
 }
+
+// misfitPatience is for how many times repairPatience a draft that did not fit displaces no other: six minutes.
+// Otherwise two that can never fit would be copied and given up in turn without a pause.
+const misfitPatience = 64
 
 // takeRevertTurn lets an overfull node give up one draft at a time, which keeps its batches small.
 func (p *Peer) takeRevertTurn() bool {
@@ -210,15 +280,16 @@ func (p *Peer) takeRevertTurn() bool {
 }
 
 // declinesFetch reports whether a candidate should leave the election to a peer that need copy
-// nothing. If it comes to that again, the others have had their turn and failed. But at the last level it
-// never takes on much more than it has, which would stall the disk, and every other ensemble with it.
+// nothing. If it comes to that again, the others have had their turn and failed.
 func (p *Peer) declinesFetch(source repair.Summary) bool {
-	if p.lacksRoomToCopy(source) {
-		return true
-	}
-	env := p.env
-	tooLarge := env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
-	return env.Health.Room >= room.Overfull && p.id != quorum.Root && (!p.gaveWay || tooLarge)
+	return p.lacksRoomToFetch(source) || p.env.Health.Room >= room.Overfull && p.id != quorum.Root && !p.gaveWay
+}
+
+// lacksRoomToFetch is lacksRoomToCopy for a peer that an election waits for. At the last level it never
+// takes on much more than it has, which would stall the disk, and every other ensemble with it.
+func (p *Peer) lacksRoomToFetch(source repair.Summary) bool {
+	tooLarge := p.env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
+	return p.lacksRoomToCopy(source) || tooLarge && p.id != quorum.Root
 }
 
 func (p *Peer) sitsOutWrite(m *Message) bool {

@@ -25,6 +25,18 @@ type Stall struct {
 	Since mono.Time
 	// NeedsRoom is set if the leader refuses growth because it cannot reach enough members with room.
 	NeedsRoom bool
+	// Withdraws is set if the leader's writes do not get through, and it will withdraw them as it stops
+	// (withdraw.go). It can then vote, and the election proves the members that are not proven yet.
+	Withdraws bool
+	// Still is set while nothing has got on for longer than the members' disks can explain.
+	// It may change in the course of one stall.
+	Still bool
+}
+
+// Is reports whether two reports are of the same stall.
+func (s Stall) Is(other Stall) bool {
+	other.Still = s.Still
+	return s == other
 }
 
 // Watchdog is a peer's part in noticing stuck leaders, itself included.
@@ -110,7 +122,10 @@ func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
 	if w.waitingSince == 0 || waited < period || forgotten {
 		return Stall{}, 0, false
 	}
-	return Stall{p.id, w.waitingSince, p.cutOffFromRoom()}, w.largestWrite, true
+	stall = Stall{Ensemble: p.id, Since: w.waitingSince, NeedsRoom: p.cutOffFromRoom()}
+	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections() && !p.lead.getsThrough()
+	stall.Still = p.lead != nil && p.lead.established && p.env.Now.Sub(p.lead.advancedAt) >= period+p.slowestDiskWait()
+	return stall, w.largestWrite, true
 }
 
 // Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
@@ -125,8 +140,8 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
 		return false
 	}
-	if c.leader != p.leader || c.stall != stall {
-		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from}}
+	if c.leader != p.leader || !c.stall.Is(stall) {
+		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from, asksUnproven: stall.Withdraws}}
 	}
 	w.sendProbe(&c.probe, bytes)
 	if c.passedAt == 0 {
@@ -134,7 +149,12 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	}
 	// The probe left after the leader's write, and waited for the same disks. If the leader is
 	// still stuck well after it has passed, they did not merely both come to the end of a hiccup.
-	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*c.passedAt.Sub(c.timedFrom)))
+	took := c.passedAt.Sub(c.timedFrom)
+	if stall.Still {
+		// The disks have just synced whatever the leader had sent them, so their part need not be waited for again.
+		took -= p.slowestDiskWait()
+	}
+	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*took))
 }
 
 // CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.

@@ -21,6 +21,9 @@ const (
 	healEvery = 10
 	// shunFor is how long no move is planned onto a node after one has stood still there.
 	shunFor = 96
+	// shunFounderFor is the same for a founder. Founders are named one at a time, 96 leases apart,
+	// and the first must not be back in the list before the last has left it.
+	shunFounderFor = 4 * 96
 )
 
 // verdict is how far the root has gone in doing without a node.
@@ -120,9 +123,16 @@ func (r *Root) recordLost(d *draft) {
 
 // shunAdded has a move called off that stands still, and planned round the node that it adds. The root hears
 // that node, or the move would have been aborted. But it may lose large packets, or not hear the ensemble.
-func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble) {
+// A founding view adds all its members, so there it is only the founder that has been reported.
+func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble, founder quorum.NodeID) {
 	for _, id := range e.View.New.Without(e.View.Old...) {
-		r.health.shunned[id] = r.now.Add(leases(s, shunFor))
+		until := r.now.Add(leases(s, shunFor))
+		if e.View.Founding() {
+			until = r.now.Add(leases(s, shunFounderFor))
+		}
+		if !e.View.Founding() || id == founder {
+			r.health.shunned[id] = max(r.health.shunned[id], until)
+		}
 	}
 	r.health.stalled[e.ID], r.mustPlan = true, true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -223,5 +224,121 @@ func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
 		c.diskLags = false
 		s.require(!c.peer(0).Proven() && !c.peer(1).Proven(), "a repair has ended already")
 		c.core.SetDiskCapacity(needs, needs*8/5)
+	})
+}
+
+// C has room for a second copy of the small ensemble, but never for one of the large ensemble.
+func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
+	p := calm(4, 1)
+	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		const large, small = 0, 1
+		c := cast[2]
+		overwrite := func(id quorum.EnsembleID, keys int) {
+			n := s.leader(id)
+			n.step(func() {
+				n.core.Submit(id, &kv.Request{Op: bulk{count: keys, value: make([]byte, 500)}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+			})
+			s.pass(s.lease)
+		}
+		overwrite(large, 2000)
+		overwrite(small, 200)
+		needs := c.core.DiskNeeds()
+		catchesUpAfterMissing := func(id quorum.EnsembleID, keys int) bool {
+			c.crash()
+			s.pass(s.leases(4))
+			overwrite(id, keys)
+			c.boot()
+			c.core.SetDiskCapacity(needs, needs*3/2)
+			return s.within(s.leases(100), func() bool { return c.peer(id).Proven() && c.peer(id).Mark == s.leader(id).peer(id).Mark })
+		}
+		s.require(catchesUpAfterMissing(small, 200), "the small repair does not fit even by itself")
+		s.require(!catchesUpAfterMissing(large, 2000), "the large repair fits")
+		s.require(catchesUpAfterMissing(small, 200), "a repair that fits by itself has not ended after 100 leases")
+		c.core.SetDiskCapacity(ample, ample)
+		s.await("C has caught up", func() bool { return c.peer(large).Proven() && c.peer(small).Proven() })
+	})
+}
+
+func TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn(t *testing.T) {
+	twoRepairs(t, func(s *story, c *node, needs int64) {
+		c.core.SetDiskCapacity(needs, needs*5/4)
+		s.pass(s.leases(200))
+		before := c.core.Stats().RepairBytes
+		s.pass(s.leases(400))
+		copied := int64(c.core.Stats().RepairBytes - before)
+		s.require(!c.peer(0).Proven() && !c.peer(1).Proven(), "the story needs repairs that do not fit")
+		s.require(copied < needs, "another %d bytes were copied, and the keys have %d", copied, needs)
+		c.core.SetDiskCapacity(ample, ample)
+	})
+}
+
+// This is a burst like that of TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs, but the leader's own node has plenty of room.
+func TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader(t *testing.T) {
+	const limit = 4 << 20
+	p := calm(4, 1)
+	p.memoryLimit = limit
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		s.memoryLimit = 1 << 30 // A node reads this when it starts.
+		cast[0].crash()
+		cast[0].boot()
+		s.settle()
+		s.crown(cast[0])
+		s.pass(s.lease)
+
+		const rows, row = 60, 1000
+		outcomes := map[kv.Outcome]int{}
+		for i := range rows {
+			submit(cast[0], bulk{first: i * row, count: row, ttl: time.Hour}, outcomes)
+		}
+		// What is refused comes again, and again before the next heartbeat.
+		late := s.hold(all(heartbeats, to(cast[0])))
+		for i := range rows {
+			s.pass(time.Millisecond)
+			submit(cast[0], bulk{first: i * row, count: row, ttl: time.Hour}, outcomes)
+		}
+		s.mend(late)
+		s.pass(s.lease)
+		s.require(outcomes[kv.Done] > 0, "no hold was made: %v", outcomes)
+		promised := min(cast[1].core.Stats().KeyBytes, cast[2].core.Stats().KeyBytes)
+		s.require(promised < limit+16<<20, "%d MiB are promised on two nodes of three whose limit is %d, by %d holds", promised>>20, limit>>20, outcomes[kv.Done]*row)
+		s.outcomeOf(bulkDelete{count: rows * row})
+	})
+}
+
+func TestSeveralLeadersDoNotOverfillTheFollowersThatTheyShare(t *testing.T) {
+	const leaders, limit = 6, 4 << 20
+	p := calm(leaders+3, 1)
+	p.memoryLimit, p.ensembles = limit, leaders
+	tell(t, p, func(s *story) {
+		s.settle()
+		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
+		small, roomy := cast[:2], cast[2:]
+		s.memoryLimit = 1 << 32 // A node reads this when it starts.
+		for i, n := range roomy {
+			s.move(quorum.EnsembleID(i), small[0], small[1], n)
+		}
+		for i, n := range roomy {
+			n.crash()
+			n.boot()
+			s.settle()
+			s.order(func(state *meta.State) ([]meta.Record, error) {
+				e := *state.Ensemble(quorum.EnsembleID(i))
+				e.Preferred = n.id
+				return []meta.Record{&e}, nil
+			})
+			s.await(n.String()+" leads", func() bool { return n.serves(quorum.EnsembleID(i)) })
+		}
+		s.pass(s.lease)
+		for row := range 120 {
+			for i, n := range roomy {
+				holds := &kv.Request{Op: bulk{first: row * 1000, count: 1000, ttl: time.Hour}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+				n.step(func() { n.core.Submit(quorum.EnsembleID(i), holds) })
+			}
+			s.pass(500 * time.Microsecond)
+		}
+		s.pass(s.lease)
+		promised := small[0].core.Stats().KeyBytes
+		s.require(limit <= promised && promised < limit+16<<20, "%d MiB are promised on a node whose limit is %d", promised>>20, limit>>20)
 	})
 }

@@ -15,7 +15,15 @@ type Note struct {
 	Loss float64
 	// Accuses is set if the receiver keeps doing worse than the sender's other neighbours.
 	Accuses bool
+	// Short is set if the sender's keys may grow by less than ShortBelow before it is full. Headroom is then by how much.
+	Short    bool
+	Headroom int64
+	// Sharers is, with Short, how many nodes may be leading the sender's peers.
+	Sharers int
 }
+
+// ShortBelow is more than any burst of writes can be promised between two heartbeats.
+const ShortBelow = 1 << 30
 
 // Figures is what a node measures of itself.
 type Figures struct {
@@ -23,6 +31,8 @@ type Figures struct {
 	SyncTime time.Duration
 	// Load is how many requests a second it has lately served.
 	Load uint64
+	// WideLoss is the share of packets that its links lost in its last round, leaving out those that lose far more than most.
+	WideLoss float64
 }
 
 // Stamp times round trips in both directions, with no message that is only an answer.
@@ -81,16 +91,44 @@ func ReadStamp(r *codec.Reader) Stamp {
 // lossParts is how finely a loss is encoded.
 const lossParts = 1000
 
+// maxSharers is more than any cluster has nodes.
+const maxSharers = 1 << 16
+
+// The flags of a note share a byte.
+const accusesFlag, shortFlag, wideLossFlag = 1, 2, 4
+
 // Append encodes n.
 func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
-	return codec.AppendBool(codec.AppendUint(b, int(n.Loss*lossParts)), n.Accuses)
+	b = codec.AppendUint(b, int(n.Loss*lossParts))
+	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag))
+	if n.Short {
+		b = codec.AppendUint(codec.AppendInt(b, n.Headroom), n.Sharers)
+	}
+	if n.WideLoss > 0 {
+		b = codec.AppendUint(b, int(n.WideLoss*lossParts))
+	}
+	return b
+}
+
+func flagIf(set bool, flag int) int {
+	if set {
+		return flag
+	}
+	return 0
 }
 
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note {
 	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
 	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
-	n.Accuses = r.Bool()
+	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag)
+	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0
+	if n.Short {
+		n.Headroom, n.Sharers = r.Int(), r.UintUpTo(maxSharers)
+	}
+	if flags&wideLossFlag != 0 {
+		n.WideLoss = float64(r.UintUpTo(lossParts)) / lossParts
+	}
 	return n
 }

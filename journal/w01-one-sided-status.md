@@ -6,30 +6,37 @@ and 20 of 20 sales vanished when the cut healed (earlier measurements).
 
 **Cause.** One node's silence was taken for another's death, by the advice and by both commands.
 
-**Fix.** There are three kinds of evidence, and they are now kept apart.
+**Fix.** A node is either known to be running, or nothing is known of it.
 
 - **Running.** Reports list the neighbours that a node hears. When anything is unavailable, the command line also calls the silent nodes itself, checks
   their identity, and shows the status of the side that serves most. A node that anybody hears is *cut off*: the advice is to mend the network, `--lost` refuses
   it, and `--accept-data-loss` refuses while there is one. No flag overrides that.
-- **Stopped.** Its machine refuses the connection, or another process answers at its address. `--lost` accepts it, as before.
-- **Silent.** This shows nothing. If some ensemble has no majority without the node, then neither `status` nor the console suggests `recover`, which
+- **Not answering.** This shows nothing, even if the connection is refused or another process answers. If some ensemble has no majority without the node, then neither `status` nor the console suggests `recover`, which
   could not bring that ensemble back without loss anyway. `--lost` says what to make sure of, and wants `--yes`.
 
 `--lost` marks all of its nodes or none. `--accept-data-loss` names the machines that must be off before it asks for `--yes`.
 
-**Tests.** `fleet.TestNoSideOfAPartitionIsToldToGiveUpTheOther`, `fleet.TestSilenceIsNoGroundForGivingUpData`, `fleet.TestDataIsNotGivenUpWhileLostNodesRunBeyondACut`
-and `admin.TestDeclaringANodeLostIsSuggestedOnlyIfThatGivesUpNothing`. The injected cuts used to spare the nodes' calls to each other, which is why no test had seen this.
+**Tests.** `fleet.TestNoSideOfAPartitionIsToldToGiveUpTheOther`, `fleet.TestSilenceIsNoGroundForGivingUpData`, `fleet.TestDataIsNotGivenUpWhileLostNodesRunBeyondACut`,
+`server.TestARejectedConnectionIsNoGroundForGivingUpData` and `admin.TestDeclaringANodeLostIsSuggestedOnlyIfThatGivesUpNothing`. The injected cuts used to spare the nodes' calls to each other, which is why no test had seen this.
 
 **What was not enough.** A first sketch only had `--lost` call its target. That leaves the advice wrong, and does nothing for an operator who is cut off too.
 
-At first only another *node* at the address counted as "stopped". `server.TestInitThatDiesAfterItsCommitIsFinishedByTheFounders`, whose dead founder is a stub, then
-failed once, when the other founders had not joined yet and `--lost` wanted `--yes`.
+The first fix had a third kind of node: one whose address refused the connection, or led to another process, counted as stopped, and `--lost` took it without asking.
+But a firewall that rejects connections does the same to a node that is selling. That exception is gone.
 
-**What remains.** An operator who is cut off with the minority, and gives `--yes` without looking, can still split the cluster. No message can tell a machine that
-is destroyed from one that is out of reach, and a cluster must be able to go on without the first. A firewall that rejects connections looks like a stopped process to
-`--lost`; `--accept-data-loss` still states its condition first.
-`server.TestKnownW1AFirewallThatRejectsMakesRunningNodesLookStopped` shows that, and is expected to fail.
+**What remains, and why it cannot be fixed.** An operator who is cut off with the minority, and gives `--yes` at both steps without looking, splits the cluster.
+`fleet.TestKnownW1AnOperatorWhoVouchesFalselyTwiceSplitsTheCluster` shows it, and is expected to fail.
+
+Take two runs. In one, three machines of five are destroyed. In the other they are cut off, together with some clients. The two that are left, and the operator, get the same messages in both,
+so they act alike. If they may go on in the first run, as `recover` promises, they go on in the second. There the three cannot tell this from the death of the other two, which they must
+survive without an operator. So both sides sell. The given-up nodes stop as soon as one connection gets through, which is the earliest that they can know. These ways to soften it were considered:
+
+- **Wait out a lease, or any longer time.** The three renew their leases among themselves, for as long as the cut lasts.
+- **Have a majority stop unless it hears from the rest.** Then two dead nodes would stop the cluster.
+- **Ask an arbiter, or switch the machines off by remote control.** That is sound, but it needs something outside the cluster. The operator's check is that something.
+- **Let the larger side win when the cut heals.** That loses the other side's confirmed sales instead, and lets an old disk undo a real recovery.
+- **Keep the given-up side's copies.** The seats have been sold twice by then, and two histories of one key cannot be merged.
 
 **Cost.** While something is unavailable, `status` takes up to a second longer if nodes are silent, and one more round of reports for each side. `--lost` takes
-a few seconds. Giving up a majority that is switched off takes `--yes` twice. A report grows by the ids of about 16 neighbours, and nodes have a new path, `/v1/identity`.
+a few seconds. Giving up a majority always takes `--yes` twice, so a script that did it must add the flag to `--lost`. A report grows by the ids of about 16 neighbours, and nodes have a new path, `/v1/identity`.
 The new command line needs an upgraded node for `--lost`; the old one still works against new nodes.

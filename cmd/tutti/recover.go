@@ -20,8 +20,8 @@ func recoverCommand() *cobra.Command {
 
 --lost lets elections count a node as an empty disk, and has its peers replaced. It loses
 nothing while most of each ensemble's disks are intact, and it works with the root down.
-It refuses a node that is running. If data depends on a node that may only be paused or
-cut off, it says what to make sure of, and changes nothing without --yes.
+It refuses a node that is running. If data depends on the node, which may only be paused or
+out of reach, it says what to make sure of, and changes nothing without --yes.
 
 --accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
 their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,

@@ -116,7 +116,11 @@ func TestPowerCutWithTheRootsLeaderGoneForGood(t *testing.T) {
 				_, err = f.Admin(f.ctx(), "recover", "--lost", rest[0].Name)
 				f.refused(err, "is running")
 
-				f.tutti("recover", "--lost", gone.Name)
+				// It wants --yes if a busy machine keeps the others from answering in time.
+				f.until(func() error {
+					_, err := f.Admin(f.ctx(), "recover", "--lost", gone.Name)
+					return err
+				})
 				f.must(f.WaitServing(f.ctx()))
 				if nodes == 5 {
 					// There is no spare, so the lost node is replaced only when one joins.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/fault"
+	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/internal/workload"
 )
 
 // sever is cutOff for the nodes' calls to each other too. The operator still reaches them all.
@@ -131,4 +134,56 @@ func TestDataIsNotGivenUpWhileLostNodesRunBeyondACut(t *testing.T) {
 	for key, version := range f.sold {
 		f.expect(key, key, version)
 	}
+}
+
+// sellsOn reports whether one side of a cut sells a seat that it is asked for as free.
+func (f *fleet) sellsOn(side []*node, seat string) (sold bool) {
+	f.until(func() error {
+		for _, n := range side {
+			conn, err := f.Connect(n.Addr)
+			if err != nil {
+				return err
+			}
+			read := conn.Do(workload.Read(seat))
+			free := read.Answered() && read.Keys[0].Saw.Version == 0
+			if free {
+				conn.Do(workload.Swap(side[0].Name, 0, workload.Seats(read)...))
+			}
+			if conn.Close(); read.Answered() && !free {
+				sold = read.Keys[0].Saw.Value == side[0].Name
+				return nil
+			}
+		}
+		return fmt.Errorf("%v have not sold %s", side, seat)
+	})
+	return sold
+}
+
+// The operator vouches at both steps that three machines are off, though they are selling beyond a cut. Freezing
+// them hides them from her too. Her side sees just what it would if they were destroyed.
+func TestKnownW1AnOperatorWhoVouchesFalselyTwiceSplitsTheCluster(t *testing.T) {
+	f := start(t, 5, 16)
+	few, most := f.Nodes()[:2], f.Nodes()[2:]
+	f.Load.Stop()
+	f.must(f.WaitHealthy(f.ctx()))
+	f.sever(few...)
+	soldBeyond := f.sellsOn(most, "seat")
+	for _, n := range most {
+		n.Freeze()
+	}
+	for _, line := range []string{"recover --lost n2,n3,n4 --yes", "recover --accept-data-loss --yes"} {
+		f.until(func() error {
+			_, err := f.through(few[0], line)
+			if err != nil && strings.Contains(err.Error(), "nothing to give up") && f.status().Available {
+				return nil // An earlier try has done it.
+			}
+			return err
+		})
+	}
+	devcluster.Kill(most...)
+	var failure error
+	if soldBeyond && f.sellsOn(few, "seat") {
+		failure = errors.New("each side has sold the seat")
+	}
+	knownbug.Expect(t, "W1", failure)
 }

@@ -161,7 +161,7 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 	}
 	devcluster.Kill(peers...)
 	destroyed, survivors := peers[:3], peers[3:]
-	f.tutti("recover", "--lost", fmt.Sprint(destroyed[0], ",", destroyed[1], ",", destroyed[2]))
+	f.tutti("recover", "--lost", fmt.Sprint(destroyed[0], ",", destroyed[1], ",", destroyed[2]), "--yes")
 	f.tutti("recover", "--accept-data-loss", "--yes")
 	mount := f.unmount(survivors...)
 	f.awaitOutage(admin.DataLost, survivors...)

@@ -2,11 +2,9 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,6 @@ import (
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
 	"github.com/brightgate/tutti/internal/wait"
 )
 
@@ -198,7 +195,7 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 			timeout = downReportTimeout
 		}
 		group.Go(func() error {
-			if r, _ := s.ask(ctx, n, timeout); r != nil {
+			if r := s.ask(ctx, n, timeout); r != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[n.ID] = r
@@ -210,17 +207,14 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 	return reports
 }
 
-// ask returns a node's report, or nil if that node does not answer. It has stopped if its machine
-// answers in its place. Silence shows nothing, since a pause or a cut looks the same.
-func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) (r *report, stopped bool) {
+// ask returns a node's report, or nil if that node does not answer. How it fails shows nothing: a pause or a
+// cut is silent, a firewall can refuse the connection, and an address can lead to another machine.
+func (s *Server) ask(ctx context.Context, n *meta.Node, timeout time.Duration) *report {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	r = new(report)
-	err := s.peers().Call(ctx, n.PeerAddr, peerReportPath, nil, r)
-	if err == nil && r.ID == n.ID {
-		return r, false
+	r := new(report)
+	if err := s.peers().Call(ctx, n.PeerAddr, peerReportPath, nil, r); err != nil || r.ID != n.ID {
+		return nil
 	}
-	answer, answered := errors.AsType[*rpc.Error](err)
-	anotherProcess := err == nil || answered && (answer.Code == http.StatusMisdirectedRequest || answer.Code == http.StatusNotFound)
-	return nil, anotherProcess || errors.Is(err, syscall.ECONNREFUSED)
+	return r
 }

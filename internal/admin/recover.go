@@ -38,7 +38,7 @@ func errStillHeard(name string) error {
 
 func errUnsure(names []string) error {
 	return rpc.Refuse("nothing has changed, because this would give up data that %s may still hold. A node that does not answer may only be paused, "+
-		"or be selling seats beyond a cut in the network, and going on without it would then sell them twice. First make sure, at the machines "+
+		"or be selling seats beyond a firewall or a cut in the network, and going on without it would then sell them twice. First make sure, at the machines "+
 		"themselves, that each is switched off and that its disk is gone for good. Only then run the command again with --yes", strings.Join(names, ", "))
 }
 
@@ -59,10 +59,10 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 		}
 	}
 	// These get longer to answer than a gathering gives a node that is recorded as down.
-	running, stopped := make([]*report, len(owners)), make([]bool, len(owners))
+	running := make([]*report, len(owners))
 	var asking sync.WaitGroup
 	for i, owner := range owners {
-		asking.Go(func() { running[i], stopped[i] = s.ask(ctx, owner, reportTimeout) })
+		asking.Go(func() { running[i] = s.ask(ctx, owner, reportTimeout) })
 	}
 	a := assess(state, s.gather(ctx, state.Nodes()))
 	asking.Wait()
@@ -73,7 +73,7 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 			return done, refuseRunning(owner.Name)
 		case a.cutOff(owner.ID):
 			return done, errStillHeard(owner.Name)
-		case a.needed[owner.ID] && !stopped[i]:
+		case a.needed[owner.ID]:
 			unsure = append(unsure, owner.Name)
 		}
 	}

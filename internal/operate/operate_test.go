@@ -162,7 +162,11 @@ func TestPowerCutWithOneMachineGone(t *testing.T) {
 		}
 	}
 	c.fails("recover --accept-data-loss --yes", "nothing to give up")
-	c.succeeds("recover --lost n0", "n0 is lost")
+	// It wants --yes if a busy machine keeps the others from answering in time.
+	c.eventually(func() error {
+		_, err := c.Admin(devtest.Context(t), "recover", "--lost", "n0")
+		return err
+	})
 	c.wantSold("seat", sold)
 	c.succeeds("recover --lost n0", "n0 is lost")
 }

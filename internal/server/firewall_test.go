@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/knownbug"
 )
 
 // forward passes connections on until its context ends. Then it ends them, and new ones are refused.
@@ -41,7 +39,7 @@ func forward(t *testing.T, open context.Context, from, to string) {
 }
 
 // Each node is reached through a firewall, which then begins to reject connections. The operator is on n0's machine.
-func TestKnownW1AFirewallThatRejectsMakesRunningNodesLookStopped(t *testing.T) {
+func TestARejectedConnectionIsNoGroundForGivingUpData(t *testing.T) {
 	t.Parallel()
 	at := spareAddrs(t)
 	inside, outside := at[:3], at[3:6]
@@ -69,24 +67,24 @@ func TestKnownW1AFirewallThatRejectsMakesRunningNodesLookStopped(t *testing.T) {
 	}
 
 	reject()
-	var failure error
 	// For a moment n0 still hears the others, and a call that is cut short looks like silence.
 	cautions := 0
 	eventually(t, func() error {
 		err := tutti(t, "recover", "--lost", "n1,n2", "--addr", inside[0])
 		if err == nil {
-			failure = errors.New("two running nodes of three were declared lost without --yes")
-		} else if strings.Contains(err.Error(), "--yes") {
+			t.Fatal("two running nodes of three were declared lost without --yes")
+		}
+		if strings.Contains(err.Error(), "--yes") {
 			if cautions++; cautions == 10 {
 				return nil
 			}
 		}
 		return err
 	})
+	wantError(t, tutti(t, "recover", "--accept-data-loss", "--yes", "--addr", inside[0]), "nothing to give up")
 	for _, addr := range inside[1:] {
 		conn, err := net.Dial("tcp", addr)
 		must(t, err) // The node still runs.
 		conn.Close()
 	}
-	knownbug.Expect(t, "W1", failure)
 }

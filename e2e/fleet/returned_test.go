@@ -148,17 +148,20 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 	f.Load.Stop()
 	f.must(f.WaitHealthy(f.ctx()))
 	root := f.rootPeers()
+	// The root must keep its majority. The five nodes outside it have half of all peers, so some ensemble has three there.
 	var key string
 	var peers []*node
-	for candidate := range f.sold {
-		home, err := f.Locate(f.ctx(), candidate)
-		if f.must(err); key == "" || len(except(home.Peers(), root...)) > len(except(peers, root...)) {
-			key, peers = candidate, home.Peers()
+	for i := 0; len(except(peers, root...)) < 3; i++ {
+		if i == 1000 {
+			t.Fatal("every ensemble shares most of its nodes with the root, so the placement is uneven")
 		}
+		key = fmt.Sprint("seat", i)
+		home, err := f.Locate(f.ctx(), key)
+		f.must(err)
+		peers = home.Peers()
 	}
-	if len(except(peers, root...)) < 3 {
-		t.Skip("every ensemble shares most of its nodes with the root")
-	}
+	version := f.write(key, key)
+	f.must(f.WaitHealthy(f.ctx()))
 	devcluster.Kill(peers...)
 	destroyed, survivors := peers[:3], peers[3:]
 	f.tutti("recover", "--lost", fmt.Sprint(destroyed[0], ",", destroyed[1], ",", destroyed[2]), "--yes")
@@ -166,5 +169,5 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 	mount := f.unmount(survivors...)
 	f.awaitOutage(admin.DataLost, survivors...)
 	mount()
-	f.expect(key, key, f.sold[key])
+	f.expect(key, key, version)
 }

@@ -48,25 +48,3 @@ func TestKnownW13AStockClientsOwnTimeoutIsFinal(t *testing.T) {
 	}
 	knownbug.Expect(t, "W13", failure)
 }
-
-// This is the pattern of docs/clients.md, with a short hold.
-func TestKnownW13AVeryLateCopyOfAHoldTakesNoSeat(t *testing.T) {
-	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	ctx := devtest.Context(t)
-	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs(), Timeout: devtest.Patience})
-	devtest.Must(t, err)
-	defer c.Close()
-	hold := func() (reply any) {
-		reply, _ = c.Do(ctx, "CAS.SET", "{row7}:1", "0", "hold:ann", "order:{row7}:ann", "0", "held", "PX", "200")
-		return reply
-	}
-	hold()
-	var failure error
-	for deadline := time.Now().Add(devtest.Patience / 4); failure == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if hold() != nil {
-			failure = errors.New("a copy that came after the hold's time took the seat again")
-		}
-	}
-	knownbug.Expect(t, "W13", failure)
-}

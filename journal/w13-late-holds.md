@@ -8,8 +8,12 @@
 That was the suggested remedy, but it leaves a second route: the repeat is *refused*, the rival lets go, and the first copy takes seats from a fan who was told no. So a refused hold closes its order, by writing
 the same key, before it reads the seats. `best.lua` had that route after "sold out", and now replies null to a closed order. The Go client needs only the first half, since its outcomes are final.
 
-**Still open:** a copy that is later than the hold is long, such as ten minutes, finds the key gone. It sells nothing, and its seats still have their timer. `e2e.TestKnownW13AVeryLateCopyOfAHoldTakesNoSeat` shows it.
-An independent review showed that a hold with an absolute end closes this too, in a script that compares that end with `TIME`. That has not been built. It costs a further round trip, for the cluster's time, and a new argument to `best.lua`.
+That still left a copy that is later than the hold is long, such as ten minutes. It found the order's key gone, and kept free seats off sale for another ten. So a stock client now *opens* its order with a write of
+its own, and the hold names that version instead of 0. No version but 0 ever comes back, so no copy of the hold can pass once the order has been used, closed or forgotten. `best.lua` takes the version as a seventh argument.
+The two box offices that talk to the nodes without a gateway had no key for their orders at all, and now follow the whole pattern.
+
+An independent review had suggested an absolute end instead. That needs the cluster's time, since a client's clock that is behind would end holds early, and one that is ahead would let late copies in.
+It also needs a script or a new option for every hold. A version needs no clock.
 
 ## A stock client's own timeout cannot be made final
 
@@ -22,7 +26,7 @@ If it refuses, it refuses every write to a key that anybody has read while the w
 Timing the network does not help. TCP's own timestamps are not given to programs, a proxy in between makes them meaningless, and the server does not know the client's timeout, which may be as short as it likes.
 The client must therefore say something: a deadline, as the Go client does with `TUTTI.BY`, or a later write that the late one cannot pass, as the pattern does. With the pattern, closing the order makes any hold's outcome final.
 
-**Tests.** `clients.TestALateCopyOfAHoldTakesNoSeat` and the Go example's `TestAReusedOrderBuysOnlyWhatItHolds` fail without the fix. The stories about reused ids now delete the order's key first, which stands for its
-ending, and demand what they did before. The half that cannot be fixed is shown by `e2e.TestKnownW13AStockClientsOwnTimeoutIsFinal`, which is expected to fail.
+**Tests.** `clients.TestALateCopyOfAHoldTakesNoSeat`, `clients.TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat` and the Go example's `TestAReusedOrderBuysOnlyWhatItHolds` fail without the fix. The stories about reused ids now delete the order's key first, which stands for its
+ending, and demand what they did before. `e2e.TestAVeryLateCopyOfAHoldTakesNoSeat` lets a real timer run out, and `clients.TestSale` no longer excuses a seat that is left held. The half that cannot be fixed is shown by `e2e.TestKnownW13AStockClientsOwnTimeoutIsFinal`, which is expected to fail.
 
-**The cost.** A hold writes one more key, which lasts ten minutes. For a stock client a lost race now costs a write and such a key, where it used to cost only reads. On a full cluster it therefore ends in `OOM`, not in a plain no.
+**The cost.** A hold writes one more key, which lasts ten minutes. For a stock client a hold is now two writes in turn instead of one, and a lost race costs two writes and such a key, where it used to cost only reads. On a full cluster it therefore ends in `OOM`, not in a plain no.

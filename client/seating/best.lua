@@ -2,7 +2,8 @@
 -- they can be.
 --
 --   KEYS  block, order           such as {gig:stalls} and order:{gig:stalls}:ann-1
---   ARGV  rows, seats in a row, seats wanted, value, milliseconds [, version of the block's key]
+--   ARGV  rows, seats in a row, seats wanted, value, milliseconds [, version of the block's key
+--         [, version of the order's key]]
 --
 -- It replies {row, first seat, version}, or null if no such seats are free. Rows and seats count from 1,
 -- and a seat's key is block:row:seat. The seats are set to the value, which should name the order, as
@@ -11,6 +12,10 @@
 -- The order's key is a receipt, which lasts as long as the hold would. The same request gets the same
 -- reply for as long as the hold is untouched. Any other use of the order gets the error ORDERUSED. If the caller
 -- has closed the order, by setting that key to "closed", the reply is null.
+--
+-- A stock client first opens the order, by setting its key to "open", and gives that version as the seventh
+-- argument. Seats are then taken only while the key is unchanged. That version never comes back, so a copy of
+-- the request takes nothing, however late it is. The Go client's requests have deadlines, and need no such thing.
 --
 -- With five arguments, it searches the seats themselves from the first row. The sixth lets a crowd share
 -- that work. Read it with CAS.GET, afresh for every request, and after freeing any seats of your own.
@@ -32,14 +37,15 @@ end
 
 local function refuse(reason) return redis.error_reply('ERR ' .. reason) end
 
-if #KEYS ~= 2 or #ARGV < 5 or #ARGV > 6 then
+if #KEYS ~= 2 or #ARGV < 5 or #ARGV > 7 then
   return refuse('give a block and an order, then rows, seats in a row, seats wanted, value and milliseconds')
 end
 local block, order, value = KEYS[1], KEYS[2], ARGV[4]
 local rows, width = wholeNumber(ARGV[1], 1, maxSeats), wholeNumber(ARGV[2], 1, maxSeats)
 local wanted, lifetime = wholeNumber(ARGV[3], 1, maxWanted), wholeNumber(ARGV[5], 1, maxMilliseconds)
-local sharesSearches = #ARGV == 6
+local sharesSearches = #ARGV >= 6
 local versionRead = sharesSearches and wholeNumber(ARGV[6], 0, maxVersion)
+local opened = ARGV[7] and wholeNumber(ARGV[7], 0, maxVersion)
 if not (rows and width) or rows * width > maxSeats then
   return refuse('a block has whole numbers of rows and seats, and 1 to ' .. maxSeats .. ' seats in all; divide a larger one')
 elseif not wanted then
@@ -47,7 +53,9 @@ elseif not wanted then
 elseif not lifetime then
   return refuse('a hold lasts a whole number of milliseconds, from 1 to a year')
 elseif sharesSearches and not versionRead then
-  return refuse("the last argument is the version of the block's key, as CAS.GET has just given it")
+  return refuse("the sixth argument is the version of the block's key, as CAS.GET has just given it")
+elseif ARGV[7] and not opened then
+  return refuse("the seventh argument is the version with which the order's key was opened")
 elseif #block > maxNameBytes or #value > maxValueBytes then
   return refuse("a block's name may have " .. maxNameBytes .. ' bytes, and the value ' .. maxValueBytes)
 elseif string.sub(order, 1, #block + 7) ~= 'order:' .. block .. ':' then
@@ -66,8 +74,13 @@ if receipt == 'closed' then
   return false
 end
 
+local isOpen = receipt == 'open' and receiptVersion == opened
+if opened and not receipt then
+  return redis.error_reply('ORDERUSED this order has ended, or was never opened; use a new order')
+end
+
 -- The receipt was written together with its seats, so any seat with another version has changed since.
-if receipt then
+if receipt and not isOpen then
   local row, first, earlierRequest = string.match(receipt, '^(%d+):(%d+) (.*)$')
   if earlierRequest ~= request then
     return redis.error_reply('ORDERUSED this order has made another request; use a new order')
@@ -147,7 +160,7 @@ local function bestIn(row)
 end
 
 local function hold(row, first)
-  local command = {'CAS.SET', order, 0, row .. ':' .. first .. ' ' .. request}
+  local command = {'CAS.SET', order, receiptVersion, row .. ':' .. first .. ' ' .. request}
   for seat = first, first + wanted - 1 do
     table.insert(command, seatKey(row, seat))
     table.insert(command, 0)

@@ -27,6 +27,7 @@ func TestBestAvailable(t *testing.T) {
 	t.Run("offers seats however they were freed", func(t *testing.T) { testFreeing(t, c) })
 	t.Run("shares only searches made since the caller's read", func(t *testing.T) { testSharing(t, c) })
 	t.Run("refuses a used order", func(t *testing.T) { testUsedOrder(t, c) })
+	t.Run("takes seats only while an order is open", func(t *testing.T) { testOpenOrder(t, c) })
 	t.Run("puts only seats under the seats' prefix", func(t *testing.T) { testSeatMap(t, c) })
 	t.Run("refuses bad arguments", func(t *testing.T) { testBadArguments(t, c) })
 	t.Run("reads the largest block", func(t *testing.T) { testLargestBlock(t, c) })
@@ -235,17 +236,35 @@ func testUsedOrder(t *testing.T, c *client.Client) {
 	expect(t, "an order that has run out", ask(t, c, "{expired}", "ann", request...), "2:1")
 }
 
+func testOpenOrder(t *testing.T, c *client.Client) {
+	b := Block{"{open}", 1, 1}
+	open := func() string { return fmt.Sprint(do(t, c, "CAS.SET", b.OrderKey("ann"), "0", "open")) }
+	hold := func(opened string) string {
+		return ask(t, c, b.Name, "ann", "1", "1", "1", "hold:ann", "600000", version(t, c, b.Name), opened)
+	}
+	expect(t, "an order that was never opened", hold("0"), "ORDERUSED")
+	first := open()
+	expect(t, "an open order", hold(first), "1:1")
+	expect(t, "a repeat", hold(first), "1:1")
+	expect(t, "a repeat that found the order used", hold("0"), "1:1")
+	do(t, c, "DEL", b.Seat(1, 1), b.OrderKey("ann")) // as when the hold's time is up
+	expect(t, "a very late copy", hold(first), "ORDERUSED")
+	second := open()
+	expect(t, "one that follows a very late copy of the opening", hold(first), "ORDERUSED")
+	expect(t, "the seat is still free", hold(second), "1:1")
+}
+
 func testBadArguments(t *testing.T, c *client.Client) {
 	good := []string{"2", "2", "2", "hold", "600000", "0"}
-	for _, i := range []int{0, 1, 2, 4, 5} {
+	for _, i := range []int{0, 1, 2, 4, 5, 6} {
 		for _, bad := range []string{"", "-1", "1.5", "nan", "inf", "1e1", "0x2", " 2", "two", strings.Repeat("9", 20), strings.Repeat("9", 400)} {
-			args := slices.Clone(good)
+			args := append(slices.Clone(good), "0")[:max(len(good), i+1)]
 			args[i] = bad
 			expect(t, fmt.Sprintf("%.30q", args), ask(t, c, "{bad}", "ann", args...), "ERR")
 		}
 	}
 	for _, args := range [][]string{
-		good[:4], append(slices.Clone(good), "0"),
+		good[:4], append(slices.Clone(good), "0", "0"),
 		{"0", "2", "2", "hold", "1000"}, {"2", "0", "2", "hold", "1000"}, {"2", "2", "0", "hold", "1000"}, {"2", "2", "2", "hold", "0"},
 		{"100", "50", "2", "hold", "1000"}, {"1", fmt.Sprint(MaxSeats + 1), "2", "hold", "1000"}, {"1", "200", "101", "hold", "1000"},
 		{"2", "2", "2", strings.Repeat("v", 1025), "1000"},

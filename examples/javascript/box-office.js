@@ -23,23 +23,25 @@ export class BoxOffice {
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
-    // The order's key outlasts a release, so a late copy of this request is refused.
-    let version = await this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), 0, "held", "PX", HOLD_MS);
-    if (!version) {
-      await this.#close(order);
-      version = await this.#find(seats, `hold:${order}`);
+    const opened = await this.#open(order);
+    let version = null;
+    if (opened) {
+      version = await this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), opened, "held", "PX", HOLD_MS);
+      if (!version) await this.#close(order, opened);
     }
+    version ??= await this.#find(seats, `hold:${order}`);
     return version && { order, seats, version };
   }
 
   /** Takes the best adjacent seats that are free, or returns null. An order that has been used throws ORDERUSED. */
   async holdBest(order, count) {
     const { block, rows, rowSeats } = this;
+    const opened = await this.#open(order);
     // This version tells the script which searches, made for other fans, are recent enough to answer this one.
     const [[, searched]] = await this.tutti.call("CAS.GET", block);
-    const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched);
+    const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched, opened);
     let best = await ask();
-    if (!best && !(await this.#close(order))) best = await ask(); // Another copy of the request may just have found seats.
+    if (!best && opened && !(await this.#close(order, opened))) best = await ask(); // Another copy of the request may just have found seats.
     if (!best) return null;
     const [row, first, version] = best;
     return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };
@@ -61,9 +63,15 @@ export class BoxOffice {
     return `order:${this.block}:${order}`;
   }
 
+  /** Returns the version that a hold must name, or 0 if the order has been used. It never comes back, so a late copy takes nothing. */
+  async #open(order) {
+    const key = this.#orderKey(order);
+    return (await this.#swap([key], 0, "open", "PX", HOLD_MS)) ?? (await this.#find([key], "open")) ?? 0;
+  }
+
   /** Sees to it that no copy of a refused hold, which may still be on its way, takes seats later. */
-  #close(order) {
-    return this.tutti.call("CAS.SET", this.#orderKey(order), 0, "closed", "PX", HOLD_MS);
+  #close(order, opened) {
+    return this.#swap([this.#orderKey(order)], opened, "closed", "PX", HOLD_MS);
   }
 
   #swap(seats, version, value, ...more) {

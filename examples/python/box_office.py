@@ -29,21 +29,23 @@ class BoxOffice:
 
     def hold(self, order, seats):
         """Takes all the seats for an order, whose id must be unique, or returns None."""
-        # The order's key outlasts a release, so a late copy of this request is refused.
-        version = self._swap(seats, 0, f"hold:{order}", self._order_key(order), 0, "held", "PX", HOLD_MS)
-        if not version:
-            self._close(order)
-            version = self._find(seats, f"hold:{order}")
+        version = None
+        if opened := self._open(order):
+            version = self._swap(seats, 0, f"hold:{order}", self._order_key(order), opened, "held", "PX", HOLD_MS)
+            if not version:
+                self._close(order, opened)
+        version = version or self._find(seats, f"hold:{order}")
         return Hold(order, seats, version) if version else None
 
     def hold_best(self, order, count):
         """Takes the best adjacent seats that are free, or returns None. An order that has been used raises ORDERUSED."""
+        opened = self._open(order)
         # This version tells the script which searches, made for other fans, are recent enough to answer this one.
         [(_, searched)] = self.tutti.execute_command("CAS.GET", self.block)
         keys = [self.block, self._order_key(order)]
-        args = [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched]
+        args = [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched, opened]
         best = self._best(keys, args)
-        if not best and not self._close(order):
+        if not best and opened and not self._close(order, opened):
             best = self._best(keys, args)  # Another copy of the request may just have found seats.
         if not best:
             return None
@@ -63,9 +65,14 @@ class BoxOffice:
     def _order_key(self, order):
         return f"order:{self.block}:{order}"
 
-    def _close(self, order):
+    def _open(self, order):
+        """Returns the version that a hold must name, or 0 if the order has been used. It never comes back, so a late copy takes nothing."""
+        key = self._order_key(order)
+        return self._swap([key], 0, "open", "PX", HOLD_MS) or self._find([key], "open") or 0
+
+    def _close(self, order, opened):
         """Sees to it that no copy of a refused hold, which may still be on its way, takes seats later."""
-        return self.tutti.execute_command("CAS.SET", self._order_key(order), 0, "closed", "PX", HOLD_MS)
+        return self._swap([self._order_key(order)], opened, "closed", "PX", HOLD_MS)
 
     def _swap(self, seats, version, value, *more):
         return self.tutti.execute_command("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *more)

@@ -116,3 +116,80 @@ func TestALateCopyOfAHoldTakesNoSeat(t *testing.T) {
 		}
 	}
 }
+
+// These record every command of four holds: one that is released, one that is refused, and one of each with
+// best.lua. Then the orders' keys end, and all the commands arrive again, close together and then far apart.
+const (
+	veryLateCopiesInPython = `
+import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from box_office import BoxOffice
+office = BoxOffice(sys.argv[1], "{python}", 1, 1)
+seat, send, sent = office.seat(1, 1), office.tutti.execute_command, []
+def record(*command, **options):
+    sent.append(command)
+    return send(*command, **options)
+office.tutti.execute_command = record
+office.release(office.hold_best("ann", 1))
+bob = office.hold("bob", [seat])
+assert not office.hold("cy", [seat]) and not office.hold_best("di", 1)
+office.release(bob)
+def end_orders():
+    send("DEL", *("order:{python}:" + order for order in ("ann", "bob", "cy", "di")))
+for ends_again in (False, True):
+    end_orders()
+    for command in sent:
+        try:
+            send(*command)
+        except Exception as error:
+            assert str(error).startswith("ORDERUSED"), error
+        if send("EXISTS", seat):
+            sys.exit(f"{command} took the seat")
+        if ends_again:
+            end_orders()
+print("free")
+`
+	veryLateCopiesInJavaScript = `
+import assert from "node:assert";
+import { BoxOffice } from "../../examples/javascript/box-office.js";
+const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
+const { tutti } = office;
+await tutti.ping();
+const [seat, send, sent] = [office.seat(1, 1), tutti.sendCommand, []];
+tutti.sendCommand = (command, ...rest) => {
+  sent.push(command);
+  return send.call(tutti, command, ...rest);
+};
+await office.release(await office.holdBest("ann", 1));
+const bob = await office.hold("bob", [seat]);
+assert(!(await office.hold("cy", [seat])) && !(await office.holdBest("di", 1)));
+await office.release(bob);
+tutti.sendCommand = send;
+const endOrders = () => tutti.del(["ann", "bob", "cy", "di"].map((order) => "order:{javascript}:" + order));
+for (const endsAgain of [false, true]) {
+  await endOrders();
+  for (const { name, args } of sent) {
+    await tutti.call(name, ...args).catch((error) => assert.match(error.message, /^ORDERUSED/));
+    assert(!(await tutti.exists(seat)), name + " took the seat");
+    if (endsAgain) await endOrders();
+  }
+}
+console.log("free");
+tutti.disconnect();
+`
+)
+
+func TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat(t *testing.T) {
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for language, argv := range map[string][]string{
+		"Python":     {python, "-c", veryLateCopiesInPython, gateway},
+		"JavaScript": {"node", "--input-type=module", "-e", veryLateCopiesInJavaScript, gateway},
+	} {
+		t.Run(language, func(t *testing.T) {
+			if out := run(t, argv...); out != "free\n" {
+				t.Errorf("it printed:\n%s", out)
+			}
+		})
+	}
+}

@@ -102,29 +102,63 @@ func rueidisSender(c rueidis.Client) sender {
 type sender func(ctx context.Context, words ...string) (any, error)
 
 func (send sender) step(ctx context.Context, step string, o order) (int64, error) {
-	name, value, expiry := "CAS.SET", []string{"sold:" + o.id}, []string(nil)
 	switch step {
 	case "hold":
-		value, expiry = []string{"hold:" + o.id}, []string{"PX", "600000"}
+		return send.hold(ctx, o)
 	case "release":
-		name, value = "CAS.DEL", nil
+		return send.swap(ctx, "CAS.DEL", o.seats, o.version, nil)
 	}
-	words := []string{name}
-	for _, seat := range o.seats {
-		words = append(append(words, seat, fmt.Sprint(o.version)), value...)
+	sold := fmt.Sprintf("sold:%s:%d:%d", o.id, o.version, len(o.seats))
+	version, err := send.swap(ctx, "CAS.SET", o.seats, o.version, []string{sold})
+	if version != 0 || err != nil {
+		return version, err
 	}
-	reply, err := send.persist(ctx, append(words, expiry...)...)
-	if n, ok := reply.(int64); ok || err != nil {
-		return n, err
+	return send.find(ctx, o.seats, sold)
+}
+
+func (send sender) hold(ctx context.Context, o order) (version int64, err error) {
+	key := []string{"order:" + o.seats[0] + ":" + o.id} // The seat gives the key its hash tag.
+	opened, err := send.swap(ctx, "CAS.SET", key, 0, []string{"open"}, "PX", "600000")
+	if opened == 0 && err == nil {
+		opened, err = send.find(ctx, key, "open")
 	}
-	// What refused this request may be an earlier copy of it.
-	if reply, err = send.persist(ctx, "CAS.GET", o.seats[0]); err != nil {
+	if opened != 0 {
+		version, err = send.swap(ctx, "CAS.SET", o.seats, 0, []string{"hold:" + o.id}, key[0], fmt.Sprint(opened), "held", "PX", "600000")
+		if version == 0 && err == nil {
+			_, err = send.swap(ctx, "CAS.SET", key, opened, []string{"closed"}, "PX", "600000")
+		}
+	}
+	if version != 0 || err != nil {
+		return version, err
+	}
+	return send.find(ctx, o.seats, "hold:"+o.id)
+}
+
+// swap names each key with the version and the value, if there is one. It returns 0 for a refusal.
+func (send sender) swap(ctx context.Context, command string, keys []string, version int64, value []string, more ...string) (int64, error) {
+	words := []string{command}
+	for _, key := range keys {
+		words = append(append(words, key, fmt.Sprint(version)), value...)
+	}
+	reply, err := send.persist(ctx, append(words, more...)...)
+	n, _ := reply.(int64)
+	return n, err
+}
+
+// find returns the version of a write that gave all the keys the value. What refused a step may be another copy of it.
+func (send sender) find(ctx context.Context, keys []string, value string) (version int64, err error) {
+	reply, err := send.persist(ctx, append([]string{"CAS.GET"}, keys...)...)
+	if err != nil {
 		return 0, err
 	}
-	if found := reply.([]any)[0].([]any); found[0] == value[0] {
-		return found[1].(int64), nil
+	for i, pair := range reply.([]any) {
+		found := pair.([]any)
+		if found[0] != value || i > 0 && found[1] != version {
+			return 0, nil
+		}
+		version = found[1].(int64)
 	}
-	return 0, nil
+	return version, nil
 }
 
 // persist repeats a command until it is answered, or refused for a reason that will not pass.

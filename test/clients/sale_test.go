@@ -149,14 +149,13 @@ func (s *sale) awaitSales(when string) {
 	}))
 }
 
-// audit reads every row. A seat that nobody bought may still be held: a copy of a hold can
+// audit reads every row. A seat that nobody bought must be free, though a copy of a hold can
 // arrive after the hold has been refused or released.
 func (s *sale) audit(cluster *devcluster.Cluster) {
 	ctx := devtest.Context(s.t)
 	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
 	devtest.Must(s.t, err)
 	defer c.Close()
-	strays := 0
 	for row := range s.orders.Load()/ordersPerRow + 1 {
 		var seats []string
 		for n := range seatsPerRow {
@@ -165,16 +164,15 @@ func (s *sale) audit(cluster *devcluster.Cluster) {
 		items, err := c.MGet(ctx, seats...)
 		devtest.Must(s.t, err)
 		for i, item := range items {
-			state, id, _ := strings.Cut(string(item.Value), ":")
-			if owner := s.owners[seats[i]]; (owner != "" || state == "sold") && (state != "sold" || id != owner) {
+			state, rest, _ := strings.Cut(string(item.Value), ":")
+			id, _, _ := strings.Cut(rest, ":")
+			if owner := s.owners[seats[i]]; (owner != "" || state != "") && (state != "sold" || id != owner) {
 				s.t.Errorf("%s is %q, but its buyer is %q", seats[i], item.Value, owner)
-			} else if state == "hold" {
-				strays++
 			}
 		}
 	}
 	if s.refused == 0 {
 		s.t.Error("no two orders ever wanted the same seat")
 	}
-	s.t.Logf("sold %v, refused %d, and left %d seats held", s.sold, s.refused, strays)
+	s.t.Logf("sold %v, and refused %d", s.sold, s.refused)
 }

@@ -18,13 +18,21 @@ export class BoxOffice {
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
-    const version = await this.#swap(seats, 0, `hold:${order}`, "PX", HOLD_MS);
+    const key = `order:${seats[0]}:${order}`; // The seat gives the key its hash tag.
+    const opened = (await this.#swap([key], 0, "open", "PX", HOLD_MS)) ?? (await this.#find([key], "open"));
+    let version = null;
+    if (opened) {
+      version = await this.#swap(seats, 0, `hold:${order}`, key, opened, "held", "PX", HOLD_MS);
+      if (!version) await this.#swap([key], opened, "closed", "PX", HOLD_MS);
+    }
+    version ??= await this.#find(seats, `hold:${order}`);
     return version && { order, seats, version };
   }
 
   /** Makes a hold permanent, or returns false if it has ended. */
   async confirm({ order, seats, version }) {
-    return Boolean(await this.#swap(seats, version, `sold:${order}`));
+    const sold = `sold:${order}:${version}:${seats.length}`;
+    return Boolean((await this.#swap(seats, version, sold)) ?? (await this.#find(seats, sold)));
   }
 
   /** Frees the seats, unless the hold has ended. */
@@ -36,12 +44,15 @@ export class BoxOffice {
     this.#tutti.disconnect();
   }
 
-  async #swap(seats, version, value, ...expiry) {
-    const written = await this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...expiry]);
-    if (written) return written;
-    // What refused this request may be an earlier copy of it.
-    const [[found, current]] = await this.#send("CAS.GET", [seats[0]]);
-    return found === value ? current : null;
+  #swap(seats, version, value, ...more) {
+    return this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...more]);
+  }
+
+  /** What refused a step may be another copy of it. Then every seat has its value, from one write. */
+  async #find(seats, value) {
+    const found = await this.#send("CAS.GET", seats);
+    const [[, current]] = found;
+    return found.every((seat) => seat[0] === value && seat[1] === current) ? current : null;
   }
 
   async #send(name, args) {

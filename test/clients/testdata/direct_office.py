@@ -35,24 +35,31 @@ class BoxOffice:
 
     def hold(self, order, seats):
         """Takes all the seats for an order, whose id must be unique, or returns None."""
-        version = self._swap(seats, 0, f"hold:{order}", "PX", HOLD_MS)
+        key, version = f"order:{seats[0]}:{order}", None  # The seat gives the key its hash tag.
+        if opened := self._swap([key], 0, "open", "PX", HOLD_MS) or self._find([key], "open"):
+            version = self._swap(seats, 0, f"hold:{order}", key, opened, "held", "PX", HOLD_MS)
+            if not version:
+                self._swap([key], opened, "closed", "PX", HOLD_MS)
+        version = version or self._find(seats, f"hold:{order}")
         return Hold(order, seats, version) if version else None
 
     def confirm(self, hold):
         """Makes a hold permanent, or returns False if it has ended."""
-        return bool(self._swap(hold.seats, hold.version, f"sold:{hold.order}"))
+        sold = f"sold:{hold.order}:{hold.version}:{len(hold.seats)}"
+        return bool(self._swap(hold.seats, hold.version, sold) or self._find(hold.seats, sold))
 
     def release(self, hold):
         """Frees the seats, unless the hold has ended."""
         self._send("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, hold.version)))
 
-    def _swap(self, seats, version, value, *expiry):
-        written = self._send("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *expiry)
-        if written:
-            return written
-        # What refused this request may be an earlier copy of it.
-        [(found, version)] = self._send("CAS.GET", seats[0])
-        return version if found == value else None
+    def _swap(self, seats, version, value, *more):
+        return self._send("CAS.SET", *(arg for seat in seats for arg in (seat, version, value)), *more)
+
+    def _find(self, seats, value):
+        """What refused a step may be another copy of it. Then every seat has its value, from one write."""
+        found = self._send("CAS.GET", *seats)
+        current = found[0][1]
+        return current if all(seat == [value, current] for seat in found) else None
 
     def _send(self, *command):
         deadline = time.monotonic() + GIVE_UP_SECONDS

@@ -59,4 +59,7 @@ Without a gateway, a client of an ensemble that has really lost its majority is 
 node-redis's cluster client, which is listed only for gateways, asks the same node for the map after a redirect, and so stays with a node that is cut off, as it did before.
 
 A connection that breaks still makes go-redis, ioredis and redis-py's cluster client send writes again, as with Redis. A server still closes one when it shuts down, or in a shortage if the client does not take its replies
-or holds most of the connections.
+or holds most of the connections. `clients.TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks` shows it, and is expected to fail.
+
+No server can prevent that. A request has no id, and a library names nothing that is the same on two of its connections. So the copy is byte for byte what a second caller on that machine would send who wants
+to count too. The server cannot even know whether its first reply was read. Refusing to repeat a write would refuse that caller, and repeating the first reply would lose her write.

@@ -31,12 +31,16 @@ In each, a server gets a transaction, or a plain write, on a connection that has
 commands with no `WATCH`. Every server, the old one included, gets the same bytes from the same address at the same times, for ioredis names nothing that is the same on two of its connections.
 So whatever the servers remember or tell each other, they must do the same in both runs. They either apply the unguarded write in the first, or refuse an ordinary one in the second.
 
-`clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` shows the second way, and `clients.TestKnownW14IoredisSendsAnUnbatchedTransactionsWritesBare` the third. Both are expected to fail.
+`clients.TestKnownW14IoredisSendsAnUnansweredTransactionAgainWithoutItsWatch` shows the first way, `clients.TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap` the second, and `clients.TestKnownW14IoredisSendsAnUnbatchedTransactionsWritesBare` the third. All are expected to fail.
 
 ## What we did not do
 
 - **Refuse ioredis's transactions that have no `WATCH`,** which an earlier trial did, **or refuse its `WATCH`.** Either closes every way, and either breaks programs that work with Redis.
 - **Send an error before closing,** for a transaction that is on its way to take as its reply. By the library's source, an error that it has not asked for ends a program that has no listener for those.
+- **Answer `MULTI` before `EXEC` has committed,** so that the first way is open for one round trip only. A trial with a commit that took a second showed that nodes and gateways do so already.
+- **Refuse only the unguarded transactions that come just after a watched connection from the same address has broken.** The usual cause of the break is the death of the server that knew of the watch, and in the second
+  way the transaction goes to another node. So this closes none of the three. It would also refuse honest transactions whenever a neighbouring program exits with a watch.
+- **Have a server that has just started refuse them.** The library may instead reach another gateway, which has long been running, and a program that starts together with its gateway would fail.
 
 ## What it cost
 

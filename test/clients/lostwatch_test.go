@@ -3,12 +3,16 @@
 package clients
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/knownbug"
@@ -18,6 +22,34 @@ import (
 
 // brittlePath returns an address that leads to another, and a function that breaks its connections as a crash would.
 func brittlePath(t *testing.T, to string) (addr string, snap func()) {
+	return brittlePathWith(t, to, func(near, far net.Conn) {
+		go func() { io.Copy(far, near); far.Close() }()
+		go func() { io.Copy(near, far); near.Close() }()
+	})
+}
+
+// pathThatBreaksAt breaks the first connection on which a word is sent or answered, and loses that message.
+func pathThatBreaksAt(t *testing.T, to, word string) string {
+	var broken atomic.Bool
+	pour := func(dst, src net.Conn) {
+		defer dst.Close()
+		defer src.Close()
+		for buf := make([]byte, 1<<16); ; {
+			n, err := src.Read(buf)
+			if err != nil || bytes.Contains(buf[:n], []byte(word)) && broken.CompareAndSwap(false, true) {
+				return
+			}
+			dst.Write(buf[:n])
+		}
+	}
+	addr, _ := brittlePathWith(t, to, func(near, far net.Conn) {
+		go pour(far, near)
+		go pour(near, far)
+	})
+	return addr
+}
+
+func brittlePathWith(t *testing.T, to string, join func(near, far net.Conn)) (addr string, snap func()) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	devtest.Must(t, err)
 	t.Cleanup(func() { l.Close() })
@@ -34,8 +66,7 @@ func brittlePath(t *testing.T, to string) (addr string, snap func()) {
 				continue
 			}
 			open.Store(near, nil)
-			go func() { io.Copy(far, near); far.Close() }()
-			go func() { io.Copy(near, far); near.Close() }()
+			join(near, far)
 		}
 	}()
 	return l.Addr().String(), func() {
@@ -106,6 +137,34 @@ func TestIoredisIsNotRedirectedBetweenWatchAndExec(t *testing.T) {
 	if !ann("watch", "get", "buy") {
 		t.Error("she cannot start again")
 	}
+}
+
+// The connection breaks just as MULTI and EXEC are sent. The library sends them again on a new one.
+func TestKnownW14IoredisSendsAnUnansweredTransactionAgainWithoutItsWatch(t *testing.T) {
+	n := startStubs(t, 1)[0]
+	ann := newFan(t, pathThatBreaksAt(t, n.addr, "\r\nmulti\r\n"), "")
+	ann("watch", "get")
+	if bob := newFan(t, n.addr, ""); !bob("watch", "get", "buy") {
+		t.Fatal("an ordinary transaction failed")
+	}
+	var err error
+	if ann("buy") {
+		err = errors.New("the seat was sold to both")
+	}
+	knownbug.Expect(t, "W14", err)
+}
+
+// The reply to a write is lost with its connection. The library sends the write again, as it would to Redis.
+func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
+	n := startStubs(t, 1)[0]
+	c := redis.NewClient(&redis.Options{Addr: pathThatBreaksAt(t, n.addr, ":4242\r\n")})
+	defer c.Close()
+	count, err := c.IncrBy(devtest.Context(t), "count", 4242).Result()
+	devtest.Must(t, err)
+	if count != 4242 {
+		err = fmt.Errorf("one INCRBY of 4242 gave %d", count)
+	}
+	knownbug.Expect(t, "W7", err)
 }
 
 // The cluster client has reloaded its map for the sake of another key. What the new leader gets is byte for byte

@@ -137,6 +137,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	select {
 	case err = <-c.poller.first:
 		if err == nil {
+			go c.patrol()
 			return c, nil
 		}
 	case <-ctx.Done():

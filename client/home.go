@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/wait"
 )
 
 // An address says nothing of who answers there, since it may have passed to another cluster. So every
@@ -28,6 +30,8 @@ const (
 	gonePatience = time.Second
 	// surveyEvery is the least time between two searches for the cluster.
 	surveyEvery = 250 * time.Millisecond
+	// patrolEvery is how often the client looks at the given addresses when nothing makes it.
+	patrolEvery = 10 * time.Second
 )
 
 // identity is a reply to TUTTI.CLUSTER.
@@ -63,6 +67,8 @@ type home struct {
 	judged  time.Time
 	// strangers have been seen running beside the client's cluster, and so never take its place.
 	strangers map[identity]bool
+	// patrolled is when one of the clients last began a patrol.
+	patrolled atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// members has the address of every node that a map of the present cluster has listed. It is false for
@@ -269,6 +275,64 @@ func (c *Client) isReplaced(present, newcomer identity) bool {
 	// Any one address may be stale, and a client that has had no trouble has fetched no map that says so.
 	pointedAt := 2*takenGiven > len(h.given)
 	return !c.closed() && !h.strangers[newcomer] && pointedAt && (newcomer.restoredAfter(present) || 2*taken > len(addrs))
+}
+
+// patrol runs until the client is closed. A client that has no trouble opens no connection and fetches no map. It
+// would then first hear that its addresses have passed to a rehearsal of a restore when its own cluster is
+// silent, which is too late to tell that from a real one.
+func (c *Client) patrol() {
+	for wait.For(c.life, patrolEvery) {
+		last := c.home.patrolled.Load()
+		if (last == nil || time.Since(*last) >= patrolEvery/2) && c.home.patrolled.CompareAndSwap(last, new(time.Now())) {
+			c.lookAround()
+		}
+	}
+}
+
+// lookAround notes which clusters run beside the client's at the given addresses, and which of those addresses have left it.
+func (c *Client) lookAround() {
+	h, present := c.home, c.home.present.Load()
+	sample := slices.Clone(h.given)
+	rand.Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
+	sample = sample[:min(len(sample), firstSample)]
+	var others []identity
+	own := 0
+	c.survey(sample, gonePatience, func(_ string, who identity) (more bool) {
+		if who == *present {
+			own++
+		} else {
+			others = append(others, who)
+		}
+		return true
+	})
+	if own == len(sample) {
+		return
+	}
+	// Only an answer that comes after the others' shows that the clusters ran side by side.
+	members := slices.DeleteFunc(h.addrs(), h.hasLeft)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	var witness *node
+	c.survey(members[:min(len(members), firstSample)], gonePatience, func(addr string, who identity) (more bool) {
+		if who == *present {
+			witness = c.node(addr)
+		}
+		return witness == nil
+	})
+	if witness == nil {
+		return
+	}
+	c.poller.refresh(witness)
+	select {
+	case h.judging <- struct{}{}:
+		defer func() { <-h.judging }()
+	case <-c.life.Done():
+		return
+	}
+	if h.present.Load() == present {
+		for _, who := range others {
+			h.strangers[who] = true
+		}
+	}
 }
 
 // survey asks all the addresses at once which cluster they belong to, and reports those that answer in time.

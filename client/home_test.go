@@ -1,10 +1,13 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/knownbug"
 )
 
 var (
@@ -92,6 +95,59 @@ func TestAClusterThatRanBesideTheClientsNeverTakesItsPlace(t *testing.T) {
 		if _, err := c.Get(t.Context(), "seat"); err == nil || !strings.Contains(err.Error(), "belongs to cluster a2") {
 			t.Fatalf("a read gave %v", err)
 		}
+	})
+}
+
+// The client has only the address of node 2, and no trouble that would make it look about.
+func TestAnIdleClientNoticesWhatBecomesOfItsAddresses(t *testing.T) {
+	for name, meanwhile := range map[string]func(f *fakeCluster){
+		"a rehearsal runs there": func(f *fakeCluster) { f.handOver(restored, 9, 2) },
+		"its node is removed": func(f *fakeCluster) {
+			f.nodes[2].kill()
+			f.with(func() { f.nodes[2].who = identity{} })
+			f.elect(0, 6, 0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(t *testing.T, f *fakeCluster) {
+				f.handOver(ours, 5, 0, 1, 2)
+				c, err := f.dialAt(2)
+				if err != nil {
+					t.Fatal(err)
+				}
+				meanwhile(f)
+				time.Sleep(12 * time.Second)
+				f.nodes[0].freeze()
+				f.nodes[1].freeze()
+				f.handOver(restored, 9, 2)
+				for range 3 {
+					if _, err := c.Get(t.Context(), "seat"); err == nil {
+						t.Fatal("the rehearsal has answered, during a pause of the client's cluster")
+					}
+				}
+			})
+		})
+	}
+}
+
+// The rehearsal begins on a member's machine just as the rest pause. A real restore would look the same.
+func TestKnownW3ARehearsalThatBeginsDuringAnOutageIsFollowed(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.handOver(ours, 5, 0, 1, 2)
+		c, err := f.dialAt(2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.nodes[0].freeze()
+		f.nodes[1].freeze()
+		f.handOver(restored, 9, 2)
+		var failure error
+		for range 3 {
+			if _, err := c.Get(t.Context(), "seat"); err == nil {
+				failure = errors.New("the rehearsal has answered")
+			}
+		}
+		knownbug.Expect(t, "W3", failure)
 	})
 }
 

@@ -91,6 +91,14 @@ func (p *poller) redirected(slot int, to *node) {
 	p.client.sweeper.wake()
 }
 
+// refresh has a node asked for its map, and so for the list of members.
+func (p *poller) refresh(n *node) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.named[n] = true
+	p.client.sweeper.wake()
+}
+
 func (p *poller) stalled(slot int, suspect *node, since time.Duration) {
 	p.search(slot, suspect)
 	if since > patience {

@@ -27,12 +27,17 @@ Three independent reviews then found five more routes, each of which now has a t
 - A stranger's `WRONGPASS` ended `Dial`, so a gateway refused a quarter of the right passwords. That now takes a member, or most of the addresses.
 - A `WATCH` at a gateway outlived a new `init`, where its key could reach the same version again. Stamps now include the cluster's id.
 
+That still let a client follow a rehearsal that had long been running at most of its addresses, if its own cluster was then silent for a second. The client had had no trouble, so it had never looked.
+It now looks at the given addresses every 10 s (`Client.patrol`). A cluster that it finds there while its own still answers never takes that one's place. If an address does not lead to its own cluster, it also
+fetches a map, and so learns whether that node was removed. `client.TestAnIdleClientNoticesWhatBecomesOfItsAddresses` fails in both ways without this.
+
 **What no client can know.** If its whole cluster is silent, and another has taken over most of the addresses that it knows, that is exactly what a new `tutti init` looks like, and it follows.
-Likewise, if its cluster falls silent just when a restore of it answers at most of the addresses that it was
-given, that is what a real restore looks like. So rehearse restores at addresses that no client has.
+Likewise, if its cluster falls silent, and a restore of it has begun to answer at most of the given addresses since the client last saw the cluster, that is what a real restore looks like. The same nodes are
+silent, and the same ones answer, with the same words. A client that follows the real one, as is promised, follows this one too. Waiting for longer than a second only asks for a longer outage, and a rehearsal
+that had to be declared would no longer rehearse the real command. So rehearse restores at addresses that no client has. `client.TestKnownW3ARehearsalThatBeginsDuringAnOutageIsFollowed` shows it, and is expected to fail.
 
 **Tests.** `e2e.TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress` fails without the fix. `client.TestAClientMovesOnlyToTheSuccessorOfItsCluster` and its neighbours in `client/home_test.go` cover the rule.
 
 **The cost.** There is one new command, and a new client refuses the nodes of 47501fc and says why, so nodes are upgraded first. `Dial` opens up to eight more short connections, and takes up to
 half a second longer if half of its addresses are silent. It refuses a list in which half of the addresses, or more, are no longer members. A wrong password takes up to three tries to be refused. Following a restore takes a second if some old machines are silent. A client does not follow a restore that began while the old cluster
-still ran, nor one onto half of its addresses or fewer, until it is started again. Nothing is added to a request.
+still ran, nor one onto half of its addresses or fewer, until it is started again. A client, or a gateway as a whole, opens a short connection to each of up to nine given addresses every 10 s, and up to nine more if any of those does not answer as a member. Nothing is added to a request.

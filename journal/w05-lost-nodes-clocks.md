@@ -17,15 +17,20 @@ An independent review found that the first version had changed the assumption, a
 (seeds 468 and 1279, under the old check). So the bounds now cover both the census with them and the one without. If those disagree, nothing is learned.
 `sim.TestLostNodesWithWrongClocksMisleadNobody` catches the planted bug `lost-clocks-tip-the-census`. The old check is back, unchanged.
 
+The survivors could still be misled without a restart. After 12 minutes the time that they carried ran out, and they took their own census, though it was an hour from what they knew. They now keep the old bounds, which go on
+widening, and believe no census without the lost nodes that lies outside them. `sim.TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried` catches the planted bug `the-rest-outvote-the-carried-time`.
+
 **Rejected on paper.**
 
 - Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains.** While every lost node is away, nothing shows that the loss was a mistake. If the rest have also restarted, or 12 minutes have passed, and half of their own clocks are wrong,
-they go by a wrong time. That is the documented assumption, applied to the only fleet that they can know of.
+**What remains, and why it cannot be fixed.** Over half of the fleet is recorded as lost and is away, the rest restart, and most of their own clocks are wrong. They then go by a wrong time.
+`sim.TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks` shows it, and is expected to fail. Three nodes of which two are an hour ahead see just what three would see that had been off for an hour, and
+of which one is an hour behind. No clock of theirs counts through a power cut but those. In that second run the assumption holds, and they must tell the time, so they tell the same time in the first.
+Asking all of the rest to agree would let one wrong clock stop a recovery, and would still believe a lone survivor.
 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
 started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.
-While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only when the time that the nodes carry has run out, and not within seconds.
+While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have been restarted, or the lost ones removed. They refuse holds from when the time that they carry runs out until then.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -94,6 +96,55 @@ func TestNodesLostByMistakeKeepTheirSayInTheTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// loseFourOfSeven leaves the three peers of ensemble 0, of which two have wrong clocks, with a hold of 50 minutes.
+func (s *story) loseFourOfSeven() (left []*node) {
+	// The fastest steady clock and the slowest would keep each other's bounds narrow for ever.
+	for _, n := range s.nodes {
+		n.clock.steadyDrift = 1
+	}
+	s.settle()
+	left, away := s.nodes[:3], s.nodes[3:]
+	s.move(0, left...)
+	setClocks(time.Hour, left[:2]...)
+	s.pass(censusTime)
+	s.require(s.holdFor(50*time.Minute), "the hold is refused")
+	for _, n := range away {
+		n.crash()
+		n.lost = true
+	}
+	declareLost(left[0], away...)
+	s.pass(censusTime)
+	return left
+}
+
+func TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried(t *testing.T) {
+	p := calm(7, 3)
+	p.lease = 2 * time.Second
+	tell(t, p, func(s *story) {
+		left := s.loseFourOfSeven()
+		s.pass(25 * time.Minute)
+		s.require(!left[2].knowsTime(), "the time that they carry has not run out")
+		setClocks(0, left...)
+		s.await("they know the time again", func() bool { return left[0].knowsTime() && left[2].knowsTime() })
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+	})
+}
+
+// After a restart, they see just what the survivors of a real disaster would, with one clock an hour behind.
+func TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left := s.loseFourOfSeven()
+		s.anyTime = true
+		reboot(left...)
+		s.pass(censusTime)
+		var failure error
+		if left[2].knowsTime() && time.Duration(left[2].core.TimeOfDay()-s.timeOfDay())*time.Microsecond > time.Minute {
+			failure = errors.New("a node with a right clock goes by a time at which the hold has ended")
+		}
+		knownbug.Expect(t, "W5", failure)
+	})
 }
 
 func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {

@@ -560,6 +560,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "!enough || len(c.roster.lost) == 0", "true"}}},
 	{"time-outlives-a-return", "a time that was found without the lost nodes is kept when they come back",
 		[]edit{{"protocol/wallclock", "if c.known.withoutLost { c.forget() }", ""}}},
+	{"the-rest-outvote-the-carried-time", "once the time has run out, a census without the lost nodes may contradict it",
+		[]edit{{"protocol/wallclock", "c.carried, c.carries = c.known, true", ""}}},
 	{"correction-never-followed", "a node keeps to its old time after most clocks have been set",
 		[]edit{{"protocol/wallclock", "case news.countedAt > c.known.countedAt:", "case false:"}}},
 

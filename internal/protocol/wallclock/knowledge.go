@@ -44,7 +44,7 @@ func (k *knowledge) advance(steady time.Duration) {
 
 // learn takes in bounds that hold as of the last observe.
 func (c *Clock) learn(news knowledge) {
-	if !news.useful() || news.withoutLost && !c.doesWithoutLost() {
+	if !news.useful() || news.withoutLost && (!c.doesWithoutLost() || c.contradictsCarried(news)) {
 		return
 	}
 	both := interval{max(c.known.earliest, news.earliest), min(c.known.latest, news.latest)}
@@ -61,5 +61,8 @@ func (c *Clock) learn(news knowledge) {
 	case news.countedAt > c.known.countedAt:
 		// Both cannot be true, so most of the fleet's clocks have been set since the older census.
 		c.known = news
+	}
+	if !c.known.withoutLost {
+		c.carried, c.carries = c.known, true
 	}
 }

@@ -142,6 +142,7 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	c.known.countedAt = longAgo
 	if !confirmed {
 		c.forget()
+		c.carries = false
 	}
 }
 
@@ -165,6 +166,7 @@ func (c *Clock) HeardRoster(now mono.Time, version uint64, confirmed bool) {
 	c.outdatedUntil = now.Add(c.cfg.Lease)
 	if !confirmed {
 		c.forget()
+		c.carries = false
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/durable"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/slot"
 )
@@ -256,4 +257,42 @@ func TestABackupThatFailsRemovesNoFileOfItsSuccessor(t *testing.T) {
 	}
 	_, err := Open(t.Context(), dir)
 	must(t, err)
+}
+
+// A name outlasts a power cut only if the directory that has it was synced afterwards.
+func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	must(t, err)
+	synced := map[string]bool{}
+	syncDir = func(dir string) error {
+		names, _ := os.ReadDir(dir)
+		for _, name := range names {
+			synced[filepath.Join(dir, name.Name())] = true
+		}
+		return nil
+	}
+	defer func() { syncDir = durable.SyncDir }()
+	// Another program has just made two of the parents, and the backup makes the third.
+	must(t, os.MkdirAll(filepath.Join(top, "backups", "2027"), 0o700))
+	dir := filepath.Join(top, "backups", "2027", "january", "friday")
+	empty := func(_ context.Context, _ int, keep func(io.Reader) error) error {
+		var stream bytes.Buffer
+		return errors.Join(Write(&stream, new(kv.Table).Snapshot()), keep(&stream))
+	}
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, empty, func() {}))
+	for name := filepath.Join(dir, manifestName); name != top; name = filepath.Dir(name) {
+		if !synced[name] {
+			t.Errorf("a power cut could take away %s", name)
+		}
+	}
+
+	syncDir = func(dir string) error {
+		if dir == top {
+			return errors.New("the disk has failed")
+		}
+		return nil
+	}
+	if Save(t.Context(), dir+"2", &Manifest{Ensembles: 1}, empty, func() {}) == nil {
+		t.Error("a backup was saved although a parent could not be synced")
+	}
 }

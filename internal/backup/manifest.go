@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/brightgate/tutti/internal/durable"
@@ -90,7 +91,27 @@ func (m *Manifest) write(dir string, f *os.File) error {
 	if err := os.Rename(f.Name(), filepath.Join(dir, manifestName)); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(dir), durable.SyncDir(filepath.Join(dir, "..")))
+	return errors.Join(syncDir(dir), syncParents(dir))
+}
+
+// syncDir is a variable so that a test can see what a power cut would spare.
+var syncDir = durable.SyncDir
+
+// syncParents makes the way to a directory durable. Whoever made the parents may not have synced them yet, and
+// mkdir -p never does. It passes over those that cannot be synced, as ones that are read-only or closed to this user.
+func syncParents(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	for err == nil && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+		err = syncDir(dir)
+		if errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			err = nil
+		}
+	}
+	return err
 }
 
 func readManifest(dir string) (*Manifest, error) {

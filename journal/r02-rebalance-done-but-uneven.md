@@ -9,11 +9,12 @@ node does not return, it fails and says so. If the node was away from the start,
 
 An independent review found that the first version undid a `--cancel` given from another terminal. A cancel now writes the settings again, and the command plans again only if their revision is unchanged.
 
-**Tests.** `operate.TestARebalanceGoesOnWhenANodeThatPausedIsBack` and `operate.TestARebalanceThatIsCancelledDuringAPauseStaysCancelled`.
+A rebalance that nobody followed still ended uneven. So the root's leader now remembers for which nodes it called moves off, and plans again when one is back. It forgets after ten minutes, so that data does not start
+to move long after anybody asked, and when the settings are written, as by a cancel.
 
-**Rejected on paper.** Having the root plan again by itself. It would have to remember a rebalance for as long as a node is down, and data might start to move at any later time, with nobody watching.
+**Tests.** `operate.TestARebalanceGoesOnWhenANodeThatPausedIsBack`, `operate.TestARebalanceThatIsCancelledDuringAPauseStaysCancelled` and `root.TestARebalanceThatNobodyFollowsGoesOnAfterAPause`.
 
-**What remains.** A rebalance that nobody follows is not planned again. Running the command again does that.
-`root.TestKnownR2ARebalanceThatNobodyFollowsEndsUnevenAfterAPause` shows it.
+**What remains.** A new leader of the root does not know of the interruption. Telling it would change the format of the metadata, and running the command again does as well.
+`root.TestKnownR2ANewRootLeaderDoesNotResumeARebalance` shows it.
 
-**Cost.** `rebalance --wait` asks for one status first.
+**Cost.** `rebalance --wait` asks for one status first. Peers may start to move again up to ten minutes after a rebalance seemed to have ended.

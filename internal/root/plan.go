@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/placement"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/slot"
@@ -102,14 +104,44 @@ func (r *Root) plan(d *draft) {
 	for i := range lists {
 		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
 	}
+	resumes := r.interrupted.update(r.now, d.State, fix.missed)
 	switch {
-	case fix.unbalanced:
+	case fix.unbalanced || resumes:
 		lists = f.Rebalance(lists)
 	case fix.repairable:
 		lists = f.Repair(lists)
 	}
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+// resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start
+// to move long after anybody has asked for that.
+const resumeWithin = 10 * time.Minute
+
+// interruption is known to one term of the root's leader only.
+type interruption struct {
+	missed quorum.List
+	until  mono.Time
+	// settings is the cluster's record at the time. An operator's cancel writes it again.
+	settings *meta.Cluster
+}
+
+// update takes the nodes for which moves have just been called off, and reports whether one is back.
+func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) (resumes bool) {
+	if now > i.until || s.Cluster != i.settings {
+		i.missed = nil
+	}
+	if len(missed) > 0 {
+		i.missed = append(i.missed, missed.Without(i.missed...)...)
+		i.until, i.settings = now.Add(resumeWithin), s.Cluster
+	}
+	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
+		n := s.Node(id)
+		resumes = resumes || open(n)
+		return !n.Down
+	})
+	return resumes
 }
 
 func found(d *draft, f placement.Fleet) {
@@ -186,6 +218,8 @@ type fixer struct {
 	health *health
 
 	repairable, unbalanced, leaderLeaving bool
+	// missed has the nodes that were to get peers by a rebalance, and are down.
+	missed quorum.List
 }
 
 func newFixer(s *meta.State, h *health) *fixer {
@@ -261,7 +295,12 @@ func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) 
 	})
 	fix.repairable = true
 	// A healthy member was going only to even out the fleet, which is now to be done afresh.
-	fix.unbalanced = fix.unbalanced || e.ID != quorum.Root && open(fix.s.Node(kept))
+	if e.ID != quorum.Root && open(fix.s.Node(kept)) {
+		fix.unbalanced = true
+		if fix.s.Node(id).Down && !fix.missed.Has(id) {
+			fix.missed = append(fix.missed, id)
+		}
+	}
 	return append(list, kept)
 }
 

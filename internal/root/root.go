@@ -51,6 +51,8 @@ type Root struct {
 	health   health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
+	// interrupted is a rebalance whose moves were called off for nodes that went down.
+	interrupted interruption
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
 	mustPlan, mustMove, mustEven bool

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
@@ -66,10 +68,11 @@ func (op *snapshotOp) Run(tx *kv.Txn) { op.Snapshot = tx.Snapshot() }
 // export streams an ensemble's keys. The snapshot is a read like any other: it is taken under
 // the lease, and sent only once everything in it is committed.
 func (s *Server) export(w http.ResponseWriter, r *http.Request) {
-	if !s.awaitExportsTurn(r.Context()) {
+	leave := s.exports.enter(r.Context(), auth.Source(r.RemoteAddr))
+	if leave == nil {
 		return
 	}
-	defer func() { <-s.exporting }()
+	defer leave()
 	var op snapshotOp
 	ensemble, err := strconv.Atoi(r.URL.Query().Get("ensemble"))
 	switch {
@@ -85,22 +88,69 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = backup.Write(impatientWriter{w, &s.exportsWaiting}, op.Snapshot) // the reader can tell a stream that is cut short
+	_ = backup.Write(impatientWriter{w, &s.exports.waiting}, op.Snapshot) // the reader can tell a stream that is cut short
 }
 
-func (s *Server) awaitExportsTurn(ctx context.Context) bool {
+// exports bounds how many snapshots are held for backups. All callers share maxExports places. As many
+// more are spares, of which one address may have one, so that readers elsewhere cannot keep it waiting.
+type exports struct {
+	shared  chan struct{}
+	waiting atomic.Int64
+
+	mu     sync.Mutex
+	spares map[netip.Addr]*spare
+}
+
+// spare is an address's own place. It lasts for as long as any export holds it or waits for it.
+type spare struct {
+	place chan struct{}
+	users int
+}
+
+func newExports() *exports {
+	return &exports{shared: make(chan struct{}, maxExports), spares: map[netip.Addr]*spare{}}
+}
+
+// enter waits for a place, and returns the function that gives it back, or nil if ctx ends first.
+func (e *exports) enter(ctx context.Context, from netip.Addr) (leave func()) {
 	select {
-	case s.exporting <- struct{}{}:
-		return true
+	case e.shared <- struct{}{}:
+		return func() { <-e.shared }
 	default:
 	}
-	s.exportsWaiting.Add(1)
-	defer s.exportsWaiting.Add(-1)
+	e.waiting.Add(1)
+	defer e.waiting.Add(-1)
+	own, done := e.spareFor(from)
 	select {
-	case s.exporting <- struct{}{}:
-		return true
+	case own <- struct{}{}:
+		return func() { <-own; done() }
+	case e.shared <- struct{}{}:
+		leave = func() { <-e.shared }
 	case <-ctx.Done():
-		return false
+	}
+	done()
+	return leave
+}
+
+// spareFor returns an address's own place, or nil if all spares are given out. The caller must call done.
+func (e *exports) spareFor(from netip.Addr) (place chan struct{}, done func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.spares[from]
+	if s == nil {
+		if len(e.spares) == maxExports {
+			return nil, func() {}
+		}
+		s = &spare{place: make(chan struct{}, 1)}
+		e.spares[from] = s
+	}
+	s.users++
+	return s.place, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if s.users--; s.users == 0 {
+			delete(e.spares, from)
+		}
 	}
 }
 

@@ -69,15 +69,13 @@ type Server struct {
 	// gathering bounds how many requests for status call every node at once.
 	gathering  chan struct{}
 	refounding sync.Mutex
-	// exporting bounds how many snapshots are held for backups.
-	exporting      chan struct{}
-	exportsWaiting atomic.Int64
-	gallery        gallery
+	exports    *exports
+	gallery    gallery
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, gathering: make(chan struct{}, 4), exporting: make(chan struct{}, maxExports)}
+	return &Server{cfg: cfg, gathering: make(chan struct{}, 4), exports: newExports()}
 }
 
 // Attach gives the server its node, once that belongs to a cluster.

@@ -14,3 +14,4 @@ kept an honest first login out (`gateway.TestKnownA16GuessesFromEverNewAddresses
 
 We made no change. Until the cluster has been asked, an honest first login and a first guess look the same, so no order of asking helps, and asking faster is guessing faster.
 A gateway could check passwords itself if it were given their digests, but that is a new feature, and it now holds no secrets.
+Keeping digests of the passwords that it has seen on disk would not help the first login either, and would be such a secret.

@@ -18,4 +18,8 @@ clocks could then end holds early. A refusal is better than that.
 **What remains.** A follower may still be up to a quarter of a lease behind when `--healthy` passes. Under load, one nearly always lacks the very last write.
 `sim.TestKnownR3AFollowerCountsAsCaughtUpUntilItIsAskedAgain` shows it.
 
+Two ways to close that were thought through, and not built. If every follower that lacks a committed write were behind, a cluster under load would never be healthy. Having `--healthy` look twice, half a lease
+apart, catches a follower that has gone deaf, but not one that answers late, and the writes between the two looks are as unseen as before. An exact answer needs each leader to remember what it had committed when it
+was first asked, which is a new exchange between the command and every ensemble. Nothing is lost meanwhile, since each of those writes is on a majority.
+
 **Cost.** `init` and `status --wait` also wait until the leaders have the time, which is normally at once.

@@ -15,3 +15,6 @@ Clients still refuse them. A clock that is wrong, but within the life of its own
 (`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode`, which is expected to fail).
 That can happen only while nodes have different certificates. It is what must happen if the clock is right: the first version of this fix accepted any certificate that had not begun, and an independent
 review showed that a renewal on a machine whose clock was ahead then locked every client out, at the last restart. `auth.TestACertificateThatHasNotBegunIsRefusedByASoundNode` guards that.
+
+**Rejected on paper.** A renewed certificate could begin when the one that it replaces did, so that a clock within the old life is within the new one too. But the start would then never move, and the latest start is all
+that lets a node with a wrong clock refuse a certificate that ended years ago. It would also do nothing for a clock that is ahead, or for certificates from another authority.

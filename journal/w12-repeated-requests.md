@@ -12,6 +12,9 @@ A seat that is among the customer's own gets a refusal that says that.
 An independent review found that a wish whose request had died could then make a free seat look like her own, and that a copy of a request refused for the limit could succeed later.
 Her next request now finishes any such wish, and refusals are remembered too. `TestARequestThatWasCutShortIsFinishedByTheNext` shows the first.
 
+A customer's key keeps only her last 16 answers, so a copy that came after 16 further requests was at first taken for a new one. Her wishes are now counted, and a request names the count that its page had seen.
+One whose answer may have been forgotten is refused (`TestACopyOfAForgottenRequestHoldsNothing`).
+
 **Tests.** `TestThePageTellsTheTruthThroughABadProxy` and `TestCopiesOfARequestHoldItsSeatsOnce` fail without the fix. `TestAFaultAtEveryStep` strikes the new steps too.
 
-**The cost.** A hold takes three writes instead of two, and a refused one takes one or two instead of none. A customer's key keeps her last 16 answers, so a copy that is later than 16 further requests counts as a new one.
+**The cost.** A hold takes three writes instead of two, and a refused one takes one or two instead of none. A tab that has missed more than 16 requests of another has its next one refused, and is brought up to date.

@@ -13,6 +13,7 @@ type Customer struct {
 	Order  *Order // the open order, if there is one
 	Bought []Order
 	Wishes []Wish `json:",omitempty"` // her latest requests for seats
+	Asked  int    `json:",omitzero"`  // how many wishes she has ever made
 }
 
 // Order is holds in any rows and blocks, of which all will be sold or none.

@@ -220,6 +220,26 @@ func TestCopiesOfARequestHoldItsSeatsOnce(t *testing.T) {
 	copies("bob", chosen, errTaken, 0)
 }
 
+func TestACopyOfAForgottenRequestHoldsNothing(t *testing.T) {
+	w := newWorld(t)
+	ctx := t.Context()
+	office := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	first := Hold{ID: "first", Count: 2}
+	must(t, office.Hold(ctx, "ann", first))
+	ann, _, err := office.load(ctx, "ann")
+	must(t, err)
+	must(t, office.Cancel(ctx, "ann", ann.Order.ID))
+	for i := 1; i <= 2*keptWishes; i++ {
+		// The first of these holds a seat, and the others are refused as asking for her own.
+		if err := office.Hold(ctx, "ann", Hold{ID: fmt.Sprint(i), After: i, Row: 3, First: 3, Count: 1}); err != nil && err != errOwnSeat {
+			t.Fatalf("request %d, from a page that is up to date, gave %v", i, err)
+		}
+		if err := office.Hold(ctx, "ann", first); len(w.seats()) != 1 || err != nil && err != errStale {
+			t.Fatalf("after %d more requests a copy gave %v, and these seats are taken: %v", i, err, w.seats())
+		}
+	}
+}
+
 func TestARequestThatWasCutShortIsFinishedByTheNext(t *testing.T) {
 	w := newWorld(t)
 	ctx := t.Context()

@@ -50,6 +50,8 @@ func newBlock(tag, title string, rows, rowSeats, price int) Block {
 type Hold struct {
 	ID                       string
 	Block, Row, First, Count int
+	// After is, in a request, the Customer.Asked that the page had been told when it first sent it.
+	After int `json:",omitzero"`
 }
 
 func (h Hold) keys() []string {
@@ -87,6 +89,7 @@ var (
 	errTaken   = Refusal("Somebody else has that seat.")
 	errOwnSeat = Refusal("An order of your own already has that seat.")
 	errTooSlow = Refusal("That took too long, and no seats were held.")
+	errStale   = Refusal("This page was out of date, so nothing more was held. Please look at your order, and choose again.")
 	errFull    = Refusal("No more seats can be held just now.")
 	errSoldOut = Refusal("That block does not have so many seats together.")
 	errBusy    = Refusal("Your last order is still being completed.")

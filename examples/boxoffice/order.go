@@ -81,14 +81,19 @@ func (o *Office) makeWish(ctx context.Context, name string, request Hold) (wish 
 	if err := o.Resume(ctx, name); err != nil {
 		return wish, err
 	}
-	id := cmp.Or(request.ID, rand.Text())
-	request.ID = rand.Text()
+	id, mayBeCopy, after := cmp.Or(request.ID, rand.Text()), request.ID != "", request.After
+	request.ID, request.After = rand.Text(), 0
 	err = o.update(ctx, name, func(c *Customer) error {
 		c.tidyWishes()
 		if earlier := c.wish(id); earlier != nil {
 			wish = *earlier
 			return nil
 		}
+		// So many wishes have come since that this may be a copy of one that has been forgotten.
+		if mayBeCopy && c.Asked-keptWishes > after {
+			return errStale
+		}
+		c.Asked++
 		wish = Wish{ID: id, Hold: request, Ends: time.Now().Add(o.holdTime)}
 		if refusal := c.mayAdd(request); refusal != "" {
 			wish.refuse(refusal)

@@ -40,7 +40,7 @@ func (c *Customer) wish(id string) *Wish {
 	return nil
 }
 
-// tidyWishes refuses those whose time is up, and forgets the oldest answers.
+// tidyWishes refuses those whose time is up, and forgets the answers that have keptWishes later wishes.
 func (c *Customer) tidyWishes() {
 	for i := range c.Wishes {
 		if w := &c.Wishes[i]; w.isOpen() && time.Now().After(w.Ends) {
@@ -49,11 +49,8 @@ func (c *Customer) tidyWishes() {
 	}
 	surplus := len(c.Wishes) - keptWishes
 	c.Wishes = slices.DeleteFunc(c.Wishes, func(w Wish) bool {
-		if w.isOpen() {
-			return false
-		}
 		surplus--
-		return surplus >= 0
+		return surplus >= 0 && !w.isOpen()
 	})
 }
 

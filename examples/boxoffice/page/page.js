@@ -51,10 +51,11 @@ function pause(milliseconds) {
   return new Promise(resolve => setTimeout(resolve, milliseconds));
 }
 
-// The id lets the server tell a second copy of this request from a second request.
+// The id lets the server tell a second copy of this request from a second request. The count lets it refuse a copy
+// that is so late that the id has been forgotten.
 function askForSeats(hold) {
   const id = crypto.getRandomValues(new Uint32Array(4)).join('-');
-  ask('hold', {Hold: {...hold, ID: id}});
+  ask('hold', {Hold: {...hold, ID: id, After: account.Asked}});
 }
 
 function describe({Block, Row, First, Count}) {

@@ -297,11 +297,11 @@ func (c *Client) lookAround() {
 	sample = sample[:min(len(sample), firstSample)]
 	var others []identity
 	own := 0
-	c.survey(sample, gonePatience, func(_ string, who identity) (more bool) {
-		if who == *present {
-			own++
-		} else {
+	c.survey(sample, gonePatience, func(addr string, who identity) (more bool) {
+		if who != *present {
 			others = append(others, who)
+		} else if !h.hasLeft(addr) { // or else a new node has joined there, which a map will show
+			own++
 		}
 		return true
 	})
@@ -309,7 +309,7 @@ func (c *Client) lookAround() {
 		return
 	}
 	// Only an answer that comes after the others' shows that the clusters ran side by side.
-	members := slices.DeleteFunc(h.addrs(), h.hasLeft)
+	members := h.addrs()
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	var witness *node
 	c.survey(members[:min(len(members), firstSample)], gonePatience, func(addr string, who identity) (more bool) {

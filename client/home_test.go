@@ -130,6 +130,29 @@ func TestAnIdleClientNoticesWhatBecomesOfItsAddresses(t *testing.T) {
 	}
 }
 
+func TestARestoreIsFollowedAtAnAddressWhoseNodeWasReplaced(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.handOver(ours, 5, 0, 1, 2)
+		c, err := f.dialAt(2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.nodes[2].kill()
+		f.with(func() { f.nodes[2].who = identity{} })
+		time.Sleep(12 * time.Second)
+		f.with(func() { f.nodes[2].who = ours })
+		f.nodes[2].restart()
+		time.Sleep(12 * time.Second)
+		f.handOver(restored, 9, 2, 1, 0)
+		for range 3 {
+			_, err = c.Get(t.Context(), "seat")
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // The rehearsal begins on a member's machine just as the rest pause. A real restore would look the same.
 func TestKnownW3ARehearsalThatBeginsDuringAnOutageIsFollowed(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {

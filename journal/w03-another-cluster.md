@@ -30,6 +30,7 @@ Three independent reviews then found five more routes, each of which now has a t
 That still let a client follow a rehearsal that had long been running at most of its addresses, if its own cluster was then silent for a second. The client had had no trouble, so it had never looked.
 It now looks at the given addresses every 10 s (`Client.patrol`). A cluster that it finds there while its own still answers never takes that one's place. If an address does not lead to its own cluster, it also
 fetches a map, and so learns whether that node was removed. `client.TestAnIdleClientNoticesWhatBecomesOfItsAddresses` fails in both ways without this.
+An independent review found that an address then stayed removed after a new node had joined there, so that a real restore was refused (`client.TestARestoreIsFollowedAtAnAddressWhoseNodeWasReplaced`).
 
 **What no client can know.** If its whole cluster is silent, and another has taken over most of the addresses that it knows, that is exactly what a new `tutti init` looks like, and it follows.
 Likewise, if its cluster falls silent, and a restore of it has begun to answer at most of the given addresses since the client last saw the cluster, that is what a real restore looks like. The same nodes are

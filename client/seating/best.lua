@@ -75,7 +75,9 @@ if receipt == 'closed' then
 end
 
 local isOpen = receipt == 'open' and receiptVersion == opened
-if opened and not receipt then
+if receipt == 'open' and not opened then
+  return refuse("this order is open, so give the version of the block's key and then that of the order's key")
+elseif opened and not receipt then
   return redis.error_reply('ORDERUSED this order has ended, or was never opened; use a new order')
 end
 

@@ -244,6 +244,7 @@ func testOpenOrder(t *testing.T, c *client.Client) {
 	}
 	expect(t, "an order that was never opened", hold("0"), "ORDERUSED")
 	first := open()
+	expect(t, "one version too few", ask(t, c, b.Name, "ann", "1", "1", "1", "hold:ann", "600000", first), "ERR")
 	expect(t, "an open order", hold(first), "1:1")
 	expect(t, "a repeat", hold(first), "1:1")
 	expect(t, "a repeat that found the order used", hold("0"), "1:1")

@@ -5,10 +5,20 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import { Redis } from "ioredis";
+import { Redis, ReplyError } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
 const BEST = readFileSync(new URL("../../client/seating/best.lua", import.meta.url), "utf8");
+
+/** Gives a reply, or else an error such as OOM, which nobody will repeat, and so must close its order as a null does. */
+async function outcome(request) {
+  try {
+    return [await request, null];
+  } catch (error) {
+    if (!(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message)) throw error;
+    return [null, error];
+  }
+}
 
 /** Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step. */
 export class BoxOffice {
@@ -24,12 +34,13 @@ export class BoxOffice {
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
     const opened = await this.#open(order);
-    let version = null;
+    let [version, failure] = [null, null];
     if (opened) {
-      version = await this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), opened, "held", "PX", HOLD_MS);
+      [version, failure] = await outcome(this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), opened, "held", "PX", HOLD_MS));
       if (!version) await this.#close(order, opened);
     }
     version ??= await this.#find(seats, `hold:${order}`);
+    if (failure && !version) throw failure;
     return version && { order, seats, version };
   }
 
@@ -40,8 +51,9 @@ export class BoxOffice {
     // This version tells the script which searches, made for other fans, are recent enough to answer this one.
     const [[, searched]] = await this.tutti.call("CAS.GET", block);
     const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched, opened);
-    let best = await ask();
+    let [best, failure] = await outcome(ask());
     if (!best && opened && !(await this.#close(order, opened))) best = await ask(); // Another copy of the request may just have found seats.
+    else if (failure) throw failure;
     if (!best) return null;
     const [row, first, version] = best;
     return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };

@@ -16,6 +16,16 @@ BEST = Path(__file__).resolve().parents[2] / "client" / "seating" / "best.lua"
 Hold = namedtuple("Hold", "order seats version")
 
 
+def _outcome(send, *args):
+    """Returns a reply, or else an error such as OOM, which nobody will repeat, and so must close its order as a null does."""
+    try:
+        return send(*args), None
+    except redis.ResponseError as error:
+        if str(error).startswith(("TIMEOUT", "NOTAPPLIED")):
+            raise
+        return None, error
+
+
 class BoxOffice:
     """Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step."""
 
@@ -29,12 +39,14 @@ class BoxOffice:
 
     def hold(self, order, seats):
         """Takes all the seats for an order, whose id must be unique, or returns None."""
-        version = None
+        version = failure = None
         if opened := self._open(order):
-            version = self._swap(seats, 0, f"hold:{order}", self._order_key(order), opened, "held", "PX", HOLD_MS)
+            version, failure = _outcome(self._swap, seats, 0, f"hold:{order}", self._order_key(order), opened, "held", "PX", HOLD_MS)
             if not version:
                 self._close(order, opened)
         version = version or self._find(seats, f"hold:{order}")
+        if failure and not version:
+            raise failure
         return Hold(order, seats, version) if version else None
 
     def hold_best(self, order, count):
@@ -44,9 +56,11 @@ class BoxOffice:
         [(_, searched)] = self.tutti.execute_command("CAS.GET", self.block)
         keys = [self.block, self._order_key(order)]
         args = [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched, opened]
-        best = self._best(keys, args)
+        best, failure = _outcome(self._best, keys, args)
         if not best and opened and not self._close(order, opened):
             best = self._best(keys, args)  # Another copy of the request may just have found seats.
+        elif failure:
+            raise failure
         if not best:
             return None
         row, first, version = best

@@ -193,3 +193,74 @@ func TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat(t *testing.T) {
 		})
 	}
 }
+
+// In these a hold is answered OOM, as its repeat is on a full cluster, while the first copy is on its way. That
+// copy arrives afterwards, or just before.
+const (
+	failedHoldsInPython = `
+import sys, redis
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from box_office import BoxOffice
+office = BoxOffice(sys.argv[1], "{python}", 1, 1)
+seat, send = office.seat(1, 1), office.tutti.execute_command
+office.release(office.hold_best("loads the script", 1))
+for early in (False, True):
+    for name, hold in (("chosen", lambda order: office.hold(order, [seat])), ("best", lambda order: office.hold_best(order, 1))):
+        order, late = f"{name}{early}", []
+        def fail_once(*command, **options):
+            if late or f"hold:{order}" not in command:
+                return send(*command, **options)
+            late.append(command)
+            if early:
+                send(*command)
+            raise redis.ResponseError("OOM no room")
+        office.tutti.execute_command = fail_once
+        try:
+            office.release(hold(order))
+            print("held")
+        except redis.ResponseError:
+            send(*late[0])
+            print("stranded" if send("DEL", seat) else "free")
+`
+	failedHoldsInJavaScript = `
+import { BoxOffice } from "../../examples/javascript/box-office.js";
+import { createRequire } from "node:module";
+const { ReplyError } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
+const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
+const { tutti } = office;
+await office.release(await office.holdBest("loads the script", 1));
+const [seat, send] = [office.seat(1, 1), tutti.sendCommand];
+for (const early of [false, true]) {
+  for (const [name, hold] of [["chosen", (order) => office.hold(order, [seat])], ["best", (order) => office.holdBest(order, 1)]]) {
+    const order = name + early;
+    let late;
+    tutti.sendCommand = (command, ...rest) => {
+      if (late || !command.args.includes("hold:" + order)) return send.call(tutti, command, ...rest);
+      late = [command.name, ...command.args];
+      return Promise.resolve(early && tutti.call(...late)).then(() => Promise.reject(new ReplyError("OOM no room")));
+    };
+    try {
+      await office.release(await hold(order));
+      console.log("held");
+    } catch {
+      await tutti.call(...late);
+      console.log((await tutti.del(seat)) ? "stranded" : "free");
+    }
+  }
+}
+tutti.disconnect();
+`
+)
+
+func TestAHoldThatEndsInAnErrorClosesItsOrder(t *testing.T) {
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{
+		{python, "-c", failedHoldsInPython, gateway},
+		{"node", "--input-type=module", "-e", failedHoldsInJavaScript, gateway},
+	} {
+		if out := run(t, argv...); out != "free\nfree\nheld\nheld\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
+	}
+}

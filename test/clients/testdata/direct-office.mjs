@@ -7,6 +7,8 @@ const HOLD_MS = 10 * 60 * 1000;
 const GIVE_UP_MS = 30 * 1000;
 const SETTINGS = { slotsRefreshTimeout: 500, redisOptions: { commandTimeout: 500, connectTimeout: 500 } };
 
+const isPassing = (error) => !(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message);
+
 /** Sells seats. The seats of one hold must share a {hash tag}. */
 export class BoxOffice {
   #tutti;
@@ -22,7 +24,11 @@ export class BoxOffice {
     const opened = (await this.#swap([key], 0, "open", "PX", HOLD_MS)) ?? (await this.#find([key], "open"));
     let version = null;
     if (opened) {
-      version = await this.#swap(seats, 0, `hold:${order}`, key, opened, "held", "PX", HOLD_MS);
+      version = await this.#swap(seats, 0, `hold:${order}`, key, opened, "held", "PX", HOLD_MS).catch(async (error) => {
+        // An error such as OOM is not repeated, so the order is closed. If that is refused, another copy has won.
+        if (isPassing(error) || (await this.#swap([key], opened, "closed", "PX", HOLD_MS))) throw error;
+        return null;
+      });
       if (!version) await this.#swap([key], opened, "closed", "PX", HOLD_MS);
     }
     version ??= await this.#find(seats, `hold:${order}`);
@@ -63,8 +69,7 @@ export class BoxOffice {
       try {
         return await this.#tutti.sendCommand(command);
       } catch (error) {
-        const passing = !(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message);
-        if (!passing || Date.now() > deadline) throw error;
+        if (!isPassing(error) || Date.now() > deadline) throw error;
         // A timeout alone does not make ioredis look for a new leader.
         this.#tutti.refreshSlotsCache();
       }

@@ -37,7 +37,12 @@ class BoxOffice:
         """Takes all the seats for an order, whose id must be unique, or returns None."""
         key, version = f"order:{seats[0]}:{order}", None  # The seat gives the key its hash tag.
         if opened := self._swap([key], 0, "open", "PX", HOLD_MS) or self._find([key], "open"):
-            version = self._swap(seats, 0, f"hold:{order}", key, opened, "held", "PX", HOLD_MS)
+            try:
+                version = self._swap(seats, 0, f"hold:{order}", key, opened, "held", "PX", HOLD_MS)
+            except ResponseError as error:
+                # An error such as OOM is not repeated, so the order is closed. If that is refused, another copy has won.
+                if _is_passing(error) or self._swap([key], opened, "closed", "PX", HOLD_MS):
+                    raise
             if not version:
                 self._swap([key], opened, "closed", "PX", HOLD_MS)
         version = version or self._find(seats, f"hold:{order}")

@@ -32,10 +32,12 @@ It now looks at the given addresses every 10 s (`Client.patrol`). A cluster that
 fetches a map, and so learns whether that node was removed. `client.TestAnIdleClientNoticesWhatBecomesOfItsAddresses` fails in both ways without this.
 An independent review found that an address then stayed removed after a new node had joined there, so that a real restore was refused (`client.TestARestoreIsFollowedAtAnAddressWhoseNodeWasReplaced`).
 
+The same review pointed out that a rehearsal can simply say what it is. `tutti dev --restore`, and `restore --rehearsal`, now make a cluster of a new line (`operate.TestARehearsalIsNotInTheLineOfItsCluster`).
+
 **What no client can know.** If its whole cluster is silent, and another has taken over most of the addresses that it knows, that is exactly what a new `tutti init` looks like, and it follows.
-Likewise, if its cluster falls silent, and a restore of it has begun to answer at most of the given addresses since the client last saw the cluster, that is what a real restore looks like. The same nodes are
-silent, and the same ones answer, with the same words. A client that follows the real one, as is promised, follows this one too. Waiting for longer than a second only asks for a longer outage, and a rehearsal
-that had to be declared would no longer rehearse the real command. So rehearse restores at addresses that no client has. `client.TestKnownW3ARehearsalThatBeginsDuringAnOutageIsFollowed` shows it, and is expected to fail.
+Likewise, if its cluster falls silent, and a restore of it that was not declared a rehearsal has begun to answer at most of the given addresses since the client last saw the cluster, that is what a real restore looks like. The same nodes are
+silent, and the same ones answer, with the same words. A client that follows the real one, as is promised, follows this one too. Waiting for longer than a second only asks for a longer outage.
+So rehearse restores at addresses that no client has. `client.TestKnownW3ARehearsalThatBeginsDuringAnOutageIsFollowed` shows it, and is expected to fail.
 
 **Tests.** `e2e.TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress` fails without the fix. `client.TestAClientMovesOnlyToTheSuccessorOfItsCluster` and its neighbours in `client/home_test.go` cover the rule.
 

@@ -31,5 +31,6 @@ and so are above all that the old cluster used, even after the backup.`,
 	})
 	addInitFlags(cmd.Flags(), &req)
 	cmd.Flags().BoolVar(&check, "check", false, "only check the backup; this needs no cluster")
+	cmd.Flags().BoolVar(&req.Rehearsal, "rehearsal", false, "do not let the old cluster's clients take this one for its successor")
 	return cmd
 }

@@ -51,6 +51,8 @@ type InitRequest struct {
 	Restoring       uint64 `json:"restoring,string,omitzero"`
 	// RestoredFrom is the cluster that was backed up.
 	RestoredFrom meta.ClusterID `json:"restored_from,string,omitzero"`
+	// Rehearsal has a restore leave RestoredFrom out, so that no client takes the result for its cluster's successor.
+	Rehearsal bool `json:"-"`
 }
 
 // InitResult describes a new cluster.

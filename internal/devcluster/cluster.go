@@ -39,7 +39,7 @@ type Config struct {
 	// Ensembles, Peers and Lease are passed to init, unless zero.
 	Ensembles, Peers int
 	Lease            time.Duration
-	// Backup, if set, is a directory from which a new cluster is restored.
+	// Backup, if set, is a directory from which a new cluster is restored, as a rehearsal.
 	Backup string
 	// Port is the first node's, and node i gets Port+3i. Zero reserves free ports.
 	Port int
@@ -168,7 +168,7 @@ func (c *Cluster) shareMemory() {
 func (c *Cluster) Init(ctx context.Context) error {
 	args := []string{"init", "--addr", strings.Join(c.Addrs(), ",")}
 	if c.cfg.Backup != "" {
-		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
+		args = append([]string{"restore", c.cfg.Backup, "--rehearsal"}, args[1:]...)
 	}
 	if c.cfg.Ensembles != 0 {
 		args = append(args, "--ensembles", strconv.Itoa(c.cfg.Ensembles))

@@ -86,7 +86,7 @@ func (o Operator) createClosed(ctx context.Context, b *backup.Backup, req admin.
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.LeastGeneration = b.LeastGeneration()
 	req.Restoring = b.ID()
-	if from, err := strconv.ParseUint(b.Cluster, 16, 64); err == nil {
+	if from, err := strconv.ParseUint(b.Cluster, 16, 64); err == nil && !req.Rehearsal {
 		req.RestoredFrom = meta.ClusterID(from)
 	}
 	if err := o.create(ctx, req); err != nil {

@@ -215,6 +215,26 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	}
 }
 
+// A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.
+func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
+	line := func(c cluster) (line any) {
+		cl := c.dial()
+		c.eventually(func() error {
+			reply, err := cl.DoAt(devtest.Context(t), c.Addrs()[0], "TUTTI.CLUSTER")
+			if err == nil {
+				line = reply.([]any)[1]
+			}
+			return err
+		})
+		return line
+	}
+	old := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	rehearsal := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Backup: old.backup()}), t}
+	if line(old) == line(rehearsal) {
+		t.Error("the rehearsal passes for a successor")
+	}
+}
+
 // startWithStalledReaders starts a node, and asks it for more of an export than the sockets hold.
 func startWithStalledReaders(t *testing.T, readers int) cluster {
 	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})

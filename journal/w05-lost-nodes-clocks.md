@@ -19,18 +19,22 @@ An independent review found that the first version had changed the assumption, a
 
 The survivors could still be misled without a restart. After 12 minutes the time that they carried ran out, and they took their own census, though it was an hour from what they knew. They now keep the old bounds, which go on
 widening, and believe no census without the lost nodes that lies outside them. `sim.TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried` catches the planted bug `the-rest-outvote-the-carried-time`.
+An independent review then misled one node by restarting it alone. So the others no longer pass on a clock that their bounds disprove (`sim.TestANodeThatRestartsAmongTheRestIsNotMisled`, and the planted bug `disproved-clocks-are-passed-on`).
 
 **Rejected on paper.**
 
 - Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains, and why it cannot be fixed.** Over half of the fleet is recorded as lost and is away, the rest restart, and most of their own clocks are wrong. They then go by a wrong time.
+**What remains, and why it cannot be fixed.** Nodes are recorded as lost and are away, most clocks of the rest are wrong, and half of the rest restart. Those then go by a wrong time.
 `sim.TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks` shows it, and is expected to fail. Three nodes of which two are an hour ahead see just what three would see that had been off for an hour, and
 of which one is an hour behind. No clock of theirs counts through a power cut but those. In that second run the assumption holds, and they must tell the time, so they tell the same time in the first.
 Asking all of the rest to agree would let one wrong clock stop a recovery, and would still believe a lone survivor.
 
+That argument is for a restart of all. If some have not restarted, their bounds could be sent on as well, which has not been built: it helps only for as long as they are in reach. And once the lost nodes are removed, which the
+root does by itself when they hold nothing, the rest are the whole fleet. Most of its clocks are then wrong, which is beyond the assumption, and it follows them as it follows any correction of most clocks.
+
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
 started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.
-While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have been restarted, or the lost ones removed. They refuse holds from when the time that they carry runs out until then.
+While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have been restarted, or the lost ones removed. They refuse holds from when the time that they carry runs out until then. The same goes for any fleet with a lost node that is off, if it has been without a census for 12 minutes when most of its clocks are corrected.

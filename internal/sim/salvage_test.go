@@ -132,6 +132,23 @@ func TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried(t *testing.T) {
 	})
 }
 
+// It has forgotten the time that it carried, but the other two have not.
+func TestANodeThatRestartsAmongTheRestIsNotMisled(t *testing.T) {
+	for i := range 3 {
+		p := calm(7, 3)
+		p.lease = 2 * time.Second
+		tell(t, p, func(s *story) {
+			left := s.loseFourOfSeven()
+			s.pass(25 * time.Minute)
+			reboot(left[i])
+			s.pass(4 * censusTime)
+			setClocks(0, left...)
+			s.await("it knows the time again", left[i].knowsTime)
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
 // After a restart, they see just what the survivors of a real disaster would, with one clock an hour behind.
 func TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {

@@ -562,6 +562,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "if c.known.withoutLost { c.forget() }", ""}}},
 	{"the-rest-outvote-the-carried-time", "once the time has run out, a census without the lost nodes may contradict it",
 		[]edit{{"protocol/wallclock", "c.carried, c.carries = c.known, true", ""}}},
+	{"disproved-clocks-are-passed-on", "a node that restarts among the rest is given the clocks that the others know to be wrong",
+		[]edit{{"protocol/wallclock", "&& !c.disproves(s, r.Steady)", ""}}},
 	{"correction-never-followed", "a node keeps to its old time after most clocks have been set",
 		[]edit{{"protocol/wallclock", "case news.countedAt > c.known.countedAt:", "case false:"}}},
 

@@ -7,6 +7,8 @@ const HOLD_MS = 10 * 60 * 1000;
 const GIVE_UP_MS = 30 * 1000;
 const SETTINGS = { slotsRefreshTimeout: 500, redisOptions: { commandTimeout: 500, connectTimeout: 500 } };
 
+const isPassing = (error) => !(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message);
+
 /** Sells seats. The seats of one hold must share a {hash tag}. */
 export class BoxOffice {
   #tutti;
@@ -18,13 +20,25 @@ export class BoxOffice {
 
   /** Takes all the seats for an order, whose id must be unique, or returns null. */
   async hold(order, seats) {
-    const version = await this.#swap(seats, 0, `hold:${order}`, "PX", HOLD_MS);
+    const key = `order:${seats[0]}:${order}`; // The seat gives the key its hash tag.
+    const opened = (await this.#swap([key], 0, "open", "PX", HOLD_MS)) ?? (await this.#find([key], "open"));
+    let version = null;
+    if (opened) {
+      version = await this.#swap(seats, 0, `hold:${order}`, key, opened, "held", "PX", HOLD_MS).catch(async (error) => {
+        // An error such as OOM is not repeated, so the order is closed. If that is refused, another copy has won.
+        if (isPassing(error) || (await this.#swap([key], opened, "closed", "PX", HOLD_MS))) throw error;
+        return null;
+      });
+      if (!version) await this.#swap([key], opened, "closed", "PX", HOLD_MS);
+    }
+    version ??= await this.#find(seats, `hold:${order}`);
     return version && { order, seats, version };
   }
 
   /** Makes a hold permanent, or returns false if it has ended. */
   async confirm({ order, seats, version }) {
-    return Boolean(await this.#swap(seats, version, `sold:${order}`));
+    const sold = `sold:${order}:${version}:${seats.length}`;
+    return Boolean((await this.#swap(seats, version, sold)) ?? (await this.#find(seats, sold)));
   }
 
   /** Frees the seats, unless the hold has ended. */
@@ -36,12 +50,15 @@ export class BoxOffice {
     this.#tutti.disconnect();
   }
 
-  async #swap(seats, version, value, ...expiry) {
-    const written = await this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...expiry]);
-    if (written) return written;
-    // What refused this request may be an earlier copy of it.
-    const [[found, current]] = await this.#send("CAS.GET", [seats[0]]);
-    return found === value ? current : null;
+  #swap(seats, version, value, ...more) {
+    return this.#send("CAS.SET", [...seats.flatMap((seat) => [seat, version, value]), ...more]);
+  }
+
+  /** What refused a step may be another copy of it. Then every seat has its value, from one write. */
+  async #find(seats, value) {
+    const found = await this.#send("CAS.GET", seats);
+    const [[, current]] = found;
+    return found.every((seat) => seat[0] === value && seat[1] === current) ? current : null;
   }
 
   async #send(name, args) {
@@ -52,8 +69,7 @@ export class BoxOffice {
       try {
         return await this.#tutti.sendCommand(command);
       } catch (error) {
-        const passing = !(error instanceof ReplyError) || /^(TIMEOUT|NOTAPPLIED)/.test(error.message);
-        if (!passing || Date.now() > deadline) throw error;
+        if (!isPassing(error) || Date.now() > deadline) throw error;
         // A timeout alone does not make ioredis look for a new leader.
         this.#tutti.refreshSlotsCache();
       }

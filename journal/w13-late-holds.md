@@ -12,7 +12,7 @@ That still left a copy that is later than the hold is long, such as ten minutes.
 its own, and the hold names that version instead of 0. No version but 0 ever comes back, so no copy of the hold can pass once the order has been used, closed or forgotten. `best.lua` takes the version as a seventh argument.
 The two box offices that talk to the nodes without a gateway had no key for their orders at all, and now follow the whole pattern.
 
-An independent review then stranded a seat with a repeat that got `OOM`, which left the order open. Such an error now closes it too (`clients.TestAHoldThatEndsInAnErrorClosesItsOrder`).
+An independent review then stranded a seat with a repeat that got `OOM`, which left the order open. Closing it was tried, and then a repeat was told "sold out" with every seat free. So such an error deletes the order's key (`clients.TestAHoldThatEndsInAnErrorWithdrawsItsOrder`).
 
 An independent review had suggested an absolute end instead. That needs the cluster's time, since a client's clock that is behind would end holds early, and one that is ahead would let late copies in.
 It also needs a script or a new option for every hold. A version needs no clock.

@@ -10,7 +10,7 @@ import { Redis, ReplyError } from "ioredis";
 const HOLD_MS = 10 * 60 * 1000;
 const BEST = readFileSync(new URL("../../client/seating/best.lua", import.meta.url), "utf8");
 
-/** Gives a reply, or else an error such as OOM, which nobody will repeat, and so must close its order as a null does. */
+/** Gives a reply, or else an error such as OOM, after which no earlier copy of the request may apply. */
 async function outcome(request) {
   try {
     return [await request, null];
@@ -37,7 +37,7 @@ export class BoxOffice {
     let [version, failure] = [null, null];
     if (opened) {
       [version, failure] = await outcome(this.#swap(seats, 0, `hold:${order}`, this.#orderKey(order), opened, "held", "PX", HOLD_MS));
-      if (!version) await this.#close(order, opened);
+      if (!version) await this.#close(order, opened, failure);
     }
     version ??= await this.#find(seats, `hold:${order}`);
     if (failure && !version) throw failure;
@@ -52,7 +52,7 @@ export class BoxOffice {
     const [[, searched]] = await this.tutti.call("CAS.GET", block);
     const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched, opened);
     let [best, failure] = await outcome(ask());
-    if (!best && opened && !(await this.#close(order, opened))) best = await ask(); // Another copy of the request may just have found seats.
+    if (!best && opened && !(await this.#close(order, opened, failure))) best = await ask(); // Another copy of the request may just have found seats.
     else if (failure) throw failure;
     if (!best) return null;
     const [row, first, version] = best;
@@ -82,7 +82,9 @@ export class BoxOffice {
   }
 
   /** Sees to it that no copy of a refused hold, which may still be on its way, takes seats later. */
-  #close(order, opened) {
+  #close(order, opened, failure) {
+    // An error was no answer, so a repeat of the step may open the order afresh.
+    if (failure) return this.tutti.call("CAS.DEL", this.#orderKey(order), opened);
     return this.#swap([this.#orderKey(order)], opened, "closed", "PX", HOLD_MS);
   }
 

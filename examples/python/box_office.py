@@ -17,7 +17,7 @@ Hold = namedtuple("Hold", "order seats version")
 
 
 def _outcome(send, *args):
-    """Returns a reply, or else an error such as OOM, which nobody will repeat, and so must close its order as a null does."""
+    """Returns a reply, or else an error such as OOM, after which no earlier copy of the request may apply."""
     try:
         return send(*args), None
     except redis.ResponseError as error:
@@ -43,7 +43,7 @@ class BoxOffice:
         if opened := self._open(order):
             version, failure = _outcome(self._swap, seats, 0, f"hold:{order}", self._order_key(order), opened, "held", "PX", HOLD_MS)
             if not version:
-                self._close(order, opened)
+                self._close(order, opened, failure)
         version = version or self._find(seats, f"hold:{order}")
         if failure and not version:
             raise failure
@@ -57,7 +57,7 @@ class BoxOffice:
         keys = [self.block, self._order_key(order)]
         args = [self.rows, self.row_seats, count, f"hold:{order}", HOLD_MS, searched, opened]
         best, failure = _outcome(self._best, keys, args)
-        if not best and opened and not self._close(order, opened):
+        if not best and opened and not self._close(order, opened, failure):
             best = self._best(keys, args)  # Another copy of the request may just have found seats.
         elif failure:
             raise failure
@@ -84,8 +84,10 @@ class BoxOffice:
         key = self._order_key(order)
         return self._swap([key], 0, "open", "PX", HOLD_MS) or self._find([key], "open") or 0
 
-    def _close(self, order, opened):
+    def _close(self, order, opened, failure):
         """Sees to it that no copy of a refused hold, which may still be on its way, takes seats later."""
+        if failure:  # That was no answer, so a repeat of the step may open the order afresh.
+            return self.tutti.execute_command("CAS.DEL", self._order_key(order), opened)
         return self._swap([self._order_key(order)], opened, "closed", "PX", HOLD_MS)
 
     def _swap(self, seats, version, value, *more):

@@ -198,7 +198,7 @@ func TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat(t *testing.T) {
 // copy arrives afterwards, or just before.
 const (
 	failedHoldsInPython = `
-import sys, redis
+import contextlib, sys, redis
 sys.dont_write_bytecode = True
 sys.path.insert(0, "../../examples/python")
 from box_office import BoxOffice
@@ -220,8 +220,10 @@ for early in (False, True):
             office.release(hold(order))
             print("held")
         except redis.ResponseError:
-            send(*late[0])
+            with contextlib.suppress(redis.ResponseError):  # The script refuses it with ORDERUSED.
+                send(*late[0])
             print("stranded" if send("DEL", seat) else "free")
+            office.release(hold(order))  # A repeat of the step finds the seat free.
 `
 	failedHoldsInJavaScript = `
 import { BoxOffice } from "../../examples/javascript/box-office.js";
@@ -244,8 +246,9 @@ for (const early of [false, true]) {
       await office.release(await hold(order));
       console.log("held");
     } catch {
-      await tutti.call(...late);
+      await tutti.call(...late).catch(() => {}); // The script refuses it with ORDERUSED.
       console.log((await tutti.del(seat)) ? "stranded" : "free");
+      await office.release(await hold(order)); // A repeat of the step finds the seat free.
     }
   }
 }
@@ -253,7 +256,7 @@ tutti.disconnect();
 `
 )
 
-func TestAHoldThatEndsInAnErrorClosesItsOrder(t *testing.T) {
+func TestAHoldThatEndsInAnErrorWithdrawsItsOrder(t *testing.T) {
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
 	for _, argv := range [][]string{
 		{python, "-c", failedHoldsInPython, gateway},

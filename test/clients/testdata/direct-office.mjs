@@ -25,8 +25,8 @@ export class BoxOffice {
     let version = null;
     if (opened) {
       version = await this.#swap(seats, 0, `hold:${order}`, key, opened, "held", "PX", HOLD_MS).catch(async (error) => {
-        // An error such as OOM is not repeated, so the order is closed. If that is refused, another copy has won.
-        if (isPassing(error) || (await this.#swap([key], opened, "closed", "PX", HOLD_MS))) throw error;
+        // After an error such as OOM the order is withdrawn. If that is refused, another copy has won.
+        if (isPassing(error) || (await this.#send("CAS.DEL", [key, opened]))) throw error;
         return null;
       });
       if (!version) await this.#swap([key], opened, "closed", "PX", HOLD_MS);

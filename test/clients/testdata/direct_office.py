@@ -40,8 +40,8 @@ class BoxOffice:
             try:
                 version = self._swap(seats, 0, f"hold:{order}", key, opened, "held", "PX", HOLD_MS)
             except ResponseError as error:
-                # An error such as OOM is not repeated, so the order is closed. If that is refused, another copy has won.
-                if _is_passing(error) or self._swap([key], opened, "closed", "PX", HOLD_MS):
+                # After an error such as OOM the order is withdrawn. If that is refused, another copy has won.
+                if _is_passing(error) or self._send("CAS.DEL", key, opened):
                     raise
             if not version:
                 self._swap([key], opened, "closed", "PX", HOLD_MS)

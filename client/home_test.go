@@ -304,3 +304,17 @@ func TestANodeThatCannotNameItsClusterIsNotUsed(t *testing.T) {
 		}
 	})
 }
+
+// The reason must not depend on which of the three addresses was the last to fail.
+func TestDialAlwaysSaysWhyItChoseNoCluster(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.handOver(unrelated, 9, 2)
+		f.nodes[0].kill()
+		f.nodes[1].kill()
+		for range 30 {
+			if _, err := f.dialAt(0, 1, 2); err == nil || !strings.Contains(err.Error(), "leave them out") {
+				t.Fatalf("Dial gave %v", err)
+			}
+		}
+	})
+}

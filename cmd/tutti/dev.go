@@ -53,6 +53,7 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config, gatewayAddr string) error
 	if held, _ := os.ReadDir(cfg.Dir); cfg.Backup != "" && len(held) > 0 {
 		return fmt.Errorf("%s is not empty: --restore needs a new --dir", cfg.Dir)
 	}
+	cfg.Rehearsal = true
 	hint := time.AfterFunc(20*time.Second, func() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "not every ensemble is serving yet; `tutti status` says why, and the logs are in %s\n", cfg.Dir)
 	})

@@ -39,8 +39,10 @@ type Config struct {
 	// Ensembles, Peers and Lease are passed to init, unless zero.
 	Ensembles, Peers int
 	Lease            time.Duration
-	// Backup, if set, is a directory from which a new cluster is restored, as a rehearsal.
+	// Backup, if set, is a directory from which a new cluster is restored.
 	Backup string
+	// Rehearsal keeps the clients of the cluster that was backed up from following that restore.
+	Rehearsal bool
 	// Port is the first node's, and node i gets Port+3i. Zero reserves free ports.
 	Port int
 	// Zones deals the nodes out to this many zones.
@@ -168,7 +170,10 @@ func (c *Cluster) shareMemory() {
 func (c *Cluster) Init(ctx context.Context) error {
 	args := []string{"init", "--addr", strings.Join(c.Addrs(), ",")}
 	if c.cfg.Backup != "" {
-		args = append([]string{"restore", c.cfg.Backup, "--rehearsal"}, args[1:]...)
+		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
+		if c.cfg.Rehearsal {
+			args = append(args, "--rehearsal")
+		}
 	}
 	if c.cfg.Ensembles != 0 {
 		args = append(args, "--ensembles", strconv.Itoa(c.cfg.Ensembles))

@@ -229,7 +229,7 @@ func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
 		return line
 	}
 	old := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	rehearsal := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Backup: old.backup()}), t}
+	rehearsal := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Backup: old.backup(), Rehearsal: true}), t}
 	if line(old) == line(rehearsal) {
 		t.Error("the rehearsal passes for a successor")
 	}

@@ -158,7 +158,14 @@ func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
 
 // The disk has room for the second copy of one ensemble, but not for two thirds of both.
 func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
-	twoRepairs(t, func(_ *story, c *node, needs int64) { c.core.SetDiskCapacity(needs, needs*8/5) })
+	twoRepairs(t, func(s *story, c *node, needs int64) {
+		cramped := needs * 8 / 5
+		c.core.SetDiskCapacity(needs, cramped)
+		s.await("C has caught up", func() bool {
+			s.require(c.core.DiskNeeds() <= cramped, "the two drafts have taken all the room, and one must be given up")
+			return c.peer(0).Proven() && c.peer(1).Proven()
+		})
+	})
 }
 
 // twoRepairs starts a node that has to copy all of two ensembles, and wants it to catch up.

@@ -155,6 +155,18 @@ func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
 	})
 }
 
+// The write would confirm a hold, which must get its timer back.
+func TestAWithdrawalRestoresAHold(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.outcomeOf(bulk{count: 1, ttl: time.Hour})
+		held := cast[0].peer(0).Keys.Digest()
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		s.require(s.successor(cast[0]).peer(0).Keys.Digest() == held, "the hold is not as it was")
+	})
+}
+
 // Every link loses large packets. The ensemble gets going again, and the lead goes to nobody else.
 func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {

@@ -116,6 +116,7 @@ func TestOverfullFollowersGetThemselvesProvenWhileTheyCan(t *testing.T) {
 		restartBehind(cast[3])
 		s.require(!cast[3].peer(0).Proven(), "an overfull peer catches up while the others have one to spare")
 		restartBehind(cast[4])
+		s.require(cast[3].peer(0).Proven() || cast[4].peer(0).Proven(), "neither is proven, although the others have none to spare")
 		cast[2].crash()
 		s.pass(s.leases(10))
 		s.require(s.served(), "four running peers have no leader")

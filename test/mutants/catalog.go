@@ -88,7 +88,7 @@ var catalog = []mutant{
 	{"overfull-gives-way-for-ever", "overfull peers keep giving way to a leader whose seals they all sit out",
 		[]edit{{"ensemble", "p.gaveWay = p.gaveWay && m.Urgent", "p.gaveWay = false"}}},
 	{"no-room-candidate-copies", "a candidate with no room at all copies a state of any size",
-		[]edit{{"ensemble", "env.Health.Room >= room.None && source.Bytes", "false && source.Bytes"}}},
+		[]edit{{"ensemble", "p.env.Health.Room >= room.None && source.Bytes", "false && source.Bytes"}}},
 	{"overfull-candidate-copies", "an overfull peer that is behind copies the state in order to lead",
 		[]edit{{"ensemble", "if p.declinesFetch(best.summary) {", "if false {"}}},
 
@@ -401,7 +401,7 @@ var catalog = []mutant{
 	{"probation-never-grows", "a node that lags whenever it leads is tried again just as often",
 		[]edit{{"protocol/health", "firstProbation << s.relapses", "firstProbation"}}},
 	{"loss-unseen", "lost packets count only if they show in round trips",
-		[]edit{{"protocol/health", "lagging || losing", "lagging || losing && false"}}},
+		[]edit{{"protocol/health", "lagging || losing || losingWidely", "lagging || (losing || losingWidely) && false"}}},
 	{"distance-is-lag", "a zone that is far away is taken for a slow one",
 		[]edit{{"protocol/health", "zone := j.fleet.ZoneOf(n.id)", `zone := ""`}}},
 	{"backlog-unseen", "data that queues behind punctual heartbeats goes unnoticed",

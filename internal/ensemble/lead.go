@@ -310,7 +310,10 @@ func (l *leadership) onAck(f *follower, m *Message) {
 	}
 	f.acked.advance(m)
 	f.boot = m.Boot
-	f.stranding, f.restarts = stranding{}, 0
+	// A boot that is vouched for, and still unproven, has not had the seal, however many writes it gets.
+	if m.Proven || m.Boot != f.vouch {
+		f.stranding, f.restarts = stranding{}, 0
+	}
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
 		f.counted.advance(m)

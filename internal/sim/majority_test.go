@@ -250,6 +250,16 @@ func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
 	}
 }
 
+// The peer is in step and acknowledges every write, but the seal that would prove it never arrives.
+func TestALeaderWhoseVouchIsLostHandsOver(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		vouches := func(_ *packet, m *ensemble.Message) bool { return m.Vouch == cast[1].bootID }
+		s.drop(all(kind(ensemble.Seal), from(cast[0]), to(cast[1]), vouches))
+		s.powerCut(cast[1:2])
+		s.require(s.writeSmall(5*time.Second, cast[1].peer(0).Proven), "the peer is still not proven")
+	})
+}
+
 // The learner hears only two of the five, so it could never be elected. But those two reach both it and a quorum.
 func TestALeaderHandsOverForALearnerThatHearsNoQuorum(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {

@@ -460,6 +460,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/health", "min(d.lately, d.ever+longestDetour)", "d.lately"}}},
 	{"withdrawal-blames-the-leader", "a leader is set aside for answers to a probe that its own write has had too",
 		[]edit{{"ensemble", "&& !p.lead.getsThrough()", ""}}},
+	{"unproven-acks-hide-a-stranding", "a peer whose vouch is lost seems to get on because it acknowledges writes",
+		[]edit{{"ensemble", "if m.Proven || m.Boot != f.vouch {", "if true {"}}},
 	{"never-withdraws", "a leader keeps a write that it can send to nobody, although no election can do without it",
 		[]edit{{"ensemble", "if withdraws {", "if withdraws && false {"}}},
 	{"withdraws-committed", "a leader withdraws committed writes too",

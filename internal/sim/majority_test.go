@@ -155,6 +155,18 @@ func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
 	})
 }
 
+// The write would confirm a hold, which must get its timer back.
+func TestAWithdrawalRestoresAHold(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.outcomeOf(bulk{count: 1, ttl: time.Hour})
+		held := cast[0].peer(0).Keys.Digest()
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		s.require(s.successor(cast[0]).peer(0).Keys.Digest() == held, "the hold is not as it was")
+	})
+}
+
 // Every link loses large packets. The ensemble gets going again, and the lead goes to nobody else.
 func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
@@ -236,6 +248,16 @@ func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
 			s.move(0, cast[0], cast[1], cast[2], cast[3], cast[5])
 		})
 	}
+}
+
+// The peer is in step and acknowledges every write, but the seal that would prove it never arrives.
+func TestALeaderWhoseVouchIsLostHandsOver(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		vouches := func(_ *packet, m *ensemble.Message) bool { return m.Vouch == cast[1].bootID }
+		s.drop(all(kind(ensemble.Seal), from(cast[0]), to(cast[1]), vouches))
+		s.powerCut(cast[1:2])
+		s.require(s.writeSmall(5*time.Second, cast[1].peer(0).Proven), "the peer is still not proven")
+	})
 }
 
 // The learner hears only two of the five, so it could never be elected. But those two reach both it and a quorum.

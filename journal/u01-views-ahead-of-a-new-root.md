@@ -14,6 +14,11 @@ the planner panic. Such a node is recorded as lost, under the name `unknown-` an
 
 At first the unknown node was given one port three times, which is no address, so that `status` could not have read its answer. The test now checks that too.
 
+**Word of the losses could be late.** In an independent review it had not reached every survivor after 60 s, in 3 of 800 random streams, and the root is founded again only once it has.
+A digest at an equal revision got no answer, so a node without neighbours learned of a loss only if another happened to pick it. Now such a digest is answered if it lacks a lost node that its sender would take in,
+which costs one small message. Answering whenever the lists differ could go on for ever, since a node takes in no removed node and a list has a limit (`gossip.TestListsThatCannotAgreeAreNotSentToAndFro`).
+`gossip.TestWhoeverAsksHearsOfLostNodes` and `sim.TestWordOfALossReachesANodeThatOnlyAsks` fail without the fix, which the planted bug `asker-hears-of-no-loss` takes away.
+
 **Rejected on paper.** Skipping a thousand versions, as the root does for itself, makes them unique. But it would go back to a list whose retired members have deleted their copies.
 
 **What remains.** A view that only destroyed nodes held cannot be known. If most of a move's new list is destroyed with the root, writes under that last view are lost, and `recover --accept-data-loss` now says so.

@@ -157,7 +157,23 @@ func (g *Gossip) Receive(from quorum.NodeID, m *Message) {
 		g.Ask(from)
 	case d.From == d.To && d.To < g.state.Revision:
 		g.Gossip(quorum.List{from}, &Message{Delta: g.state.Since(d.To), Lost: g.lost})
+	case d.From == d.To && d.To == g.state.Revision && g.canAddTo(m.Lost):
+		// Without a root no revision changes, and a node that has no neighbours is seldom asked.
+		g.Gossip(quorum.List{from}, g.digest())
 	}
+}
+
+// canAddTo reports whether this node knows of a loss that another, at the same revision, lacks and
+// would take in. One that it would not must go unanswered, or the two could answer each other for ever.
+func (g *Gossip) canAddTo(lost quorum.List) bool {
+	return slices.ContainsFunc(g.lost, func(id quorum.NodeID) bool { return g.belongsIn(lost, id) })
+}
+
+// belongsIn reports whether a lost node is to be added to a list of them.
+func (g *Gossip) belongsIn(lost quorum.List, id quorum.NodeID) bool {
+	// A view may have named a node whose record has not come yet, and now cannot without it.
+	n := g.state.Node(id)
+	return (n == nil || n.State != meta.Removed) && len(lost) < meta.MaxNodes && !lost.Has(id)
 }
 
 // Publish takes in what this node, as the root's leader, has committed.
@@ -170,8 +186,7 @@ func (g *Gossip) Merged() meta.Revision { return g.merged.Revision }
 func (g *Gossip) MarkLost(ids quorum.List) {
 	lost := slices.Clip(g.lost)
 	for _, id := range ids {
-		// A view may have named a node whose record has not come yet, and now cannot without it.
-		if n := g.state.Node(id); (n == nil || n.State != meta.Removed) && !lost.Has(id) && len(lost) < meta.MaxNodes {
+		if g.belongsIn(lost, id) {
 			lost = append(lost, id)
 		}
 	}

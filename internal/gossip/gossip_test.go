@@ -164,3 +164,35 @@ func TestNothingIsShownOrPassedOnBeforeItsSync(t *testing.T) {
 		t.Error("the record does not spread after its sync")
 	}
 }
+
+// Nobody starts an exchange with a node that has no neighbours, except by chance.
+func TestWhoeverAsksHearsOfLostNodes(t *testing.T) {
+	c := newCrowd(3, Eager, 0)
+	knower, asker := c.members[0], c.members[1]
+	knower.MarkLost(quorum.List{3})
+	asker.Ask(knower.Self)
+	if c.drain(); !asker.Lost().Has(3) || c.messages != 2 {
+		t.Errorf("after %d messages, the asker knows of %v", c.messages, asker.Lost())
+	}
+}
+
+// A node that stops between two saves can start with a removed node in its list, which no other takes in.
+func TestListsThatCannotAgreeAreNotSentToAndFro(t *testing.T) {
+	full := func(first quorum.NodeID) (ids quorum.List) {
+		for i := range quorum.NodeID(meta.MaxNodes) {
+			ids = append(ids, first+i)
+		}
+		return ids
+	}
+	state, _ := new(meta.State).Merge(meta.Delta{To: 1, Records: []meta.Record{&meta.Node{ID: 3, State: meta.Removed}}})
+	for name, c := range map[string]struct{ own, others quorum.List }{
+		"removed": {quorum.List{3}, nil},
+		"full":    {full(10), full(11)},
+	} {
+		disk := new(instantDisk)
+		New(Config{Effects: disk, Self: 1}, state, c.own).Receive(2, &Message{Delta: meta.Delta{From: 1, To: 1}, Lost: c.others})
+		if len(disk.sent) > 0 {
+			t.Errorf("%s: the digest is answered", name)
+		}
+	}
+}

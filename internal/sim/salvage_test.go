@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
@@ -233,4 +234,26 @@ func TestLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
 			s.require(s.allKnowTime(), "the time is given up")
 		})
 	}
+}
+
+// With the root gone, all revisions stay equal. Few start an exchange with a node that has no neighbours, and here nobody does.
+func TestWordOfALossReachesANodeThatOnlyAsks(t *testing.T) {
+	tell(t, calm(6, 1), func(s *story) {
+		s.settle()
+		gone := s.root()
+		loner := s.anyNode(func(n *node) bool { return n.core.Stats().Hosted == 0 })
+		var askedAt time.Duration
+		s.drop(all(news, func(p *packet, _ *ensemble.Message) bool {
+			if p.from == loner {
+				askedAt = s.now
+			}
+			return p.to == loner && s.now-askedAt > 2*ms
+		}))
+		gone.crash()
+		s.pass(s.leases(4))
+		for _, n := range s.nodesWhere(func(n *node) bool { return n.up() && n != loner }) {
+			declareLost(n, gone)
+		}
+		s.require(s.within(10*time.Second, func() bool { return gone.knownLostTo(loner) }), "the node asks, and is not told")
+	})
 }

@@ -616,6 +616,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.id != quorum.Root && p.rule.Absent(votes.Given) > 0", "false"}}},
 	{"gossip-skips-a-gap", "a node takes on a delta's revision although it missed the one before",
 		[]edit{{"meta", "if d.From <= s.Revision", "if true"}, {"gossip", "if d.From <= g.merged.Revision", "if true"}}},
+	{"asker-hears-of-no-loss", "a node that asks at the same revision is not told of the lost nodes that it lacks",
+		[]edit{{"gossip", "&& g.canAddTo(m.Lost):", "&& false:"}}},
 	{"gossip-reverts", "an older record of an ensemble replaces a newer one",
 		[]edit{{"meta", "old := s.Ensemble(rec.ID) return old == nil || rec.Revision > old.Revision", "old := s.Ensemble(rec.ID); return old == nil || rec.Revision != old.Revision"}}},
 	{"publish-uncommitted", "the root gossips a decision before it is committed",

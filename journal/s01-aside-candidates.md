@@ -15,6 +15,9 @@ for as long as that lasted (earlier measurements).
 **Tests.** `sim.TestPeersThatAreAllSetAsideElectALeader`, `sim.TestProbesDoNotChokeAMajorityOfThinLinks` and `sim.TestAMajorityInARackThatLosesAllOtherDataTakesOver`, with the planted bugs
 `aside-candidates-duel`, `probes-choke-links` and `ghost-leader-ends-the-wait`. The seeds had missed all this because lasting faults only hit a minority; `sim.TestHardships` slows whole lists.
 
+That test at first waited up to 160 s for any node that was set aside, and checked nothing meanwhile, which an independent review found too lax. Now the cluster must heal within the usual patience.
+A node may stay aside beyond that only by as much as its relapses have lengthened its probation. The planted bug `every-probation-is-the-longest` shows that this is checked.
+
 **What failed.** The first pause went by the median neighbour, whatever the cause. A rack that was cut off from most nodes then never objected to a stuck leader. Counting only
 the pings that came back left the thin links choked.
 

@@ -45,14 +45,26 @@ func RunHardship(seed uint64, trace io.Writer) Result {
 	})
 }
 
-// sitOutProbations ends the faults, and lets the longest probation pass if any node is set aside.
-// These acts last long enough for a node to relapse several times.
+// sitOutProbations ends the faults, and waits for the nodes that have relapsed. All else must heal
+// within the usual patience, and each of those gets only as much longer as its relapses have earned it.
 func (w *world) sitOutProbations() {
 	w.endFaults()
+	due := w.now + w.patience()
+	w.settleExcusing(func(n *node) bool { return n.addedProbation() > 0 })
 	aside := func(n *node) bool { return n.up() && n.core.Status().Aside != "" }
-	for end := w.now + 160*time.Second; w.now < end && slices.ContainsFunc(w.nodes, aside); {
-		w.pass(w.lease)
+	for ; slices.ContainsFunc(w.nodes, aside); w.pass(w.lease) {
+		for _, n := range w.nodesWhere(aside) {
+			w.require(w.now <= due+n.addedProbation(), "no recovery: %v is still set aside after its probation", n)
+		}
 	}
+}
+
+// addedProbation returns how much longer than a first one the node's probation may be. It does not ask
+// the node, which could be wrong about that.
+func (n *node) addedProbation() time.Duration {
+	const first, mostDoublings = 10 * time.Second, 4
+	relapses := max(n.core.Stats().SetAside, 1) - 1
+	return first<<min(relapses, mostDoublings) - first
 }
 
 // slowDownAList makes most or all members of one ensemble slow. A minority may get a lasting fault too.

@@ -37,15 +37,24 @@ func (w *world) endFaults() {
 }
 
 // settle waits until the cluster is whole, and has sent only heartbeats and gossip for a while.
-func (w *world) settle() {
-	patience, quiet := w.leases(80)+30*gossip.Interval, w.leases(2.5)
+func (w *world) settle() { w.settleExcusing(func(*node) bool { return false }) }
+
+// patience is how long a cluster may take to heal.
+func (w *world) patience() time.Duration {
+	patience := w.leases(80) + 30*gossip.Interval
 	if w.noPush {
 		patience *= 3
 	}
+	return patience
+}
+
+// settleExcusing is settle, except that some nodes may stay set aside.
+func (w *world) settleExcusing(mayBeAside func(*node) bool) {
+	patience, quiet := w.patience(), w.leases(2.5)
 	for start := w.now; ; w.pass(w.lease / 2) {
 		trouble := "the cluster never goes quiet"
 		if late := w.now-start > patience; late || w.now-w.busyAt >= quiet {
-			if unhealed := w.unhealed(); unhealed != "" {
+			if unhealed := w.unhealed(mayBeAside); unhealed != "" {
 				trouble = unhealed
 			} else if !late {
 				return
@@ -56,7 +65,7 @@ func (w *world) settle() {
 }
 
 // unhealed says what is still wrong with the cluster, if anything.
-func (w *world) unhealed() string {
+func (w *world) unhealed(mayBeAside func(*node) bool) string {
 	for _, l := range w.ledgers {
 		if trouble := w.unhealedEnsemble(l.id); trouble != "" {
 			return fmt.Sprintf("ensemble %d %s", l.id, trouble)
@@ -71,7 +80,7 @@ func (w *world) unhealed() string {
 			return fmt.Sprintf("%v has revision %d of %d, confirmed=%t", n, n.meta.Revision, w.latest.Revision, n.core.Confirmed())
 		case n.core.Stats().Waiting != 0:
 			return fmt.Sprintf("%v still counts requests as waiting", n)
-		case n.core.Status().Aside != "":
+		case n.core.Status().Aside != "" && !mayBeAside(n):
 			return fmt.Sprintf("%v is still set aside", n)
 		case !n.core.Status().Clock.Known:
 			return fmt.Sprintf("%v does not know the time", n)

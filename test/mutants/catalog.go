@@ -454,6 +454,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/health", "n.accused = lagging || losing || losingWidely", "n.accused = lagging || losing || losingWidely && false"}}},
 	{"others-loss-counts", "a node counts its links to lossy neighbours as its own loss",
 		[]edit{{"protocol/health", "if n.loss.mean() <= normTimes*typical {", "if typical >= 0 {"}}},
+	{"every-probation-is-the-longest", "a node that is set aside for the first time waits as long as one that keeps relapsing",
+		[]edit{{"protocol/health", "now.Add(firstProbation << s.relapses)", "now.Add(firstProbation << maxRelapses)"}}},
 	{"zones-never-move", "the distance to a zone is the shortest round trip ever seen",
 		[]edit{{"protocol/health", "d.now = min(d.lately, d.ever+longestDetour)", ""}}},
 	{"any-lag-becomes-distance", "a zone that stays late for long is taken to have moved, however late it is",

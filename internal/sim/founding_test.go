@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/meta"
@@ -72,4 +73,35 @@ func TestRootFoundedWithoutAMemberNeverStartsFromNothing(t *testing.T) {
 		s.mend(apart)
 		s.never(30, "the root serves with every disk empty", func() bool { return s.leader(quorum.Root) != nil })
 	})
+}
+
+// A wiped machine comes back under a new id, so it is never taken for a founder that was not sealed.
+func TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty(t *testing.T) {
+	for _, peers := range []int{3, 5} {
+		tell(t, calm(peers+2, peers), func(s *story) {
+			list := s.latest.Ensemble(quorum.Root).View.New
+			late := s.node(list[peers-1])
+			s.foundWithout(late)
+			late.boot()
+			s.settle()
+			s.require(s.latest.Ensemble(quorum.Root).View.Unsealed != 0, "the story needs founders that may be unsealed")
+			for _, l := range s.ledgers {
+				l.forgiven = true
+			}
+			var wiped []*node
+			for _, id := range list[:peers/2+1] {
+				n := s.node(id)
+				n.lost, wiped = true, append(wiped, n)
+				n.destroy()
+			}
+			for _, n := range wiped {
+				s.replace(n)
+			}
+			for _, n := range wiped {
+				s.require(s.within(time.Minute, func() bool { return s.allKnowLost(n) }), "word of the loss of %v does not spread", n)
+			}
+			s.pass(s.leases(2))
+			s.never(100, "the root serves with most disks empty", func() bool { return s.leader(quorum.Root) != nil })
+		})
+	}
 }

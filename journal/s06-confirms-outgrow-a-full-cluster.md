@@ -36,3 +36,7 @@ Short values count as 64 bytes, and compression no longer lets a disk hold more.
 Since holds now count for more, an upgrade during a sale can make a cluster full: in the review, one at 30% of its limit came back at 122%, and refused 53 of 100 longer confirms. So the upgrade belongs between sales.
 **That part is open:** `sim.TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster` is expected to fail. A mark that old data never has would need new formats for disks and backups, and would only let
 confirms through for which no room was ever reserved.
+
+**A timer that is set on a full cluster is open too.** Nothing is reserved for it, so a confirm that lengthens the value beyond 64 bytes gets `OOM`, although a full cluster is promised to go on confirming.
+`sim.TestKnownS6AKeyThatGotItsTimerOnAFullClusterCannotGrow` is expected to fail. It takes a key that was there without a timer, since a new one is refused, and a hold that is extended keeps its room.
+To let that confirm through would bring the bug back. To refuse the timer would take away a way to delete. To reserve the room for every key would count 256 bytes more on disk for each seat that is sold.

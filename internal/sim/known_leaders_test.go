@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/root"
 )
 
 // Scripts that show what is still wrong with who leads.
@@ -105,4 +106,50 @@ func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
 		}
 		knownbug.Expect(t, "R7", failure)
 	}
+}
+
+// All five machines are alike and sound. Only the writes fill the leader's link.
+func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
+	var failure error
+	onFive(t, func(s *story, cast []*node) {
+		writeEvery := func(gap time.Duration) {
+			for end := s.now + 14*time.Second; s.now < end; s.pass(gap) {
+				if n := s.leader(0); n != nil {
+					submit(n, bulk{count: 1, value: make([]byte, 8<<10)}, map[kv.Outcome]int{})
+				}
+			}
+		}
+		for _, n := range cast {
+			n.limp.perByte = 800 * time.Nanosecond
+		}
+		writeEvery(200 * ms)
+		s.require(s.timesSetAside() == 0, "the story needs links that are good enough for a light load")
+		writeEvery(20 * ms)
+		if times := s.timesSetAside(); times > 0 {
+			failure = fmt.Errorf("in 14 s of too many writes, sound nodes were set aside %d times", times)
+		}
+		s.sitOutProbations()
+	})
+	knownbug.Expect(t, "A8", failure)
+}
+
+// Each ensemble that loses a peer has two nodes to choose from, of which at most one is set aside.
+func TestKnownA14PeersAreMovedOntoANodeThatIsSetAside(t *testing.T) {
+	var failure error
+	tell(t, fleetOf(7, 5, 14), func(s *story) {
+		s.settle()
+		slow, drained := s.nodes[0], s.nodes[1]
+		lags["late sends"](slow)
+		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
+		s.sell(5*time.Second, notYet)
+		before := slow.core.Stats().Hosted
+		s.order(root.Drain(drained.name))
+		s.require(s.sell(time.Minute, func() bool { return drained.core.Stats().Hosted == 0 }), "the drain does not end")
+		s.require(slow.isAside(), "the story needs the node to stay set aside")
+		if gained := slow.core.Stats().Hosted - before; gained > 0 {
+			failure = fmt.Errorf("a drain gave it %d more peers, for which a sound node was free", gained)
+		}
+		s.recoverAndAudit()
+	})
+	knownbug.Expect(t, "A14", failure)
 }

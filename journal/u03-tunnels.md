@@ -10,7 +10,7 @@
 
 - A connection could borrow, say that it was tunnelled, and go on borrowing under the client that it had left. The ledger forgot that client with its last account, so each new connection was a new client.
   The ledger now keeps a client for as long as it holds anything. The test is `resp.TestAClientIsOneWhateverItSaysAfterBorrowing`.
-- Places for connections still went by the middle node's address, so one client could keep them all. Tunnelled connections now count as one address. The test is `resp.TestOneClientCannotKeepEveryPlaceThroughTunnels`.
+- Places for connections still went by the middle node's address, so one client could keep them all. Tunnelled connections now also count together. At first they counted only so, and a second review showed that one address could then call half of its connections tunnelled and keep every place. The test is `resp.TestOneClientCannotKeepEveryPlaceThroughTunnels`.
 
 A client that connects both directly and through tunnels still counts as two, as one with two addresses does.
 

@@ -45,5 +45,5 @@ So whatever the servers remember or tell each other, they must do the same in bo
 ## What it cost
 
 A shutdown lasts at least a second if some client keeps a watch. At first a command that was read in that second had its usual time as well, and an independent review saw a gateway answer 2.3 s after SIGTERM,
-where 1.5 s are promised. Now no deadline at a gateway is later than that (`gateway.TestAWatchDoesNotProlongAStop`). While plain ioredis has one, it relaxes its own timeouts to 10 s. If it leaves a watch behind, it gets one needless error
+where 1.5 s are promised. Now no deadline at a gateway is later than that (`gateway.TestAWatchDoesNotProlongAStop`), nor, after a second review, that of a `CAS.WAIT` (`gateway.TestAWaitReadsNothingOnceAStopsTimeIsUp`). While plain ioredis has one, it relaxes its own timeouts to 10 s. If it leaves a watch behind, it gets one needless error
 after it next reconnects, or up to 5 s of them for that slot at the next change of its leader.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
@@ -181,6 +183,23 @@ func TestAWatchDoesNotProlongAStop(t *testing.T) {
 		t.Error("a command was still being tried 1.5 s after the stop began")
 	}
 	must(t, <-stopped)
+}
+
+// A wait reads by calls that cannot be cancelled, so each must be bounded by the stop as well.
+func TestAWaitReadsNothingOnceAStopsTimeIsUp(t *testing.T) {
+	n, g, c := setUp(t)
+	c.script("SET k 1 => OK")
+	n.inTurn(kv.Electing) // Only a read that has time for a second try can succeed.
+	g.stoppedAt.Store(new(time.Now().Add(-answerWithin)))
+	before := n.seen()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, err := client.Dial(ctx, client.Options{Addrs: []string{n.addr}})
+	must(t, err)
+	defer cluster.Close()
+	if _, err := (&caller{gateway: g}).readForWait(ctx, cluster, []string{"k"}); err == nil {
+		t.Errorf("it was served, after %d tries", n.seen()-before)
+	}
 }
 
 func TestAUnixSocketReplacesOnlyADeadOne(t *testing.T) {

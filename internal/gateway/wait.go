@@ -32,7 +32,7 @@ func (c *caller) readForWait(ctx context.Context, cluster *client.Client, keys [
 		relay.Encoded = wire.AppendBulk(relay.Encoded, key)
 	}
 	if len(relay.Encoded) <= smallWait {
-		items, err := readItems(ctx, cluster, relay, keys)
+		items, err := c.readItems(ctx, cluster, relay, keys)
 		if err != errTooBig {
 			return items, err
 		}
@@ -41,15 +41,15 @@ func (c *caller) readForWait(ctx context.Context, cluster *client.Client, keys [
 	relay.Costly = true
 	var items []client.Item
 	var err error = client.ErrBusy
-	c.inTurn(ctx, c.gateway.largeWaits, func() { items, err = readItems(ctx, cluster, relay, keys) })
+	c.inTurn(ctx, c.gateway.largeWaits, func() { items, err = c.readItems(ctx, cluster, relay, keys) })
 	return items, err
 }
 
 // readItems relays a CAS.GET of the keys.
-func readItems(ctx context.Context, cluster *client.Client, relay client.Relay, keys []string) ([]client.Item, error) {
+func (c *caller) readItems(ctx context.Context, cluster *client.Client, relay client.Relay, keys []string) ([]client.Item, error) {
 	// The call cannot be cancelled, so it is kept short. A wait that has time left reads again.
 	deadline, _ := ctx.Deadline()
-	call := &client.Call{Timeout: max(min(time.Until(deadline), answerWithin), 1)}
+	call := &client.Call{Timeout: max(min(time.Until(deadline), time.Until(c.gateway.answerBy(time.Now()))), 1)}
 	call.Relay(relay)
 	var reply any
 	done := make(chan struct{})

@@ -98,6 +98,7 @@ type Server struct {
 	conns       map[*conn]struct{}
 	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
 	byAddress   map[netip.Addr]int // counts conns
+	tunnelled   atomic.Int64       // counts those that came through a tunnel
 	strangers   strangers
 	tunnels     int   // open or being opened
 	past        Stats // of everything but the open connections
@@ -219,17 +220,25 @@ func (s *Server) admit(socket net.Conn) {
 }
 
 // hoardedPlace returns a connection of another address that has most of the places, or nil. A newcomer
-// has shown no password yet, so here a client is just an address. It is called with mu held.
+// has shown no password yet, so here a client is just an address. Tunnelled connections may all be one
+// client's, so they also count together. It is called with mu held.
 func (s *Server) hoardedPlace(newcomer netip.Addr) *conn {
-	for address, places := range s.byAddress {
-		if address == newcomer || places <= max(s.MaxConnections/2, 1) {
-			continue
-		}
+	half := max(s.MaxConnections/2, 1)
+	anyOf := func(hoards func(*conn) bool) *conn {
 		for c := range s.conns {
-			if _, gone := s.evicted[c]; c.address == address && !gone {
+			if _, gone := s.evicted[c]; hoards(c) && !gone {
 				return c
 			}
 		}
+		return nil
+	}
+	for address, places := range s.byAddress {
+		if address != newcomer && places > half {
+			return anyOf(func(c *conn) bool { return c.address == address })
+		}
+	}
+	if int(s.tunnelled.Load()) > half {
+		return anyOf(func(c *conn) bool { return c.tunnelled.Load() && c.address != newcomer })
 	}
 	return nil
 }
@@ -255,25 +264,15 @@ func (s *Server) start(socket net.Conn) {
 		}
 		delete(s.evicted, c)
 		delete(s.conns, c)
-		s.uncount(c.address)
+		s.byAddress[c.address]--
+		if s.byAddress[c.address] == 0 {
+			delete(s.byAddress, c.address)
+		}
+		if c.tunnelled.Load() {
+			s.tunnelled.Add(-1)
+		}
 		c.counters.addTo(&s.past)
 	})
-}
-
-// forgetAddress counts a connection's place with those of all others whose address is not known.
-func (s *Server) forgetAddress(c *conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.uncount(c.address)
-	c.address = netip.Addr{}
-	s.byAddress[c.address]++
-}
-
-// uncount is called with mu held.
-func (s *Server) uncount(address netip.Addr) {
-	if s.byAddress[address]--; s.byAddress[address] == 0 {
-		delete(s.byAddress, address)
-	}
 }
 
 // maxRejections bounds the sockets that are open beyond MaxConnections, to be told why not.

@@ -73,11 +73,12 @@ func (l *local) openTunnel(args command.Args) *wire.Error {
 // takes rights away, so anybody may send it, and nothing undoes it.
 func (l *local) markTunnelled(command.Args) *wire.Error {
 	c := l.conn
-	c.tunnelled.Store(true)
+	if !c.tunnelled.Swap(true) {
+		c.server.tunnelled.Add(1)
+	}
 	// The address is that of the node in the middle. If it counted, one client could pass for as many as there are nodes.
 	c.chargedAs.Address = netip.Addr{}
 	c.budget.account.Move(c.chargedAs)
-	c.server.forgetAddress(c)
 	// The node in the middle may hold a hang-up back, so a write without a deadline could apply after
 	// its client has given up and read. Such writes are refused, as if the client had gone already.
 	c.sender.Leave()

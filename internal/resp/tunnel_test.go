@@ -157,12 +157,23 @@ func TestAClientIsOneWhateverItSaysAfterBorrowing(t *testing.T) {
 }
 
 func TestOneClientCannotKeepEveryPlaceThroughTunnels(t *testing.T) {
-	const places, middleNodes = 40, 4
-	f := start(t, Config{MaxConnections: places, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
-	for i := range byte(places) {
-		f.dialFrom(i % middleNodes).script("TUTTI.TUNNELLED => OK\nAUTH p => OK")
+	const places = 40
+	for name, c := range map[string]struct{ addresses, tunnelled byte }{
+		"through four nodes":                {4, places},
+		"by calling half of them tunnelled": {1, places / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, Config{MaxConnections: places, Patience: time.Hour, Authenticate: func(_, _ string) auth.Role { return auth.Write }})
+			for i := range byte(places) {
+				greedy := f.dialFrom(i % c.addresses)
+				if i < c.tunnelled {
+					greedy.script("TUTTI.TUNNELLED => OK")
+				}
+				greedy.script("AUTH p => OK")
+			}
+			polite := f.dialFrom(99)
+			go polite.Write(encode("AUTH", "q"))
+			polite.expect("OK")
+		})
 	}
-	polite := f.dialFrom(99)
-	go polite.Write(encode("AUTH", "q"))
-	polite.expect("OK")
 }

@@ -1164,7 +1164,7 @@ func init() {
 				powerCut(ns...)
 				start(ns[1:]...)
 				x.wait(1000, 1500)
-				wait := x.background(func() { x.insist("P59", "recover", "--lost", ns[0].name) })
+				wait := x.background(func() { x.insist("P59", "recover", "--lost", ns[0].name, "--yes") })
 				x.resumes("P59", 30*time.Second)
 				wait()
 			})

@@ -32,6 +32,7 @@ type (
 	hold struct {
 		ID                       string
 		Block, Row, First, Count int
+		After                    int // in a request, the last Asked that she had been told
 	}
 	order struct {
 		ID    string
@@ -47,6 +48,7 @@ type (
 		Order   *order
 		Bought  []order
 		Refusal string
+		Asked   int
 	}
 	block struct {
 		Name                  string
@@ -166,6 +168,7 @@ type fan struct {
 	name string
 	sync.Mutex
 	wishes  int              // requests for seats, of which copies count once
+	asked   int              // the count of them that she was last told
 	holds   map[string]bool  // those that she has been shown
 	offered []quote          // the payments that she has sent
 	has     map[string]quote // the orders that she was told she has bought
@@ -215,6 +218,7 @@ func (f *fan) post(path string, body any) (a account, ok bool) {
 	}
 	f.Lock()
 	defer f.Unlock()
+	f.asked = max(f.asked, a.Asked)
 	for _, o := range a.orders() {
 		for _, h := range o.Holds {
 			f.holds[h.ID] = true
@@ -256,7 +260,7 @@ func (f *fan) wish(h hold) any {
 	f.Lock()
 	defer f.Unlock()
 	f.wishes++
-	h.ID = "wish" + itoa(f.wishes)
+	h.ID, h.After = "wish"+itoa(f.wishes), f.asked
 	return map[string]any{"Hold": h}
 }
 func (f *fan) anySeats() hold {
@@ -574,16 +578,19 @@ func hangUpsAtTheOffice(s *story) {
 	defer o.close()
 	need(o.awaitHall(o.add("web", "-hold", "10m")), "the box office did not start")
 	f := o.newFan()
+	var granted [2]int // requests without an id, and with one
 	for t := now(); now()-t < 6000*ms; {
-		body := f.wish(hold{Block: s.r.IntN(len(o.hall)), Count: seatLimit})
-		if s.r.IntN(2) == 0 { // without an id
+		body, hasID := f.wish(hold{Block: s.r.IntN(len(o.hall)), Count: seatLimit}), s.r.IntN(2)
+		if hasID == 0 {
 			body = map[string]any{"Hold": hold{Block: s.r.IntN(len(o.hall)), Count: seatLimit}}
 		}
 		f.hangUp("/hold", body, rand.N(d(pick(2, 8))))
 		if a, _ := f.post("/account", struct{}{}); a.Order != nil {
 			f.cancel(a.Order.ID)
+			granted[hasID]++
 		}
 	}
+	logf("%v requests were granted", granted)
 	var held map[string]string
 	var a account
 	expect("P94", until(10*time.Second, func() bool {
@@ -591,6 +598,22 @@ func hangUpsAtTheOffice(s *story) {
 		held, _ = o.seatValues()
 		return len(held) == a.seats()
 	}), "in %s, one customer, who is shown %d seats, keeps %d off sale", s.name, a.seats(), len(held))
+	need(min(granted[0], granted[1]) >= 20, "only %v requests were granted", granted)
+
+	// A copy of a request comes long after its seats were released, and after many others.
+	f = o.newFan()
+	first := f.wish(hold{Block: 0, Count: 1})
+	for i := range 40 {
+		body := first
+		if i > 0 {
+			body = f.wish(hold{Block: 0, Count: 1})
+		}
+		a, _ = f.insist("/hold", body)
+		need(a.Order != nil, "no seat was held: %s", a.Refusal)
+		f.cancel(a.Order.ID)
+	}
+	a, _ = f.insist("/hold", first)
+	expect("P94", a.seats() == 0, "in %s, a late copy of a request held seats again", s.name)
 }
 
 // fullHall fills the cluster while orders are open. They can still be paid for or released.
@@ -730,8 +753,8 @@ func lateCopies(s *story) {
 				left := try(language, call, rival, 10*time.Minute, 0)
 				expect("B3 P41", left == 0, "in %s, a late copy of the %s example's hold of %s seats, with a rival %s, took them for %v, with nobody told", s.name, language, call, rival, left)
 			}
-			if language == "Python" && try(language, call, "gone", d(1000), d(1500)) > 0 {
-				excepted("P41", "a copy of a hold of %s seats that was later than the hold is long took them again, for one hold's time", call)
+			if language == "Python" {
+				expect("B3 P41", try(language, call, "gone", d(1000), d(1500)) == 0, "in %s, a copy of a hold of %s seats that was later than the hold is long took them again", s.name, call)
 			}
 		}
 	}

@@ -61,7 +61,11 @@ func advice(few int, how string) func(*story) {
 		}
 		said, did := look(), "nothing"
 		if strings.Contains(said, "recover --lost") {
-			said, did = operate(ns, "recover", "--lost", joined(rest, (*Proc).String))+look(), "recover --lost"
+			lose := []string{"recover", "--lost", joined(rest, (*Proc).String)}
+			if said = operate(ns, lose...); strings.Contains(said, "--yes") {
+				said += operate(ns, append(lose, "--yes")...)
+			}
+			said, did = said+look(), "recover --lost"
 		}
 		if strings.Contains(said, "--accept-data-loss") {
 			operate(ns, "recover", "--accept-data-loss", "--yes")

@@ -303,7 +303,7 @@ func loseMostDisks(x *X) {
 	x.cli(patience, "recover", "--accept-data-loss")
 	_, err := x.steady.call(d(1500), "SET", "after", "1")
 	expect("P72", err != nil, "with three disks of five empty, and no --yes, a write was acknowledged")
-	x.insist("P72", "recover", "--lost", fmt.Sprintf("%s,%s,%s", ns[0], ns[1], ns[2]))
+	x.insist("P72", "recover", "--lost", fmt.Sprintf("%s,%s,%s", ns[0], ns[1], ns[2]), "--yes")
 	x.insist("P72", "recover", "--accept-data-loss", "--yes")
 	x.steady.insist("SET", "after", "1")
 	v, err := x.steady.insist("CAS.GET", "after")

@@ -95,7 +95,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S13](s13-refounded-root-stuck.md) | a root that lost a founder stayed down for ever |
 | [S14](s14-a-repair-fills-the-disk.md) | a repair filled a follower's disk, and stalled that node for good |
 | [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader |
-| [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers reboot, one node dies, and the ensemble stays down |
+| [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders |
@@ -106,7 +106,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R4](r04-dead-idle-node.md) | a dead node that held no peers could not be replaced at a new address |
 | [R5](r05-old-backup-called-damaged.md) | a whole backup of an earlier release was called damaged |
 | [R6](r06-slow-nodes-found-by-chance.md) | slow nodes were found, and sound ones moved, partly by chance |
-| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (open) |
+| [R7](r07-stuck-leader-gives-way-late.md) | a leader that cannot commit gives way late (partly open) |
 | [R8](r08-box-office-stalls.md) | five ways in which the box office stalled |
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |
@@ -118,10 +118,12 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [T5](t05-hoards-and-reconnections.md) | the test of hoards failed now and then |
 | [T6](t06-room-lags-behind-the-disk.md) | the store said that it had room on a disk that had filled |
 | [T7](t07-checker-out-of-time.md) | the history checker ran out of time |
+| [T8](t08-a-list-outgrows-its-target.md) | a drain could never end, which a random test found now and then |
 | [U1](u01-views-ahead-of-a-new-root.md) | a root that was founded again gave one view version two lists |
 | [U2](u02-failed-sync-read-from-the-cache.md) | a commit whose sync had failed was read back from the cache |
 | [U3](u03-stalled-exports.md) | readers that stalled kept backups waiting |
 | [U3](u03-tunnels.md) | through tunnels, one client counted as many |
 | [U4](u04-a-guard-without-a-test.md) | a guard had no test, and a test had an exemption |
+| [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes (open) |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
 | [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

@@ -63,6 +63,8 @@ func (f fleet) ZoneOf(id quorum.NodeID) string {
 	return ""
 }
 
+func (f fleet) OwnZone() string { return f.ZoneOf(f.core.cfg.Self) }
+
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
 // syncTime implements ensemble.Env.SyncTime.
@@ -237,11 +239,12 @@ func (m *monitor) listStalls() {
 }
 
 func appendStall(b []byte, s ensemble.Stall) []byte {
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since), s.NeedsRoom)
+	b = codec.AppendInt(codec.AppendInt(b, s.Ensemble), s.Since)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, s.NeedsRoom), s.Withdraws), s.Still)
 }
 
 func readStall(r *codec.Reader) ensemble.Stall {
-	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool()}
+	return ensemble.Stall{Ensemble: meta.ReadEnsembleID(r), Since: mono.Time(r.Int()), NeedsRoom: r.Bool(), Withdraws: r.Bool(), Still: r.Bool()}
 }
 
 // onStalls has this node's peers challenge a neighbour's stuck leaders.
@@ -271,7 +274,7 @@ func (m *monitor) onObjection(from quorum.NodeID, objected ensemble.Stall) {
 	if h == nil {
 		return
 	}
-	if stall, _, stuck := h.Watchdog.Stuck(); !stuck || stall != objected {
+	if stall, _, stuck := h.Watchdog.Stuck(); !stuck || !stall.Is(objected) {
 		return
 	}
 	m.testPeer = h

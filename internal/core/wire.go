@@ -29,6 +29,8 @@ const (
 	tagTimeAnswer
 	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
 	tagPing          // a health.Stamp
+	tagListen        // the nodes that the root's leader watches, and does not hear
+	tagHeard         // those of them that a member of the root hears
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -74,6 +76,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(from, roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
+				c.env.NoteHeadroom(from, note.Short, note.Headroom, note.Sharers)
 				c.monitor.onNote(from, note)
 			}
 		case tagTimeQuestion:
@@ -110,6 +113,14 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 		case tagPing:
 			if stamp := health.ReadStamp(&r); r.Err() == nil {
 				c.monitor.judge.ReceivePing(c.env.Now, from, stamp)
+			}
+		case tagListen:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onListen(from, nodes)
+			}
+		case tagHeard:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onHeard(from, nodes)
 			}
 		case tagCheckRoot:
 			c.onCheckRoot()
@@ -190,7 +201,9 @@ func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
 func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
 	c.buf = codec.AppendUint(b.Append(c.start(tagBeat)), c.wall.RosterVersion())
-	c.buf = c.monitor.judge.Note(c.env.Now, to).Append(c.buf)
+	note := c.monitor.judge.Note(c.env.Now, to)
+	note.Short, note.Headroom = c.env.Headroom < health.ShortBelow, c.env.Headroom
+	c.buf = note.Append(c.buf)
 	c.buf = append(c.buf, c.monitor.stalls...)
 	c.transmit(to, LeaseTraffic, c.buf)
 }

@@ -33,7 +33,9 @@ type campaign struct {
 	// closed is the one that chose the source.
 	round, closed uint64
 
-	source quorum.NodeID // the promiser with the highest mark, once fetching
+	// source is the promiser with the highest mark, once fetching. While polling, it is any member
+	// from which this peer copies in order to be proven.
+	source quorum.NodeID
 	// silent is the first source that has sent nothing for a whole lease, or zero.
 	silent     quorum.NodeID
 	progressAt mono.Time
@@ -57,9 +59,16 @@ type ballot struct {
 // hopeless reports whether polls have failed for so long that clients should not wait.
 func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.asked > 7 }
 
+// isFresh reports whether an answer to the poll is recent enough to count.
+func (c *campaign) isFresh(b ballot) bool {
+	env := c.peer.env
+	return env.Now < b.at.Add(env.Leases.Period())
+}
+
 func (c *campaign) tick() mono.Time {
 	p, env := c.peer, c.peer.env
-	if env.Health.Stalled || !p.quorumInReach() || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
+	hasCause := p.quorumInReach() || c.phase == polling && p.hasCauseToPoll()
+	if env.Health.Stalled || !hasCause || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
 		c.concede()
 		return env.Now
 	}
@@ -68,6 +77,9 @@ func (c *campaign) tick() mono.Time {
 		c.askAt = env.Now
 	}
 	if env.Now >= c.askAt {
+		if p.missingFounder() != 0 {
+			env.Notify(p.id, FounderMissing)
+		}
 		c.ask()
 	}
 	return c.askAt
@@ -77,13 +89,19 @@ func (c *campaign) tick() mono.Time {
 // is under way and then for its own, and a step of a fetch may do so on this peer's disk as well.
 func (p *Peer) electionPatience() time.Duration {
 	env := p.env
+	return env.stall() + p.slowestDiskWait() + env.diskWait(env.SyncTime(env.Self))
+}
+
+// slowestDiskWait is how long an answer may wait for the disk of any other member that is up.
+func (p *Peer) slowestDiskWait() time.Duration {
+	env := p.env
 	var slowest time.Duration
 	for _, id := range p.members {
 		if id != env.Self && env.neighbour(id).Up {
 			slowest = max(slowest, env.SyncTime(id))
 		}
 	}
-	return env.stall() + env.diskWait(slowest) + env.diskWait(env.SyncTime(env.Self))
+	return env.diskWait(slowest)
 }
 
 // concede ends a campaign. This peer has had its turn, so it stands again only after all the others.
@@ -185,13 +203,18 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 	case m.Kind == State && c.phase == fetching && from == c.source:
 		c.onState(m)
 		return
+	case m.Kind == State && c.phase == polling && from == c.source:
+		c.copyProof(m)
+		return
 	default:
 		return
 	}
 	switch c.phase {
 	case polling:
-		if c.elects(c.ballots, func(b ballot) bool { return env.Now < b.at.Add(env.Leases.Period()) }) {
+		if c.elects(c.ballots, c.isFresh) {
 			c.standOrGiveWay()
+		} else {
+			c.seekProof(from)
 		}
 	case preparing:
 		if c.elects(c.ballots, func(ballot) bool { return true }) {

@@ -24,6 +24,7 @@ type leadership struct {
 	// round rises whenever the leader needs acknowledgements of something sent from now on.
 	// Those of rounds before viewRound were sent under another view, and never count (F3).
 	round, viewRound uint64
+	viewSince        mono.Time
 	followers        []follower // one for each member, this peer included, in order
 	seals            uint64     // sent so far
 
@@ -85,6 +86,7 @@ type follower struct {
 	sealedSeq   kv.Seq // of the last seal sent
 	served      uint64 // the serial of the last seal that answered a pull
 	servedBytes int    // of the reply in that seal
+	servedKeys  int    // likewise
 	restarts    int    // of its repair, since it last acknowledged
 	askedAt     mono.Time
 	asked       int // times since it last answered
@@ -138,7 +140,7 @@ func (l *leadership) underNewView() {
 	l.installed, l.tail.wanted = false, true
 	l.handover = handover{lead: l}
 	l.leasedUntil = 0
-	l.viewRound = l.round + 1
+	l.viewRound, l.viewSince = l.round+1, p.env.Now
 	l.startRound()
 }
 
@@ -255,11 +257,15 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	switch m.Kind {
 	case Ack:
 		l.onAck(f, m)
+	case SitsOut:
+		l.tryBoot(f, m)
+		l.advance()
 	case Reached:
 		l.onReached(from, m)
 	case Gap:
 		if m.Seq == 0 {
 			f.stranding = stranding{}
+			p.effort(f.id).progress(p.env.Now)
 		}
 		wasSentWrites := f.streaming || f.pulling
 		if wasSentWrites && m.Seq > f.sealedSeq {
@@ -285,7 +291,8 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.streaming, f.pulling = false, true
 		f.asked = 0
 		reply := p.answer(&m.Request)
-		_, f.servedBytes = reply.Size()
+		f.servedKeys, f.servedBytes = reply.Size()
+		p.effort(f.id).note(p.env.Now, f.servedBytes, p.summary())
 		l.sealWith(f, reply)
 		f.served = l.seals
 	}
@@ -309,20 +316,27 @@ func (l *leadership) onAck(f *follower, m *Message) {
 		f.counted.advance(m)
 		f.grant = env.Leases.Grant(f.id, lease.Generation{Boot: m.Boot, Count: m.Count})
 	}
-	if m.Boot == f.trial && m.Round >= f.trialRound {
-		f.trialPassed = true
-	}
 	restIsOnItsWay := f.pulling && m.Seq >= f.pulledSeq
 	if m.Seq == p.Mark.Seq || restIsOnItsWay {
 		f.streaming, f.pulling = true, false
 	}
-	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
-		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
-		l.startRound()
-	} else if !f.streaming && m.Seq >= f.sealedSeq {
+	if !l.tryBoot(f, m) && !f.streaming && m.Seq >= f.sealedSeq {
 		l.seal(f)
 	}
 	l.advance()
+}
+
+// tryBoot takes the trial of the boot that sent an answer a step further, and reports whether that began a round.
+func (l *leadership) tryBoot(f *follower, m *Message) bool {
+	if m.Boot == f.trial && m.Round >= f.trialRound {
+		f.trialPassed = true
+	}
+	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
+		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
+		l.startRound()
+		return true
+	}
+	return false
 }
 
 // advance draws every conclusion that the acknowledgements so far allow.
@@ -434,7 +448,7 @@ func (l *leadership) tick() mono.Time {
 	l.tail.wanted = l.where(func(f *follower) bool { return !l.countsOn(f) }) != 0
 	giveUp := l.givesUpAt()
 	if env.Now >= giveUp {
-		p.stop(0)
+		p.stop(env.Self)
 		return env.Now
 	}
 	due = min(due, giveUp)

@@ -1,10 +1,12 @@
 package ensemble
 
 import (
-	"slices"
+	"cmp"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -214,6 +216,8 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 	}
 	if requestID != f.requestID+1 {
 		f.restarts++
+	} else if f.servedKeys > 0 {
+		l.peer.effort(f.id).progress(l.peer.env.Now)
 	}
 	if f.restarts <= maxRestarts {
 		f.stranding = stranding{}
@@ -236,16 +240,123 @@ const movePatience = 32
 
 // moveStandsStill reports whether the change of view waits for a member that no leader seems able to repair.
 func (l *leadership) moveStandsStill() bool {
+	return !l.peer.View.Founding() && l.hopelessMember(movePatience) != 0
+}
+
+// hopelessMember returns a member that is being added, and has been stranded for so many leases or is
+// outrun by the writes. If there is none it returns zero.
+func (l *leadership) hopelessMember(leases int) quorum.NodeID {
 	p, env := l.peer, l.peer.env
-	patience := movePatience * env.Leases.Period()
+	whole := time.Duration(leases) * env.Leases.Period()
+	patience := whole
 	if p.reachedUnder == p.View.Version {
 		// This peer's probe got through, and yet it does no better. More handovers would only restart the wait.
 		patience = env.settling()
 	}
-	return !p.View.Founding() && slices.ContainsFunc(l.followers, func(f follower) bool {
-		stranded := !p.View.Old.Has(f.id) && f.stranding.since != 0
-		return stranded && env.Now.Sub(l.strandedSince(&f)) >= patience+env.diskWait(env.SyncTime(f.id))
-	})
+	for i := range l.followers {
+		f := &l.followers[i]
+		stranded := f.stranding.since != 0 && env.Now.Sub(l.strandedSince(f)) >= patience+env.diskWait(env.SyncTime(f.id))
+		e := cmp.Or(p.efforts[f.id], new(copyEffort))
+		outrun := e.sent > maxCopies*e.largest && env.Now.Sub(e.began) >= whole
+		// A member that restarts or drops out now and then, or a lead that moves, never lets a stranding last.
+		idle := l.idleFor(f.id, e) >= 2*whole+env.diskWait(env.SyncTime(f.id))
+		if !p.View.Old.Has(f.id) && (stranded || f.counted.round == 0 && (outrun || idle)) {
+			return f.id
+		}
+	}
+	return 0
+}
+
+// copyEffort is what a peer has, as leader, spent on repairing a member under the current view. One copy of the state
+// is enough for a member that can follow the writes, and no number is for one that cannot.
+type copyEffort struct {
+	began mono.Time
+	// sent is the size of all the replies, and largest the largest that the state has been meanwhile.
+	sent, largest int
+	// progressAt is when the member last took keys in, or said that it waits for its own pace.
+	// idleBefore is how long this peer had led since then when it last stopped.
+	progressAt mono.Time
+	idleBefore time.Duration
+}
+
+// effort returns the record for a member. Only those that the view adds have one that is kept.
+func (p *Peer) effort(id quorum.NodeID) *copyEffort {
+	if p.View.Old.Has(id) {
+		return new(copyEffort)
+	}
+	if p.efforts == nil {
+		p.efforts = map[quorum.NodeID]*copyEffort{}
+	}
+	if p.efforts[id] == nil {
+		p.efforts[id] = new(copyEffort)
+	}
+	return p.efforts[id]
+}
+
+func (c *copyEffort) progress(now mono.Time) { c.progressAt, c.idleBefore = now, 0 }
+
+// idleFor returns how long this peer has led, in all, since a member last got on. That includes large steps in
+// this node's other ensembles, behind which this one may wait.
+func (l *leadership) idleFor(id quorum.NodeID, e *copyEffort) time.Duration {
+	env := l.peer.env
+	if last := max(e.progressAt, env.repairee(id).steppedAt); last >= l.viewSince {
+		return env.Now.Sub(last)
+	}
+	return e.idleBefore + env.Now.Sub(l.viewSince)
+}
+
+// pauseEfforts follows the end of a leadership.
+func (l *leadership) pauseEfforts() {
+	p := l.peer
+	if !l.established || l.viewSince < p.adoptedAt {
+		return
+	}
+	for i := range l.followers {
+		if f := &l.followers[i]; f.counted.round != 0 {
+			delete(p.efforts, f.id)
+		} else if !p.View.Old.Has(f.id) {
+			e := p.effort(f.id)
+			e.idleBefore = l.idleFor(f.id, e)
+		}
+	}
+}
+
+// maxCopies is how many times the size of its state a leader sends before it finds a member outrun.
+const maxCopies = 8
+
+func (c *copyEffort) note(now mono.Time, replyBytes int, state repair.Summary) {
+	c.began = cmp.Or(c.began, now)
+	c.sent += replyBytes
+	c.largest = max(c.largest, state.Size())
+}
+
+// foundingPatience is movePatience for a founding view. It is longer, because all the ensembles are founded
+// at once, which may keep sound nodes very busy.
+const foundingPatience = 96
+
+// missingFounder returns a member that has long held up a founding view, or zero. It has not answered
+// polls that a quorum has, or the leader gets nowhere with it.
+func (p *Peer) missingFounder() quorum.NodeID {
+	env, c := p.env, p.campaign
+	patience := foundingPatience * env.Leases.Period()
+	if !p.View.Founding() || env.Now.Sub(p.adoptedAt) < patience {
+		return 0
+	}
+	if l := p.lead; l != nil && l.established && !l.installed {
+		return l.hopelessMember(movePatience)
+	}
+	if c == nil || c.phase != polling || c.asked < 2*movePatience { // A poll is repeated twice in a lease.
+		return 0
+	}
+	if !p.rule.Met(c.votes(c.ballots, c.isFresh).Given) {
+		return 0
+	}
+	for _, id := range p.members {
+		if b, answered := c.ballots[id]; id != env.Self && (!answered || env.Now.Sub(b.at) >= patience) {
+			return id
+		}
+	}
+	return 0
 }
 
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.

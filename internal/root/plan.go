@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/placement"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/slot"
@@ -102,14 +104,44 @@ func (r *Root) plan(d *draft) {
 	for i := range lists {
 		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
 	}
+	resumes := r.interrupted.update(r.now, d.State, fix.missed)
 	switch {
-	case fix.unbalanced:
+	case fix.unbalanced || resumes:
 		lists = f.Rebalance(lists)
 	case fix.repairable:
 		lists = f.Repair(lists)
 	}
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+// resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start
+// to move long after anybody has asked for that.
+const resumeWithin = 10 * time.Minute
+
+// interruption is known to one term of the root's leader only.
+type interruption struct {
+	missed quorum.List
+	until  mono.Time
+	// settings is the cluster's record at the time. An operator's cancel writes it again.
+	settings *meta.Cluster
+}
+
+// update takes the nodes for which moves have just been called off, and reports whether one is back.
+func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) (resumes bool) {
+	if now > i.until || s.Cluster != i.settings {
+		i.missed = nil
+	}
+	if len(missed) > 0 {
+		i.missed = append(i.missed, missed.Without(i.missed...)...)
+		i.until, i.settings = now.Add(resumeWithin), s.Cluster
+	}
+	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
+		n := s.Node(id)
+		resumes = resumes || open(n)
+		return !n.Down
+	})
+	return resumes
 }
 
 func found(d *draft, f placement.Fleet) {
@@ -180,17 +212,20 @@ type fixer struct {
 	s *meta.State
 	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
 	// back empty under the names of lost ones.
-	unfit  map[quorum.NodeID]verdict
-	heirs  map[quorum.NodeID]quorum.NodeID
-	open   int
-	health *health
+	unfit        map[quorum.NodeID]verdict
+	heirs        map[quorum.NodeID]quorum.NodeID
+	open, active int
+	health       *health
 
 	repairable, unbalanced, leaderLeaving bool
+	// missed has the nodes that were to get peers by a rebalance, and are down.
+	missed quorum.List
 }
 
 func newFixer(s *meta.State, h *health) *fixer {
 	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
 	for _, n := range s.Nodes() {
+		fix.active += rank(n.State == meta.Active)
 		if open(n) && h.shunned[n.ID] == 0 {
 			fix.open++
 		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull || h.shunned[n.ID] != 0) {
@@ -231,7 +266,9 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 		case e.View.Founding():
 			// A founding view cannot be aborted and needs all its members, so it goes on
 			// without the missing. After a loss, though, a down member may hold the last copy.
-			if n.State == meta.Lost || v >= absent && e.View.Generation == fix.s.Cluster.Generation {
+			// One that only holds the view up is left out while most of a whole list remains.
+			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > min(fix.s.Cluster.Peers, fix.active)
+			if n.State == meta.Lost || (v >= absent || holdsUp) && e.View.Generation == fix.s.Cluster.Generation {
 				list = list.Without(id)
 			}
 		case open(n) && e.View.Has(id) && !fix.health.stalled[e.ID]:
@@ -261,7 +298,12 @@ func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) 
 	})
 	fix.repairable = true
 	// A healthy member was going only to even out the fleet, which is now to be done afresh.
-	fix.unbalanced = fix.unbalanced || e.ID != quorum.Root && open(fix.s.Node(kept))
+	if e.ID != quorum.Root && open(fix.s.Node(kept)) {
+		fix.unbalanced = true
+		if fix.s.Node(id).Down && !fix.missed.Has(id) {
+			fix.missed = append(fix.missed, id)
+		}
+	}
 	return append(list, kept)
 }
 

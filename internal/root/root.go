@@ -51,6 +51,8 @@ type Root struct {
 	health   health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
+	// interrupted is a rebalance whose moves were called off for nodes that went down.
+	interrupted interruption
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
 	mustPlan, mustMove, mustEven bool
@@ -74,7 +76,9 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 			known.Epoch = l.Epoch
 		}
 		known.Installed = max(known.Installed, l.Installed)
-		known.Stalled = max(known.Stalled, l.Stalled)
+		if l.Stalled > known.Stalled {
+			known.Stalled, known.Founder = l.Stalled, l.Founder
+		}
 		r.leads[l.Ensemble] = known
 	}
 	for _, id := range rep.Lost {
@@ -115,8 +119,8 @@ func (r *Root) Due() mono.Time {
 }
 
 // Decide returns one batch of changed records, each key once, for the caller to commit
-// atomically. s must be exactly the root's committed state. hears says whether this node
-// has lately heard from one that Watching lists.
+// atomically. s must be exactly the root's committed state. hears says whether this node,
+// or most of the root's other members, have lately heard from one that Watching lists.
 func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bool) []meta.Record {
 	if r.committing || r.stopped {
 		return nil

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
 )
 
 // Scripts that show what is still wrong with who leads.
@@ -28,28 +28,53 @@ func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
-// A leader that nobody can do without cannot find out whether another would do better, so it withdraws and stops.
-func TestKnownS3AStuckLeaderStopsAlthoughNoOtherCouldDoBetter(t *testing.T) {
+// The write replaces more than a node may remember, so the leader cannot withdraw it.
+func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
-		s.drop(all(messages, large))
-		submit(cast[0], largeWrite, map[kv.Outcome]int{})
-		s.powerCut(cast[1:3])
-		if s.within(5*time.Second, func() bool { return !cast[0].serves(0) }) {
-			failure = errors.New("every link loses large packets, and the leader has given way")
+		const values = 18
+		for i := range values {
+			s.require(s.outcomeOf(bulk{first: 1000 + i, count: 1, value: make([]byte, kv.MaxValueBytes)}) == kv.Done, "a write failed")
 		}
+		cut := s.drop(all(large, touching(cast[0])))
+		submit(cast[0], bulk{first: 1000, count: values, value: make([]byte, 2000)}, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		if !s.takesAWrite(20 * time.Second) {
+			failure = errors.New("all five run, only one is faulty, and the ensemble takes no write")
+		}
+		s.mend(cut)
+		s.sitOutProbations()
 	})
 	knownbug.Expect(t, "S3", failure)
 }
 
+// A follower that is full would hand the lead straight back, so none is asked to reach the member.
+func TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		behind := cast[1]
+		behind.crash()
+		s.outcomeOf(largeWrite)
+		giveRoom(room.Full, cast[2:5]...)
+		s.drop(all(large, between(cast[0], behind)))
+		s.powerCut([]*node{behind})
+		if !s.within(30*time.Second, behind.peer(0).Proven) {
+			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
+		}
+		giveRoom(room.Plenty, cast[2:5]...)
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// About three trials in a hundred are late.
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 	var failure error
-	for i := range 30 {
+	for i := 0; i < 1000 && failure == nil; i++ {
 		onFive(t, func(s *story, cast []*node) {
 			for _, n := range cast {
 				n.pauseAtRandom(30*ms, 500*ms)
 			}
-			s.sell(3*time.Second+time.Duration(i)*137*ms, notYet)
+			s.sell(3*time.Second+time.Duration(i)*137*ms%(5*time.Second), notYet)
 			began := s.now
 			lags["short pauses"](cast[0])
 			if s.sell(time.Minute, s.ledByNoneOf(cast[0])); s.now-began > 3*time.Second {
@@ -57,43 +82,27 @@ func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 			}
 		})
 	}
-	knownbug.Allow(t, "R6", failure)
-}
-
-func TestKnownR6AZoneThatHasMovedFurtherAwayNeverReturns(t *testing.T) {
-	var failure error
-	onFive(t, func(s *story, cast []*node) {
-		far := cast[0]
-		s.order(func(state *meta.State) ([]meta.Record, error) {
-			rec := *state.Node(far.id)
-			rec.Zone = "far"
-			return []meta.Record{&rec}, nil
-		})
-		s.settle()
-		far.limp.delay = 10 * ms
-		s.require(s.sell(5*time.Second, far.isAside), "the story needs the node to be set aside")
-		if !s.within(5*time.Minute, func() bool { return !far.isAside() }) {
-			failure = errors.New("the node is still set aside after five minutes")
-		}
-	})
 	knownbug.Expect(t, "R6", failure)
 }
 
-// On real processes this has taken up to 3.4 s, for a cause that is not known. Slow disks are one way to it.
-func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
+// About one trial in two hundred is late, because some link has happened to lose nothing.
+func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
 	var failure error
-	atDefaultLease(t, func(s *story, cast []*node) {
-		for _, n := range cast {
-			n.limp.sync = 300 * ms
+	for i := 0; i < 5000 && failure == nil; i++ {
+		if took := leadOfTwoLossyNodes(t, i); took > 3*time.Second {
+			failure = fmt.Errorf("in trial %d they led for %v", i, took)
 		}
-		s.sell(3*time.Second, notYet)
-		s.drop(all(large, touching(cast[0])))
-		began := s.now
-		submit(cast[0], largeWrite, map[kv.Outcome]int{})
-		s.require(s.writeSmall(20*time.Second, anyServes(cast[1:])), "the leader never gives way")
-		if s.now-began > 2*time.Second {
-			failure = fmt.Errorf("the next leader came after %v", s.now-began)
+	}
+	knownbug.Expect(t, "R6", failure)
+}
+
+// The writes before the stuck one, the probe, the promises and the seal each wait for up to two syncs.
+func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
+	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
+		var failure error
+		if stopped, replaced := stickLeaderOnSlowDisks(t, sync, 0); replaced > 2*time.Second {
+			failure = fmt.Errorf("with syncs of %v, the leader stopped after %v, and the next came after %v", sync, stopped, replaced)
 		}
-	})
-	knownbug.Allow(t, "R7", failure)
+		knownbug.Expect(t, "R7", failure)
+	}
 }

@@ -26,6 +26,8 @@ election would prove. A probe only decides who stands, never what is committed. 
 - Ensembles in which the member was already proven used up those few probes. The member now says so, and is not asked again.
 - The large write could come just before the two reboots, when nothing was being remembered. Writes of over 512 bytes now always are.
 - A member whose vouching seal was lost went on acknowledging writes, which passed for progress (seed 95000635 of `TestHardships`). It no longer does (`sim.TestALeaderWhoseVouchIsLostHandsOver`; `unproven-acks-hide-a-stranding`).
+- A leader whose requests to reach a member were lost took that member's polls, which followers pass on unasked, for answers, and so stayed (seed 1142 of `TestHardships`). Those no longer count
+  (`sim.TestALeaderWhoseRequestsToReachAMemberAreLostHandsOver`; `polls-pass-for-answers`).
 - Probes that took answers from unproven members set a sound leader aside for a follower's fault, although those members had acknowledged its write too. Such a leader now asks for no such probes
   (`sim.TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault`; `withdrawal-blames-the-leader`).
 

@@ -53,7 +53,7 @@ type stranding struct {
 	firstPoll, lastPoll mono.Time
 	// reachedBy is a follower that has done so, or zero.
 	reachedBy quorum.NodeID
-	// answered is set once a follower has said anything, and spare once that was that nothing waits for the member.
+	// answered is set once a follower has answered a request, and spare once that was that nothing waits for the member.
 	answered, spare bool
 }
 
@@ -186,7 +186,8 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 		return
 	}
 	s := &f.stranding
-	s.answered = true
+	// A poll is passed on unasked, so it does not show that this leader's requests arrive.
+	s.answered = s.answered || m.Finding != polled
 	better := (m.Finding == probed || m.Finding == spare) && s.asks > 0
 	if m.Finding == polled && !s.up {
 		// A node that has just started may take a moment longer to connect to one neighbour than to another.

@@ -260,6 +260,16 @@ func TestALeaderWhoseVouchIsLostHandsOver(t *testing.T) {
 	})
 }
 
+// The followers pass on the polls of the member, which hears nothing from the leader. Those are no answers to its requests.
+func TestALeaderWhoseRequestsToReachAMemberAreLostHandsOver(t *testing.T) {
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(kind(ensemble.Reach), from(cast[0])))
+		s.drop(all(messages, from(cast[0]), to(cast[1])))
+		s.powerCut(cast[1:2])
+		s.require(s.writeSmall(10*time.Second, cast[1].peer(0).Proven), "the peer is still not proven")
+	})
+}
+
 // The learner hears only two of the five, so it could never be elected. But those two reach both it and a quorum.
 func TestALeaderHandsOverForALearnerThatHearsNoQuorum(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {

@@ -442,6 +442,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.send(from, &Message{Kind: Ack, Round: returnRound})", ""}}},
 	{"ghost-leader-ends-the-wait", "a leader that has stopped keeps members that are set aside from ever standing",
 		[]edit{{"ensemble", "p.heard || p.lead != nil ||", "true ||"}}},
+	{"polls-pass-for-answers", "a leader takes the polls that followers pass on for answers to its requests to reach a member",
+		[]edit{{"ensemble", "s.answered || m.Finding != polled", "true"}}},
 	{"stranded-and-unanswered", "a leader stays although no follower answers its requests to reach a member",
 		[]edit{{"ensemble", "!s.answered && s.asks >= unansweredAsks", "false"}}},
 	{"withdrawal-gives-way", "a leader that withdraws gives way although nobody has objected",

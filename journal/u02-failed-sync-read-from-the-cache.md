@@ -8,11 +8,14 @@ synced the file, which succeeded and wrote nothing. The node then answered for t
 Direct I/O usually keeps the frame out of the cache, but not every filesystem honours it.
 
 **The fix.** The witness gets a commit's number only after its sync has succeeded. If it lacks the last commit, a start writes that frame again and syncs it (`Store.writeAgain`).
-The frame may be the only copy of an acknowledged commit, so the second copy goes to unused blocks. Only if the log has no room for that is it written in place.
+The frame may be the only copy of an acknowledged commit, so the second copy goes to unused blocks. It takes what the log has set aside, and then ballast. If neither is left, the start is refused, and says how much room to free.
 
-**The test.** `store.TestACommitWhoseSyncFailedIsNotTrustedFromTheCache`, whose four cases all fail without the fix.
+The first version wrote the frame in place when there was no room, and a second power cut during that write lost an acknowledged commit. It also asked for more room than the copy needs, and did not use the ballast.
+
+**The test.** `store.TestACommitWhoseSyncFailedIsNotTrustedFromTheCache`, whose four cases all fail without the fix. `store.TestASecondPowerCutOnAFullDiskTearsNoCommit` fails with the first version in all three of its cases, and catches the planted bug `last-frame-rewritten-in-place`.
 
 **What we did not choose.** Erasing the frame when the sync fails does nothing if the process dies first. Dropping the file from the cache is only advice, which the same filesystems may ignore.
+Reserving room for a copy with every commit would double what a commit needs on a full disk, and could keep out the delete that would make room.
 
-**The cost.** One more write and sync at a start that follows a power cut or a failed sync. If the log is full too, a second power cut during that one write can tear the last frame.
-A filesystem that copies on write, and has no free block at all, refuses such a start until it has one.
+**The cost.** One more write and sync at a start that follows a power cut or a failed sync. Such a start is refused while the disk, the log and the ballast all lack room for one frame. Nothing is lost by that.
+The witness is synced within a second, so a power cut leads to this only in the second after a commit.

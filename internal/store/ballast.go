@@ -41,6 +41,7 @@ func pieceName(number int) string { return ballastPrefix + "-" + strconv.Itoa(nu
 // load takes over the pieces of the last process, as far as their numbers have no gap.
 func (b *ballast) load() {
 	names, _ := b.fs.List(b.dir)
+	b.setPieces(0)
 	strays := make(map[string]bool)
 	for _, name := range names {
 		if strings.HasPrefix(name, ballastPrefix) {

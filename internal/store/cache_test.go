@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"syscall"
@@ -104,6 +105,12 @@ func TestACommitWhoseSyncFailedIsNotTrustedFromTheCache(t *testing.T) {
 			}
 
 			disk.full = c.full
+			if c.full {
+				if _, err := Open(dir, Options{FS: unlocked{disk}}); !isNoRoom(err) || errors.Is(err, ErrCorrupt) {
+					t.Fatalf("a start that cannot make sure of the commit returned %v", err)
+				}
+				disk.full = false
+			}
 			found := contents{}
 			for range c.starts {
 				s = mustOpen(t, unlocked{disk})
@@ -115,6 +122,57 @@ func TestACommitWhoseSyncFailedIsNotTrustedFromTheCache(t *testing.T) {
 			if got, err := load(unlocked{disk.FS}); err != nil || !maps.Equal(got, found) {
 				t.Errorf("a start found %d keys, and a power cut left %d: %v", len(found), len(got), err)
 			}
+		})
+	}
+}
+
+// One power cut takes the witness's word for the last commit, and another comes during the next start.
+func TestASecondPowerCutOnAFullDiskTearsNoCommit(t *testing.T) {
+	const valueBytes = 10_000
+	for name, c := range map[string]struct {
+		setAside        int64
+		ballast, starts bool
+	}{
+		"the log has just enough set aside": {int64(wholeBlocks(valueBytes)), false, true},
+		"only the ballast is left":          {0, true, true},
+		"nothing is left":                   {0, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewCrashableMem()
+			disk := newSmallDisk(32 << 20)
+			disk.FS = memory
+			s := mustOpen(t, disk)
+			s.started.Do(func() {})
+			must(t, put(s, "sold", strings.Repeat("v", valueBytes)))
+			must(t, s.Close())
+			want, err := load(unlocked{crash(memory, 100, 0)})
+			must(t, err)
+
+			rewrite(t, memory, disk.PathJoin(dir, witnessName), func(b []byte) []byte { clear(b); return b })
+			for _, l := range []*logFile{s.current, s.other} {
+				rewrite(t, memory, l.path, func(b []byte) []byte { return b[:l.used] })
+				*disk.files[l.path] = int64(l.used) + c.setAside
+			}
+			if !c.ballast {
+				s.ballast.shrink(0)
+			}
+			disk.fill(false)
+			disk.FS = &tearingDisk{MemFS: memory, t: t, random: rand.New(rand.NewPCG(1, 1)), unsynced: map[string][]int{},
+				onCut: func(after *vfs.MemFS) {
+					if got, err := load(unlocked{after}); err != nil || !maps.Equal(got, want) {
+						t.Errorf("a power cut left %d of %d keys: %v", len(got), len(want), err)
+					}
+				}}
+			s, err = Open(dir, Options{FS: disk})
+			if !c.starts && err != nil {
+				if !isNoRoom(err) || errors.Is(err, ErrCorrupt) {
+					t.Fatalf("the start is refused for the wrong reason: %v", err)
+				}
+				disk.unfill()
+				s, err = Open(dir, Options{FS: disk})
+			}
+			must(t, err)
+			must(t, s.Close())
 		})
 	}
 }

@@ -28,8 +28,8 @@ var logNames = [2]string{"commits-a.log", "commits-b.log"}
 // ErrFormat means that the store is whole, but in a format that this release cannot read.
 var ErrFormat = errors.New("the store was written by another release; run that one")
 
-// load opens everything. Unless the store is new, that needs no free space, and changes nothing
-// that a damaged store might still hold.
+// load opens everything. Unless the store is new, that needs no space but what it has set aside (see
+// writeAgain), and changes nothing that a damaged store might still hold.
 func (s *Store) load() error {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
@@ -128,19 +128,21 @@ func (s *Store) recoverLogs() (err error) {
 
 // writeAgain makes sure of the last frame, when nothing shows that its sync succeeded. If that failed,
 // the frame may have been read from a cache that no later sync will write out. But it may as well be
-// the only copy of an acknowledged commit, so it is written over only if there is no room for another.
+// the only copy of an acknowledged commit, so it is never written over, even if there is no room for another.
 func (s *Store) writeAgain(f frame) error {
-	l, second := s.current, f
-	second.at = l.used
-	err := l.write(second, nil, f.changes)
-	if err == nil {
-		l.used = second.end()
-	} else if isNoRoom(err) {
-		err = f.log.write(f, nil, f.changes)
-	}
-	if err != nil {
+	l := s.current
+	f.at = l.used
+	// Room that an earlier process set aside may be all there is, so no zeroes are written ahead.
+	l.reserved = max(l.reserved, f.end())
+	s.ballast.load()
+	bytes := int64(f.end() - f.at)
+	err := s.withRoom(bytes, func() error { return l.write(f, nil, f.changes) })
+	if isNoRoom(err) {
+		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w", bytes>>10, err)
+	} else if err != nil {
 		return err
 	}
+	l.used = f.end()
 	return s.testify()
 }
 

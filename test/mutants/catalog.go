@@ -24,6 +24,8 @@ var catalog = []mutant{
 	// The store, and full disks.
 	{"log-rewrites-its-tail", "a commit is written over the block that holds the one before",
 		[]edit{{"store", "f.first = l.tail.first", "f.first = l.tail.first; l.spare = l.tail.at"}}},
+	{"last-frame-rewritten-in-place", "a start with no room for a copy of the last frame writes over it",
+		[]edit{{"store", "f.at = l.used // Room that", "if free, _ := s.FreeBytes(); free > 0 { f.at = l.used } else { l = f.log }\n// Room that"}}},
 	{"manifest-in-place", "Pebble's list of tables is written over, not replaced",
 		[]edit{{"store", "temporary := fs.PathJoin(dir, replacementName)", "temporary := name"}}},
 	{"checkpoint-claims-too-much", "a checkpoint says that it has the commits that were made while it ran",
@@ -36,7 +38,7 @@ var catalog = []mutant{
 	{"ballast-spent-whole", "the first write that finds no room gives up all the ballast",
 		[]edit{{"store", "b.removeAbove(b.bytes.Load() - bytes)", "b.removeAbove(0)"}}},
 	{"ballast-lost-at-start", "a start gives up the ballast, and allocates it again",
-		[]edit{{"store", "s.ballast.load()", "s.ballast.load(); s.ballast.shrink(0)"}}},
+		[]edit{{"store", "s.ballast.load() s.measureFree()", "s.ballast.load(); s.ballast.shrink(0); s.measureFree()"}}},
 	{"ballast-for-one-try", "the ballast is too small for a second try at the largest checkpoint",
 		[]edit{{"store", "ballastUnits = 2*(maxLogUnits+1) + 2", "ballastUnits = 12"}}},
 	{"ballast-spent-in-vain", "ballast is spent as fast as another program takes it",

@@ -21,20 +21,28 @@ The survivors could still be misled without a restart. After 12 minutes the time
 widening, and believe no census without the lost nodes that lies outside them. `sim.TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried` catches the planted bug `the-rest-outvote-the-carried-time`.
 An independent review then misled one node by restarting it alone. So the others no longer pass on a clock that their bounds disprove (`sim.TestANodeThatRestartsAmongTheRestIsNotMisled`, and the planted bug `disproved-clocks-are-passed-on`).
 
+Two routes were left after that: half of the rest restarted, or the lost nodes were removed. Answers now include the carried bounds, so one node that has kept running is enough, and those that it has told pass them on
+(`sim.TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime`, and the planted bug `carried-time-not-passed-on`). Such bounds can make a node refuse a time, but never tell one.
+Each census also notes which clocks it outvoted. If a removal leaves those as half of the fleet, their time is no correction, and the bounds stay in force until the clocks agree with them
+(`sim.TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers`, and the planted bugs `outvoted-clocks-win-by-removal` and `outvoted-for-ever`).
+
 **Rejected on paper.**
 
 - Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
+- Keeping to the bounds after every removal. A fleet whose clocks were all corrected about then would never follow them.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains, and why it cannot be fixed.** Nodes are recorded as lost and are away, most clocks of the rest are wrong, and half of the rest restart. Those then go by a wrong time.
+**What remains, and why it cannot be fixed.** Nodes are recorded as lost and are away, most clocks of the rest are wrong, and all of the rest restart, or some do with none of the others in reach. Those then go by a wrong time.
 `sim.TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks` shows it, and is expected to fail. Three nodes of which two are an hour ahead see just what three would see that had been off for an hour, and
 of which one is an hour behind. No clock of theirs counts through a power cut but those. In that second run the assumption holds, and they must tell the time, so they tell the same time in the first.
 Asking all of the rest to agree would let one wrong clock stop a recovery, and would still believe a lone survivor.
 
-That argument is for a restart of all. If some have not restarted, their bounds could be sent on as well, which has not been built: it helps only for as long as they are in reach. And once the lost nodes are removed, which the
-root does by itself when they hold nothing, the rest are the whole fleet. Most of its clocks are then wrong, which is beyond the assumption, and it follows them as it follows any correction of most clocks.
+The other case is clocks that no census of the whole fleet saw wrong, because they went wrong as the others were lost, or later. Once the lost nodes are removed, the fleet follows them
+(`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved`). It sees just what a fleet would see whose clocks were all an hour behind, and were set right on the survivors. That correction
+must be followed (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), so this mistake is too. Both cases are beyond the assumption that most clocks of the fleet are right.
 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
-started before holds are granted. The answer's flag has a third value, which is never sent to an earlier release. During an upgrade, old and new nodes exchange no time while a lost node is recorded.
-While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have been restarted, or the lost ones removed. They refuse holds from when the time that they carry runs out until then. The same goes for any fleet with a lost node that is off, if it has been without a census for 12 minutes when most of its clocks are corrected.
+started before holds are granted. In peer protocol 5 an answer's flag has a third value. An answer is a byte longer, and while any node is lost or any clock outvoted it also has about 20 bytes of bounds, and those clocks' ids.
+While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have all been stopped together, or the lost ones removed. They refuse holds from when the time that they carry runs out until then. The same goes for any fleet with a lost node that is off, if it has been without a census for 12 minutes when most of its clocks are corrected.
+If it was the outvoted clocks that were right, a removal is not enough: the rest must all be stopped together.

@@ -3,11 +3,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -149,6 +152,95 @@ func TestANodeThatRestartsAmongTheRestIsNotMisled(t *testing.T) {
 	}
 }
 
+// The one that has not restarted tells the others what it knows, whether or not its own clock is right.
+func TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime(t *testing.T) {
+	for i := range 3 {
+		p := calm(7, 3)
+		p.lease = 2 * time.Second
+		tell(t, p, func(s *story) {
+			left := s.loseFourOfSeven()
+			s.pass(25 * time.Minute)
+			reboot(left[(i+1)%3], left[(i+2)%3])
+			s.pass(4 * censusTime)
+			// They pass it on in their turn.
+			reboot(left[i])
+			s.pass(4 * censusTime)
+			setClocks(0, left...)
+			s.await("they know the time again", func() bool { return left[0].knowsTime() && left[1].knowsTime() && left[2].knowsTime() })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
+// keepAllOnThree leaves four nodes of seven with nothing, so that the root removes them once they are lost.
+func (s *story) keepAllOnThree() (left, away []*node) {
+	for _, n := range s.nodes {
+		n.clock.steadyDrift = 1
+	}
+	s.settle()
+	inRoot := func(n *node) bool { return s.latest.Ensemble(quorum.Root).View.Has(n.id) }
+	left, away = s.nodesWhere(inRoot), s.nodesWhere(func(n *node) bool { return !inRoot(n) })
+	s.move(0, left...)
+	s.move(1, left...)
+	s.pass(censusTime)
+	return left, away
+}
+
+func (s *story) loseAndRemove(away []*node) {
+	s.giveUpOn(away...)
+	declareLost(s.leader(quorum.Root), away...)
+	s.await("the lost nodes are removed", func() bool {
+		return !slices.ContainsFunc(away, func(n *node) bool { return s.latest.Node(n.id).State != meta.Removed })
+	})
+}
+
+func (s *story) requireTimeOffBy(by time.Duration, nodes []*node) {
+	for _, n := range nodes {
+		off := time.Duration(n.core.TimeOfDay()-s.timeOfDay())*time.Microsecond - by
+		s.require(off.Abs() <= wallclock.MaxError, "%v is %v from the corrected clocks", n, off)
+	}
+}
+
+func TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, time.Hour} {
+		p := calm(7, 3)
+		p.lease = 2 * time.Second
+		tell(t, p, func(s *story) {
+			left, away := s.keepAllOnThree()
+			setClocks(by, left[:2]...)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			s.loseAndRemove(away)
+			s.pass(25 * time.Minute)
+			reboot(left[:2]...)
+			s.pass(4 * censusTime)
+			setClocks(0, left...)
+			s.pass(2 * censusTime)
+			s.requireTimeOffBy(0, left)
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+
+			// The clocks have agreed with the carried time, so the next change of them all is a correction.
+			s.anyTime = true
+			setClocks(-time.Hour, left...)
+			s.pass(2 * censusTime)
+			s.requireTimeOffBy(-time.Hour, left)
+		})
+	}
+}
+
+// These clocks were never outvoted: they are set when the others have already gone.
+func TestACorrectionOfTheRestIsFollowedAfterARemoval(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		s.giveUpOn(away...)
+		s.anyTime = true
+		setClocks(time.Hour, left...)
+		s.loseAndRemove(away)
+		s.pass(2 * censusTime)
+		s.requireTimeOffBy(time.Hour, left)
+	})
+}
+
 // After a restart, they see just what the survivors of a real disaster would, with one clock an hour behind.
 func TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {
@@ -159,6 +251,23 @@ func TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
 		var failure error
 		if left[2].knowsTime() && time.Duration(left[2].core.TimeOfDay()-s.timeOfDay())*time.Microsecond > time.Minute {
 			failure = errors.New("a node with a right clock goes by a time at which the hold has ended")
+		}
+		knownbug.Expect(t, "W5", failure)
+	})
+}
+
+// They see just what those of TestACorrectionOfTheRestIsFollowedAfterARemoval do.
+func TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		s.giveUpOn(away...)
+		s.anyTime = true
+		setClocks(time.Hour, left[:2]...)
+		s.loseAndRemove(away)
+		s.pass(2 * censusTime)
+		var failure error
+		if left[2].knowsTime() && time.Duration(left[2].core.TimeOfDay()-s.timeOfDay())*time.Microsecond > time.Minute {
+			failure = errors.New("a node with a right clock goes by a time that is an hour ahead")
 		}
 		knownbug.Expect(t, "W5", failure)
 	})

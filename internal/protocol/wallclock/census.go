@@ -65,6 +65,12 @@ type sample struct {
 
 func (s sample) exists() bool { return s.from < s.to }
 
+// covers reports whether the stretch certainly includes the instant that was the given time ago.
+func (s sample) covers(steady, age time.Duration) bool {
+	instant, doubt := steady-age, 2*drift(age)
+	return s.exists() && s.from+doubt <= instant && instant <= s.to-doubt
+}
+
 // cost ranks the samples of one clock. A newer one is better, unless it came by a much slower path.
 // Age is measured against the stretch, since samples count only where their stretches overlap.
 func (s sample) cost(steady, window time.Duration) float64 {
@@ -82,12 +88,17 @@ type census struct {
 	// own is this node's sample, if watching is set.
 	own      sample
 	watching bool
+	// startedAt is when the watching began.
+	startedAt time.Duration
 	// recount is set if a census might find something new.
 	recount bool
 }
 
 // watch extends this node's own sample or, if its system clock has moved, starts another.
 func (c *Clock) watch(r Reading) {
+	if !c.watching {
+		c.startedAt = r.Steady
+	}
 	offset := r.system() - r.Steady
 	extended := interval{min(c.own.earliest, offset), max(c.own.latest, offset)}
 	if c.watching && extended.useful() && extended.width() <= wobble {
@@ -109,6 +120,7 @@ func (c *Clock) takeCensus(steady time.Duration) {
 		if truth, enough := c.countAll(steady, age); enough {
 			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
 		}
+		c.tally(steady, age)
 		if c.doesWithoutLost() {
 			if truth, enough := count(c.samplesWithoutLost(), steady, age); enough {
 				c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age, withoutLost: true})
@@ -127,10 +139,9 @@ func (c *Clock) takeCensus(steady time.Duration) {
 // later, one of those was not ahead, and the true time was at least that, less Tolerance. The
 // same holds the other way round.
 func count(samples []sample, steady, age time.Duration) (truth interval, enough bool) {
-	instant, doubt := steady-age, 2*drift(age)
 	var earliest, latest []time.Duration
 	for _, s := range samples {
-		if s.exists() && s.from+doubt <= instant && instant <= s.to-doubt {
+		if s.covers(steady, age) {
 			earliest = append(earliest, s.earliest)
 			latest = append(latest, s.latest)
 		}

@@ -102,6 +102,11 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 		a.truth = c.known.shifted(r.Steady)
 		a.censusAge = r.Steady - max(c.known.countedAt, longAgo)
 	}
+	if c.worthTelling(c.roster) {
+		carried := c.carried
+		carried.advance(r.Steady)
+		a.memory = &quotedMemory{bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), ahead: c.ahead, behind: c.behind}
+	}
 	window := c.roster.window()
 	for i, s := range c.samples {
 		if s.exists() && r.Steady-s.to <= window && !c.disproves(s, r.Steady) {
@@ -137,6 +142,10 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 		}
 	}
 	c.observe(r)
+	if m := a.memory; m != nil {
+		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: true,
+			ahead: m.ahead, behind: m.behind, talliedAt: r.Steady - m.tallyAge - roundTrip})
+	}
 	if a.knows {
 		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip, withoutLost: a.withoutLost})
 	}

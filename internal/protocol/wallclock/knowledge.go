@@ -47,6 +47,9 @@ func (c *Clock) learn(news knowledge) {
 	if !news.useful() || news.withoutLost && (!c.doesWithoutLost() || c.contradictsCarried(news)) {
 		return
 	}
+	if c.contradictsCarried(news) && c.binds(c.roster) {
+		return
+	}
 	both := interval{max(c.known.earliest, news.earliest), min(c.known.latest, news.latest)}
 	switch {
 	case !c.knows:
@@ -63,6 +66,6 @@ func (c *Clock) learn(news knowledge) {
 		c.known = news
 	}
 	if !c.known.withoutLost {
-		c.carried, c.carries = c.known, true
+		c.carry(c.known)
 	}
 }

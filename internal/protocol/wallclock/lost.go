@@ -25,10 +25,6 @@ type lostWatch struct {
 	lostSilent      bool
 	// graceGiven is set once lostMayRunUntil allows for the present roster.
 	graceGiven bool
-	// carried is the last knowledge that rested on the whole roster, if carries is set. It is kept after it has
-	// grown too wide to tell a time from, since it can still show that a census without the lost nodes is wrong.
-	carried knowledge
-	carries bool
 }
 
 // Heard notes that a node was running at the given time.
@@ -60,13 +56,6 @@ func (c *Clock) watchLost(now mono.Time) {
 // doesWithoutLost reports whether this node may, and must, go by a census that leaves the lost out.
 func (c *Clock) doesWithoutLost() bool {
 	return c.lostSilent && (c.hurried() || c.known.withoutLost)
-}
-
-// contradictsCarried reports whether bounds lie outside those that the whole roster last gave.
-func (c *Clock) contradictsCarried(news knowledge) bool {
-	carried := c.carried
-	carried.advance(news.asOf)
-	return c.carries && (news.latest < carried.earliest || news.earliest > carried.latest)
 }
 
 // disproves reports whether a sample is not to be passed on. When only a census without the lost nodes is left,

@@ -27,10 +27,18 @@ type Answer struct {
 	censusAge          time.Duration
 	// samples has one place for each member of the roster.
 	samples []quoted
+	// memory is nil unless it is worth telling.
+	memory *quotedMemory
 }
 
-// knowsWithoutLost is sent in place of knows. An earlier release could not read it, and is never
-// sent it: it has another digest for a roster with lost nodes.
+// quotedMemory is a memory in an answer.
+type quotedMemory struct {
+	bounds        interval
+	tallyAge      time.Duration
+	ahead, behind quorum.List
+}
+
+// knowsWithoutLost is sent in place of knows.
 const knowsWithoutLost = 2
 
 // ageUnit is the precision with which the ends of a sample's stretch are sent.
@@ -96,6 +104,11 @@ func (a *Answer) Append(b []byte) []byte {
 			last = q
 		}
 	}
+	b = codec.AppendBool(b, a.memory != nil)
+	if m := a.memory; m != nil {
+		b = codec.AppendInt(codec.AppendInt(b, m.bounds.earliest), m.bounds.width())
+		b = m.behind.Append(m.ahead.Append(codec.AppendInt(b, m.tallyAge)))
+	}
 	return b
 }
 
@@ -114,6 +127,14 @@ func ReadAnswer(r *codec.Reader) *Answer {
 			last = quoted{width: width, age: int64(r.Uint()), earliest: last.earliest + r.Int(), length: last.length + r.Int()}
 			a.samples[i] = last
 		}
+	}
+	if r.Bool() {
+		m := new(quotedMemory)
+		m.bounds.earliest = time.Duration(r.Int())
+		m.bounds.latest = m.bounds.earliest + time.Duration(r.Int())
+		m.tallyAge = time.Duration(r.Int())
+		m.ahead, m.behind = quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes)
+		a.memory = m
 	}
 	return a
 }

@@ -71,6 +71,7 @@ type Clock struct {
 	census
 	partners
 	lostWatch
+	memory
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
 	known knowledge

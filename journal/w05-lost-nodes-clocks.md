@@ -25,6 +25,7 @@ Two routes were left after that: half of the rest restarted, or the lost nodes w
 (`sim.TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime`, and the planted bug `carried-time-not-passed-on`). Such bounds can make a node refuse a time, but never tell one.
 Each census also notes which clocks it outvoted. If a removal leaves those as half of the fleet, their time is no correction, and the bounds stay in force until the clocks agree with them
 (`sim.TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers`, and the planted bugs `outvoted-clocks-win-by-removal` and `outvoted-for-ever`).
+A clock stays on that list while its node is away (`sim.TestClocksStayOutvotedWhileTheyAreNotHeard`), but without a removal the list never reaches half of the fleet (`sim.TestACorrectionOfOneClockAfterAnotherIsFollowed`).
 
 **Rejected on paper.**
 

@@ -228,6 +228,42 @@ func TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers(t *testing.T) {
 	}
 }
 
+// The power cut that destroys four nodes restarts the wrong two, so the last censuses of the whole fleet lack them.
+func TestClocksStayOutvotedWhileTheyAreNotHeard(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, left[:2]...)
+		s.pass(censusTime)
+		left[0].crash()
+		left[1].crash()
+		s.pass(censusTime)
+		s.giveUpOn(away...)
+		left[0].boot()
+		left[1].boot()
+		s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+		s.loseAndRemove(away)
+		s.pass(4 * censusTime)
+	})
+}
+
+// Each of two clocks is outvoted in its turn, which is not to stop the correction once it has reached all four.
+func TestACorrectionOfOneClockAfterAnotherIsFollowed(t *testing.T) {
+	tell(t, calm(4, 3), func(s *story) {
+		s.settle()
+		s.anyTime = true
+		setClocks(time.Hour, s.nodes[0])
+		s.pass(censusTime)
+		s.nodes[0].crash()
+		s.pass(censusTime)
+		setClocks(time.Hour, s.nodes[1])
+		s.pass(censusTime)
+		setClocks(time.Hour, s.nodes...)
+		s.nodes[0].boot()
+		s.pass(2 * censusTime)
+		s.requireTimeOffBy(time.Hour, s.nodes)
+	})
+}
+
 // These clocks were never outvoted: they are set when the others have already gone.
 func TestACorrectionOfTheRestIsFollowedAfterARemoval(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {

@@ -58,15 +58,21 @@ func (c *Clock) tally(steady, age time.Duration) {
 	if !enough || !truth.useful() || !c.carries || steady-age <= c.talliedAt || c.contradictsCarried(knowledge{interval: truth, asOf: steady}) {
 		return
 	}
+	old := c.memory
 	c.ahead, c.behind, c.talliedAt = nil, nil, steady-age
 	for i, s := range c.samples {
+		// A clock that this census lacks stays as it was last seen.
+		id, counted := c.roster.members[i], s.covers(steady, age)
 		switch {
-		case !s.covers(steady, age):
-		case s.earliest > truth.latest:
-			c.ahead = append(c.ahead, c.roster.members[i])
-		case s.latest < truth.earliest:
-			c.behind = append(c.behind, c.roster.members[i])
+		case counted && s.earliest > truth.latest || !counted && old.ahead.Has(id):
+			c.ahead = append(c.ahead, id)
+		case counted && s.latest < truth.earliest || !counted && old.behind.Has(id):
+			c.behind = append(c.behind, id)
 		}
+	}
+	// In a fleet of even size, clocks that were outvoted in turn can add up to half. That may be a correction under way.
+	if c.binds(c.roster) && !old.binds(c.roster) {
+		c.memory = old
 	}
 }
 

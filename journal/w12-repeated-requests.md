@@ -16,6 +16,6 @@ A customer's key keeps only her last 16 answers, so a copy that came after 16 fu
 One whose answer may have been forgotten is refused (`TestACopyOfAForgottenRequestHoldsNothing`).
 
 **Tests.** `TestThePageTellsTheTruthThroughABadProxy` and `TestCopiesOfARequestHoldItsSeatsOnce` fail without the fix. `TestAFaultAtEveryStep` strikes the new steps too.
-`resume_test.go` guards three smaller parts, which an independent review could undo without any test failing. The limit on how long a block that is down is tried has no test.
+`resume_test.go` guards four smaller parts, which an independent review could undo without any test failing. Each of its tests fails within a minute without its part.
 
 **The cost.** A hold takes three writes instead of two, and a refused one takes one or two instead of none. A tab that has missed more than 16 requests of another has its next one refused, and is brought up to date.

@@ -11,8 +11,9 @@ Direct I/O usually keeps the frame out of the cache, but not every filesystem ho
 The frame may be the only copy of an acknowledged commit, so the second copy goes to unused blocks. It takes what the log has set aside, and then ballast. If neither is left, the start is refused, and says how much room to free.
 
 The first version wrote the frame in place when there was no room, and a second power cut during that write lost an acknowledged commit. It also asked for more room than the copy needs, and did not use the ballast.
+An independent review found that taking over the ballast before the first try could use up the free room, in a directory that had been copied. That now comes second.
 
-**The test.** `store.TestACommitWhoseSyncFailedIsNotTrustedFromTheCache`, whose four cases all fail without the fix. `store.TestASecondPowerCutOnAFullDiskTearsNoCommit` fails with the first version in all three of its cases, and catches the planted bug `last-frame-rewritten-in-place`.
+**The test.** `store.TestACommitWhoseSyncFailedIsNotTrustedFromTheCache`, whose four cases all fail without the fix. `store.TestASecondPowerCutOnAFullDiskTearsNoCommit` fails with the first version in three of its cases, and catches the planted bug `last-frame-rewritten-in-place`.
 
 **What we did not choose.** Erasing the frame when the sync fails does nothing if the process dies first. Dropping the file from the cache is only advice, which the same filesystems may ignore.
 Reserving room for a copy with every commit would double what a commit needs on a full disk, and could keep out the delete that would make room.

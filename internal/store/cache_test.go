@@ -130,12 +130,14 @@ func TestACommitWhoseSyncFailedIsNotTrustedFromTheCache(t *testing.T) {
 func TestASecondPowerCutOnAFullDiskTearsNoCommit(t *testing.T) {
 	const valueBytes = 10_000
 	for name, c := range map[string]struct {
-		setAside        int64
-		ballast, starts bool
+		setAside int64
+		// hollow takes the blocks from the ballast's pieces, as in a copy of the directory, and leaves a little free.
+		ballast, hollow, starts bool
 	}{
-		"the log has just enough set aside": {int64(wholeBlocks(valueBytes)), false, true},
-		"only the ballast is left":          {0, true, true},
-		"nothing is left":                   {0, false, false},
+		"the log has just enough set aside": {setAside: int64(wholeBlocks(valueBytes)), starts: true},
+		"only the ballast is left":          {ballast: true, starts: true},
+		"the ballast has no blocks":         {ballast: true, hollow: true, starts: true},
+		"nothing is left":                   {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			memory := vfs.NewCrashableMem()
@@ -156,7 +158,15 @@ func TestASecondPowerCutOnAFullDiskTearsNoCommit(t *testing.T) {
 			if !c.ballast {
 				s.ballast.shrink(0)
 			}
+			if c.hollow {
+				for i := range s.ballast.pieces {
+					*disk.files[s.ballast.path(i)] = 0
+				}
+			}
 			disk.fill(false)
+			if c.hollow {
+				disk.taken -= int64(wholeBlocks(valueBytes))
+			}
 			disk.FS = &tearingDisk{MemFS: memory, t: t, random: rand.New(rand.NewPCG(1, 1)), unsynced: map[string][]int{},
 				onCut: func(after *vfs.MemFS) {
 					if got, err := load(unlocked{after}); err != nil || !maps.Equal(got, want) {

@@ -134,9 +134,14 @@ func (s *Store) writeAgain(f frame) error {
 	f.at = l.used
 	// Room that an earlier process set aside may be all there is, so no zeroes are written ahead.
 	l.reserved = max(l.reserved, f.end())
-	s.ballast.load()
 	bytes := int64(f.end() - f.at)
-	err := s.withRoom(bytes, func() error { return l.write(f, nil, f.changes) })
+	write := func() error { return l.write(f, nil, f.changes) }
+	err := write()
+	if isNoRoom(err) {
+		// Not before the first try, since pieces that lack their blocks take whatever is free.
+		s.ballast.load()
+		err = s.withRoom(bytes, write)
+	}
 	if isNoRoom(err) {
 		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w", bytes>>10, err)
 	} else if err != nil {

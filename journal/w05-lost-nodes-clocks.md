@@ -19,7 +19,7 @@ An independent review found that the first version had changed the assumption, a
 
 The survivors could still be misled without a restart. After 12 minutes the time that they carried ran out, and they took their own census, though it was an hour from what they knew. They now keep the old bounds, which go on
 widening, and believe no census without the lost nodes that lies outside them. `sim.TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried` catches the planted bug `the-rest-outvote-the-carried-time`.
-An independent review then misled one node by restarting it alone. So the others no longer pass on a clock that their bounds disprove (`sim.TestANodeThatRestartsAmongTheRestIsNotMisled`, and the planted bug `disproved-clocks-are-passed-on`).
+An independent review then misled one node by restarting it alone. For a while the others did not pass on a clock that their bounds disproved (`sim.TestANodeThatRestartsAmongTheRestIsNotMisled`). What follows made that rule needless.
 
 Two routes were left after that: half of the rest restarted, or the lost nodes were removed. Answers now include the carried bounds, so one node that has kept running is enough, and those that it has told pass them on
 (`sim.TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime`, and the planted bug `carried-time-not-passed-on`). Such bounds can make a node refuse a time, but never tell one.
@@ -37,6 +37,8 @@ A clock stays on that list while its node is away (`sim.TestClocksStayOutvotedWh
 `sim.TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks` shows it, and is expected to fail. Three nodes of which two are an hour ahead see just what three would see that had been off for an hour, and
 of which one is an hour behind. No clock of theirs counts through a power cut but those. In that second run the assumption holds, and they must tell the time, so they tell the same time in the first.
 Asking all of the rest to agree would let one wrong clock stop a recovery, and would still believe a lone survivor.
+
+After a removal, nodes that restart take their census at once, as any fleet does, so the node that remembers must answer within about a lease.
 
 The other case is clocks that no census of the whole fleet saw wrong, because they went wrong as the others were lost, or later. Once the lost nodes are removed, the fleet follows them
 (`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved`). It sees just what a fleet would see whose clocks were all an hour behind, and were set right on the survivors. That correction

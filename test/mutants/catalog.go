@@ -602,8 +602,6 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "if c.known.withoutLost { c.forget() }", ""}}},
 	{"the-rest-outvote-the-carried-time", "once the time has run out, a census without the lost nodes may contradict it",
 		[]edit{{"protocol/wallclock", "c.carry(c.known)", ""}}},
-	{"disproved-clocks-are-passed-on", "a node that restarts among the rest is given the clocks that the others know to be wrong",
-		[]edit{{"protocol/wallclock", "&& !c.disproves(s, r.Steady)", ""}}},
 	{"carried-time-not-passed-on", "nodes that restart are not told the bounds that another still carries",
 		[]edit{{"protocol/wallclock", "if c.worthTelling(c.roster) {", "if false {"}}},
 	{"outvoted-clocks-win-by-removal", "clocks that were outvoted are followed once the others have been removed",
@@ -613,7 +611,7 @@ var catalog = []mutant{
 	{"outvoted-in-turn-bind", "clocks that were corrected one after another stop the correction of the rest",
 		[]edit{{"protocol/wallclock", "if c.binds(c.roster) && !old.binds(c.roster) {", "if false {"}}},
 	{"outvoted-for-ever", "clocks that were once outvoted are never followed in a correction",
-		[]edit{{"protocol/wallclock", "c.ahead, c.behind, c.talliedAt = nil, nil, steady-age", "c.talliedAt = steady-age"}}},
+		[]edit{{"protocol/wallclock", "!counted && old.ahead.Has(id)", "old.ahead.Has(id)"}}},
 	{"correction-never-followed", "a node keeps to its old time after most clocks have been set",
 		[]edit{{"protocol/wallclock", "case news.countedAt > c.known.countedAt:", "case false:"}}},
 

@@ -109,7 +109,7 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 	}
 	window := c.roster.window()
 	for i, s := range c.samples {
-		if s.exists() && r.Steady-s.to <= window && !c.disproves(s, r.Steady) {
+		if s.exists() && r.Steady-s.to <= window {
 			// No census looks further back than a window, so little more than that is worth sending.
 			s.from = max(s.from, s.to-window-window/8)
 			a.samples[i] = quote(s, r.Steady)

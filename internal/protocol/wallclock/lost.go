@@ -58,12 +58,6 @@ func (c *Clock) doesWithoutLost() bool {
 	return c.lostSilent && (c.hurried() || c.known.withoutLost)
 }
 
-// disproves reports whether a sample is not to be passed on. When only a census without the lost nodes is left,
-// a clock that contradicts the carried time could only mislead a node that has restarted, and carries none.
-func (c *Clock) disproves(s sample, steady time.Duration) bool {
-	return c.doesWithoutLost() && c.contradictsCarried(knowledge{interval: s.widened(Tolerance), asOf: steady})
-}
-
 // countAll is the census of the whole roster. A lost machine may well be a broken one, so the
 // bounds also cover those of the rest. If the two disagree they are too wide, and no time is learned.
 func (c *Clock) countAll(steady, age time.Duration) (truth interval, enough bool) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/wait"
@@ -69,7 +70,11 @@ func TestKnownA7SomeWritesFailAtThePeakOfOrdinaryOnes(t *testing.T) {
 
 // holdBesideAFlood returns the error of a hold that failed while each of many connections repeated its requests.
 func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error {
-	a := newArena(t, 5, true)
+	// newArena wants leaders that stay where they are, and those of a new cluster may not.
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 5, Ensembles: greedEnsembles})
+	gateway, err := cluster.AddGateway(devtest.Context(t))
+	devtest.Must(t, err)
+	a := arena{cluster: cluster, process: gateway}
 	a.shareOneCore(t, 16)
 	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Addrs(), Timeout: 1500 * time.Millisecond})
 	devtest.Must(t, err)

@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/wait"
@@ -109,4 +111,28 @@ func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error 
 		}
 	}
 	return nil
+}
+
+// The nodes get about half of the core, and a pause of most of them costs every ensemble its leader.
+func TestKnownS19AStormOfElectionsOnTooLittleCPUEnds(t *testing.T) {
+	c := devtest.Start(t, devcluster.Config{Nodes: 9, Zones: 3, Ensembles: 4096})
+	arena{cluster: c}.shareOneCore(t, 18)
+	paused := c.Nodes()[:6]
+	for _, n := range paused {
+		n.Freeze()
+	}
+	time.Sleep(2 * time.Second)
+	for _, n := range paused {
+		n.Thaw()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var failure error
+	if c.WaitServing(ctx) != nil {
+		failure = errors.New("all nodes have run for 20 s, and not every ensemble serves")
+	}
+	for _, n := range c.Nodes()[:2] {
+		t.Log(n.LogTail(2))
+	}
+	knownbug.Allow(t, "S19", failure)
 }

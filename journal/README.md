@@ -98,7 +98,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
-| [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders |
+| [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
 | [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |

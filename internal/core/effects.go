@@ -67,7 +67,7 @@ func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	case ensemble.ProofChanged:
 		c.noteProof(c.peer(id))
 	case ensemble.Withdrawn:
-		c.cfg.Log.Warn("withdrew writes that it could not commit, so that another peer can lead; check this node's network and MTU", "ensemble", id)
+		c.cfg.Log.Warn("withdrew writes that it could not commit, so that another peer can lead; check whether the nodes are short of CPU, and if not, this node's network and MTU", "ensemble", id)
 	case ensemble.Stuck:
 		c.monitor.noteStuck(c.peer(id))
 	case ensemble.Installed, ensemble.FounderMissing:

@@ -25,6 +25,9 @@ These are the slowest of eight trials each, with every disk that slow and in use
 
 **What remains.** On slow disks the election that follows takes several syncs more, and from about 500 ms a sync the leader itself stops too late: the writes before the stuck one and the probe each wait for two syncs, and that alone can pass 2 s.
 Without the probe, nothing tells this leader from a sound one. `sim.TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s` is expected to fail. A probe that is slow for lack of CPU is still waited for three times over, on purpose,
-since an overloaded leader is often slower than its followers. That may well be what the 3.4 s were; we have not measured it again, and no test of real processes guards the 2 s.
+since an overloaded leader is often slower than its followers. That may well be what the 3.4 s were; we have not measured it again.
+
+**On real processes,** `go test -tags bounds ./test/bounds` now guards the 2 s, and the 3 s of [R6](r06-slow-nodes-found-by-chance.md). In twelve runs each on a busy machine, a leader whose data was cut had a successor
+after 1.0 to 1.1 s, and a node that sent 100 ms late led nothing after 1.1 to 1.3 s. Each test fails when its mechanism is taken out.
 
 **The cost.** One more byte for each stall that a heartbeat reports.

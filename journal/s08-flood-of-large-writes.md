@@ -35,6 +35,8 @@ Such writes are under way at a leader when it is replaced. We confined five node
 Without the flood nothing failed in any of them. The client's changes of path are not the cause, since it made none. **Nor can stricter admission mend it,** as the last column shows: merely
 receiving and refusing the requests is enough to hold up a starved node's heartbeats. A remedy would have to slow the reading of large requests by what the processors can spare, at nodes and gateways alike. That has not been built.
 
+In eight more runs of the audit's flood on busy cores, three failed ordinary requests. In two, a gateway also answered the flooder itself late, after 1.64 and 1.68 s where 1.5 s are promised. Only the audit shows that.
+
 `go test -v -tags clients -run TestKnownS8 ./e2e` runs the last row, and is expected to fail.
 
 ## Tests

@@ -120,6 +120,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [T7](t07-checker-out-of-time.md) | the history checker ran out of time |
 | [T8](t08-a-list-outgrows-its-target.md) | a drain could never end, which a random test found now and then |
 | [T9](t09-a-sweep-without-routes.md) | the Go client could panic just after `Dial` |
+| [T10](t10-a-disaster-during-a-move.md) | the simulator's operator misjudged a disaster during a move |
 | [U1](u01-views-ahead-of-a-new-root.md) | a root that was founded again gave one view version two lists |
 | [U2](u02-failed-sync-read-from-the-cache.md) | a commit whose sync had failed was read back from the cache |
 | [U3](u03-stalled-exports.md) | readers that stalled kept backups waiting |

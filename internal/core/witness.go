@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/mono"
 	"github.com/brightgate/tutti/internal/quorum"
 )
@@ -37,13 +38,17 @@ func (c *Core) otherRootMembers() quorum.List {
 	return c.Meta().Ensemble(quorum.Root).View.Members().Without(c.cfg.Self)
 }
 
-// askWitnesses asks about the watched nodes that this one does not hear.
+// askWitnesses asks about the watched nodes that this one does not hear. A lost one gets no peers in any
+// case, and may be watched for ever, so it is left out.
 func (c *Core) askWitnesses() {
 	t, env := c.term, &c.env
 	if env.Now < t.askAt {
 		return
 	}
-	unheard := slices.DeleteFunc(slices.Clone(t.watching), func(id quorum.NodeID) bool { return env.Leases.Neighbour(id).Up })
+	unheard := slices.DeleteFunc(slices.Clone(t.watching), func(id quorum.NodeID) bool {
+		n := c.Meta().Node(id)
+		return env.Leases.Neighbour(id).Up || n != nil && n.State >= meta.Lost
+	})
 	if len(unheard) == 0 {
 		return
 	}

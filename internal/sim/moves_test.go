@@ -313,6 +313,18 @@ func TestANodeThatWasDownReturnsThoughTheRootsLeaderCannotHearIt(t *testing.T) {
 	})
 }
 
+// No node is left to take the lost one's peers, so the root watches it for ever.
+func TestALostNodeThatCannotBeReplacedLeavesTheClusterQuiet(t *testing.T) {
+	tell(t, fleetOf(5, 5, 2), func(s *story) {
+		s.settle()
+		lost := s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) })
+		s.giveUpOn(lost)
+		declareLost(s.leader(quorum.Root), lost)
+		s.await("the lost node is down", func() bool { return s.latest.Node(lost.id).Down })
+		s.recoverAndAudit()
+	})
+}
+
 // Every step of the copy gets on, but the learner's link has no room for the writes.
 func TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound(t *testing.T) {
 	p := fleetOf(7, 5, 1)

@@ -174,6 +174,11 @@ func (w *world) readBack(id quorum.EnsembleID) map[int]kv.Seq {
 // loseMajority destroys more disks than the protocol tolerates. The ensembles concerned must
 // refuse service until an operator gives their data up, and the others must lose nothing.
 func (w *world) loseMajority() {
+	// A command that was still on its way may have begun a move during the audit. Whether its ensemble is ruined
+	// would then depend on a decision that the root may be committing at this instant.
+	if slices.ContainsFunc(w.ledgers, func(l *ledger) bool { return w.latest.Ensemble(l.id).View.Changing() }) {
+		w.settle()
+	}
 	members := w.nodesWhere(func(n *node) bool { return n.up() && !n.lost && w.latest.Node(n.id).State == meta.Active })
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	doomed := members[:min(len(members)-1, w.peers/2+1+w.rand.IntN(2))]

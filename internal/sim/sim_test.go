@@ -108,7 +108,8 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest stri
 // these no longer reach theirs. So a bug that a seed finds needs a script, and a deliberate bug that it catches.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{114322, 169288, 182797, 188997, 201632, 208478, 273509, 287763, 380262, 427990, 432207, 473425,
-		547743, 558319, 634869, 646394, 758136, 844677, 881714, 884307, 903350, 921871, 1012165, 1026757, 1087794, 1132837, 1141079, 1184271, 2133011} {
+		547743, 558319, 634869, 646394, 758136, 844677, 881714, 884307, 903350, 921871, 1012165, 1026757, 1087794, 1132837, 1141079, 1184271, 2133011,
+		2027027908, 2027032737} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

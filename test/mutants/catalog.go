@@ -667,6 +667,8 @@ var catalog = []mutant{
 		[]edit{{"core", "c.askWitnesses()", ""}}},
 	{"witness-does-not-listen", "a member of the root vouches only for nodes that are its neighbours anyway",
 		[]edit{{"core", "add(c.listensFor)", ""}}},
+	{"witnesses-asked-about-the-lost", "the root's leader asks about a lost node for ever",
+		[]edit{{"core", "|| n != nil && n.State >= meta.Lost", "|| n != nil && false && n.State >= meta.Lost"}}},
 	{"one-witness-is-enough", "a node that only one member of the root hears counts as up",
 		[]edit{{"core", "return 2*hearing > running", "return hearing > 0"}}},
 	{"founder-returns-too-soon", "one faulty founder is back in the list when the next is named",

@@ -38,8 +38,8 @@ func (c *Core) otherRootMembers() quorum.List {
 	return c.Meta().Ensemble(quorum.Root).View.Members().Without(c.cfg.Self)
 }
 
-// askWitnesses asks about the watched nodes that this one does not hear. A lost one gets no peers in any
-// case, and may be watched for ever, so it is left out.
+// askWitnesses asks about the watched nodes that this one does not hear. One that is both lost and down
+// may be watched for ever, and so is left out.
 func (c *Core) askWitnesses() {
 	t, env := c.term, &c.env
 	if env.Now < t.askAt {
@@ -47,7 +47,7 @@ func (c *Core) askWitnesses() {
 	}
 	unheard := slices.DeleteFunc(slices.Clone(t.watching), func(id quorum.NodeID) bool {
 		n := c.Meta().Node(id)
-		return env.Leases.Neighbour(id).Up || n != nil && n.State >= meta.Lost
+		return env.Leases.Neighbour(id).Up || n != nil && n.Down && n.State >= meta.Lost
 	})
 	if len(unheard) == 0 {
 		return

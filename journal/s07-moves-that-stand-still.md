@@ -19,6 +19,7 @@ An independent audit and a review then found three more:
 - **The root's leader was cut off from the only spare node,** and recorded it as down, so nothing was planned onto it. It now asks the root's other members to listen for a node that it does not hear, and one that most of them hear is not down
   (`core/witness.go`; `sim.TestANodeThatOnlyTheRootsLeaderCannotHearTakesPeers` and the test after it; `root-asks-no-witness`, `witness-does-not-listen` and `one-witness-is-enough`). While a node is down, that costs the root's leader a small message to each member four times in a lease.
   At first it asked about lost nodes too, for ever if one could not be replaced. Seed 2027027908 found that (`sim.TestALostNodeThatCannotBeReplacedLeavesTheClusterQuiet`; `witnesses-asked-about-the-lost`).
+  Leaving out every lost node was wrong too, as a review showed, since one that still runs can hand its data on. So only those that are also down are left out (`sim.TestLostNodesThatOnlyTheRootsLeaderCannotHearGiveUpTheirPeers`; `no-witness-for-the-lost`).
 - **A learner that heard no quorum did not poll,** so a leader that could not hear it never learned that others did. With two cut links and a dead member, the move was called off and tried again for ever. A learner now polls all the same,
   which changes nothing (`sim.TestALeaderHandsOverForALearnerThatHearsNoQuorum`; `cut-off-learner-keeps-quiet`).
 - **A learner that rebooted or dropped out every 8 s, or a handover as often, restarted the wait for ever.** Each peer now also adds up how long it has led under the view while the learner took no keys in, and reports at 64 leases

@@ -375,7 +375,7 @@ func (c *campaign) onState(m *Message) {
 	if p.catchUp(c.source, m) {
 		c.dropLatePromises()
 		c.win(m.Mark.Seq)
-	} else if p.lacksRoomToCopy(m.Summary) {
+	} else if p.lacksRoomToCopy(m.Summary, true) {
 		c.giveWay()
 	}
 }

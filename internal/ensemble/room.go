@@ -226,7 +226,10 @@ func (p *Peer) hasLargeDraft() bool {
 // Unfinished drafts must not share all the room among them, or none could end and give its own back.
 // So a repair goes on freely only while it could end even if every key differed. That holds of
 // whichever took the last step. One that might not fit is tried when no other is at work.
-func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
+//
+// A stall can leave a majority a few writes behind, and on cramped nodes nothing would then free any
+// room. So if the ensemble waits for this peer, that one repair may still keep half of the Margin.
+func (p *Peer) lacksRoomToCopy(source repair.Summary, awaited bool) bool {
 	env := p.env
 	cramped := env.RepairRoom < 0
 	switch rest := int64(source.Bytes + source.Keys*entryOverhead - p.drafted); {
@@ -238,7 +241,8 @@ func (p *Peer) lacksRoomToCopy(source repair.Summary) bool {
 		return false
 	}
 	other := env.largeRepair
-	return cramped || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
+	slight := awaited && int64(p.drafted) < env.Margin/2
+	return cramped && !slight || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
 }
 
 // yieldDraft follows a seal that this peer sits out. The room can shrink under repairs that fitted, and
@@ -289,7 +293,7 @@ func (p *Peer) declinesFetch(source repair.Summary) bool {
 // takes on much more than it has, which would stall the disk, and every other ensemble with it.
 func (p *Peer) lacksRoomToFetch(source repair.Summary) bool {
 	tooLarge := p.env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
-	return p.lacksRoomToCopy(source) || tooLarge && p.id != quorum.Root
+	return p.lacksRoomToCopy(source, true) || tooLarge && p.id != quorum.Root
 }
 
 func (p *Peer) sitsOutWrite(m *Message) bool {
@@ -304,7 +308,7 @@ func (p *Peer) sitsOutWrite(m *Message) bool {
 
 func (p *Peer) sitsOutSeal(m *Message) bool {
 	env := p.env
-	if p.lacksRoomToCopy(m.Summary) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+	if p.lacksRoomToCopy(m.Summary, m.Urgent) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
 		return true
 	}
 	// The root's few keys say where all the others are, so it is never sat out.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/repair"
@@ -137,6 +139,40 @@ func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
 		s.require(batches >= keys*valueBytes/(640<<10), "the originals were saved in %d batches", batches)
 		c.core.SetDiskRoom(room.Plenty)
 	})
+}
+
+// Both followers miss the same overwrites, so the ensemble waits for their repairs, and no room will ever come.
+func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
+	const little, valueBytes, perWrite = 8 << 20, 20 << 10, 50
+	for writes, fits := range map[int]bool{2: true, 12: false} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			a, followers := cast[0], cast[1:3]
+			for i := range writes {
+				s.outcomeOf(bulk{first: i * perWrite, count: perWrite, value: make([]byte, valueBytes)})
+			}
+			s.pass(s.lease)
+			for _, n := range followers {
+				n.core.SetDiskCapacity(0, 0)
+			}
+			stall := s.drop(all(kind(ensemble.Write), from(a)))
+			for i := range writes {
+				submit(a, bulk{first: i * perWrite, count: perWrite, value: make([]byte, valueBytes)}, map[kv.Outcome]int{})
+			}
+			s.pass(s.lease / 4)
+			s.mend(stall)
+			written := a.peer(0).Mark.Seq
+			committed := s.within(s.leases(20), func() bool {
+				for _, n := range followers {
+					s.require(n.peer(0).Drafted() < little+1<<20, "%v keeps %d bytes twice", n, n.peer(0).Drafted())
+				}
+				return slices.ContainsFunc(cast[:3], func(n *node) bool { return n.peer(0).Committed().Seq >= written })
+			})
+			s.require(committed || !fits, "the ensemble has stopped")
+			for _, n := range followers {
+				n.core.SetDiskCapacity(ample, ample)
+			}
+		})
+	}
 }
 
 // All the holds arrive between two heartbeats. Each is a few bytes in a message, but is promised hundreds.

@@ -528,3 +528,23 @@ func TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill(t *testing.T) {
 		}
 	})
 }
+
+// Three of an ensemble's five are recorded as lost but run, and only the root's leader cannot hear them.
+func TestLostNodesThatOnlyTheRootsLeaderCannotHearGiveUpTheirPeers(t *testing.T) {
+	tell(t, fleetOf(8, 5, 1), func(s *story) {
+		s.settle()
+		leader := s.leader(quorum.Root)
+		inRoot := func(n *node) bool { return s.latest.Ensemble(quorum.Root).View.Has(n.id) }
+		lost := s.nodesWhere(func(n *node) bool { return !inRoot(n) })
+		others := s.nodesWhere(func(n *node) bool { return inRoot(n) && n != leader })
+		s.move(0, slices.Concat(lost, others[:2])...)
+		s.settle()
+		for _, n := range lost {
+			n.lost = true
+			s.drop(between(leader, n))
+		}
+		declareLost(leader, lost...)
+		holds := func(n *node) bool { return s.latest.Ensemble(0).View.Has(n.id) }
+		s.require(s.within(30*time.Second, func() bool { return !slices.ContainsFunc(lost, holds) }), "the ensemble stays on the lost nodes")
+	})
+}

@@ -31,6 +31,19 @@ The first run and those from 314c9a5 on had their data on a disk, and the others
 In every run with load, B3 held only but for a stock client's own timeout, which the documents except. By the brief's words that is a broken promise, and `-strict` says so.
 The audit takes only one route to P42, which has been closed. The others of [W14](w14-ioredis-loses-its-watch.md) are open, so its "held" says little. The same goes for the other [known issues](../README.md#known-issues).
 
+## What the fixes cost in speed
+
+Nothing that these runs can tell from noise. The two commits ran in turn on a 32-core machine, by [the same commands as before](audit-after-the-first-fixes.md#what-the-fixes-cost-in-speed), and these are all the runs, in order.
+
+| | 47501fc | 67e67a1 |
+|---|---|---|
+| Hold p99 at the full load, ms | 33, 15, 58 | 18, 16, 11 |
+| Peak of winning writes, thousands a second | 148, 161, 154 | 158, 167, 160 |
+| Requests that failed at that peak | 4,065, 0, 702 | 0, 0, 0 |
+| Worst outage of six freezes among ten nodes, ms | 277, 276, 286 | 274, 291, 252 |
+
+The last run of 67e67a1 made three needless handovers at the full load. These loads use the Go client. A stock client's hold now takes [one more write](w13-late-holds.md), which was not measured.
+
 ## That the new checks can fail
 
 | Stories | Reported a broken promise with |

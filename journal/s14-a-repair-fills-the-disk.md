@@ -28,8 +28,9 @@ That one draft then kept the room even if it could never fit, and the node's oth
 
 **The pause itself could stop an ensemble for good,** and so failed `fulldisk.TestWritesThatAreNoGrowthFitAFullDisk/confirms_after_an_intruder` in a full run of the tests. Every node there ends up cramped, and a single write is enough for a
 large draft. After a stall, a majority was a few writes behind, their repairs paused, and nothing could free any room. With three nodes frozen now and then near the end, that test failed in 4 runs of 50, and with the following fix in none of 40.
-Now a repair that its ensemble waits for may keep up to 8 MiB on a cramped node, or a 32nd of a disk of under 256 MiB, one at a time
+Now a repair that its ensemble waits for may keep up to 8 MiB on a cramped node, or a 32nd of a disk of under 256 MiB. They go one at a time, but the last may still be giving its copy up, so twice that can be in use for a moment
 (`sim.TestCrampedFollowersCopyALittleForAnEnsembleThatWaits`, with the planted bugs `awaited-repair-pauses` and `awaited-repair-unbounded`). One that needs more still waits for room, as in [A13](README.md#the-bugs-of-47501fc).
+An independent review found that several of those were then copied and given up in turn for ever. Each now waits six minutes before it tries again (`sim.TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn`; `outgrown-repairs-take-turns`).
 
 `status` also said only "Wait a moment" of an ensemble that waited for such a peer, and now asks for room.
 

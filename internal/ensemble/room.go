@@ -182,6 +182,8 @@ type sparing struct {
 	keepsDraftUntil mono.Time
 	// waitsUntil is how long it leaves the room to other drafts, after its own has been found not to fit.
 	waitsUntil mono.Time
+	// outgrownUntil is how long it gets no more of the Margin, after its draft has been found to need more than that.
+	outgrownUntil mono.Time
 }
 
 // Drafted returns how many bytes a repair keeps beside Keys.
@@ -241,7 +243,7 @@ func (p *Peer) lacksRoomToCopy(source repair.Summary, awaited bool) bool {
 		return false
 	}
 	other := env.largeRepair
-	slight := awaited && int64(p.drafted) < env.Margin/2
+	slight := awaited && int64(p.drafted) < env.Margin/2 && env.Now >= p.outgrownUntil
 	return cramped && !slight || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
 }
 
@@ -252,6 +254,9 @@ func (p *Peer) yieldDraft() {
 	env := p.env
 	if env.RepairRoom >= 0 || !p.hasLargeDraft() {
 		return
+	}
+	if int64(p.drafted) >= env.Margin/2 {
+		p.outgrownUntil = env.Now.Add(misfitPatience * env.repairPatience())
 	}
 	switch keeper := env.largeRepair; {
 	case keeper == nil || !keeper.hasLargeDraft():

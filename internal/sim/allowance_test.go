@@ -175,6 +175,40 @@ func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
 	}
 }
 
+// Both ensembles wait for the cramped follower, and each needs more than the little that it may copy.
+func TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn(t *testing.T) {
+	p := calm(4, 1)
+	p.ensembles = 2
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		cramped := cast[1]
+		writeBoth := func() {
+			for i := range 24 {
+				id := quorum.EnsembleID(i % 2)
+				n := s.leader(id)
+				op := bulk{first: i / 2 * 50, count: 50, value: make([]byte, 20<<10)}
+				n.step(func() { n.core.Submit(id, &kv.Request{Op: op, Finish: func(kv.Outcome, quorum.NodeID) {}}) })
+				s.pass(s.lease / 8)
+			}
+			s.pass(s.leases(3))
+		}
+		writeBoth()
+		cramped.core.SetDiskCapacity(0, 0)
+		stall := s.drop(func(packet *packet, m *ensemble.Message) bool {
+			return m != nil && m.Ensemble != quorum.Root && packet.to == cramped && (m.Kind == ensemble.Write || m.Kind == ensemble.Seal)
+		})
+		s.pass(s.leases(20))
+		writeBoth()
+		cast[2].crash()
+		s.pass(s.leases(3))
+		s.mend(stall)
+		before := cramped.core.Stats().RepairBytes
+		s.pass(s.leases(300))
+		copied := (cramped.core.Stats().RepairBytes - before) >> 20
+		s.require(copied >= 8 && copied < 48, "%d MiB have been copied", copied)
+		cramped.core.SetDiskCapacity(ample, ample)
+	})
+}
+
 // All the holds arrive between two heartbeats. Each is a few bytes in a message, but is promised hundreds.
 func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
 	p := calm(4, 1)

@@ -67,6 +67,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "slight := awaited &&", "slight := false && awaited &&"}}},
 	{"awaited-repair-unbounded", "a cramped follower copies any amount for an ensemble that waits",
 		[]edit{{"ensemble", "int64(p.drafted) < env.Margin/2", "true"}}},
+	{"outgrown-repairs-take-turns", "awaited repairs that need more than a cramped node allows are copied and given up for ever",
+		[]edit{{"ensemble", "&& env.Now >= p.outgrownUntil", ""}}},
 	{"drafts-share-the-room", "repairs go on side by side until none of them has the room to end",
 		[]edit{{"ensemble", "other != nil && other != p &&", "false &&"}}},
 	{"growth-outruns-heartbeats", "a leader accepts any amount of growth until a heartbeat says that there is no room",

@@ -15,6 +15,7 @@ All runs were on eight or ten cores of one machine, beside other work on the sam
 | fe018d6 | `-seed 270260 -tls`, ten scenarios with load | 4.5 million | 132 | none |
 | 314c9a5 | `-seed 270301`, everything | 5.3 million | 215 | none; it did not reach P78 |
 | 97e1077 | `-seed 270302 -scenario badlinks,moves,rooms,crashes,network,disks,addresses,storms`, and on two cores `boxoffice,foundings` | 2.8 million | 114 | none; it reached P78 |
+| 1820d9a | `-seed 270401`, everything | 5.5 million | 215 | none |
 
 The first run and those from 314c9a5 on had their data on a disk, and the others in memory. No run lost an acknowledged write, sold a seat twice, or had an illegal history.
 
@@ -43,6 +44,14 @@ Nothing that these runs can tell from noise. The two commits ran in turn on a 32
 | Worst outage of six freezes among ten nodes, ms | 277, 276, 286 | 274, 291, 252 |
 
 The last run of 67e67a1 made three needless handovers at the full load. These loads use the Go client. A stock client's hold now takes [one more write](w13-late-holds.md), which was not measured.
+
+## Other fault tests that failed on the way
+
+Those that a fix explains are in its file: [S3](s03-leader-that-cannot-repair.md), [S7](s07-moves-that-stand-still.md), [S14](s14-a-repair-fills-the-disk.md), and [T7](t07-checker-out-of-time.md) to [T10](t10-a-disaster-during-a-move.md).
+
+- Under the race detector, on cores that were overloaded on purpose, `chaos.TestSlice` and the package `server` failed twice each, and `fleet.TestARollingRestartFailsNoRequest` and `e2e.TestAWatchThroughAGatewayOutlivesItsLeader` once.
+  They were not traced one by one, and look like [T4](t04-starved-clients.md), which is open.
+- Two tests were wrong in their setup. `client.TestWaitsForANodeThatReadsNothingTakeBoundedMemory` woke a fake node that knows nothing of streams, and `e2e.TestKnownA7…` waited for a leader that had moved.
 
 ## That the new checks can fail
 

@@ -40,6 +40,8 @@ type Options struct {
 	// Dial is set, in which case its connections are trusted to be private.
 	User, Password string
 	// TLS, if set, encrypts every connection.
+	// It is off because it needs the cluster's certificate authority, and took 17% off the nodes' peak of requests. Set it
+	// if the nodes have credentials. See journal/tls.md.
 	TLS *tls.Config
 
 	// Timeout limits calls that have no deadline of their own. The default is 5 s.

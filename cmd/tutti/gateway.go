@@ -61,13 +61,25 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Addrs, "addr", []string{defaultAddr}, "HOST:PORT of some of the cluster's nodes, comma-separated")
+	// --ca, and --cert with --key, turn on TLS towards the cluster and towards callers. Its cost was measured only for
+	// nodes: 17% of the peak. They are off because they need certificates. Turn on the first if the nodes have
+	// --credentials, and the others if callers come from other machines. See journal/tls.md.
 	flags.StringVar(&f.ca, "ca", "", "connect to the cluster with TLS, trusting the certificate authority in this `file`")
 	flags.StringVar(&f.Listen, "listen", defaultGatewayAddr, "`address` to listen on")
+	// --socket lets the permissions of files decide who may call. A gain in speed was not measured. It is off because
+	// Redis clients expect a TCP port. Turn it on for a gateway on the application's own machine. No journal entry is
+	// about it; journal/gateway.md is the nearest.
 	flags.StringVar(&f.Socket, "socket", "", "listen on a Unix socket at this `path`; and then on TCP only if --listen is given")
 	flags.StringVar(&f.Advertise, "advertise", "", "`address` to tell cluster clients, if they come through a NAT (default: the one they reached)")
+	// --http lets monitors and load balancers see the gateway; there is no gain to measure. It is off because a gateway
+	// has no port set aside for it. Turn it on in production. No journal entry is about it; journal/gateway.md is the
+	// nearest.
 	flags.StringVar(&f.HTTP, "http", "", "serve /metrics, /healthz and /readyz at this `address`")
 	flags.StringVar(&f.cert, "cert", "", "serve TLS with the certificate in this `file`")
 	flags.StringVar(&f.key, "key", "", "`file` with the key of --cert")
+	// --insecure saves making certificates. The gain in speed was not measured for a gateway. It is off because passwords
+	// and data then cross the network in the clear. Turn it on only in a network that nobody else can reach. See
+	// journal/tls.md.
 	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without --ca, --cert and --key")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")

@@ -30,6 +30,11 @@ func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {
 	flags.IntVar(&req.Peers, "peers", req.Peers, "peers in each ensemble; fixed for the cluster's life")
 	flags.DurationVar(&req.Lease, "lease", admin.DefaultLease, "length of a leader's lease, and so about that of a failover; fixed for the cluster's life")
 	flags.DurationVar(&req.HealAfter, "heal-after", admin.DefaultHealAfter, healAfterUsage)
+	// With --resume-after, a cluster comes back from a power cut without an operator though one machine stays dark: set to
+	// 10 s, all 4,097 ensembles were serving 10.5 s after four nodes of five had started (one run). It is off because the
+	// missing machine then counts as one of the two bad disks that are tolerated, so two old disks at once can lose a
+	// write, as one simulated seed of 8,000 did. Turn it on if nobody is on call and disks are never restored from
+	// snapshots. See journal/restarts.md.
 	flags.DurationVar(&req.ResumeAfter, "resume-after", 0, resumeAfterUsage)
 	flags.IntVar(&req.Nodes, "expect", 0, "wait until this many nodes have been found")
 }

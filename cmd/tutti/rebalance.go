@@ -29,6 +29,9 @@ shows the progress, or changes --max-moves.`,
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&dryRun, "dry-run", false, "show the plan, and change nothing")
+	// --wait follows the rebalance, and reports success only when the cluster is even; there is no gain to measure. It is
+	// off because the root does the work by itself, which can take long. Turn it on when the next step depends on the
+	// result. See journal/r02-rebalance-done-but-uneven.md.
 	flags.BoolVar(&wait, "wait", false, "show progress, and return when it is done")
 	flags.IntVar(&maxMoves, "max-moves", 0, "throttle: the most ensembles to move at once (default: that of the rebalance under way, else the root's own)")
 	flags.BoolVar(&cancel, "cancel", false, "abandon the moves that have not finished")

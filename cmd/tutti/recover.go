@@ -35,7 +35,13 @@ and changes nothing without --yes.`,
 	})
 	flags := cmd.Flags()
 	flags.StringSliceVar(&lost, "lost", nil, "`names` of nodes that are gone for good, comma-separated")
+	// --accept-data-loss lets ensembles that have lost a majority of their disks serve again; there is no gain to measure.
+	// It is off because confirmed sales may be gone afterwards. Use it only when status advises it, and those disks will
+	// never come back. See journal/w02-survivors-left-out.md.
 	flags.BoolVar(&acceptLoss, "accept-data-loss", false, "give up the writes that only lost disks held")
+	// --yes lets a step go ahead that would split the cluster if the lost machines were only out of reach; there is no
+	// gain to measure. It is off because no message can tell such machines from destroyed ones. Give it only after seeing
+	// that they are switched off. See journal/w01-one-sided-status.md.
 	flags.BoolVar(&yes, "yes", false, "confirm that the lost machines are off, and that their data may be given up")
 	cmd.MarkFlagsOneRequired("lost", "accept-data-loss")
 	cmd.MarkFlagsMutuallyExclusive("lost", "accept-data-loss")

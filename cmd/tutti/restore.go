@@ -30,7 +30,13 @@ and so are above all that the old cluster used, even after the backup.`,
 		return o.Restore(ctx, args[0], req, check)
 	})
 	addInitFlags(cmd.Flags(), &req)
+	// --check finds a damaged backup before it is needed, without a cluster; there is no gain to measure. It is off
+	// because nothing is restored then, and a restore makes the same check anyway. Use it on stored backups from time to
+	// time. See journal/backup.md.
 	cmd.Flags().BoolVar(&check, "check", false, "only check the backup; this needs no cluster")
+	// --rehearsal keeps the real cluster's clients and gateways from moving to the copy, where they could sell a seat
+	// again; there is no gain to measure. It is off because they must follow a real restore. Turn it on whenever the
+	// cluster that was backed up is still in use. See journal/w03-another-cluster.md.
 	cmd.Flags().BoolVar(&req.Rehearsal, "rehearsal", false, "do not let the old cluster's clients take this one for its successor")
 	return cmd
 }

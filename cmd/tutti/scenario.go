@@ -72,12 +72,17 @@ func oneScenarioCommand(s scenario.Scenario) *cobra.Command {
 	}
 	if c.Victim != "" {
 		f.StringVar(&c.Victim, "victim", c.Victim, "node, root (its leader) or zone (one of five)")
+		// --kill times a failover after a crash and a restart; there is no gain to measure. It is off because the brief asks
+		// about a freeze. Turn it on to compare the two. See journal/freeze.md.
 		f.BoolVar(&c.Kill, "kill", false, "kill the victims and start them again, instead of freezing them")
 	}
 	if c.Add != 0 {
 		f.IntVar(&c.Add, "add", c.Add, "how many nodes join")
 	}
 	if s.Name == "rebalance" {
+		// --faults tests that views stay right while a rebalance is disturbed; there is no gain to measure. It is off because
+		// the faults spoil the figure for how long a rebalance takes. Turn it on to test a change to moves. See
+		// journal/rebalance.md.
 		f.BoolVar(&c.Faults, "faults", false, "delay gossip by 10 s, and kill the root's leader, other leaders and incoming nodes")
 	}
 	return cmd

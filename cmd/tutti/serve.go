@@ -48,17 +48,34 @@ Exit status 78 means that starting it again will not help; the message says what
 	flags := cmd.Flags()
 	flags.StringVar(&f.Name, "name", "", "the node's name, unique in its cluster (required)")
 	flags.StringVar(&f.Data, "data", "", "the node's data `directory`, made if it is missing (required)")
+	// With --runtime-dir, a node whose process restarts counts as a voter at once. Beside two dead nodes of five, a write
+	// then succeeded 0.12 to 0.58 s after a third was killed and started; without it the ensemble waits for an operator.
+	// It is off because it rests on an assumption that a node cannot check: that the directory is never rolled back
+	// together with the data, as by a snapshot of a whole running machine. Turn it on wherever that holds, as deploy/ and
+	// "tutti dev" do. See journal/restarts.md.
 	flags.StringVar(&f.RuntimeDir, "runtime-dir", "", "a `directory` in memory, such as /run/tutti, by which a restarted node shows that its disk is current")
 	flags.StringVar(&f.listen, "listen", defaultAddr, "`address` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "`address` at which others reach this node, for its whole life (default --listen)")
 	flags.Uint16Var(&f.peerPort, "peer-port", 0, "`port` for other nodes, instead of PORT+1")
 	flags.Uint16Var(&f.httpPort, "http-port", 0, "`port` for HTTP, instead of PORT+2")
 	flags.StringSliceVar(&f.join, "join", nil, "`addresses` of other nodes, comma-separated")
+	// With --zone on nodes in three zones or more, peers are placed so that the loss of one zone leaves a majority. That
+	// gain follows from the placement, and was not measured against a fleet without zones. It is off because a node cannot
+	// find out where it stands. Set it whenever machines share racks or power. See journal/placement.md.
 	flags.StringVar(&f.Zone, "zone", "", "the node's failure domain, such as a rack or an availability zone")
+	// --credentials turns on TLS and passwords, which keep strangers out, and took 17% (5 to 23%) off the peak of
+	// requests. It is off because the operator must make the certificates first, and a node on loopback needs none. Turn
+	// it on for every node that other machines can reach. See journal/tls.md.
 	flags.StringVar(&f.credentials, "credentials", "", "`directory` of certificates and passwords, as made by \"tutti certs\"")
+	// --insecure saves making certificates, and the 17% that TLS costs at the peak. It is off because whoever reaches the
+	// ports can then read, write, join and administer. Turn it on only in a network that nobody else can reach, as for a
+	// test. See journal/tls.md.
 	flags.BoolVar(&f.Insecure, "insecure", false, "listen beyond loopback without credentials")
 	flags.Var(&f.memoryLimit, "memory-limit", "refuse growth once the keys take this much memory, such as 4GiB; 0 is no limit, and the default is under half of the machine's or container's")
 	flags.Var(&f.diskReserve, "disk-reserve", "refuse growth when the disk has less than this free (default, and at least, what the node needs to go on deleting)")
+	// --pprof shows where a running node spends its time and memory. It gains no speed, and its cost was not measured. It
+	// is off because taking a profile is extra work for a node that has leases to keep. Turn it on to look into a slow
+	// node, as journal/the-wait.md did.
 	flags.BoolVar(&f.Pprof, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")

@@ -23,6 +23,7 @@ func setCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&healAfter, "heal-after", 0, healAfterUsage)
+	// This is off until it is set. addInitFlags says what it gains and when to use it, and journal/restarts.md says more.
 	flags.DurationVar(&resumeAfter, "resume-after", 0, resumeAfterUsage)
 	cmd.MarkFlagsOneRequired("heal-after", "resume-after")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error {

@@ -21,6 +21,9 @@ The exit status is 0 only if every ensemble is serving, the root included.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&options.JSON, "json", false, "print JSON")
 	flags.BoolVar(&options.Details, "details", false, "list every node and every ensemble")
+	// --healthy tells whether the cluster can spare another node; there is no gain to measure. It is off because a cluster
+	// that is repairing or moving peers still serves, which is what a monitor asks. Turn it on, with --wait, between the
+	// steps of a rolling restart. See journal/r03-status-ok-without-the-time.md.
 	flags.BoolVar(&options.Healthy, "healthy", false, "exit 0 only if, besides, every peer is caught up and no view is pending")
 	flags.DurationVar(&options.Wait, "wait", 0, "keep asking for up to this long, until the exit status would be 0")
 	return cmd

@@ -23,6 +23,8 @@ import (
 	"github.com/brightgate/tutti/internal/workload"
 )
 
+// -long tries every combination of faults, at full size; there is no gain to measure. It is off to keep "go test
+// ./..." short. Turn it on after a change to moves or restarts. See journal/fleet-tests.md.
 var long = flag.Bool("long", false, "run at full size, with every combination of faults")
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -45,6 +45,8 @@ type Machine struct {
 	// StringMetatable is the metatable of every string.
 	StringMetatable *Table
 	// RoundsLikeRedis takes away the exception in AppendNumber, for tests that compare the two.
+	// It gains them an exact comparison with Redis, and nothing that was measured. It is off because rounded versions let
+	// an expired holder buy another's seats, so only those tests may turn it on. See journal/w10-versions-in-scripts.md.
 	RoundsLikeRedis bool
 
 	// Check is called whenever a part of Used has passed that of CheckAt, as a rule before the work is

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/devcluster"
+	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/history"
 	"github.com/brightgate/tutti/internal/workload"
 )
@@ -116,8 +117,7 @@ func TestPowerCutWithTheRootsLeaderGoneForGood(t *testing.T) {
 				_, err = f.Admin(f.ctx(), "recover", "--lost", rest[0].Name)
 				f.refused(err, "is running")
 
-				// It wants --yes if a busy machine keeps the others from answering in time.
-				f.until(func() error {
+				devtest.WithoutYes(f.t, func() error {
 					_, err := f.Admin(f.ctx(), "recover", "--lost", gone.Name)
 					return err
 				})

@@ -162,8 +162,7 @@ func TestPowerCutWithOneMachineGone(t *testing.T) {
 		}
 	}
 	c.fails("recover --accept-data-loss --yes", "nothing to give up")
-	// It wants --yes if a busy machine keeps the others from answering in time.
-	c.eventually(func() error {
+	devtest.WithoutYes(t, func() error {
 		_, err := c.Admin(devtest.Context(t), "recover", "--lost", "n0")
 		return err
 	})

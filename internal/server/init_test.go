@@ -139,8 +139,7 @@ func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 
 	must(t, devcluster.StartAll(devtest.Context(t), nodes...))
 	wantError(t, tutti(t, initArgs(nodes[1].Addr)...), "already initialised")
-	// It wants --yes for as long as the other founders do not answer as members.
-	eventually(t, func() error { return tutti(t, "recover", "--lost", "slow", "--addr", nodes[0].Addr) })
+	devtest.WithoutYes(t, func() error { return tutti(t, "recover", "--lost", "slow", "--addr", nodes[0].Addr) })
 	must(t, c.WaitServing(devtest.Context(t)))
 	for _, n := range nodes {
 		eventually(t, func() error { _, err := n.Views(t.Context()); return err })

@@ -80,6 +80,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W12](w12-repeated-requests.md) | the box office held seats twice, and misled the fan |
 | [W13](w13-late-holds.md) | a late copy of a hold took a seat that had been released |
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
+| [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |

@@ -207,7 +207,7 @@ func (o *Office) advance(ctx context.Context, name string, c *Customer) ([]clien
 		// Every timer must go before the order is confirmed. Otherwise a long crash just after
 		// that would let some of its seats expire, and be sold to somebody else.
 		for _, hold := range order.Holds {
-			isPinned, err := o.relabel(ctx, hold, held+hold.ID, pinned+hold.ID)
+			isPinned, err := o.pin(ctx, name, order.ID, hold)
 			if err != nil {
 				return nil, err
 			}
@@ -222,7 +222,7 @@ func (o *Office) advance(ctx context.Context, name string, c *Customer) ([]clien
 
 	case confirmed:
 		for _, hold := range order.Holds {
-			if _, err := o.relabel(ctx, hold, pinned+hold.ID, sold+order.ID); err != nil {
+			if err := o.markSold(ctx, hold, order.ID); err != nil {
 				return nil, err
 			}
 		}
@@ -281,37 +281,47 @@ func (o *Office) takeBest(ctx context.Context, hold *Hold) error {
 	}
 }
 
-// relabel changes the value of a hold's seats, and removes their timer. It reports whether they now
-// have the new value. The seats of a hold change and expire together, so the first speaks for all.
-func (o *Office) relabel(ctx context.Context, hold Hold, from, to string) (bool, error) {
+// pin removes the timer of a hold, and reports whether all its seats are now pinned.
+func (o *Office) pin(ctx context.Context, name, orderID string, hold Hold) (bool, error) {
 	for {
-		seats, err := o.read(ctx, hold.keys()...)
-		if err != nil {
+		seats, err := o.seatsWith(ctx, hold, held+hold.ID, pinned+hold.ID)
+		if err != nil || len(seats) < hold.Count {
 			return false, err
 		}
-		if string(seats[0].Value) != from {
-			return string(seats[0].Value) == to, nil
+		if !slices.ContainsFunc(seats, func(seat client.Item) bool { return string(seat.Value) == held+hold.ID }) {
+			return true, nil
 		}
-		for i := range seats {
-			seats[i].Value = []byte(to)
+		// These may be the seats of a late hold, if this process was frozen. So it asks about the order only now:
+		// whoever cancels it from here on must free what was read, and the write then fails or is undone.
+		customer, _, err := o.load(ctx, name)
+		if err != nil || customer.Order == nil || customer.Order.ID != orderID || customer.Order.State != paying {
+			return false, err
 		}
-		err = o.write(ctx, 0, seats...)
-		if !shouldReadAgain(err) {
+		if err := o.relabel(ctx, seats, pinned+hold.ID); !shouldReadAgain(err) {
 			return err == nil, err
 		}
 	}
 }
 
-// free puts a hold's seats on sale again, if they are still its own.
-func (o *Office) free(ctx context.Context, hold Hold) error {
+// markSold gives a hold's pinned seats to their order.
+func (o *Office) markSold(ctx context.Context, hold Hold, orderID string) error {
 	for {
-		seats, err := o.read(ctx, hold.keys()...)
-		if err != nil {
+		seats, err := o.seatsWith(ctx, hold, pinned+hold.ID)
+		if err != nil || len(seats) == 0 {
 			return err
 		}
-		value := string(seats[0].Value)
-		if value != held+hold.ID && value != pinned+hold.ID {
-			return nil
+		if err := o.relabel(ctx, seats, sold+orderID); !shouldReadAgain(err) {
+			return err
+		}
+	}
+}
+
+// free puts those of a hold's seats that are still its own on sale again.
+func (o *Office) free(ctx context.Context, hold Hold) error {
+	for {
+		seats, err := o.seatsWith(ctx, hold, held+hold.ID, pinned+hold.ID)
+		if err != nil || len(seats) == 0 {
+			return err
 		}
 		err = o.step("free seats", func() error {
 			return o.tutti.CompareAndDelete(ctx, seats...)
@@ -320,4 +330,19 @@ func (o *Office) free(ctx context.Context, hold Hold) error {
 			return err
 		}
 	}
+}
+
+// seatsWith reads a hold's seats, and returns those that have one of the values. No seat speaks for the others: once the
+// hold has run out, a process that wakes late can give its id to the best seats of that time, which may be some of these.
+func (o *Office) seatsWith(ctx context.Context, hold Hold, values ...string) ([]client.Item, error) {
+	seats, err := o.read(ctx, hold.keys()...)
+	return slices.DeleteFunc(seats, func(seat client.Item) bool { return !slices.Contains(values, string(seat.Value)) }), err
+}
+
+// relabel gives seats that have just been read a new value, and no timer.
+func (o *Office) relabel(ctx context.Context, seats []client.Item, value string) error {
+	for i := range seats {
+		seats[i].Value = []byte(value)
+	}
+	return o.write(ctx, 0, seats...)
 }

@@ -81,6 +81,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W13](w13-late-holds.md) | a late copy of a hold took a seat that had been released |
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
+| [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -101,6 +102,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
+| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
 | [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |
 | [R3](r03-status-ok-without-the-time.md) | `status` passed while every hold was refused |

@@ -44,12 +44,15 @@ type Leaders struct {
 	Nodes     []address.Address `json:"nodes"`
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
+	// Time is the fleet's time of day, or zero if the node does not know it.
+	Time kv.Wall `json:"time,omitzero"`
 }
 
 func (s *Server) leaders(*http.Request) (*Leaders, error) {
-	routes := s.node.Load().Routes()
+	node := s.node.Load()
+	routes := node.Routes()
 	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
-	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring}
+	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {
 			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))

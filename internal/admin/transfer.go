@@ -28,6 +28,7 @@ type Transfer struct {
 	*Leaders
 	client *Client
 	caller rpc.Caller
+	began  time.Time
 
 	mu     sync.Mutex
 	latest *Leaders
@@ -39,12 +40,21 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
 		return nil, err
 	}
+	t.began = time.Now()
 	c.keepTo(t.Cluster.String())
 	t.latest, t.caller.Cluster = t.Leaders, t.Cluster
 	for _, at := range t.Nodes {
 		c.learn(at)
 	}
 	return t, nil
+}
+
+// Now returns the time of day by the fleet's clocks, or by this machine's if the fleet did not know it.
+func (t *Transfer) Now() time.Time {
+	if t.Time == 0 {
+		return time.Now()
+	}
+	return time.UnixMicro(int64(t.Time)).Add(time.Since(t.began))
 }
 
 // Export is a backup.Source.

@@ -48,7 +48,7 @@ func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]strin
 		return keep(&stream)
 	}
 	dir = t.TempDir()
-	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, source, func() {}))
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, time.Now, source, func() {}))
 	return dir, want
 }
 
@@ -188,9 +188,9 @@ func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "new", "friday")
 		first, second := &Manifest{Ensembles: 1}, &Manifest{Ensembles: 1}
 		var secondErr error
-		firstErr := Save(t.Context(), dir, first, seatSource("ann", func() {
+		firstErr := Save(t.Context(), dir, first, time.Now, seatSource("ann", func() {
 			meddle(dir)
-			secondErr = Save(t.Context(), dir, second, seatSource("bob", func() {}), func() {})
+			secondErr = Save(t.Context(), dir, second, time.Now, seatSource("bob", func() {}), func() {})
 		}), func() {})
 		if (firstErr == nil) == (secondErr == nil) {
 			t.Fatalf("%s: the first ends with %v, and the second with %v", name, firstErr, secondErr)
@@ -208,7 +208,7 @@ func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
 func TestABackupThatLosesAFileMeanwhileIsNotSaved(t *testing.T) {
 	dir := t.TempDir()
 	lose := func() { must(t, os.Remove(new(File).path(dir))) }
-	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("ann", func() {}), lose) == nil {
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, seatSource("ann", func() {}), lose) == nil {
 		t.Error("it is said to be saved")
 	}
 }
@@ -248,11 +248,11 @@ func TestABackupThatFailsRemovesNoFileOfItsSuccessor(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "friday")
 	replaced := readerFunc(func([]byte) (int, error) {
 		must(t, os.RemoveAll(dir))
-		must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, seatSource("bob", func() {}), func() {}))
+		must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, seatSource("bob", func() {}), func() {}))
 		return 0, io.EOF
 	})
 	source := func(_ context.Context, _ int, keep func(io.Reader) error) error { return keep(replaced) }
-	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, source, func() {}) == nil {
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, source, func() {}) == nil {
 		t.Error("the first backup is said to be saved")
 	}
 	_, err := Open(t.Context(), dir)
@@ -279,7 +279,7 @@ func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
 		var stream bytes.Buffer
 		return errors.Join(Write(&stream, new(kv.Table).Snapshot()), keep(&stream))
 	}
-	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, empty, func() {}))
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, empty, func() {}))
 	for name := filepath.Join(dir, manifestName); name != top; name = filepath.Dir(name) {
 		if !synced[name] {
 			t.Errorf("a power cut could take away %s", name)
@@ -292,7 +292,7 @@ func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
 		}
 		return nil
 	}
-	if Save(t.Context(), dir+"2", &Manifest{Ensembles: 1}, empty, func() {}) == nil {
+	if Save(t.Context(), dir+"2", &Manifest{Ensembles: 1}, time.Now, empty, func() {}) == nil {
 		t.Error("a backup was saved although a parent could not be synced")
 	}
 }

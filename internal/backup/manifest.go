@@ -31,7 +31,7 @@ type Manifest struct {
 	Cluster   string `json:"cluster"`
 	Ensembles int    `json:"ensembles"`
 	Peers     int    `json:"peers"`
-	// Each ensemble was captured at some instant from Started to Finished.
+	// Each ensemble was captured at some instant from Started to Finished, by the cluster's clocks.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
 	// Files has one for each ensemble that had keys.

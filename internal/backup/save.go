@@ -26,14 +26,15 @@ const Parallel = 8
 type Source func(ctx context.Context, ensemble int, keep func(io.Reader) error) error
 
 // Save copies every ensemble of the cluster that m describes to a new or empty directory, and
-// completes m. It calls saved, on any goroutine, after each ensemble.
-func Save(ctx context.Context, dir string, m *Manifest, source Source, saved func()) error {
+// completes m. It calls saved, on any goroutine, after each ensemble. A restore refuses to begin
+// before the time that now last gave, so that should be the cluster's.
+func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, source Source, saved func()) error {
 	manifest, err := claim(dir)
 	if err != nil {
 		return err
 	}
 	defer manifest.Close()
-	m.Started, m.Files = time.Now().UTC(), make([]File, m.Ensembles)
+	m.Started, m.Files = now().UTC(), make([]File, m.Ensembles)
 	group, copying := errgroup.WithContext(ctx)
 	group.SetLimit(Parallel)
 	for ensemble := range m.Files {
@@ -49,7 +50,7 @@ func Save(ctx context.Context, dir string, m *Manifest, source Source, saved fun
 		})
 	}
 	if err = group.Wait(); err == nil {
-		m.Finished, m.Files = time.Now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
+		m.Finished, m.Files = now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
 		err = m.write(dir, manifest)
 	}
 	if err == nil {

@@ -23,6 +23,9 @@ func (n *Node) Confirmed() bool { return n.core.Confirmed() }
 // UnixSecond returns the fleet's time of day, or core.ErrTimeUnknown.
 func (n *Node) UnixSecond() (uint32, error) { return n.core.UnixSecond() }
 
+// TimeOfDay returns the fleet's time, or zero if the node does not know it.
+func (n *Node) TimeOfDay() kv.Wall { return n.core.TimeOfDay() }
+
 // Status describes the node and each of its peers.
 func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
 

@@ -29,7 +29,7 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
 	var mu sync.Mutex
 	bar, left := newBar(o, "ensembles", m.Ensembles), m.Ensembles
-	err = backup.Save(ctx, dir, m, cluster.Export, func() {
+	err = backup.Save(ctx, dir, m, cluster.Now, cluster.Export, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		left--
@@ -65,7 +65,8 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 	case err != nil:
 		return err
 	case cluster.Restoring == 0:
-		return fmt.Errorf("these nodes already belong to cluster %s, and a restore creates a new one: start nodes with empty data directories, and run restore in place of init", cluster.Cluster)
+		return fmt.Errorf("these nodes already belong to cluster %s, which is open to clients and may have made sales of its own, so nothing has been changed. "+
+			"If you ran this restore before and it was cut short, it had finished: see \"tutti status\". A restore takes the place of init, on new nodes", cluster.Cluster)
 	case cluster.Restoring != b.ID():
 		return errors.New("the cluster is part-way through restoring another backup: finish that, or start again with empty data directories")
 	}
@@ -75,7 +76,7 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
 	}
 	if err != nil {
-		return fmt.Errorf("the restore has not finished, and clients are refused until it does; run the same command again: %w", err)
+		return fmt.Errorf("the restore was cut short, and clients are refused unless it had finished; run the same command again, which goes on with it or says so: %w", err)
 	}
 	o.say("Restored. Every key has a new version, above all that the old cluster used.")
 	return o.awaitFounding(ctx)

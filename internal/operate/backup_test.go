@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -213,6 +214,31 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
 		t.Errorf("%s is %.10q", got.Key, got.Value)
 	}
+}
+
+// The operator cannot tell this from a restore whose last reply was lost, and is told to run that again.
+func TestARestoreThatIsRunAgainDoesNotAdviseWipingItsCluster(t *testing.T) {
+	dir := start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).backup()
+	c := launch(t, devcluster.Config{Nodes: 1})
+	c.succeeds("restore "+dir, "Restored.")
+	sold := c.sell("seat")
+	_, err := c.Admin(devtest.Context(t), "restore", dir)
+	if said := fmt.Sprint(err); !strings.Contains(said, "it had finished") || strings.Contains(said, "empty") {
+		t.Errorf("the second run says: %s", said)
+	}
+	c.wantSold("seat", sold)
+}
+
+// All the nodes, old and new, agree on the time. Only the machine that runs the commands is an hour ahead of them.
+func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		behind := new(fault.Switch)
+		behind.Change(func(s *fault.State) { s.WallOffset = -time.Hour })
+		return behind.Attach(cmd)
+	}}
+	dir := start(t, cfg).backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	must(t, err)
 }
 
 // A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.

@@ -29,8 +29,9 @@ func beginGeneration(ctx context.Context, clocks map[quorum.NodeID]clockReading,
 	now := medianTime(clocks)
 	begins := now.Truncate(time.Second).Add(time.Second)
 	if begins.Unix() < int64(least) {
-		return 0, rpc.Refuse("the nodes' clocks say %s, which is before the backup was made; new versions start from the time of day, so correct them first",
-			now.Format(time.RFC3339))
+		return 0, rpc.Refuse("the nodes' clocks say %s, but the backup was made at about %s, and new versions start from the time of day. "+
+			"If these clocks are wrong, correct them. If they are right, leave them: a clock was ahead when the backup was made, and it can be restored from that time on",
+			now.UTC().Format(time.RFC3339), time.Unix(int64(least), 0).UTC().Format(time.RFC3339))
 	}
 	if !wait.For(ctx, begins.Sub(now)) {
 		return 0, ctx.Err()

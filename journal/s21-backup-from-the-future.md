@@ -1,0 +1,12 @@
+# S21: a wrong clock on the operator's machine made a backup useless
+
+**How it showed.** An independent tester ran `tutti backup` with a clock that was one or eight hours ahead. Every node's clock was right. The backup was "Saved" and "whole", but a restore was refused until that time had come, with the advice to change the nodes' clocks.
+
+**Cause.** A restore refuses nodes whose clocks are before the backup, since [versions start from the time of day](backup.md#versions-that-nobody-has-used). The backup's time came from one clock, about which nothing is assumed.
+
+**Fix.** A backup now takes its times from the fleet. The refusal names both times, and says to leave clocks that are right alone.
+Dropping the check would have let older backups through too, but it is what stops a restore onto new machines whose clocks have never been set.
+
+**Test.** `operate.TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored` fails without the fix.
+
+**Cost.** The answer of `/v1/leaders` has one more field. The backup's format is the same. A backup that 47501fc stamped with a wrong clock is still refused until then, with the true reason, and so is one of a fleet that did not know the time.

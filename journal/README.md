@@ -82,6 +82,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
+| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -114,6 +115,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |
 | [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
+| [R12](r12-small-faults-of-the-runbook.md) | three small faults of the runbook |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |

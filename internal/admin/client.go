@@ -26,8 +26,8 @@ const (
 	retryEvery  = 200 * time.Millisecond
 )
 
-// Client calls a cluster through whichever of its nodes answers. It keeps to the first cluster
-// that does, though an address may be another's. It is not safe for concurrent use.
+// Client calls a cluster through whichever of its nodes answers. It keeps to the cluster that most of
+// its addresses lead to, though some may be another's. It is not safe for concurrent use.
 type Client struct {
 	caller rpc.Caller
 	addrs  []address.Address
@@ -130,6 +130,14 @@ func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err
 func (c *Client) call(ctx context.Context, path string, in, out any) error {
 	if err := c.choose(ctx, true); err != nil {
 		return err
+	}
+	if c.caller.Cluster == 0 && len(c.addrs) > 1 {
+		if err := c.settle(ctx); err != nil {
+			return err
+		}
+		if err := c.choose(ctx, true); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -21,6 +21,8 @@ import (
 
 const (
 	identityPath = "/v1/identity"
+	// addrsParameter asks for identity.Addrs.
+	addrsParameter = "addrs"
 	// runningParameter lists the ids of nodes that the operator knows to be running.
 	runningParameter = "running"
 	// maxSides bounds how many nodes are asked for the status, since each of them asks all.
@@ -31,10 +33,18 @@ const (
 type identity struct {
 	Cluster string `json:"cluster"`
 	ID      string `json:"id"`
+	// Addrs, if they are asked for, are those of all the nodes that the cluster has ever had.
+	Addrs []address.Address `json:"addrs,omitempty"`
 }
 
-func (s *Server) identity(*http.Request) (identity, error) {
-	return identity{s.cluster().String(), s.cfg.Self.ID.String()}, nil
+func (s *Server) identity(r *http.Request) (identity, error) {
+	is := identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String()}
+	if r.URL.Query().Has(addrsParameter) {
+		for _, n := range s.node.Load().Meta().Nodes() {
+			is.Addrs = append(is.Addrs, address.Of(n))
+		}
+	}
+	return is, nil
 }
 
 // runningIn returns the nodes that a request for the status knows to be running.

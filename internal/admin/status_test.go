@@ -123,6 +123,13 @@ func TestAnOutageBesideAFullPeerAsksForRoom(t *testing.T) {
 	}
 }
 
+func TestAnOutageAmongDifferentReleasesSaysSo(t *testing.T) {
+	s := assessAfter(func(s scene) { s.silence(1); s.reports[2].Version = "older" })
+	if remedy := s.Unavailable[0].Remedy; !strings.Contains(remedy, "different releases") {
+		t.Errorf("the advice is %q", remedy)
+	}
+}
+
 func TestALostNodeIsEmptiedOnlyWhenItsEnsemblesCanSpareIt(t *testing.T) {
 	returned := func(change func(scene)) *assessment {
 		return assess(stage(func(s scene) {

@@ -386,8 +386,15 @@ func (c *Cluster) procs() int {
 	return max(2, (cores+nodes-1)/nodes)
 }
 
-// childEnv spares a binary built with -race its one second of sleep at exit.
-func childEnv() []string { return append(os.Environ(), "GORACE=atexit_sleep_ms=0") }
+// childEnv leaves out the credentials that an operator's shell has for another cluster. It also spares a binary
+// built with -race its one second of sleep at exit.
+func childEnv() []string {
+	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		return name == "TUTTI_CA" || name == "TUTTI_PASSWORD" || name == "TUTTI_PASSWORD_FILE"
+	})
+	return append(env, "GORACE=atexit_sleep_ms=0")
+}
 
 // Until calls try, with a pause between calls, until it succeeds. If the context ends first,
 // the error includes the last failure that was not caused by that.

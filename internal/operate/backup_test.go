@@ -299,7 +299,7 @@ func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.
 func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1})
+	c := start(t, devcluster.Config{Nodes: 2})
 	other := devtest.Start(t, devcluster.Config{Nodes: 1})
 	var operators []*admin.Client
 	for _, begin := range []func(context.Context, *admin.Client) error{
@@ -323,4 +323,43 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+// The first of the operator's addresses has passed to another cluster.
+func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Ensembles: 1})
+	c.sell("seat")
+	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
+	addrs := c.Addrs()
+	run := func(addrs []string, args ...string) (string, error) {
+		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
+	}
+	mixed := []string{stranger, addrs[0], addrs[1]}
+	var saved string
+	c.eventually(func() (err error) {
+		saved, err = run(mixed, "backup", filepath.Join(t.TempDir(), "backup"))
+		return err
+	})
+	if !strings.Contains(saved, "Saved 1 key") {
+		t.Errorf("the backup is not of the cluster that has the seat: %s", saved)
+	}
+
+	// One node is enough if it knows the silent addresses, as in any outage.
+	devcluster.Kill(c.Nodes()[:2]...)
+	c.eventually(func() error {
+		if _, err := run(addrs, "status"); !strings.Contains(fmt.Sprint(err), "n0") {
+			return fmt.Errorf("status does not name the nodes that are down: %v", err)
+		}
+		return nil
+	})
+	if out, err := run(mixed, "status", "--healthy"); err == nil {
+		t.Errorf("status passes for the stranger, while the cluster is down:\n%s", out)
+	}
+}
+
+func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
+	dir := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), t}.backup()
+	t.Setenv("TUTTI_CA", "the/real/ca.crt")
+	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
+	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
 }

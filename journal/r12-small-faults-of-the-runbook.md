@@ -1,0 +1,11 @@
+# R12: three small faults of the runbook
+
+An independent tester found these by following [operations.md](../docs/operations.md). None lost anything, and their fixes cost nothing.
+
+**A rehearsal failed in the runbook's own shell.** `tutti dev --restore` passed `TUTTI_CA` and the password on to the commands that it runs, which then spoke TLS to its plain nodes. It now leaves them out.
+`operate.TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell` fails without that.
+
+**`status` blamed the network for an unfinished upgrade.** With one node of five still at 47501fc, nothing served, and only the logs said why. The advice now says when the peers of a stopped ensemble run different releases.
+`admin.TestAnOutageAmongDifferentReleasesSaysSo` fails without that.
+
+**The backup of a full cluster did not fit nodes with the same limit.** The restore stops, says to raise the limit, and can then be run again. That was left as it is, and the runbook now says so.

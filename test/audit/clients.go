@@ -552,6 +552,40 @@ func (w goClient) insist(args ...string) (x any, err error) {
 	return x, err
 }
 
+// hold sets a key that nobody else writes, with a timer of ten minutes, and returns its version.
+func (w goClient) hold(key string) any {
+	_, err := w.insist("SET", key, "hold", "PX", "600000")
+	must(err)
+	read, err := w.insist("CAS.GET", key)
+	must(err)
+	return read.([]any)[0].([]any)[1]
+}
+
+// confirm turns a hold into a sale, and insists for up to 20 s. A copy that ends as unknown may have been applied, and the next
+// then fails to match. Only in that case is a mismatch accepted, and only if the key has this value and no timer.
+func (w goClient) confirm(key string, hold any, value string) (err error) {
+	var unknown error
+	for t := now(); now()-t < 20000*ms; nap(5, 20) {
+		var version any
+		switch version, err = w.call(5*time.Second, "CAS.SET", key, fmt.Sprint(hold), value); {
+		case errors.Is(err, client.ErrUnknown):
+			unknown = err
+		case err == nil && version != nil:
+			return nil
+		case err == nil:
+			has, getErr := w.insist("GET", key)
+			timer, ttlErr := w.insist("PTTL", key)
+			account := fmt.Sprintf("version %v of %s did not match; it has %v, with the timer %v; the last unknown copy: %v", hold, key, has, timer, unknown)
+			if unknown == nil || has != value || timer != int64(-1) {
+				return errors.Join(errors.New(account), getErr, ttlErr)
+			}
+			logf("%s", account)
+			return nil
+		}
+	}
+	return err
+}
+
 func (w goClient) do(g *Group, via string, m ...Micro) *Op {
 	o := &Op{Who: "go", At: w.at, Via: via, M: m}
 	var keys []string

@@ -140,8 +140,13 @@ var greedy = map[string]func(*X){
 
 	// Another program takes all the free space of every disk, which the scenario makes small.
 	"diskfull": func(x *X) {
-		hold, err := x.steady.insist("CAS.SET", "{diskfull}a", "0", "hold", "{diskfull}b", "0", "hold", "PX", "600000")
-		must(err)
+		// There are holds in every ensemble, so some were led by the node that is killed.
+		seats, holds := make([]string, 4*x.ens), make([]any, 4*x.ens)
+		for i := range seats {
+			seats[i] = keyOf(x.tagIn("diskfull", i%x.ens), i/x.ens)
+			holds[i] = x.steady.hold(seats[i])
+		}
+		x.steady.hold("{diskfull}b")
 		x.outage(func() {
 			for _, n := range x.nodes {
 				sh("mountpoint -q %s; head -c 1G /dev/zero >%[1]s/other || true", filepath.Dir(n.dir))
@@ -149,24 +154,24 @@ var greedy = map[string]func(*X){
 			x.wait(2500, 2500)
 			kill(x.nodes[0])
 			start(x.nodes[0])
-			v, err := x.steady.insist("CAS.SET", "{diskfull}a", fmt.Sprint(hold), "sold")
-			expect("P81", v != nil, "with full disks, a confirm failed: %v", err)
-			_, err = x.steady.insist("DEL", "{diskfull}b")
+			parallel(len(seats), len(seats), func(i int) {
+				err := x.steady.confirm(seats[i], holds[i], "sold")
+				expect("P81", err == nil, "with full disks, a confirm failed: %v", err)
+			})
+			_, err := x.steady.insist("DEL", "{diskfull}b")
 			expect("P81", err == nil, "with full disks, a delete failed: %v", err)
 			for _, n := range x.nodes {
 				os.Remove(filepath.Join(n.dir, "../other"))
 			}
 			_, err = x.steady.insist("SET", "{diskfull}c", pad[:256<<10], "PX", "1000")
 			expect("P81", err == nil, "no growth once there was room again: %v", err)
-			x.steady.insist("DEL", "{diskfull}a")
 		})
 	},
 
 	// Keys fill the memory limit, which the scenario sets low.
 	"full": func(x *X) {
 		tag := x.tagIn("full", 0)
-		hold, err := x.steady.insist("CAS.SET", keyOf(tag, 0), "0", "hold", "PX", "600000")
-		must(err)
+		hold := x.steady.hold(keyOf(tag, 0))
 		fill := func(i int) error {
 			_, err := x.steady.call(d(5000), "SET", fmt.Sprint("fill", i), pad[:256<<10])
 			return err
@@ -186,8 +191,8 @@ var greedy = map[string]func(*X){
 			powerCut(x.nodes...)
 			start(x.nodes...)
 			x.resumes("P13", 20*time.Second)
-			v, err := x.steady.insist("CAS.SET", keyOf(tag, 0), fmt.Sprint(hold), "sold to somebody with a longer name")
-			expect("P13", v != nil, "a full cluster did not confirm a hold: %v", err)
+			err := x.steady.confirm(keyOf(tag, 0), hold, "sold to somebody with a longer name")
+			expect("P13", err == nil, "a full cluster did not confirm a hold: %v", err)
 			for _, i := range stored {
 				n, err := x.steady.insist("STRLEN", fmt.Sprint("fill", i))
 				expect("P13", n == int64(256<<10), "fill%d has length %v in a full cluster: %v", i, n, err)
@@ -198,7 +203,7 @@ var greedy = map[string]func(*X){
 			}
 			_, err = x.steady.insist("SET", "fill", pad[:256<<10])
 			expect("P13", err == nil, "no growth after the deletes: %v", err)
-			x.steady.insist("DEL", "fill", keyOf(tag, 0))
+			x.steady.insist("DEL", "fill")
 		})
 	},
 }

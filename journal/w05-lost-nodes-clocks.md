@@ -22,25 +22,34 @@ widening, and believe no census without the lost nodes that lies outside them. `
 An independent review then misled one node by restarting it alone. For a while the others did not pass on a clock that their bounds disproved (`sim.TestANodeThatRestartsAmongTheRestIsNotMisled`). What follows made that rule needless.
 
 Two routes were left after that: half of the rest restarted, or the lost nodes were removed. Answers now include the carried bounds, so one node that has kept running is enough, and those that it has told pass them on
-(`sim.TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime`, and the planted bug `carried-time-not-passed-on`). Such bounds can make a node refuse a time, but never tell one.
+(`sim.TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime`, `sim.TestBoundsArePassedOnForClocksThatWereNeverOutvoted`, and the planted bug `carried-time-not-passed-on`). Such bounds can make a node refuse a time, but never tell one.
 Each census also notes which clocks it outvoted. If a removal leaves those as half of the fleet, their time is no correction, and the bounds stay in force until the clocks agree with them
 (`sim.TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers`, and the planted bugs `outvoted-clocks-win-by-removal` and `outvoted-for-ever`).
 A clock stays on that list while its node is away (`sim.TestClocksStayOutvotedWhileTheyAreNotHeard`), but without a removal the list never reaches half of the fleet (`sim.TestACorrectionOfOneClockAfterAnotherIsFollowed`).
 
+All of that was in memory. An independent review restarted two of three nodes after a removal, kept the third silent for 150 ms, and saw a hold end early. A restart of all three did the same.
+Each node now keeps the lists of outvoted clocks on its disk. If either list is half of the nodes that are not lost, a node without bounds believes a census only as far as the other clocks agree with it, and it passes the lists on.
+If there are no other clocks, it waits to hear every node, since any that has bounds sends them. The tests are `sim.TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted`, `sim.TestTheRestOfAFleetRestartsWithMostlyWrongClocks`, which
+used to be expected to fail, and `sim.TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers`. They catch the planted bugs `outvoted-clocks-not-saved`, `doubt-not-passed-on` and `outvoted-clocks-do-not-wait`.
+This file once argued that the second could not be fixed, because the rest see just what they would if the outvoted clocks had been set right during the outage, and the others had gone wrong. That is so, but they can refuse in both cases.
+
 **Rejected on paper.**
 
+- A few seconds of grace after every removal. It would help only while the node that remembers is silent for less, and not at all after a power cut.
+- Keeping the last time on disk, as a lower bound. It shows only clocks that are behind by more than the outage, and a fleet that had once followed a time in the future could never be corrected.
+- Asking all of the rest to agree. One wrong clock would stop a recovery.
 - Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
 - Keeping to the bounds after every removal. A fleet whose clocks were all corrected about then would never follow them.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains, and why it cannot be fixed.** Nodes are recorded as lost and are away, most clocks of the rest are wrong, and all of the rest restart, or some do with none of the others in reach. Those then go by a wrong time.
-`sim.TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks` shows it, and is expected to fail. Three nodes of which two are an hour ahead see just what three would see that had been off for an hour, and
-of which one is an hour behind. No clock of theirs counts through a power cut but those. In that second run the assumption holds, and they must tell the time, so they tell the same time in the first.
-Asking all of the rest to agree would let one wrong clock stop a recovery, and would still believe a lone survivor.
+**What remains, and why it cannot be fixed.** In each case most of the fleet is lost, and most clocks of the rest are wrong.
 
-After a removal, nodes that restart take their census at once, as any fleet does, so the node that remembers must answer within about a lease.
+If every clock that is left was outvoted, and all of those nodes restart, they go by their clocks (`sim.TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart`). No other clock counts through a power cut, so they see just what they
+would if they had been off for an hour and been set right meanwhile. They must believe that, or they could never have the time again.
 
-The other case is clocks that no census of the whole fleet saw wrong, because they went wrong as the others were lost, or later. Once the lost nodes are removed, the fleet follows them
+The other case is clocks that no census of the whole fleet saw wrong, because they went wrong in the last window before the others were lost, or later. Nodes that restart, with none in reach for 3 s that has kept running, follow them
+(`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`). Three of which two are an hour ahead see just what three would see that had been off for an hour, and of which one is an hour behind. There the assumption holds, and
+they must tell the time. Once the lost nodes are removed, the fleet follows such clocks without a restart
 (`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved`). It sees just what a fleet would see whose clocks were all an hour behind, and were set right on the survivors. That correction
 must be followed (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), so this mistake is too. Both cases are beyond the assumption that most clocks of the fleet are right.
 
@@ -48,4 +57,8 @@ must be followed (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), so thi
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
 started before holds are granted. In peer protocol 5 an answer's flag has a third value. An answer is a byte longer, and while any node is lost or any clock outvoted it also has about 20 bytes of bounds, and those clocks' ids.
 While half of the fleet or more is recorded as lost, a correction of all the other clocks is followed only once those nodes have all been stopped together, or the lost ones removed. They refuse holds from when the time that they carry runs out until then. The same goes for any fleet with a lost node that is off, if it has been without a census for 12 minutes when most of its clocks are corrected.
-If it was the outvoted clocks that were right, a removal is not enough: the rest must all be stopped together.
+If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
+
+The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
+other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is one more byte longer.
+The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

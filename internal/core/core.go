@@ -162,10 +162,13 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.state.Store(state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
 	c.env.SyncTime = c.monitor.syncTime
-	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
-		wallclock.RosterOf(state, image.lost))
+	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime,
+		Save: c.writeOutvoted, Saved: image.outvoted}, wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
 	c.adoptToken(image, state)
+	if image.layout < layoutVersion {
+		c.set([]byte{layoutTag}, appendLayout(nil, image.secret))
+	}
 	stillProven := 0
 	for _, p := range image.peers() {
 		if c.host(p.id, p.Durable, cfg.Token.vouchesFor(p.id)).Proven() {

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/slot"
 )
@@ -23,6 +24,7 @@ import (
 //	e <id> s          a peer's standing: promised and view
 //	l                 the lost nodes
 //	m <record's key>  a record of the metadata
+//	o                 the clocks that the fleet last outvoted
 //	r                 the metadata's revision
 //	t                 the stamp of the last batch; see Token
 //
@@ -30,12 +32,15 @@ import (
 // originals laid over them, the state that its mark names. So a repair of any size is saved in small
 // batches, and takes effect in one more, which sets the mark and deletes the range of originals.
 const (
-	layoutVersion = 4
+	layoutVersion = 5
+	// oldestLayout lacks only what later ones have added, so it is read as it is, and then given the new number.
+	oldestLayout = 4
 
 	layoutTag   = 'a'
 	peerTag     = 'e'
 	lostTag     = 'l'
 	recordTag   = 'm'
+	outvotedTag = 'o'
 	revisionTag = 'r'
 	stampTag    = 't'
 
@@ -102,11 +107,17 @@ func (c *Core) deleteEntries(id quorum.EnsembleID, tag byte) {
 	c.open.saved++
 }
 
+func (c *Core) writeOutvoted(o wallclock.Outvoted) { c.set([]byte{outvotedTag}, o.Append(nil)) }
+
+func appendLayout(b []byte, secret meta.Secret) []byte {
+	return codec.AppendBytes(codec.AppendUint(b, layoutVersion), secret[:])
+}
+
 // Seed writes a node's first metadata, from init or from joining, to an empty disk.
 func Seed(disk Disk, d meta.Delta) {
 	for _, rec := range d.Records {
 		if cluster, ok := rec.(*meta.Cluster); ok {
-			disk.Set([]byte{layoutTag}, codec.AppendBytes(codec.AppendUint(nil, layoutVersion), cluster.Secret[:]))
+			disk.Set([]byte{layoutTag}, appendLayout(nil, cluster.Secret))
 		}
 	}
 	writeMeta(disk, d.Records, d.To)
@@ -126,9 +137,11 @@ func writeMeta(disk Disk, records []meta.Record, revision meta.Revision) (bytes 
 // Image is a disk's contents, being read back. The zero Image is an empty disk.
 type Image struct {
 	versioned bool
+	layout    uint64
 	secret    meta.Secret
 	meta      meta.Delta
 	lost      quorum.List
+	outvoted  wallclock.Outvoted
 	stamp     uint64
 	// parts groups the peers by the first byte of their ids, as written in keys.
 	parts [slot.Count>>8 + 1][]*peerImage
@@ -162,8 +175,8 @@ func (im *Image) Load(key, value []byte) error {
 	r.Require(im.versioned || tag == layoutTag)
 	switch tag {
 	case layoutTag:
-		if version := r.Uint(); version != layoutVersion && r.Err() == nil {
-			return fmt.Errorf("the data has layout %d and this program reads layout %d: %w", version, layoutVersion, ErrLayout)
+		if im.layout = r.Uint(); (im.layout < oldestLayout || im.layout > layoutVersion) && r.Err() == nil {
+			return fmt.Errorf("the data has layout %d and this program reads layouts %d to %d: %w", im.layout, oldestLayout, layoutVersion, ErrLayout)
 		}
 		im.versioned = true
 		im.secret = meta.ReadSecret(&r)
@@ -171,6 +184,8 @@ func (im *Image) Load(key, value []byte) error {
 		im.loadPeer(&k, &r)
 	case lostTag:
 		im.lost = quorum.ReadList(&r, meta.MaxNodes)
+	case outvotedTag:
+		im.outvoted = wallclock.ReadOutvoted(&r)
 	case recordTag:
 		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
 	case stampTag:

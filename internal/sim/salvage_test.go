@@ -173,6 +173,35 @@ func TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime(t *testing.T) {
 	}
 }
 
+// loseFourAndThenMisleadTwo is like loseFourOfSeven, but no census of the whole fleet sees the wrong clocks.
+func (s *story) loseFourAndThenMisleadTwo() (left []*node) {
+	for _, n := range s.nodes {
+		n.clock.steadyDrift = 1
+	}
+	s.settle()
+	left, away := s.nodes[:3], s.nodes[3:]
+	s.move(0, left...)
+	s.giveUpOn(away...)
+	declareLost(left[0], away...)
+	s.pass(censusTime)
+	setClocks(time.Hour, left[:2]...)
+	return left
+}
+
+// No disk names these clocks, so only the bounds that the third node carries can show them to be wrong.
+func TestBoundsArePassedOnForClocksThatWereNeverOutvoted(t *testing.T) {
+	p := calm(7, 3)
+	p.lease = 2 * time.Second
+	tell(t, p, func(s *story) {
+		left := s.loseFourAndThenMisleadTwo()
+		s.pass(25 * time.Minute)
+		reboot(left[:2]...)
+		s.pass(4 * censusTime)
+		setClocks(0, left...)
+		s.await("they know the time again", left[0].knowsTime)
+	})
+}
+
 // keepAllOnThree leaves four nodes of seven with nothing, so that the root removes them once they are lost.
 func (s *story) keepAllOnThree() (left, away []*node) {
 	for _, n := range s.nodes {
@@ -278,19 +307,98 @@ func TestACorrectionOfTheRestIsFollowedAfterARemoval(t *testing.T) {
 	})
 }
 
-// After a restart, they see just what the survivors of a real disaster would, with one clock an hour behind.
-func TestKnownW5TheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
+// The one node that has kept running is not heard when the other two start. Its own clock may be right or wrong.
+func TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted(t *testing.T) {
+	for wrong := 2; wrong <= 3; wrong++ {
+		for i := range 3 {
+			tell(t, calm(7, 3), func(s *story) {
+				left, away := s.keepAllOnThree()
+				setClocks(time.Hour, left[:wrong]...)
+				s.pass(censusTime)
+				s.require(s.holdFor(50*time.Minute), "the hold is refused")
+				s.loseAndRemove(away)
+				s.pass(censusTime)
+				silence := s.drop(apart(left[i]))
+				reboot(left[(i+1)%3], left[(i+2)%3])
+				s.pass(2 * censusTime)
+				s.mend(silence)
+				s.await("they have the time", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+				s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+			})
+		}
+	}
+}
+
+func TestTheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {
 		left := s.loseFourOfSeven()
+		reboot(left...)
+		s.pass(censusTime)
+		setClocks(0, left...)
+		s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+	})
+}
+
+// Nobody has kept running, and the disks are from before the loss. The one right clock was away when the others went wrong.
+func TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, time.Hour} {
+		tell(t, calm(7, 3), func(s *story) {
+			left, away := s.keepAllOnThree()
+			left[2].crash()
+			setClocks(by, left[:2]...)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			s.giveUpOn(away...)
+			reboot(left...)
+			s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+			s.loseAndRemove(away)
+			s.pass(censusTime)
+			reboot(left...)
+			s.pass(censusTime)
+			setClocks(0, left...)
+			s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+
+			// The clocks have agreed, so any two of them are enough again.
+			s.pass(censusTime)
+			left[2].crash()
+			reboot(left[:2]...)
+			s.require(s.within(s.lease, left[0].knowsTime), "two right clocks of three do not find the time within a lease")
+		})
+	}
+}
+
+// They see just what they would if their clocks had been set right during the restart, and must believe those.
+func TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, left...)
+		s.pass(censusTime)
+		s.loseAndRemove(away)
 		s.anyTime = true
 		reboot(left...)
 		s.pass(censusTime)
-		var failure error
-		if left[2].knowsTime() && time.Duration(left[2].core.TimeOfDay()-s.timeOfDay())*time.Microsecond > time.Minute {
-			failure = errors.New("a node with a right clock goes by a time at which the hold has ended")
-		}
-		knownbug.Expect(t, "W5", failure)
+		knownbug.Expect(t, "W5", s.aheadOfTime(left[2]))
 	})
+}
+
+// No census of the whole fleet saw these clocks wrong. The survivors of a disaster, with one clock an hour behind, see the same.
+func TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left := s.loseFourAndThenMisleadTwo()
+		s.anyTime = true
+		reboot(left...)
+		s.pass(censusTime)
+		knownbug.Expect(t, "W5", s.aheadOfTime(left[2]))
+	})
+}
+
+func (s *story) aheadOfTime(n *node) error {
+	if n.knowsTime() && time.Duration(n.core.TimeOfDay()-s.timeOfDay())*time.Microsecond > time.Minute {
+		return errors.New("a node goes by a time that is an hour ahead")
+	}
+	return nil
 }
 
 // They see just what those of TestACorrectionOfTheRestIsFollowedAfterARemoval do.

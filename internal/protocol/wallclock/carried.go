@@ -1,11 +1,6 @@
 package wallclock
 
-import (
-	"slices"
-	"time"
-
-	"github.com/brightgate/tutti/internal/quorum"
-)
+import "time"
 
 // Clocks that the fleet has outvoted must not win just because the others have gone. So a node keeps
 // the bounds that the whole roster last gave, and notes which clocks were outside them. It gives both
@@ -17,9 +12,9 @@ type memory struct {
 	// grown too wide to tell a time from, since it can still show that a census of fewer nodes is wrong.
 	carried knowledge
 	carries bool
-	// ahead and behind are the clocks that were outvoted at talliedAt, which is longAgo if that is not known.
-	ahead, behind quorum.List
-	talliedAt     time.Duration
+	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
+	Outvoted
+	talliedAt time.Duration
 }
 
 // contradictsCarried reports whether bounds lie outside those that the whole roster last gave.
@@ -32,22 +27,16 @@ func (m memory) contradictsCarried(news knowledge) bool {
 // binds reports whether the outvoted clocks are now enough to win a census, which only a removal can
 // bring about. Their time is then no correction, and no census may contradict the carried bounds.
 func (m memory) binds(roster Roster) bool {
-	areHalf := func(ids quorum.List) bool {
-		members := 0
-		for _, id := range ids {
-			if _, member := slices.BinarySearch(roster.members, id); member {
-				members++
-			}
-		}
-		return members > 0 && 2*members >= len(roster.members)
-	}
-	return m.carries && (areHalf(m.ahead) || areHalf(m.behind))
+	return m.carries && m.areHalfOf(roster.members)
 }
 
 // carry keeps knowledge that rests on the whole roster.
 func (c *Clock) carry(k knowledge) {
-	if !c.carries || c.contradictsCarried(k) {
-		c.memory = memory{talliedAt: longAgo}
+	if c.contradictsCarried(k) {
+		c.memory = memory{}
+	}
+	if !c.carries {
+		c.talliedAt = longAgo
 	}
 	c.carried, c.carries = k, true
 }
@@ -84,10 +73,16 @@ func (m memory) worthTelling(roster Roster) bool {
 // recall takes in another node's memory, which holds as of the last observe.
 func (c *Clock) recall(other memory) {
 	switch {
+	case !other.carries:
+		// The other is in doubt, and this node may be new, or have been away when the clocks were outvoted.
+		if !c.carries && !c.doubts() {
+			c.Outvoted = other.Outvoted
+		}
+		return
 	case !c.carries:
 	case !c.contradictsCarried(other.carried):
 		if other.talliedAt > c.talliedAt {
-			c.ahead, c.behind, c.talliedAt = other.ahead, other.behind, other.talliedAt
+			c.Outvoted, c.talliedAt = other.Outvoted, other.talliedAt
 		}
 		return
 	case c.binds(c.roster):

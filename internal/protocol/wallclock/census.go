@@ -117,13 +117,18 @@ func (c *Clock) watch(r Reading) {
 // back, so it never follows a mistake that the fleet's clocks make for less than that.
 func (c *Clock) takeCensus(steady time.Duration) {
 	for age := c.roster.window(); age >= ageUnit/2; age /= 2 {
+		learn := func(truth interval, withoutLost bool) {
+			if truth, enough := c.corroborate(truth, steady, age); enough {
+				c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age, withoutLost: withoutLost})
+			}
+		}
 		if truth, enough := c.countAll(steady, age); enough {
-			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
+			learn(truth, false)
 		}
 		c.tally(steady, age)
 		if c.doesWithoutLost() {
 			if truth, enough := count(c.samplesWithoutLost(), steady, age); enough {
-				c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age, withoutLost: true})
+				learn(truth, true)
 			}
 		}
 		if !c.hurried() {

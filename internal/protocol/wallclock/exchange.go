@@ -105,7 +105,9 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 	if c.worthTelling(c.roster) {
 		carried := c.carried
 		carried.advance(r.Steady)
-		a.memory = &quotedMemory{bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), ahead: c.ahead, behind: c.behind}
+		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), Outvoted: c.Outvoted}
+	} else if c.doubts() {
+		a.memory = &quotedMemory{Outvoted: c.Outvoted}
 	}
 	window := c.roster.window()
 	for i, s := range c.samples {
@@ -143,8 +145,8 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 	}
 	c.observe(r)
 	if m := a.memory; m != nil {
-		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: true,
-			ahead: m.ahead, behind: m.behind, talliedAt: r.Steady - m.tallyAge - roundTrip})
+		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: m.carries,
+			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip})
 	}
 	if a.knows {
 		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip, withoutLost: a.withoutLost})

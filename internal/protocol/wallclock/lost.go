@@ -66,7 +66,7 @@ func (c *Clock) countAll(steady, age time.Duration) (truth interval, enough bool
 		return truth, enough
 	}
 	rest, enough := count(c.samplesWithoutLost(), steady, age)
-	return interval{min(truth.earliest, rest.earliest), max(truth.latest, rest.latest)}, enough
+	return truth.covering(rest), enough
 }
 
 func (c *Clock) samplesWithoutLost() (samples []sample) {

@@ -33,9 +33,11 @@ type Answer struct {
 
 // quotedMemory is a memory in an answer.
 type quotedMemory struct {
-	bounds        interval
-	tallyAge      time.Duration
-	ahead, behind quorum.List
+	// bounds and tallyAge are zero unless carries is set.
+	carries  bool
+	bounds   interval
+	tallyAge time.Duration
+	Outvoted
 }
 
 // knowsWithoutLost is sent in place of knows.
@@ -106,8 +108,9 @@ func (a *Answer) Append(b []byte) []byte {
 	}
 	b = codec.AppendBool(b, a.memory != nil)
 	if m := a.memory; m != nil {
+		b = codec.AppendBool(b, m.carries)
 		b = codec.AppendInt(codec.AppendInt(b, m.bounds.earliest), m.bounds.width())
-		b = m.behind.Append(m.ahead.Append(codec.AppendInt(b, m.tallyAge)))
+		b = m.Outvoted.Append(codec.AppendInt(b, m.tallyAge))
 	}
 	return b
 }
@@ -129,11 +132,11 @@ func ReadAnswer(r *codec.Reader) *Answer {
 		}
 	}
 	if r.Bool() {
-		m := new(quotedMemory)
+		m := &quotedMemory{carries: r.Bool()}
 		m.bounds.earliest = time.Duration(r.Int())
 		m.bounds.latest = m.bounds.earliest + time.Duration(r.Int())
 		m.tallyAge = time.Duration(r.Int())
-		m.ahead, m.behind = quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes)
+		m.Outvoted = ReadOutvoted(r)
 		a.memory = m
 	}
 	return a

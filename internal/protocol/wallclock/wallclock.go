@@ -63,6 +63,9 @@ type Config struct {
 	Rand  *rand.Rand
 	// Ask sends a question to another node, which is to be given to its Answer.
 	Ask func(to quorum.NodeID, q Question)
+	// Save puts the outvoted clocks on disk, and Saved is what it last put there before this start.
+	Save  func(Outvoted)
+	Saved Outvoted
 }
 
 // Clock is what one node knows of the time of day. Calls must not overlap, except those of At.
@@ -72,6 +75,9 @@ type Clock struct {
 	partners
 	lostWatch
 	memory
+	// saved is what Config.Save was last given, and saveAt when it may next be called.
+	saved  Outvoted
+	saveAt mono.Time
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
 	known knowledge
@@ -102,10 +108,10 @@ type Status struct {
 	SystemError time.Duration
 }
 
-// New returns the clock of a node that has just started. It knows nothing, not even its own
-// system clock's time.
+// New returns the clock of a node that has just started. It knows no time, not even its own
+// system clock's.
 func New(cfg Config, roster Roster) *Clock {
-	c := &Clock{cfg: cfg}
+	c := &Clock{cfg: cfg, memory: memory{Outvoted: cfg.Saved}, saved: cfg.Saved}
 	c.SetRoster(roster, false)
 	return c
 }
@@ -198,6 +204,7 @@ func (c *Clock) Tick(r Reading) {
 		c.recount = false
 		c.takeCensus(r.Steady)
 	}
+	c.saveOutvoted(r)
 	// A time that is told needs a tick every second, and a question without a hurry can wait for one.
 	c.due = c.tell(r)
 	if c.hurried() {

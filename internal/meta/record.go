@@ -121,6 +121,8 @@ type Node struct {
 	Down bool
 	// Overfull is set while the node says that it has no room for another peer's keys.
 	Overfull bool
+	// Shunned is set while no move is planned onto the node, because one has lately stood still there.
+	Shunned bool
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -216,6 +218,7 @@ func (c *Cluster) readBody(r *codec.Reader) {
 const (
 	downBit = 1 << iota
 	overfullBit
+	shunnedBit
 )
 
 func (n *Node) appendBody(b []byte) []byte {
@@ -231,6 +234,9 @@ func (n *Node) appendBody(b []byte) []byte {
 	if n.Overfull {
 		conditions |= overfullBit
 	}
+	if n.Shunned {
+		conditions |= shunnedBit
+	}
 	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
 }
 
@@ -239,9 +245,10 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State = NodeState(r.UintUpTo(int(Removed)))
-	conditions := r.UintUpTo(downBit | overfullBit)
+	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit)
 	n.Down = conditions&downBit != 0
 	n.Overfull = conditions&overfullBit != 0
+	n.Shunned = conditions&shunnedBit != 0
 	r.Require(n.ID != 0)
 }
 

@@ -55,6 +55,7 @@ func Join(joiner meta.Node) Command {
 		n := withState(&joiner, meta.Active)
 		n.Down = false
 		n.Overfull = false
+		n.Shunned = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -105,6 +106,7 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.State = known.State
 	n.Down = known.Down
 	n.Overfull = known.Overfull
+	n.Shunned = known.Shunned
 	if *n == *known {
 		return nil, nil
 	}

@@ -70,7 +70,16 @@ func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdic
 // resume starts again the waits that the last leader may have been in the middle of.
 func (h *health) resume(now mono.Time, s *meta.State) {
 	h.resumed = true
+	shun := leases(s, shunFor)
+	for e := range s.Ensembles() {
+		if e.View.Founding() {
+			shun = leases(s, shunFounderFor)
+		}
+	}
 	for _, n := range s.Nodes() {
+		if n.Shunned {
+			h.shunned[n.ID] = now.Add(shun)
+		}
 		if n.Down {
 			h.suspect(now, n.ID)
 		}

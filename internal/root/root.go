@@ -144,6 +144,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 		clear(r.health.stalled)
+		r.noteForNextLeader(d)
 	}
 	if r.mustMove {
 		r.move(d, s, learned, hears)
@@ -181,6 +182,19 @@ func (r *Root) answer(err error) {
 	for _, done := range waiting {
 		done(err)
 	}
+}
+
+// noteForNextLeader records in the nodes' records what this term is waiting for. The next one starts those waits again.
+func (r *Root) noteForNextLeader(d *draft) {
+	var changed []meta.Record
+	for _, n := range d.Nodes() {
+		noted := *n
+		noted.Shunned = r.health.shunned[n.ID] != 0
+		if noted != *n {
+			changed = append(changed, clone(&noted))
+		}
+	}
+	d.put(changed...)
 }
 
 // runCommands applies the queued commands in order, each to the result of the last.

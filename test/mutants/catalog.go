@@ -689,6 +689,8 @@ var catalog = []mutant{
 		[]edit{{"root", "shunFounderFor = 4 * 96", "shunFounderFor = 96"}}},
 	{"cut-off-learner-keeps-quiet", "a learner that hears no quorum does not poll, so nobody knows that it lives",
 		[]edit{{"ensemble", "p.quorumInReach() || !p.View.Founding() && !p.View.Old.Has(p.env.Self)", "p.quorumInReach()"}}},
+	{"new-root-leader-shuns-nobody", "a new leader of the root forgets on which nodes a move has stood still",
+		[]edit{{"root", "h.shunned[n.ID] = now.Add(shun)", "_ = shun"}}},
 	{"shunned-for-ever", "a node on which a move stood still is never tried again",
 		[]edit{{"root", "delete(r.health.shunned, id)", "_ = id"}}},
 	{"heir-for-ever", "a retired peer sends clients to the last heir that it heard of",

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/root"
+)
+
+// Scripts about what a new leader of the root must know of the last one's work.
+
+// restartRootLeader ends the term of the root's leader, and waits for the next.
+func (s *story) restartRootLeader() {
+	s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+	reboot(s.leader(quorum.Root))
+	s.await("the root has a new leader", func() bool { return s.leader(quorum.Root) != nil })
+}
+
+func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
+	tell(t, fleetOf(6, 5, 1), func(s *story) {
+		s.settle()
+		submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
+		spare := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		drained := s.node(s.view().Old.Without(s.leader(0).id)[0])
+		cut := s.drop(all(messages, large, to(spare)))
+		s.order(root.Drain(drained.name))
+		s.await("the move begins", func() bool { return s.view().Changing() })
+		s.require(s.within(time.Minute, func() bool { return !s.view().Changing() }), "the view stays pending")
+		s.restartRootLeader()
+		s.never(48, "the move is tried again at once", func() bool { return s.view().Changing() })
+		s.mend(cut)
+		s.require(s.within(time.Minute, func() bool { return !s.view().Has(drained.id) }), "the move is never tried again")
+		s.recoverAndAudit()
+	})
+}

@@ -12,9 +12,11 @@ An independent review found that the first version undid a `--cancel` given from
 A rebalance that nobody followed still ended uneven. So the root's leader now remembers for which nodes it called moves off, and plans again when one is back. It forgets after ten minutes, so that data does not start
 to move long after anybody asked, and when the settings are written, as by a cancel.
 
+At first a new leader of the root did not know of the interruption. Now the node's record says that it is awaited, and a new leader starts the ten minutes again
+(`root.TestANewRootLeaderResumesARebalance`, which used to be expected to fail, and `sim.TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack`, which catches the planted bug `new-root-leader-awaits-nobody`).
+
 **Tests.** `operate.TestARebalanceGoesOnWhenANodeThatPausedIsBack`, `operate.TestARebalanceThatIsCancelledDuringAPauseStaysCancelled` and `root.TestARebalanceThatNobodyFollowsGoesOnAfterAPause`.
 
-**What remains.** A new leader of the root does not know of the interruption. Telling it would change the format of the metadata, and running the command again does as well.
-`root.TestKnownR2ANewRootLeaderDoesNotResumeARebalance` shows it.
+**What remains.** A node that is away for over ten minutes gets its peers only by another `rebalance`. That is on purpose.
 
-**Cost.** `rebalance --wait` asks for one status first. Peers may start to move again up to ten minutes after a rebalance seemed to have ended.
+**Cost.** `rebalance --wait` asks for one status first. Peers may start to move again up to ten minutes after a rebalance seemed to have ended, or after the last change of the root's leader in that time. A node's record has one more bit, in layout 5 of the disk.

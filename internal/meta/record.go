@@ -123,6 +123,8 @@ type Node struct {
 	Overfull bool
 	// Shunned is set while no move is planned onto the node, because one has lately stood still there.
 	Shunned bool
+	// Awaited is set while a rebalance is to go on when the node is back, since moves onto it were called off.
+	Awaited bool
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -219,6 +221,7 @@ const (
 	downBit = 1 << iota
 	overfullBit
 	shunnedBit
+	awaitedBit
 )
 
 func (n *Node) appendBody(b []byte) []byte {
@@ -237,6 +240,9 @@ func (n *Node) appendBody(b []byte) []byte {
 	if n.Shunned {
 		conditions |= shunnedBit
 	}
+	if n.Awaited {
+		conditions |= awaitedBit
+	}
 	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
 }
 
@@ -245,10 +251,11 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State = NodeState(r.UintUpTo(int(Removed)))
-	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit)
+	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit)
 	n.Down = conditions&downBit != 0
 	n.Overfull = conditions&overfullBit != 0
 	n.Shunned = conditions&shunnedBit != 0
+	n.Awaited = conditions&awaitedBit != 0
 	r.Require(n.ID != 0)
 }
 

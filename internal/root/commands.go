@@ -56,6 +56,7 @@ func Join(joiner meta.Node) Command {
 		n.Down = false
 		n.Overfull = false
 		n.Shunned = false
+		n.Awaited = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -107,6 +108,7 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.Down = known.Down
 	n.Overfull = known.Overfull
 	n.Shunned = known.Shunned
+	n.Awaited = known.Awaited
 	if *n == *known {
 		return nil, nil
 	}

@@ -119,7 +119,7 @@ func (r *Root) plan(d *draft) {
 // to move long after anybody has asked for that.
 const resumeWithin = 10 * time.Minute
 
-// interruption is known to one term of the root's leader only.
+// interruption is the nodes that a rebalance waits for. Their records say so too, but not since when.
 type interruption struct {
 	missed quorum.List
 	until  mono.Time
@@ -127,9 +127,22 @@ type interruption struct {
 	settings *meta.Cluster
 }
 
+// recordedInterruption returns what the last term was waiting for, with the wait started again.
+func recordedInterruption(now mono.Time, s *meta.State) interruption {
+	i := interruption{until: now.Add(resumeWithin), settings: s.Cluster}
+	for _, n := range s.Nodes() {
+		if n.Awaited {
+			i.missed = append(i.missed, n.ID)
+		}
+	}
+	return i
+}
+
+func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && now > i.until }
+
 // update takes the nodes for which moves have just been called off, and reports whether one is back.
 func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) (resumes bool) {
-	if now > i.until || s.Cluster != i.settings {
+	if i.lapsed(now) || s.Cluster != i.settings {
 		i.missed = nil
 	}
 	if len(missed) > 0 {
@@ -139,7 +152,7 @@ func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) 
 	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
 		n := s.Node(id)
 		resumes = resumes || open(n)
-		return !n.Down
+		return !n.Down || n.State >= meta.Lost
 	})
 	return resumes
 }

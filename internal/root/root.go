@@ -128,6 +128,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.now, r.due = now, mono.Never
 	if !r.health.resumed {
 		r.health.resume(now, s)
+		r.interrupted = recordedInterruption(now, s)
 	}
 	d := &draft{State: s}
 	if r.mustPlan || r.mustMove {
@@ -140,7 +141,8 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)
 	r.endShunning()
-	if r.mustPlan {
+	// The nodes that are awaited are down, so the root keeps deciding, and needs no timer for this.
+	if r.mustPlan || r.interrupted.lapsed(now) {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 		clear(r.health.stalled)
@@ -190,6 +192,7 @@ func (r *Root) noteForNextLeader(d *draft) {
 	for _, n := range d.Nodes() {
 		noted := *n
 		noted.Shunned = r.health.shunned[n.ID] != 0
+		noted.Awaited = r.interrupted.missed.Has(n.ID)
 		if noted != *n {
 			changed = append(changed, clone(&noted))
 		}

@@ -119,6 +119,7 @@ func fulfils(rec, wish meta.Record) bool {
 		want.Down = rec.Down
 		want.Overfull = rec.Overfull
 		want.Shunned = rec.Shunned
+		want.Awaited = rec.Awaited
 		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.
 			if want.State < meta.Lost {

@@ -35,3 +35,26 @@ func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
 		s.recoverAndAudit()
 	})
 }
+
+func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
+	tell(t, fleetOf(5, 5, 12), func(s *story) {
+		s.settle()
+		joiner := s.newNode("joiner")
+		s.order(root.Join(*joiner.record()))
+		joiner.install(s.leader(quorum.Root).meta.Since(0))
+		joiner.boot()
+		s.settle()
+		joiner.crash()
+		s.order(root.Rebalance(0))
+		s.require(s.within(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the moves are not called off")
+		s.restartRootLeader()
+		s.recoverAndAudit()
+		peers := 0
+		for e := range s.latest.Ensembles() {
+			if e.ID != quorum.Root && e.View.Has(joiner.id) {
+				peers++
+			}
+		}
+		s.require(peers == 10, "the new node has %d of its 10 peers", peers)
+	})
+}

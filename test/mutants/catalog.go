@@ -691,6 +691,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "p.quorumInReach() || !p.View.Founding() && !p.View.Old.Has(p.env.Self)", "p.quorumInReach()"}}},
 	{"new-root-leader-shuns-nobody", "a new leader of the root forgets on which nodes a move has stood still",
 		[]edit{{"root", "h.shunned[n.ID] = now.Add(shun)", "_ = shun"}}},
+	{"new-root-leader-awaits-nobody", "a new leader of the root does not go on with a rebalance when a node is back",
+		[]edit{{"root", "r.interrupted = recordedInterruption(now, s)", ""}}},
 	{"shunned-for-ever", "a node on which a move stood still is never tried again",
 		[]edit{{"root", "delete(r.health.shunned, id)", "_ = id"}}},
 	{"heir-for-ever", "a retired peer sends clients to the last heir that it heard of",

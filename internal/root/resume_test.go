@@ -1,11 +1,9 @@
 package root
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/meta"
 )
 
@@ -27,11 +25,15 @@ func TestARebalanceThatNobodyFollowsGoesOnAfterAPause(t *testing.T) {
 	if peers := pausedRebalance(t, func(*model) {}); peers < 450 {
 		t.Errorf("the node that paused has %d of its 500 peers", peers)
 	}
+	cancel := func(m *model) {
+		m.must(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{clone(s.Cluster)}, nil })
+	}
 	for why, meanwhile := range map[string]func(*model){
-		"it was cancelled": func(m *model) {
-			m.must(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{clone(s.Cluster)}, nil })
-		},
-		"the node was away for too long": func(m *model) { m.run(resumeWithin) },
+		"it was cancelled":                           cancel,
+		"it was cancelled before a change of leader": func(m *model) { cancel(m); m.failOver() },
+		"it was cancelled after a change of leader":  func(m *model) { m.failOver(); cancel(m) },
+		"the last leader had given up on the node":   func(m *model) { m.run(resumeWithin); m.failOver() },
+		"the node was away for too long":             func(m *model) { m.run(resumeWithin) },
 	} {
 		if peers := pausedRebalance(t, meanwhile); peers > 50 {
 			t.Errorf("%d peers were moved although %s", peers, why)
@@ -39,11 +41,8 @@ func TestARebalanceThatNobodyFollowsGoesOnAfterAPause(t *testing.T) {
 	}
 }
 
-// The root's leader alone remembers that moves were called off.
-func TestKnownR2ANewRootLeaderDoesNotResumeARebalance(t *testing.T) {
-	var failure error
+func TestANewRootLeaderResumesARebalance(t *testing.T) {
 	if peers := pausedRebalance(t, (*model).failOver); peers < 450 {
-		failure = fmt.Errorf("the node that paused has %d of its 500 peers", peers)
+		t.Errorf("the node that paused has %d of its 500 peers", peers)
 	}
-	knownbug.Expect(t, "R2", failure)
 }

@@ -128,6 +128,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.now, r.due = now, mono.Never
 	if !r.health.resumed {
 		r.health.resume(now, s)
+		r.interrupted = recordedInterruption(now, s)
 	}
 	d := &draft{State: s}
 	if r.mustPlan || r.mustMove {
@@ -140,10 +141,12 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)
 	r.endShunning()
-	if r.mustPlan {
+	// The nodes that are awaited are down, so the root keeps deciding, and needs no timer for this.
+	if r.mustPlan || r.interrupted.lapsed(now) {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 		clear(r.health.stalled)
+		r.noteForNextLeader(d)
 	}
 	if r.mustMove {
 		r.move(d, s, learned, hears)
@@ -181,6 +184,20 @@ func (r *Root) answer(err error) {
 	for _, done := range waiting {
 		done(err)
 	}
+}
+
+// noteForNextLeader records in the nodes' records what this term is waiting for. The next one starts those waits again.
+func (r *Root) noteForNextLeader(d *draft) {
+	var changed []meta.Record
+	for _, n := range d.Nodes() {
+		noted := *n
+		noted.Shunned = r.health.shunned[n.ID] != 0
+		noted.Awaited = r.interrupted.missed.Has(n.ID)
+		if noted != *n {
+			changed = append(changed, clone(&noted))
+		}
+	}
+	d.put(changed...)
 }
 
 // runCommands applies the queued commands in order, each to the result of the last.

@@ -12,6 +12,14 @@
   The ledger now keeps a client for as long as it holds anything. The test is `resp.TestAClientIsOneWhateverItSaysAfterBorrowing`.
 - Places for connections still went by the middle node's address, so one client could keep them all. Tunnelled connections now also count together. At first they counted only so, and a second review showed that one address could then call half of its connections tunnelled and keep every place. The test is `resp.TestOneClientCannotKeepEveryPlaceThroughTunnels`.
 
-A client that connects both directly and through tunnels still counts as two, as one with two addresses does.
+**One client could still keep every place,** with exactly half of its connections direct and the rest through tunnels, since neither part was over half. The tunnels that it opened *from* the node also took
+places that were counted for nobody, so it had up to a quarter of them to spare. This was seen by reading, and `resp.TestOneClientCannotKeepEveryPlaceByEveryWayAtOnce` shows both.
+A node cannot know whose the tunnelled connections are, so it now assumes the worst: they count with the busiest address, and the larger of the two parts pays. A tunnel counts for the address that opened it.
+
+Nobody pays for a newcomer whose address has about as many places. Before, an address that called its own connections tunnelled could push out everybody else's tunnels
+(`resp.TestNobodyLosesAPlaceToAnAddressThatHasAsMany`).
+
+For memory and time, a client that connects both ways still has two shares, as one with two addresses does. That keeps nobody out.
 
 **What it cost.** Honest clients that all need tunnels have one share among them, instead of one for each node in the middle. Their ordinary requests are not charged in any case.
+On a node with no place free, an address with a little over a quarter of the places can now lose one, if tunnelled connections have nearly as many.

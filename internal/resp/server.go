@@ -97,8 +97,8 @@ type Server struct {
 	listeners   []net.Listener
 	conns       map[*conn]struct{}
 	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
-	byAddress   map[netip.Addr]int // counts conns
-	tunnelled   atomic.Int64       // counts those that came through a tunnel
+	byAddress   map[netip.Addr]held
+	tunnelled   int // the sum of that part of byAddress
 	strangers   strangers
 	tunnels     int   // open or being opened
 	past        Stats // of everything but the open connections
@@ -120,7 +120,7 @@ func NewServer(c Config) *Server {
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{}), evicted: make(map[*conn]struct{})}
-	s.byAddress = make(map[netip.Addr]int)
+	s.byAddress = make(map[netip.Addr]held)
 	s.life, s.endLife = context.WithCancel(context.Background())
 	if c.Backend != nil {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
@@ -219,26 +219,47 @@ func (s *Server) admit(socket net.Conn) {
 	}
 }
 
-// hoardedPlace returns a connection of another address that has most of the places, or nil. A newcomer
-// has shown no password yet, so here a client is just an address. Tunnelled connections may all be one
-// client's, so they also count together. It is called with mu held.
+// held counts the places of one address: for its own connections and the tunnels that they have opened,
+// and for connections that come from it through tunnels.
+type held struct{ direct, tunnelled int }
+
+// hold changes what an address holds. It is called with mu held.
+func (s *Server) hold(address netip.Addr, more held) {
+	h := s.byAddress[address]
+	h.direct += more.direct
+	h.tunnelled += more.tunnelled
+	s.tunnelled += more.tunnelled
+	s.byAddress[address] = h
+	if h == (held{}) {
+		delete(s.byAddress, address)
+	}
+}
+
+// hoardedPlace returns a connection of another client that may have most of the places, or nil. A newcomer
+// has shown no password yet, so here a client is just an address. Tunnelled connections may all be the busiest
+// address's too, so they count with it, and the larger of those two parts pays. It is called with mu held.
 func (s *Server) hoardedPlace(newcomer netip.Addr) *conn {
-	half := max(s.MaxConnections/2, 1)
-	anyOf := func(hoards func(*conn) bool) *conn {
-		for c := range s.conns {
-			if _, gone := s.evicted[c]; hoards(c) && !gone {
-				return c
-			}
+	var busiest netip.Addr
+	direct := 0
+	for address, h := range s.byAddress {
+		if address != newcomer && h.direct > direct {
+			busiest, direct = address, h.direct
 		}
+	}
+	own := s.byAddress[newcomer]
+	tunnelled := s.tunnelled - own.tunnelled
+	// The payer must be left with no less than the newcomer, or two would keep pushing each other out.
+	if direct+s.tunnelled <= s.MaxConnections/2 || max(direct, tunnelled)-1 <= own.direct+own.tunnelled {
 		return nil
 	}
-	for address, places := range s.byAddress {
-		if address != newcomer && places > half {
-			return anyOf(func(c *conn) bool { return c.address == address })
-		}
+	pays := func(c *conn) bool { return !c.tunnelled.Load() && c.address == busiest }
+	if tunnelled > direct {
+		pays = func(c *conn) bool { return c.tunnelled.Load() && c.address != newcomer }
 	}
-	if int(s.tunnelled.Load()) > half {
-		return anyOf(func(c *conn) bool { return c.tunnelled.Load() && c.address != newcomer })
+	for c := range s.conns {
+		if _, gone := s.evicted[c]; pays(c) && !gone {
+			return c
+		}
 	}
 	return nil
 }
@@ -251,7 +272,7 @@ func (s *Server) start(socket net.Conn) {
 	s.past.Accepted++
 	c := newConn(s, socket, s.past.Accepted)
 	s.conns[c] = struct{}{}
-	s.byAddress[c.address]++
+	s.hold(c.address, held{direct: 1})
 	if c.role == auth.None {
 		c.visit = s.strangers.add(c)
 	}
@@ -264,12 +285,10 @@ func (s *Server) start(socket net.Conn) {
 		}
 		delete(s.evicted, c)
 		delete(s.conns, c)
-		s.byAddress[c.address]--
-		if s.byAddress[c.address] == 0 {
-			delete(s.byAddress, c.address)
-		}
 		if c.tunnelled.Load() {
-			s.tunnelled.Add(-1)
+			s.hold(c.address, held{tunnelled: -1})
+		} else {
+			s.hold(c.address, held{direct: -1})
 		}
 		c.counters.addTo(&s.past)
 	})

@@ -38,6 +38,7 @@ var (
 type tunnel struct {
 	server    *Server
 	budget    *budget
+	opener    netip.Addr
 	near, far net.Conn
 	// loan is the tunnel's place in the server's pool of them.
 	loan fair.Loan
@@ -47,7 +48,7 @@ type tunnel struct {
 func (l *local) openTunnel(args command.Args) *wire.Error {
 	c := l.conn
 	s, addr := c.server, string(args[1])
-	t := &tunnel{server: s, budget: &c.budget, near: c.socket}
+	t := &tunnel{server: s, budget: &c.budget, opener: c.address, near: c.socket}
 	switch {
 	case c.tunnelled.Load():
 		return errTunnelChain
@@ -73,9 +74,11 @@ func (l *local) openTunnel(args command.Args) *wire.Error {
 // takes rights away, so anybody may send it, and nothing undoes it.
 func (l *local) markTunnelled(command.Args) *wire.Error {
 	c := l.conn
+	c.server.mu.Lock()
 	if !c.tunnelled.Swap(true) {
-		c.server.tunnelled.Add(1)
+		c.server.hold(c.address, held{direct: -1, tunnelled: 1})
 	}
+	c.server.mu.Unlock()
 	// The address is that of the node in the middle. If it counted, one client could pass for as many as there are nodes.
 	c.chargedAs.Address = netip.Addr{}
 	c.budget.account.Move(c.chargedAs)
@@ -102,6 +105,7 @@ func (s *Server) reserveTunnel(t *tunnel) bool {
 		return false
 	}
 	s.tunnels++
+	s.hold(t.opener, held{direct: 1})
 	return true
 }
 
@@ -110,6 +114,7 @@ func (s *Server) releaseTunnel(t *tunnel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tunnels--
+	s.hold(t.opener, held{direct: -1})
 }
 
 // dialFellow returns a connection that the far node has agreed to treat as a tunnel's.

@@ -177,3 +177,59 @@ func TestOneClientCannotKeepEveryPlaceThroughTunnels(t *testing.T) {
 		})
 	}
 }
+
+// fill opens so many connections from each host, directly or through tunnels.
+func (f *fixture) fill(each int, tunnelled bool, hosts ...byte) (opened []*testClient) {
+	for _, host := range slices.Repeat(hosts, each) {
+		c := f.dialFrom(host)
+		if tunnelled {
+			c.script("TUTTI.TUNNELLED => OK")
+		}
+		c.script("PING => PONG")
+		opened = append(opened, c)
+	}
+	return opened
+}
+
+// newcomerGets checks the first reply that a new connection is sent.
+func (f *fixture) newcomerGets(host byte, reply string) {
+	f.t.Helper()
+	c := f.dialFrom(host)
+	go c.Write(encode("PING"))
+	c.expect(reply)
+}
+
+func TestOneClientCannotKeepEveryPlaceByEveryWayAtOnce(t *testing.T) {
+	const places, greedy, polite = 40, 1, 99
+	for name, tunnelsOut := range map[string]int{"half of them through tunnels": 0, "and tunnels to another node": places / 4} {
+		t.Run(name, func(t *testing.T) {
+			f, far := startPair(t, Config{MaxConnections: places, Patience: time.Hour})
+			each := (places - tunnelsOut) / 2
+			f.fill(each/5, true, 2, 3, 4, 5, 6)
+			for _, c := range f.fill(each, false, greedy)[:tunnelsOut] {
+				c.do("TUTTI.TUNNEL", far.address)
+				c.expect("OK")
+			}
+			f.newcomerGets(greedy, "ERR max number of clients reached")
+			f.newcomerGets(polite, "PONG")
+		})
+	}
+}
+
+func TestNobodyLosesAPlaceToAnAddressThatHasAsMany(t *testing.T) {
+	const places, greedy = 40, 1
+	for _, callsThemTunnelled := range []bool{false, true} {
+		f := start(t, Config{MaxConnections: places, Patience: time.Hour})
+		f.fill(places/2, callsThemTunnelled, greedy)
+		f.fill(places/4, true, 2)
+		f.fill(places/4, false, 3)
+		f.newcomerGets(greedy, "ERR max number of clients reached")
+	}
+}
+
+func TestModestClientsKeepTheirPlaces(t *testing.T) {
+	f := start(t, Config{MaxConnections: 40, Patience: time.Hour})
+	f.fill(10, true, 1)
+	f.fill(10, false, 2, 3, 4)
+	f.newcomerGets(99, "ERR max number of clients reached")
+}

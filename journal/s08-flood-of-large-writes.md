@@ -18,6 +18,17 @@ So large writes slow down to what the machine takes, a request that is only a li
 
 In two more runs of the same flood there was no election, no stalled disk and no failure of the other client, whose p99 was 92 and 95 ms. It is 2 ms without the flood. The machine was busy with other work, and less so in the later runs.
 
+## The flooder's own late answers
+
+In two of eight runs of the audit's flood on busy cores, a gateway answered the flooder itself late, after 1.64 and 1.68 s where 1.5 s are promised. We had a gateway log the times of each large request, on three busy cores.
+Its deadline of 1.4 s was kept to within 60 ms, but began too late. Reading 1 MiB takes some 25 turns on a processor, and up to 222 ms passed over those. Only the waits in the server's own queues were counted.
+
+Now the time for which a request of 1 KiB or more stays half read counts too, as does the time that it takes to throw a refused one away (`conn.countReading`). A server cannot tell its own slowness from that of the caller's link,
+so at most 0.4 s count, and a caller on a slow link still leaves the cluster a second. In one run of three floods before, the slowest answer came 1,613 ms after the request's first byte was read. In one after, it came at 1,445 ms.
+The test is `resp.TestTimeSpentReadingALargeRequestCountsTowardsAGatewaysTimeout`.
+
+That costs a large request on a slow link up to 0.4 s of the time in which it could ride out a failover. A gateway that gets no processor at all for over 0.1 s, just as a deadline passes, is still late.
+
 ## What stays open
 
 With 128 flooding connections on six busy cores, the audit (`test/audit/run -scenario flood -episodes wideflood`) saw 1,155 of 5,871 ordinary requests fail before. In two runs after, 2 of 18,090 and 9 of 13,177 did.
@@ -35,7 +46,7 @@ Such writes are under way at a leader when it is replaced. We confined five node
 Without the flood nothing failed in any of them. The client's changes of path are not the cause, since it made none. **Nor can stricter admission mend it,** as the last column shows: merely
 receiving and refusing the requests is enough to hold up a starved node's heartbeats. A remedy would have to slow the reading of large requests by what the processors can spare, at nodes and gateways alike. That has not been built.
 
-In eight more runs of the audit's flood on busy cores, three failed ordinary requests. In two, a gateway also answered the flooder itself late, after 1.64 and 1.68 s where 1.5 s are promised. Only the audit shows that.
+In eight more runs of the audit's flood on busy cores, three failed ordinary requests.
 
 `go test -v -tags clients -run TestKnownS8 ./e2e` runs the last row, and is expected to fail.
 

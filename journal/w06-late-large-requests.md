@@ -30,7 +30,7 @@ A request for whose buffer there is no memory is now treated the same way. It us
 
 These were only reasoned about.
 
-- **Start the clock at the first byte.** A client on a slow link has 15 s to send a request, and its own slowness hides no hang-up.
+- **Start the clock at the first byte.** A client on a slow link has 15 s to send a request, and its own slowness hides no hang-up. [Up to 0.4 s of that time](s08-flood-of-large-writes.md#the-flooders-own-late-answers) have since been made to count.
 - **Close the connection of an overdue request.** Stock clients would then send again the writes that came before it in the pipeline.
 
 ## What it cost

@@ -28,6 +28,8 @@ const (
 	costlyPatience = time.Second
 	// inputPatience is how much of that it may spend half read. It leaves a gateway half of its time for the cluster.
 	inputPatience = 700 * time.Millisecond
+	// mostReading is how much of the time that a large request takes to come in is held against it.
+	mostReading = 400 * time.Millisecond
 	// freeWait is what a node's promise of 1.5 s leaves beyond the backend's own patience.
 	freeWait = 250 * time.Millisecond
 )
@@ -150,6 +152,20 @@ func (c *conn) takeTurn(bytes int) {
 		c.held = c.waited() + queued
 		c.heldUntil = time.Now()
 	}
+}
+
+// countReading adds to waited the time since input was last attended to, if a large request is half read. That takes
+// dozens of turns on a processor, and its sender may have finished long ago. But it may also just be on a slow
+// link, which cannot be told from here, so only mostReading counts.
+func (c *conn) countReading() {
+	if len(c.input) < idleInput && !c.parser.Skipping() {
+		return
+	}
+	now, waited := time.Now(), c.waited()
+	c.reading = min(c.reading, waited)
+	more := min(now.Sub(c.arrived), now.Sub(c.heldUntil), now.Sub(c.replies.lastSent()), mostReading-c.reading)
+	c.reading += more
+	c.held, c.heldUntil = waited+more, now
 }
 
 // waited returns how long the connection has been kept in queues since it was last sent a reply. That counts

@@ -65,9 +65,9 @@ type conn struct {
 	argsLoan  fair.Loan // for the parser's list
 	filled    bool      // the last read filled the buffer
 	activity  activity
-	// held is for waited, and heldUntil is when the last of that time ended.
-	held      time.Duration
-	heldUntil time.Time
+	// held is for waited, and heldUntil is when the last of that time ended. reading is countReading's part of it.
+	held, reading time.Duration
+	heldUntil     time.Time
 
 	// visit is nil exactly while the connection has a role.
 	visit          *visit
@@ -275,6 +275,7 @@ func (c *conn) read() *wire.Error {
 	if c.budget.account.Recalled() && c.giveBack() {
 		return nil
 	}
+	c.countReading()
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
 		size = min(2*size, memberLimits.Bytes+idleInput)
@@ -301,6 +302,7 @@ func (c *conn) read() *wire.Error {
 		// This input arrived between the flag and the deadline, which is too late to be run.
 		return nil
 	}
+	c.countReading()
 	c.input = c.input[:len(c.input)+n]
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
 	c.activity.longestInput = max(c.activity.longestInput, len(c.input))

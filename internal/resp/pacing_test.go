@@ -2,11 +2,13 @@ package resp
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -130,6 +132,38 @@ func TestTimeSpentWaitingToBeReadCountsTowardsAGatewaysTimeout(t *testing.T) {
 		}
 	}
 	t.Errorf("a write that had waited for %v counted as %v old", testDelay, time.Duration(age.Load()))
+}
+
+// A server that is short of processors gets a large request piece by piece, though all of it has been sent.
+func TestTimeSpentReadingALargeRequestCountsTowardsAGatewaysTimeout(t *testing.T) {
+	large, small := encode("SET", "a", largeValue), encode("SET", "a", "1")
+	for name, c := range map[string]struct {
+		request    []byte
+		pause, age time.Duration
+	}{
+		"a large request":     {large, 100 * time.Millisecond, 200 * time.Millisecond},
+		"one on a slow link":  {large, 5 * time.Second, mostReading},
+		"an ordinary request": {small, 100 * time.Millisecond, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ages := make(chan time.Duration, 1)
+			s := NewServer(Config{Gateway: &fakeGateway{saw: func(f *Forwarded) { ages <- time.Since(f.Arrived) }}})
+			defer s.Shutdown(t.Context())
+			near, far := net.Pipe()
+			defer near.Close()
+			s.admit(far)
+			go io.Copy(io.Discard, near)
+			for range 2 {
+				for piece := range slices.Chunk(c.request, len(c.request)/3+1) {
+					time.Sleep(c.pause)
+					near.Write(piece)
+				}
+				if age := <-ages; age != c.age {
+					t.Errorf("%s counted as %v old, and not %v", name, age, c.age)
+				}
+			}
+		})
+	}
 }
 
 // A caller's close can be stuck behind requests that have not been read. A reply to it brings a reset.

@@ -96,6 +96,9 @@ func (p *Parser) Abandon(b []byte, limits Limits) (args [][]byte, ok bool) {
 	return p.args, true
 }
 
+// Skipping reports whether the rest of an abandoned request is still to come.
+func (p *Parser) Skipping() bool { return p.skipping }
+
 // skip returns how much of b belongs to the abandoned request.
 func (p *Parser) skip(b []byte, limits Limits) (size int, err *Error) {
 	size, p.checked = p.checked, 0

@@ -3,7 +3,7 @@
 **How it showed.** A node whose clock had fallen back, as with a flat battery, refused its own certificate and exited with status 78. After a power cut every ensemble with a peer there waited for it.
 A clock that was years ahead did the same.
 
-**The cause.** A minority of system clocks may be wrong in any way, but certificates were checked by the system clock. The fleet's time cannot be used, since it comes over the very connections that are being checked.
+**The cause.** A minority of system clocks may be wrong in any way, but certificates were checked by the system clock. The fleet's time is not enough, since it comes over the very connections that are being checked.
 
 **The fix.** A node believes its clock only within the life of its own certificate (`auth.Node.timeFor`). Otherwise it goes by the latest start among its own certificate and those that it is shown, which the authority has signed.
 
@@ -11,10 +11,16 @@ A clock that was years ahead did the same.
 
 **The cost.** A node cannot tell that its own certificate has ended from a clock that is far ahead. So it now starts and logs an error, and nodes whose certificates have all ended go on talking to each other.
 Such a node also accepts the certificate that its own replaced, even after that has ended.
-Clients still refuse them. A clock that is wrong, but within the life of its own node's certificate, is believed, and refuses a certificate of another age that it takes to have ended or not begun
-(`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode`, which is expected to fail).
-That can happen only while nodes have different certificates. It is what must happen if the clock is right: the first version of this fix accepted any certificate that had not begun, and an independent
-review showed that a renewal on a machine whose clock was ahead then locked every client out, at the last restart. `auth.TestACertificateThatHasNotBegunIsRefusedByASoundNode` guards that.
+Clients still refuse them.
+
+**A clock that is wrong within the life of its own certificate** was still believed. During a renewal it refused the certificates of another age, which it took to have ended or not begun, and so its node was cut off.
+Now a node that would refuse a certificate checks it once more, by the fleet's time, if it knows that. A running node does, and goes on learning it from the renewed nodes. One that has just started needs one answer from a node that it accepts.
+That time is right whenever most clocks are, so a sound node accepts nothing more than before. `auth.TestTheFleetsTimeOverrulesAWrongClockDuringARenewal` and `server.TestANodeWhoseClockIsBehindTheFleetsAcceptsARenewedNode` fail without it.
+
+**What stays open** is such a node that starts when it accepts none of the nodes that it asks, and so cannot learn the time (`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode`, which is expected to fail).
+All that it has is its clock and a certificate that begins later. A sound node has just the same when it is shown a certificate from a machine whose clock is ahead, and must refuse that: the first version of this fix accepted
+any certificate that had not begun, and an independent review showed that such a renewal then locked every client out, at the last restart. `auth.TestACertificateThatHasNotBegunIsRefusedByASoundNode` guards that.
+Nor would it help for the other node to vouch for its certificate in the handshake. A node that made its own, by a clock that is ahead, would vouch too, and would then lead ensembles while clients refused it.
 
 **Rejected on paper.** A renewed certificate could begin when the one that it replaces did, so that a clock within the old life is within the new one too. But the start would then never move, and the latest start is all
 that lets a node with a wrong clock refuse a certificate that ended years ago. It would also do nothing for a clock that is ahead, or for certificates from another authority.

@@ -9,6 +9,7 @@ import (
 )
 
 // A renewal is under way. One node still has the older certificate, and its clock has fallen back by a month.
+// It has restarted with only renewed nodes in reach, so it cannot learn the fleet's time.
 func TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode(t *testing.T) {
 	dir := t.TempDir()
 	var older, renewed Node

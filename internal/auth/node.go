@@ -32,6 +32,9 @@ func (r Role) passwordFile(dir string) string { return filepath.Join(dir, r.Stri
 
 // Node is a node's credentials. The zero Node has none, and lets everyone do everything.
 type Node struct {
+	// FleetTime, unless nil, returns the time on which the nodes agree, if this one knows it.
+	FleetTime func() (now time.Time, known bool)
+
 	authority   *x509.CertPool
 	certificate tls.Certificate
 	digests     map[Role][sha256.Size]byte
@@ -186,7 +189,15 @@ func (n Node) verifyNode(c tls.ConnectionState) error {
 	for _, cert := range c.PeerCertificates[1:] {
 		options.Intermediates.AddCert(cert)
 	}
-	if _, err := leaf.Verify(options); err != nil {
+	_, err := leaf.Verify(options)
+	if err != nil && n.FleetTime != nil {
+		// A clock can be wrong within the life of its own certificate too, and refuse one of another age.
+		if now, known := n.FleetTime(); known {
+			options.CurrentTime = now
+			_, err = leaf.Verify(options)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if !slices.Contains(leaf.Subject.OrganizationalUnit, nodeUnit) {

@@ -104,3 +104,34 @@ func TestACertificateThatHasNotBegunIsRefusedByASoundNode(t *testing.T) {
 		t.Error("it is taken for current")
 	}
 }
+
+// A renewal is under way, and each clock here is wrong but within the life of its own node's certificate.
+func TestTheFleetsTimeOverrulesAWrongClockDuringARenewal(t *testing.T) {
+	dir := t.TempDir()
+	var older, renewed, early Node
+	synctest.Test(t, func(t *testing.T) {
+		older = generated(t, dir, year)
+		time.Sleep(year / 2)
+		renewed = generated(t, dir, year)
+		right := time.Now()
+		older.FleetTime = func() (time.Time, bool) { return right, true }
+		renewed.FleetTime = older.FleetTime
+		time.Sleep(year / 4)
+		early = generated(t, dir, year)
+	})
+	stranger := generated(t, t.TempDir(), year)
+	// Each bubble's clock starts at the same time.
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(year/2 - year/12)
+		if err := older.accepts(renewed); err != nil {
+			t.Error("with a clock that is behind:", err)
+		}
+		if older.accepts(early) == nil || older.accepts(stranger) == nil {
+			t.Error("a certificate that has not begun by either time, or another authority's, is accepted")
+		}
+		time.Sleep(year * 3 / 4)
+		if err := renewed.accepts(older); err != nil {
+			t.Error("with a clock that is ahead:", err)
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/rpc"
@@ -246,6 +248,34 @@ func (s secured) speaksToPeers(t *testing.T, config *tls.Config) bool {
 		return nil
 	})
 	return tr.Stats().SentFrames > 0
+}
+
+// One process's system clock cannot be set. So here it is the fleet's time that is moved, to two days ahead of it.
+func TestANodeWhoseClockIsBehindTheFleetsAcceptsARenewedNode(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	dir, ahead := newCredentials(t), new(fault.Switch)
+	ahead.Change(func(s *fault.State) { s.WallOffset = 2 * day })
+	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: dir,
+		Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error { return ahead.Attach(cmd) }})
+	at, err := address.Parse(c.Addrs()[0])
+	must(t, err)
+	ca, err := tls.LoadX509KeyPair(filepath.Join(dir, "ca.crt"), filepath.Join(dir, "ca.key"))
+	must(t, err)
+	callWithOneThatBegins := func(after time.Duration) error {
+		public, private, _ := ed25519.GenerateKey(nil)
+		signed, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+			Subject: pkix.Name{OrganizationalUnit: []string{"tutti-node"}}, NotBefore: time.Now().Add(after), NotAfter: time.Now().Add(10 * day),
+		}, ca.Leaf, public, ca.PrivateKey)
+		must(t, err)
+		caller := rpc.NewCaller(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{signed}, PrivateKey: private}}})
+		defer caller.Close()
+		return caller.Call(devtest.Context(t), at.Peer(), helloPath, hello{}, nil)
+	}
+	eventually(t, func() error { return callWithOneThatBegins(day) })
+	if callWithOneThatBegins(3*day) == nil {
+		t.Error("a certificate that has not begun by either time is accepted")
+	}
 }
 
 func TestNoListeningBeyondLoopbackWithoutCredentials(t *testing.T) {

@@ -125,6 +125,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	limitHeapGrowth()
 	keepHeapWithinMemory()
 	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
+	s.Credentials.FleetTime = s.fleetTime
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	go collectEarly(s.ctx)
@@ -148,12 +149,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone,
 		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
 	}
-	if s.listeners, err = listen(cfg.Listen, cfg.Credentials, s.shares, cfg.Log); err != nil {
+	if s.listeners, err = listen(cfg.Listen, s.Credentials, s.shares, cfg.Log); err != nil {
 		return err
 	}
 	defer s.listeners.close()
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, MaxOpenFiles: s.shares.store}
-	s.caller = rpc.NewCaller(cfg.Credentials.PeerTLS())
+	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if hooks, err := fault.Inherit(); err != nil {
 		return err
@@ -171,6 +172,15 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Store: s.store, MemoryLimit: cfg.MemoryLimit,
 	})
 	return s.serve(ctx)
+}
+
+func (s *server) fleetTime() (now time.Time, known bool) {
+	m := s.member.Load()
+	if m == nil {
+		return time.Time{}, false
+	}
+	second, err := m.UnixSecond()
+	return time.Unix(int64(second), 0), err == nil
 }
 
 func (s *server) shareDescriptors() error {

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
@@ -23,6 +24,9 @@ type Status struct {
 
 	// Behind lists, at a leader, the members that are not proven and in step.
 	Behind quorum.List
+	// Debts has the other members that have yet to acknowledge a committed write. Under load there nearly always
+	// are some, so it takes a later Status to tell whether they keep up.
+	Debts Debts
 	// WaitingFor lists, without a leader, the members whose answers are missing, and Empty
 	// those that have no data.
 	WaitingFor, Empty quorum.List
@@ -31,6 +35,24 @@ type Status struct {
 	// Resumes is set if it will stop waiting for its one missing member, after ResumesIn.
 	Resumes   bool
 	ResumesIn time.Duration
+}
+
+// Debt says that a member has acknowledged the writes up to Holds, and that those up to Owes are committed.
+type Debt struct {
+	Member      quorum.NodeID
+	Holds, Owes kv.Seq
+}
+
+// Debts is what one leader's members owe it at one moment.
+type Debts []Debt
+
+// Unpaid returns the debts that still stand by a later Status of the same leader, in the same epoch and view.
+// What has been committed in between does not count.
+func (d Debts) Unpaid(behind quorum.List, later Debts) Debts {
+	return slices.DeleteFunc(slices.Clone(d), func(debt Debt) bool {
+		short := func(now Debt) bool { return now.Member == debt.Member && now.Holds < debt.Owes }
+		return !behind.Has(debt.Member) && !slices.ContainsFunc(later, short)
+	})
 }
 
 // Status describes the peer.
@@ -46,6 +68,8 @@ func (p *Peer) Status() Status {
 			overdue := f.asked > 0 && f.acked.seq < l.committed
 			if n := env.neighbour(f.id); !f.streaming || !f.proven || !n.Up || f.grant != n.Grant || overdue {
 				s.Behind = append(s.Behind, f.id)
+			} else if f.acked.seq < l.committed {
+				s.Debts = append(s.Debts, Debt{f.id, f.acked.seq, l.committed})
 			}
 		}
 	case p.led():

@@ -19,6 +19,28 @@ func TestAFollowerThatLeavesAWriteUnansweredIsBehind(t *testing.T) {
 	})
 }
 
+// The follower always lacks the last write, as under load. Only the writes before the first look are asked of it.
+func TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		late := s.lease / 8
+		slow := s.delayBy(all(messages, to(cast[2])), &late)
+		s.write(cast[0], 0)
+		first := cast[0].peer(0).Status()
+		s.require(len(first.Debts) == 1 && first.Debts[0].Member == cast[2].id, "the debts are %v", first.Debts)
+		lookAgain := func() (paid bool) {
+			s.pass(late * 2 / 3)
+			s.write(cast[0], 0)
+			later := cast[0].peer(0).Status()
+			s.require(len(later.Debts) == 1, "the story needs a follower that lacks the last write")
+			return len(first.Debts.Unpaid(later.Behind, later.Debts)) == 0
+		}
+		s.require(!lookAgain(), "a follower that lacks the write owes nothing")
+		s.require(lookAgain(), "a follower that keeps up is never out of debt")
+		s.require(len(first.Debts.Unpaid(ids(cast[2]), nil)) == 1, "a follower that has fallen behind owes nothing")
+		s.mend(slow)
+	})
+}
+
 func TestKnownR3AFollowerCountsAsCaughtUpUntilItIsAskedAgain(t *testing.T) {
 	var failure error
 	onStage(t, 3, 3, func(s *story, cast []*node) {

@@ -16,6 +16,9 @@ At first such a leader also stopped when no other could do better, because no pr
 election would prove. A probe only decides who stands, never what is committed. If nobody objects, the leader withdraws and is its own heir, so the ensemble goes on and the lead stays
 (`sim.TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter` and `sim.TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter`; `withdrawal-gives-way` and `withdrawal-unchallenged`).
 
+At first only a follower that was fit to lead could be the heir, since any other handed the lead straight back. Now one that is only draining or just full *stands in* if no fit one gets through, and keeps the lead for as long as the repair gets on.
+Only the follower knows why it is not fit, so one that may not stand in reports nothing (`sim.TestAFollowerThatIsNotFitStandsInToRepairAMember` and the others in `standin_test.go`; `nobody-stands-in`, `stand-in-…` and `stopping-node-stands-in`).
+
 **Tests.** `sim.TestALeaderThatCannotRepairAPeerHandsOver`, `sim.TestALeaderStaysIfNoOtherWouldRepairAPeerBetter`, `sim.TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend` and those beside them in
 `majority_test.go`, with the planted bugs `stranded-…`, `never-withdraws`, `withdraws-…` and `large-write-not-remembered`. The seeds check that a withdrawal leaves exactly the state that its mark names. `sim.TestHardships` reboots sound nodes beside a faulty one.
 
@@ -38,8 +41,10 @@ election would prove. A probe only decides who stands, never what is committed. 
   The leader could tell the two apart only by syncing every commit before it answers, which would double the time of a write.
 - The same holds if a node's uncommitted writes have replaced over 16 MiB (`sim.TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB`). One write may replace any amount, so any bound can be passed, and without one a client could use up the node's memory.
   Refusing such writes would fail honest deletes on sound links.
-- A stranded member waits if no follower is fit to lead (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead`). An unfit heir must hand the lead straight back, before it has repaired anybody. The ensemble serves meanwhile.
+- A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
+  and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
 ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.
+A node that is full or draining may lead for the length of a repair, up to 90 s at a time.

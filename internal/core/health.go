@@ -146,6 +146,8 @@ func (c *Core) checkHealth() bool {
 	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
 	health.Fit = health.Fit && !health.Aside
+	mayStandIn := c.wall.Status().Known && !health.Stalled && health.Room <= room.Full && !c.leaving && !health.Aside &&
+		self != nil && self.State < meta.Lost
 	if !health.Stalled {
 		env.StalledBytes = 0
 	}
@@ -161,7 +163,7 @@ func (c *Core) checkHealth() bool {
 		log.Warn("large repairs are paused until there is more room", "disk_full", c.diskRoom > room.Plenty, "key_bytes", c.needs.memory.needed)
 	}
 	c.cramped = cramped
-	changed := health != env.Health || timeChanged
-	env.Health = health
+	changed := health != env.Health || timeChanged || mayStandIn != env.MayStandIn
+	env.Health, env.MayStandIn = health, mayStandIn
 	return changed
 }

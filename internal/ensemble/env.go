@@ -81,6 +81,9 @@ type Env struct {
 	Clock func() mono.Time
 
 	Health lease.Health
+	// MayStandIn is set if this node is fit to lead, or is unfit only because it is draining or just full.
+	// It would then serve as well as any, and may lead while it repairs a stranded member.
+	MayStandIn bool
 	// AnyFull is set if this node or a neighbour has no room to grow.
 	AnyFull bool
 	// Headroom is how much the keys may grow before this node is full, and RepairRoom how much more

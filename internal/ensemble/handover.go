@@ -109,7 +109,8 @@ func (h *handover) doubtedUntil(id quorum.NodeID) mono.Time {
 func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	l := h.lead
 	p, env := l.peer, l.peer.env
-	if h.mustLeave() && env.Now >= l.keepUntil {
+	keepUntil := max(l.keepUntil, l.standsInUntil())
+	if h.mustLeave() && env.Now >= keepUntil {
 		if heir := h.bestHeir(); heir != 0 {
 			return heir, 0
 		}
@@ -119,8 +120,8 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	if l.outbid || l.epoch.Less(p.rumour) {
 		return env.Self, 0
 	}
-	if env.Now < l.keepUntil {
-		return 0, l.keepUntil
+	if env.Now < keepUntil {
+		return 0, keepUntil
 	}
 	if heir := h.rescuer(); heir != 0 {
 		return heir, 0

@@ -41,7 +41,9 @@ type leadership struct {
 	outbid  bool
 	// keepUntil is how long a leader of last resort hands over to nobody.
 	keepUntil mono.Time
-	handover  handover
+	// standInSince is when it began, if it was handed the lead although its node was not fit (stranded.go).
+	standInSince mono.Time
+	handover     handover
 
 	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
 	// this leader ran it or an earlier one.
@@ -109,6 +111,9 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	if p.env.Health.Aside && p.desperate() {
 		// All the others have just failed, so a handover would only begin the outage again.
 		l.keepUntil = p.env.Now.Add(p.env.lastResort())
+	}
+	if c.inherited && !p.env.Health.Fit {
+		l.standInSince = p.env.Now
 	}
 	l.lastArrival = p.env.Now
 	for i := range l.erasures {

@@ -22,6 +22,9 @@ import (
 // even hear is probably dead, so nobody is asked about it. But if it lives it polls the others, and they
 // pass that on.
 //
+// If no follower that is fit to lead gets through, one that is draining or full may stand in. It keeps the
+// lead for as long as the repair gets on, and then hands it over like any leader that is not fit.
+//
 // None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
 
 // Finding is what a follower tells its leader about a stranded member.
@@ -106,16 +109,11 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	if !p.View.Old.Has(f.id) && l.moveStandsStill() {
 		return env.Now.Add(env.Leases.Period()) // The root is being told.
 	}
-	var helpers quorum.List
-	for _, id := range p.members {
-		if id != env.Self && id != f.id && l.handover.willing(id) {
-			helpers = append(helpers, id)
-		}
-	}
+	helpers := l.helpers(f)
 	if len(helpers) == 0 {
 		return env.Now.Add(env.Leases.Period())
 	}
-	if !s.answered && s.asks >= unansweredAsks {
+	if !s.answered && s.asks >= unansweredAsks && l.handover.willing(helpers[0]) {
 		// The followers do not even answer, so the fault is this leader's.
 		s.reachedBy = helpers[0]
 		return env.Now
@@ -138,6 +136,25 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 	return s.askAt
 }
 
+// helpers returns the followers to ask about a stranded member. Stand-ins come last, once the others have been asked.
+func (l *leadership) helpers(f *follower) quorum.List {
+	p, s := l.peer, &f.stranding
+	var fit, standIns quorum.List
+	for _, id := range p.members {
+		switch {
+		case id == p.env.Self || id == f.id:
+		case l.handover.willing(id):
+			fit = append(fit, id)
+		case l.handover.couldRescue(id):
+			standIns = append(standIns, id)
+		}
+	}
+	if len(fit) > 0 && (!s.answered || s.asks < len(fit)) {
+		return fit
+	}
+	return append(fit, standIns...)
+}
+
 // strandedSince returns since when this node has got nowhere with a stranded member, in any ensemble.
 func (l *leadership) strandedSince(f *follower) mono.Time {
 	return max(f.stranding.since, l.peer.env.repairee(f.id).steppedAt)
@@ -145,7 +162,7 @@ func (l *leadership) strandedSince(f *follower) mono.Time {
 
 // onReach probes a member for this peer's leader.
 func (p *Peer) onReach(m *Message) {
-	if m.Epoch == p.leader && p.members.Has(m.Member) {
+	if m.Epoch == p.leader && p.members.Has(m.Member) && p.env.MayStandIn {
 		p.send(m.Member, newProbe(reachRound, MinProbeBytes))
 		p.passOn(m.Member, trying)
 	}
@@ -169,9 +186,9 @@ func (p *Peer) onReachProbe(from quorum.NodeID) {
 	}
 }
 
-// passOn tells the leader what this peer has found of a member.
+// passOn tells the leader what this peer has found of a member. One that could not even stand in says nothing.
 func (p *Peer) passOn(member quorum.NodeID, finding Finding) {
-	if !p.led() || member == p.leader.Node || member == p.env.Self {
+	if !p.led() || member == p.leader.Node || member == p.env.Self || !p.env.MayStandIn {
 		return
 	}
 	if finding == probed && !p.View.Old.Has(member) {
@@ -196,12 +213,15 @@ func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 		}
 		s.lastPoll = env.Now
 		better = env.Now.Sub(s.firstPoll) >= env.settling()
+		if !env.neighbour(by).Fit {
+			better = env.Now.Sub(s.firstPoll) >= 2*env.settling() // Those that are fit go first.
+		}
 	}
 	if better {
 		env.repairee(f.id).reachedAt = env.Now
 	}
 	s.spare = s.spare || better && m.Finding == spare
-	if better && !s.spare && l.handover.willing(by) {
+	if better && !s.spare && l.handover.couldRescue(by) {
 		s.reachedBy = by
 	}
 }
@@ -363,7 +383,7 @@ func (p *Peer) missingFounder() quorum.NodeID {
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.
 func (h *handover) rescuer() quorum.NodeID {
 	for i := range h.lead.followers {
-		if id := h.lead.followers[i].stranding.reachedBy; id != 0 && h.willing(id) {
+		if id := h.lead.followers[i].stranding.reachedBy; id != 0 && h.couldRescue(id) {
 			return id
 		}
 	}
@@ -374,4 +394,33 @@ func (h *handover) rescuer() quorum.NodeID {
 func (h *handover) willing(id quorum.NodeID) bool {
 	p := h.lead.peer
 	return h.ready(id) && p.stays(id) && h.doubtedUntil(id) <= p.env.Now
+}
+
+// couldRescue is willing, but for a stand-in too. Only the member knows all the reasons why it is not fit,
+// so it is up to it to report no finding.
+func (h *handover) couldRescue(id quorum.NodeID) bool {
+	p, f := h.lead.peer, h.lead.follower(id)
+	n := p.env.neighbour(id)
+	sound := n.Fit || n.Up && !n.Aside && n.Room <= room.Full
+	return sound && f != nil && f.streaming && f.proven && p.stays(id) && h.doubtedUntil(id) <= p.env.Now
+}
+
+// longestStandIn is for how many leases a stand-in leads at most, since a repair may never end.
+const longestStandIn = 256
+
+// standsInUntil returns how long this leader stays although it is not fit. That is a time in the past, unless it was handed
+// the lead in that state, and is getting on with the repair of a member that is awaited.
+func (l *leadership) standsInUntil() (until mono.Time) {
+	p, env := l.peer, l.peer.env
+	if l.standInSince == 0 || !env.MayStandIn || p.outgoing() {
+		return 0
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if n := env.neighbour(f.id); n.Up && n.Room < room.Overfull && !l.countsOn(f) && !f.stranding.spare {
+			steppedAt := max(cmp.Or(f.stranding.since, env.Now), env.repairee(f.id).steppedAt)
+			until = max(until, steppedAt.Add(env.settling()+env.diskWait(env.SyncTime(f.id))))
+		}
+	}
+	return min(until, l.standInSince.Add(longestStandIn*env.Leases.Period()))
 }

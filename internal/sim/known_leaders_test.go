@@ -49,14 +49,14 @@ func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
-// A follower that is full would hand the lead straight back, so none is asked to reach the member.
-func TestKnownS3AStrandedMemberWaitsIfNoFollowerIsFitToLead(t *testing.T) {
+// A leader cannot sit writes out, so a follower that is overfull may not even stand in.
+func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
 		behind := cast[1]
 		behind.crash()
 		s.outcomeOf(largeWrite)
-		giveRoom(room.Full, cast[2:5]...)
+		giveRoom(room.Overfull, cast[2:5]...)
 		s.drop(all(large, between(cast[0], behind)))
 		s.powerCut([]*node{behind})
 		if !s.within(30*time.Second, behind.peer(0).Proven) {

@@ -15,11 +15,13 @@ captured, so it is not certain that this was its cause.
 **Rejected on paper.** Leaving silent drained nodes out of the census, as [W5](w05-lost-nodes-clocks.md) does for lost ones. They may be running beyond a cut, and a minority of wrong
 clocks could then end holds early. A refusal is better than that.
 
-**What remains.** A follower may still be up to a quarter of a lease behind when `--healthy` passes. Under load, one nearly always lacks the very last write.
-`sim.TestKnownR3AFollowerCountsAsCaughtUpUntilItIsAskedAgain` shows it.
-
-Two ways to close that were thought through, and not built. If every follower that lacks a committed write were behind, a cluster under load would never be healthy. Having `--healthy` look twice, half a lease
-apart, catches a follower that has gone deaf, but not one that answers late, and the writes between the two looks are as unseen as before. An exact answer needs each leader to remember what it had committed when it
-was first asked, which is a new exchange between the command and every ensemble. Nothing is lost meanwhile, since each of those writes is on a majority.
+**The last quarter of a lease.** After that fix, a follower that had missed a write still counted as caught up until it was asked again. One look cannot do better: under load some follower always lacks the very last write,
+so a cluster would never be healthy. Now each leader reports *debts*: which followers lack committed writes, how far they have got, and how far the commit has. If all else is healthy, the node that answers `status` asks those leaders again,
+up to four times in 0.8 s, until each follower has acknowledged what was committed at the first look. One that has not is behind. Leaders remember nothing for this (`admin/debts.go`).
+The tests are `admin.TestHealthyWaitsForTheWritesThatWereCommittedAtTheFirstLook`, `sim.TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook` and `sim.TestAFollowerThatLacksAWriteIsInDebtUntilItHasIt`,
+with the planted bugs `debts-unseen` and `debts-never-paid`. The last of those tests replaces one that asked for the verdict after a single look.
+On real processes, with one follower made to lose a write, `--healthy` passed in 3 trials of 3 before, and in none of 3 after. Under about 10,000 writes a second it passed 100 times of 100, in 30 ms instead of 20.
 
 **Cost.** `init` and `status --wait` also wait until the leaders have the time, which is normally at once.
+Under load, `status` on a healthy cluster asks the busy leaders at least twice, 10 ms apart. If a leader with debts changes between the looks, that answer is "not yet healthy".
+The console and the metrics still take one look.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -62,9 +63,10 @@ type lead struct {
 	ID            quorum.EnsembleID
 	Epoch         uint64
 	View          quorum.Version
-	Keys, Bytes   int         `json:",omitzero"`
-	Reads, Writes uint64      `json:",omitzero"`
-	Behind        quorum.List `json:",omitzero"`
+	Keys, Bytes   int            `json:",omitzero"`
+	Reads, Writes uint64         `json:",omitzero"`
+	Behind        quorum.List    `json:",omitzero"`
+	Debts         ensemble.Debts `json:",omitzero"`
 }
 
 type unsettled struct {
@@ -99,7 +101,7 @@ func (s *Server) report() *report {
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:
-			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind})
+			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts})
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
 			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}
@@ -121,7 +123,11 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
-	status := s.survey(r.Context(), runningIn(r)).Status
+	a := s.survey(r.Context(), runningIn(r))
+	if a.Healthy && !a.collectDebts(r.Context(), s.gather) {
+		a = s.assess(a.reports)
+	}
+	status := a.Status
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}

@@ -1,11 +1,6 @@
 package sim
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/brightgate/tutti/internal/knownbug"
-)
+import "testing"
 
 // Its heartbeats still arrive, so nothing else shows that the follower lacks the write.
 func TestAFollowerThatLeavesAWriteUnansweredIsBehind(t *testing.T) {
@@ -41,15 +36,19 @@ func TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook(t *testing.T) {
 	})
 }
 
-func TestKnownR3AFollowerCountsAsCaughtUpUntilItIsAskedAgain(t *testing.T) {
-	var failure error
+// A follower that has not been asked again yet is not behind at one look, but status looks until it has paid.
+func TestAFollowerThatLacksAWriteIsInDebtUntilItHasIt(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		deaf := s.drop(all(messages, to(cast[2])))
 		s.write(cast[0], 0)
-		if len(cast[0].peer(0).Status().Behind) == 0 {
-			failure = errors.New("a follower that lacks an acknowledged write is not behind")
+		first := cast[0].peer(0).Status()
+		paid := func() bool {
+			now := cast[0].peer(0).Status()
+			return len(first.Debts.Unpaid(now.Behind, now.Debts)) == 0
 		}
+		s.require(!paid(), "a follower that lacks an acknowledged write is taken to have it")
+		s.never(4, "a follower that is deaf is taken to have caught up", paid)
 		s.mend(deaf)
+		s.await("it has caught up", paid)
 	})
-	knownbug.Expect(t, "R3", failure)
 }

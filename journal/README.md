@@ -83,6 +83,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
 | [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first |
+| [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |

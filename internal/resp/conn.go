@@ -54,8 +54,7 @@ type conn struct {
 	sender    kv.Sender
 	// outstanding counts the requests that are submitted and not finished, by class of slot.
 	outstanding [32]atomic.Int32
-	// withoutMajority counts the requests of a stock client that have been refused for want of one.
-	withoutMajority atomic.Uint32
+	referrals   referrals
 
 	executor executor
 
@@ -459,5 +458,5 @@ func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
 
 func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.putTo(c.audience(), slot, c.mayLoseWatch(slot), err))
+	c.out.Error(c.putTo(c.audience(), slot, c.arrived, c.mayLoseWatch(slot), err))
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/kv"
@@ -42,10 +44,10 @@ func (s *session) audience() audience {
 
 // putTo returns what is sent for an error of a request for a slot, which the connection may have been watching.
 // It may be called on any goroutine.
-func (c *conn) putTo(a audience, at int, watched bool, err *wire.Error) *wire.Error {
+func (c *conn) putTo(a audience, at int, arrived time.Time, watched bool, err *wire.Error) *wire.Error {
 	if a == stockClient && at != command.NoSlot {
 		if err == failures[kv.NoQuorum] {
-			err = cmp.Or(c.referral(at), err)
+			err = cmp.Or(c.referral(at, arrived), err)
 		}
 		if err.Code == wire.Moved && watched && c.holdsBack() {
 			err = errWatchLost
@@ -65,9 +67,10 @@ func (a audience) word(err *wire.Error) *wire.Error {
 // referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
 // It may be this node that is cut off, and without CLUSTERDOWN only a redirect makes a cluster client look
 // elsewhere. A connection gets the refusal first and then every other time, so no client is sent round for ever.
-func (c *conn) referral(at int) *wire.Error {
+func (c *conn) referral(at int, arrived time.Time) *wire.Error {
 	backend := c.server.Backend
-	if c.withoutMajority.Add(1)%2 == 1 || !backend.Confirmed() {
+	choice, refers := c.referrals.next(arrived, time.Now())
+	if !refers || !backend.Confirmed() {
 		return nil
 	}
 	state := backend.Meta()
@@ -81,5 +84,28 @@ func (c *conn) referral(at int) *wire.Error {
 	if len(others) == 0 {
 		return nil
 	}
-	return c.server.redirect(state, at, others[rand.IntN(len(others))])
+	return c.server.redirect(state, at, others[choice%len(others)])
+}
+
+// choiceLasts is the least time for which a connection is referred to the same peer of an ensemble.
+const choiceLasts = 3 * time.Second
+
+// referrals chooses the peer. A client follows each redirect by itself, so commands that are sent different ways
+// overtake each other. Yet the choice must change at times, since that peer may be cut off too.
+type referrals struct {
+	mu               sync.Mutex
+	refusals, choice int
+	chosenAt, lastAt time.Time
+}
+
+// next counts the refusal of a request. It keeps its choice for one that was already here at the last refusal.
+func (r *referrals) next(arrived, now time.Time) (choice int, refers bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if arrived.After(r.lastAt) && now.Sub(r.chosenAt) >= choiceLasts {
+		r.choice, r.chosenAt = rand.Int(), now
+	}
+	r.refusals++
+	r.lastAt = now
+	return r.choice, r.refusals%2 == 0
 }

@@ -430,7 +430,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		out.Append(&s.reply)
 	} else {
 		s.conn.counters.errors[err.Code].Add(1)
-		out.Error(s.conn.putTo(s.audience, s.Slot, s.watched, err))
+		out.Error(s.conn.putTo(s.audience, s.Slot, s.arrived, s.watched, err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil

@@ -1,0 +1,18 @@
+# W18: a node that was cut off scattered a pipeline over its peers
+
+**How it showed.** An independent tester cut a leader off from its peers, and had go-redis, rueidis and ioredis send it the pipeline `SET k 1` … `SET k 6`. The last write was answered `OK`, but the key ended as 2 or 4,
+in 14 and 16 pipelines of 30. 47501fc did not do it.
+
+**Cause.** The fix of [W7](w07-pipelines-sent-again.md) caused it. A node without a majority redirects every second command to another peer, and it drew that peer afresh for each one. A library follows each redirect by itself, and
+some took one hop to the new leader while others took two.
+
+**Fix.** A connection is now referred to one peer of an ensemble (`resp.referrals`). The choice must still change at times, since that peer may be cut off too. It does so after 3 s at the earliest, and never for a request that was already there at the last refusal.
+
+Redirecting only a connection's last outstanding request would leave nothing to overtake. That was rejected on paper: a client that never stops sending has no last request, and would never leave the node.
+
+**Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyBetweenPipelines` checks the rule. The tester's script then found no wrong value in 60 pipelines.
+
+**Cost.** A connection may be referred to a dead peer for 3 s, where it used to get another at each try. That was not timed.
+
+**What no redirect can promise.** A command that is redirected is a new request when it comes again. If the leader changes in the middle of a pipeline, later commands may have run by then, as at 47501fc and in Redis Cluster.
+[The commands](../docs/commands.md#pipelines) now say so. A gateway follows redirects itself, and keeps the order.

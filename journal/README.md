@@ -129,6 +129,6 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes (open) |
 | [A8](a08-overload-sets-nodes-aside.md) | overload sets sound nodes aside (open) |
 | [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never catches up (open) |
-| [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open) |
+| [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open for a rebalance) |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
 | [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

@@ -1,13 +1,19 @@
-# A14: the root moves peers onto nodes that are set aside (open)
+# A14: the root moves peers onto nodes that are set aside (open for a rebalance)
 
 **How it showed.** It was admitted with the work on [slow nodes](slow-nodes.md) and [stuck leaders](stuck-leader.md).
 
-**The cause.** A node tells only its neighbours that it is set aside. The root plans by the nodes' records, which say who is down or overfull, but not who is slow.
+**The cause.** A node told only its neighbours that it was set aside. The root plans by the nodes' records, which said who was down or overfull, but not who was slow.
 
-**What has changed.** Its worst effects have been dealt with. A list whose members are all set aside elects a leader ([S1](s01-aside-candidates.md)), and a move that stands still is called off and planned round ([S7](s07-moves-that-stand-still.md)).
-But a slow node that can finish a copy still gets its share of the peers.
+**The fix.** A node now reports to the root when its record is wrong about being set aside, as it does about being overfull. When peers must be replaced, as after a drain or a loss, such a node is the planner's last resort.
+It gets a seat only if no other node can take it, or if any other would crowd a zone. The worst effects had been dealt with before: a list whose members are all set aside elects a leader ([S1](s01-aside-candidates.md)), and a
+move that stands still is called off and planned round ([S7](s07-moves-that-stand-still.md)).
 
-**The test.** `sim.TestKnownA14PeersAreMovedOntoANodeThatIsSetAside` is expected to fail. It drains one node of seven while another is set aside, and that one gains peers for which a sound node was free.
+**Tests.** `sim.TestADrainSparesANodeThatIsSetAside`, which used to be expected to fail, catches the planted bug `drain-onto-slow-nodes`. `placement.TestASlowNodeIsTheLastResortOfARepair` guards the other side.
 
-**Why it is open.** No fix was built. To treat such a node as an overfull one would change the format of the records, and would hold up the replacement of a dead peer where the slow node is the only place for it.
-Since [overload sets sound nodes aside](a08-overload-sets-nodes-aside.md), it would also call off moves under load. The planner needs a new kind of node, which is used only as a last resort.
+**Rejected on paper.** Treating such a node as an overfull one would hold up the replacement of a dead peer where it is the only place. Since [overload sets sound nodes aside](a08-overload-sets-nodes-aside.md), it would also call off moves under load.
+
+**What remains.** Moves that are already planned go on, for that reason. A rebalance still gives such a node its share, because it promises to end even, and a new node may be set aside by the very copies that it is taking.
+`sim.TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside` shows that, and is expected to fail.
+
+**Cost.** The root makes a decision whenever a node is set aside or taken back. A node's record has one more bit, in layout 5 of the disk, and a report two more bytes, in version 5 of the peer protocol.
+The other nodes take the slow one's share, so a drain can leave the fleet uneven until the next rebalance. If most nodes are set aside, the few others do all the copying, which then takes longer.

@@ -62,6 +62,8 @@ func (c *Core) tickReports() {
 		report.Overfull = env.Health.Room >= room.Overfull
 		self := state.Node(c.cfg.Self)
 		report.RoomChanged = self != nil && self.Overfull != report.Overfull
+		report.Aside = env.Health.Aside
+		report.AsideChanged = self != nil && self.Aside != report.Aside
 		if !c.Confirmed() {
 			boot = c.cfg.Boot
 		}

@@ -125,6 +125,8 @@ type Node struct {
 	Shunned bool
 	// Awaited is set while a rebalance is to go on when the node is back, since moves onto it were called off.
 	Awaited bool
+	// Aside is set while the node says that it is set aside as slow.
+	Aside bool
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -222,6 +224,7 @@ const (
 	overfullBit
 	shunnedBit
 	awaitedBit
+	asideBit
 )
 
 func (n *Node) appendBody(b []byte) []byte {
@@ -243,6 +246,9 @@ func (n *Node) appendBody(b []byte) []byte {
 	if n.Awaited {
 		conditions |= awaitedBit
 	}
+	if n.Aside {
+		conditions |= asideBit
+	}
 	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
 }
 
@@ -251,11 +257,12 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State = NodeState(r.UintUpTo(int(Removed)))
-	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit)
+	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit | asideBit)
 	n.Down = conditions&downBit != 0
 	n.Overfull = conditions&overfullBit != 0
 	n.Shunned = conditions&shunnedBit != 0
 	n.Awaited = conditions&awaitedBit != 0
+	n.Aside = conditions&asideBit != 0
 	r.Require(n.ID != 0)
 }
 

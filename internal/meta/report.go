@@ -19,6 +19,8 @@ type Report struct {
 	Lost quorum.List
 	// RoomChanged says that the node's own record is wrong about Overfull.
 	RoomChanged, Overfull bool
+	// AsideChanged says the same of Aside.
+	AsideChanged, Aside bool
 }
 
 // Lead is a leader's report on one ensemble.
@@ -35,11 +37,14 @@ type Lead struct {
 }
 
 // Empty reports whether there is nothing to tell.
-func (r Report) Empty() bool { return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged }
+func (r Report) Empty() bool {
+	return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged
+}
 
 // Append encodes r.
 func (r Report) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(b, r.RoomChanged), r.Overfull)
+	b = codec.AppendBool(codec.AppendBool(b, r.AsideChanged), r.Aside)
 	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
 	for _, l := range r.Leads {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
@@ -51,7 +56,8 @@ func (r Report) Append(b []byte) []byte {
 // ReadReport decodes what Report.Append wrote.
 func ReadReport(r *codec.Reader) Report {
 	const smallestLead = 20
-	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
+	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), AsideChanged: r.Bool(), Aside: r.Bool(),
+		Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
 		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint()), quorum.NodeID(r.Fixed())})
 	}

@@ -21,9 +21,11 @@ func (p *planner) found() {
 	}
 }
 
+func (p *planner) spared(h *host) bool { return p.sparesSlow && h.Slow }
+
 // emptiest returns the open host outside a copyset that has the least of its share, in whole
 // seats, and, of equals, the least in common with the members. It keeps the zone limit if any
-// host does: a list in too few zones is better than a short one.
+// host does: a list in too few zones is better than a short one. After that, it spares slow hosts.
 func (p *planner) emptiest(set *copyset) *host {
 	var best *host
 	var bestFits bool
@@ -34,6 +36,9 @@ func (p *planner) emptiest(set *copyset) *host {
 	for i := range p.open {
 		h := p.open[(start+i)%len(p.open)]
 		fill := float64(ceilDiv(h.load, p.setSize)) / float64(h.high+1)
+		if p.spared(h) {
+			fill += float64(p.ensembles + 1) // No other host can be as full.
+		}
 		if bestFits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
 			continue
 		}
@@ -139,7 +144,7 @@ func (p *planner) fillSet(set *copyset) {
 func (p *planner) cheapestFiller(set *copyset, hosts []*host) move {
 	var best choice
 	for _, h := range hosts {
-		if h.load < h.high && p.fits(set, nil, h) {
+		if h.load < h.high && !p.spared(h) && p.fits(set, nil, h) {
 			best.offer(move{set: set, to: h, count: min(len(set.ensembles), p.setSize, h.high-h.load)})
 		}
 	}

@@ -29,6 +29,8 @@ type Node struct {
 	ID   quorum.NodeID
 	Zone string
 	Role Role
+	// Slow makes an open node the last resort of Repair and Spread. Plans that must end even ignore it.
+	Slow bool
 }
 
 // Fleet is the nodes to plan for. It must include every member of the lists given to it.
@@ -51,6 +53,7 @@ func (f Fleet) Found(count int) []quorum.List {
 // else. It never makes a list shorter. Lists that need no change are returned as they are.
 func (f Fleet) Repair(lists []quorum.List) []quorum.List {
 	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.sparesSlow = true
 	p.vacateLeavers()
 	p.fill()
 	return p.lists(lists)
@@ -70,6 +73,7 @@ func (f Fleet) Rebalance(lists []quorum.List) []quorum.List {
 func (f Fleet) Spread(list quorum.List) quorum.List {
 	lists := []quorum.List{list}
 	p := newPlanner(f, lists, f.zoneLimit(true))
+	p.sparesSlow = true
 	p.vacateLeavers()
 	p.vacateCrowdedZones()
 	p.fill()

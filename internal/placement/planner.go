@@ -60,6 +60,8 @@ type planner struct {
 	// short is shortlist's buffer, and turn where its strangers start.
 	short []*host
 	turn  int
+	// sparesSlow is set if slow hosts get only the seats in which no other host fits.
+	sparesSlow bool
 }
 
 func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {

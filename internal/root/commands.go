@@ -57,6 +57,7 @@ func Join(joiner meta.Node) Command {
 		n.Overfull = false
 		n.Shunned = false
 		n.Awaited = false
+		n.Aside = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -109,6 +110,7 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.Overfull = known.Overfull
 	n.Shunned = known.Shunned
 	n.Awaited = known.Awaited
+	n.Aside = known.Aside
 	if *n == *known {
 		return nil, nil
 	}

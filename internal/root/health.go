@@ -173,6 +173,21 @@ func (r *Root) recordRoom(d *draft) {
 	d.put(changed...)
 }
 
+// recordAside records which nodes are set aside. That guides later plans, and calls off no move:
+// overload sets sound nodes aside too.
+func (r *Root) recordAside(d *draft) {
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.aside) {
+		if n := d.Node(id); n != nil && n.Aside != r.aside[id] {
+			n = clone(n)
+			n.Aside = r.aside[id]
+			changed = append(changed, n)
+		}
+	}
+	clear(r.aside)
+	d.put(changed...)
+}
+
 // judge updates the watch on a node, and reports whether the node is down.
 func (r *Root) judge(s *meta.State, n *meta.Node, heard bool) bool {
 	if heard {

@@ -75,7 +75,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 		case n.Down || h != nil && (n.Overfull || h.shunned[n.ID] != 0):
 			role = placement.Fixed
 		}
-		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role})
+		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside})
 	}
 	return f
 }

@@ -48,7 +48,9 @@ type Root struct {
 	lost  map[quorum.NodeID]bool
 	// overfull has the nodes that have reported a change of their room.
 	overfull map[quorum.NodeID]bool
-	health   health
+	// aside is the same for being set aside.
+	aside  map[quorum.NodeID]bool
+	health health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
 	// interrupted is a rebalance whose moves were called off for nodes that went down.
@@ -62,7 +64,7 @@ type Root struct {
 func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true,
-		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{},
+		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
 			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
 	}
@@ -87,12 +89,15 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 	if rep.RoomChanged {
 		r.overfull[from] = rep.Overfull
 	}
+	if rep.AsideChanged {
+		r.aside[from] = rep.Aside
+	}
 	suspected := false
 	for _, id := range rep.Silent {
 		suspected = r.health.suspect(now, id) || suspected
 	}
 	r.now = now
-	if suspected || rep.RoomChanged || len(rep.Leads)+len(rep.Lost) > 0 {
+	if suspected || rep.RoomChanged || rep.AsideChanged || len(rep.Leads)+len(rep.Lost) > 0 {
 		r.due = min(r.due, now)
 	}
 }
@@ -137,6 +142,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	// Losses come first, because a command to give up data depends on them.
 	r.recordLost(d)
 	r.recordRoom(d)
+	r.recordAside(d)
 	r.runCommands(d)
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)

@@ -120,6 +120,7 @@ func fulfils(rec, wish meta.Record) bool {
 		want.Overfull = rec.Overfull
 		want.Shunned = rec.Shunned
 		want.Awaited = rec.Awaited
+		want.Aside = rec.Aside
 		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.
 			if want.State < meta.Lost {

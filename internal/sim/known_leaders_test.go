@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
 
@@ -133,21 +134,28 @@ func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
 	knownbug.Expect(t, "A8", failure)
 }
 
-// Each ensemble that loses a peer has two nodes to choose from, of which at most one is set aside.
-func TestKnownA14PeersAreMovedOntoANodeThatIsSetAside(t *testing.T) {
+// A rebalance is to end even, so it does not spare the node.
+func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
 	var failure error
 	tell(t, fleetOf(7, 5, 14), func(s *story) {
 		s.settle()
-		slow, drained := s.nodes[0], s.nodes[1]
+		slow := s.nodes[0]
+		for id := range quorum.EnsembleID(7) {
+			if list := s.latest.Ensemble(id).View.Old; list.Has(slow.id) {
+				others := s.nodesWhere(func(n *node) bool { return n != slow && list.Has(n.id) })
+				s.move(id, append(others, s.anyNode(func(n *node) bool { return !list.Has(n.id) }))...)
+			}
+		}
+		s.settle()
 		lags["late sends"](slow)
 		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
 		s.sell(5*time.Second, notYet)
-		before := slow.core.Stats().Hosted
-		s.order(root.Drain(drained.name))
-		s.require(s.sell(time.Minute, func() bool { return drained.core.Stats().Hosted == 0 }), "the drain does not end")
+		before := s.peersOn(slow)
+		s.order(root.Rebalance(0))
+		s.require(s.sell(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the rebalance does not end")
 		s.require(slow.isAside(), "the story needs the node to stay set aside")
-		if gained := slow.core.Stats().Hosted - before; gained > 0 {
-			failure = fmt.Errorf("a drain gave it %d more peers, for which a sound node was free", gained)
+		if gained := s.peersOn(slow) - before; gained > 0 {
+			failure = fmt.Errorf("a rebalance gave it %d more peers", gained)
 		}
 		s.recoverAndAudit()
 	})

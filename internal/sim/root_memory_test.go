@@ -9,13 +9,23 @@ import (
 	"github.com/brightgate/tutti/internal/root"
 )
 
-// Scripts about what a new leader of the root must know of the last one's work.
+// Scripts about what the root notes in the nodes' records, to plan by.
 
 // restartRootLeader ends the term of the root's leader, and waits for the next.
 func (s *story) restartRootLeader() {
 	s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
 	reboot(s.leader(quorum.Root))
 	s.await("the root has a new leader", func() bool { return s.leader(quorum.Root) != nil })
+}
+
+// peersOn counts the ensembles, other than the root, whose views have a node.
+func (s *story) peersOn(n *node) (peers int) {
+	for e := range s.latest.Ensembles() {
+		if e.ID != quorum.Root && e.View.Has(n.id) {
+			peers++
+		}
+	}
+	return peers
 }
 
 func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
@@ -49,12 +59,26 @@ func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
 		s.require(s.within(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the moves are not called off")
 		s.restartRootLeader()
 		s.recoverAndAudit()
-		peers := 0
-		for e := range s.latest.Ensembles() {
-			if e.ID != quorum.Root && e.View.Has(joiner.id) {
-				peers++
-			}
-		}
+		peers := s.peersOn(joiner)
 		s.require(peers == 10, "the new node has %d of its 10 peers", peers)
+	})
+}
+
+// Each ensemble that loses a peer has two nodes to choose from, of which at most one is set aside.
+func TestADrainSparesANodeThatIsSetAside(t *testing.T) {
+	tell(t, fleetOf(7, 5, 14), func(s *story) {
+		s.settle()
+		slow, drained := s.nodes[0], s.nodes[1]
+		lags["late sends"](slow)
+		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
+		s.sell(5*time.Second, notYet)
+		before := slow.core.Stats().Hosted
+		s.order(root.Drain(drained.name))
+		s.require(s.sell(time.Minute, func() bool { return drained.core.Stats().Hosted == 0 }), "the drain does not end")
+		s.require(slow.isAside(), "the story needs the node to stay set aside")
+		if gained := slow.core.Stats().Hosted - before; gained > 0 {
+			s.fail("a drain gave it %d more peers, for which a sound node was free", gained)
+		}
+		s.recoverAndAudit()
 	})
 }

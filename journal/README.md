@@ -105,6 +105,8 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
 | [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
+| [S22](s22-volumes-mounted-one-by-one.md) | the runbook for missing volumes took ensembles down |
+| [S23](s23-the-authority-ends.md) | the end of the authority came without warning |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
 | [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |
 | [R3](r03-status-ok-without-the-time.md) | `status` passed while every hold was refused |

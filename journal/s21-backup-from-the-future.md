@@ -4,7 +4,7 @@
 
 **Cause.** A restore refuses nodes whose clocks are before the backup, since [versions start from the time of day](backup.md#versions-that-nobody-has-used). The backup's time came from one clock, about which nothing is assumed.
 
-**Fix.** A backup now takes its times from the fleet. The refusal names both times, and says to leave clocks that are right alone.
+**Fix.** A backup now takes its times from the fleet. At first it asked one node, and a second tester showed that one which had restarted beyond a cut sent it back to its own clock. It now asks all, until one knows. The refusal names both times, and says to leave clocks that are right alone.
 Dropping the check would have let older backups through too, but it is what stops a restore onto new machines whose clocks have never been set.
 
 **Test.** `operate.TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored` fails without the fix.

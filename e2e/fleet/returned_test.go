@@ -72,6 +72,9 @@ func TestNodesLostByMistakeComeBackByFollowingStatus(t *testing.T) {
 		if !strings.Contains(outage.Remedy, "original data directories") {
 			t.Errorf("status offers only to give data up: %s", outage.Remedy)
 		}
+		if !strings.Contains(outage.Remedy, "first stop all") {
+			t.Errorf("status lets the nodes be taken one by one, so that peers move onto directories that are then given up: %s", outage.Remedy)
+		}
 		mount()
 		f.followAdvice(late)
 		f.expect("seat", "sold", version)

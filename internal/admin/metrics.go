@@ -40,7 +40,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		m.gauge("disk_free_bytes", "Free space on the store's disk.", float64(free))
 	}
 	if c.cfg.Credentials.HasTLS() {
-		m.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends.", float64(c.cfg.Credentials.Expiry().Unix()))
+		m.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends, or its authority if that is sooner.", float64(c.cfg.Credentials.Expiry().Unix()))
 	}
 	if n != nil {
 		m.protocol(n)

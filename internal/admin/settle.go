@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -28,30 +29,60 @@ func (c *Client) settle(ctx context.Context) error {
 		// A node that refuses the password, or is too old for the question, will say more when it is called.
 		return unanswered
 	}
+	meant := withMost(given, answers, func(host string) []string { return []string{host} })
+	if len(meant) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		meant = withMost(given, answers, resolver(ctx))
+	}
+	if len(meant) == 1 {
+		c.keepTo(meant[0])
+		return nil
+	}
 	var found []string
 	for _, at := range given {
-		is, answered := answers[at]
-		if !answered {
+		if is, answered := answers[at]; answered {
+			found = append(found, fmt.Sprintf("%s is in cluster %s", at, is.Cluster))
+		} else {
 			found = append(found, fmt.Sprintf("%s does not answer for any", at))
-			continue
 		}
-		if has(is, given, answers) > len(given)/2 {
-			c.keepTo(is.Cluster)
-			return nil
-		}
-		found = append(found, fmt.Sprintf("%s is in cluster %s", at, is.Cluster))
 	}
-	return fmt.Errorf("no cluster has most of the given addresses: %s. Make sure which cluster you mean, and give only its addresses in --addr", strings.Join(found, "; "))
+	return fmt.Errorf("the addresses do not show which cluster is meant: %s. Make sure of that, and give --addr only the addresses at which it answers", strings.Join(found, "; "))
 }
 
-// has counts the addresses that belong to a node's cluster.
-func has(is identity, given []address.Address, answers map[address.Address]identity) (count int) {
-	for _, at := range given {
-		if other, answered := answers[at]; other.Cluster == is.Cluster || !answered && slices.Contains(is.Addrs, at) {
-			count++
+// withMost returns the clusters that have most of the addresses. Two may, since both may have known a silent one.
+// Hosts are the same if spellings gives them one in common.
+func withMost(given []address.Address, answers map[address.Address]identity, spellings func(host string) []string) (clusters []string) {
+	knows := func(is identity, at address.Address) bool {
+		return slices.ContainsFunc(is.Addrs, func(known address.Address) bool {
+			isKnown := func(host string) bool { return slices.Contains(spellings(known.Host), host) }
+			return known.HTTPPort == at.HTTPPort && slices.ContainsFunc(spellings(at.Host), isKnown)
+		})
+	}
+	for _, is := range answers {
+		count := 0
+		for _, at := range given {
+			if other, answered := answers[at]; other.Cluster == is.Cluster || !answered && knows(is, at) {
+				count++
+			}
+		}
+		if count > len(given)/2 && !slices.Contains(clusters, is.Cluster) {
+			clusters = append(clusters, is.Cluster)
 		}
 	}
-	return count
+	return clusters
+}
+
+// resolver returns a function that gives a host together with its IP addresses, and looks each up only once.
+func resolver(ctx context.Context) func(host string) []string {
+	known := map[string][]string{}
+	return func(host string) []string {
+		if known[host] == nil {
+			ips, _ := net.DefaultResolver.LookupHost(ctx, host) // One that cannot be found is known only by its name.
+			known[host] = append(ips, host)
+		}
+		return known[host]
+	}
 }
 
 // identities asks every address at once, until most have named one cluster. It also returns a failure

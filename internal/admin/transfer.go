@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/rpc"
 	"github.com/brightgate/tutti/internal/wait"
@@ -28,7 +30,6 @@ type Transfer struct {
 	*Leaders
 	client *Client
 	caller rpc.Caller
-	began  time.Time
 
 	mu     sync.Mutex
 	latest *Leaders
@@ -40,7 +41,6 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
 		return nil, err
 	}
-	t.began = time.Now()
 	c.keepTo(t.Cluster.String())
 	t.latest, t.caller.Cluster = t.Leaders, t.Cluster
 	for _, at := range t.Nodes {
@@ -49,12 +49,32 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	return t, nil
 }
 
-// Now returns the time of day by the fleet's clocks, or by this machine's if the fleet did not know it.
-func (t *Transfer) Now() time.Time {
-	if t.Time == 0 {
-		return time.Now()
+// Clock returns a clock that goes by the fleet's time of day. The node that was asked first may not know that, as
+// when it has restarted beyond a cut, so all are asked. If none tells it in time, the clock is this machine's.
+func (t *Transfer) Clock(ctx context.Context) func() time.Time {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	told := make(chan func() time.Time, len(t.Nodes))
+	var asking errgroup.Group
+	asking.SetLimit(gatherFanOut)
+	for _, at := range t.Nodes {
+		asking.Go(func() error {
+			var l Leaders
+			if t.caller.Call(ctx, at.HTTP(), leadersPath, nil, &l) == nil && l.Time != 0 {
+				heard := time.Now()
+				told <- func() time.Time { return time.UnixMicro(int64(l.Time)).Add(time.Since(heard)) }
+				cancel()
+			}
+			return nil
+		})
 	}
-	return time.UnixMicro(int64(t.Time)).Add(time.Since(t.began))
+	_ = asking.Wait() // silence is no error
+	select {
+	case clock := <-told:
+		return clock
+	default:
+		return time.Now
+	}
 }
 
 // Export is a backup.Source.

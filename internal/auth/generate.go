@@ -154,6 +154,10 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 	if err != nil {
 		return authority, fmt.Errorf("%w; run this where %s is kept, or use an empty directory for a new cluster", err, authorityKeyFile)
 	}
+	if ends := authority.Leaf.NotAfter; time.Now().After(ends) {
+		return authority, fmt.Errorf("the authority in %s ended on %s, so nothing that it signs is accepted. If this machine's clock is right, "+
+			"change the authority as docs/security.md says", certFile, ends.Format(time.DateOnly))
+	}
 	return authority, nil
 }
 

@@ -37,6 +37,7 @@ type Node struct {
 
 	authority   *x509.CertPool
 	certificate tls.Certificate
+	expiry      time.Time
 	digests     map[Role][sha256.Size]byte
 }
 
@@ -68,7 +69,7 @@ func LoadNode(dir string) (Node, error) {
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(n.certificate.Certificate...))
 	if err == nil {
-		err = n.verifyNode(tls.ConnectionState{PeerCertificates: chain})
+		n.expiry, err = n.goodUntil(chain)
 	}
 	if err != nil {
 		return Node{}, fmt.Errorf("other nodes would refuse %s: %w; make a new one with `tutti certs`", filepath.Join(dir, nodeFile), err)
@@ -104,8 +105,8 @@ func (n Node) HasPasswords() bool { return len(n.digests) > 0 }
 // HasTLS reports whether the node has a certificate. It then has passwords too.
 func (n Node) HasTLS() bool { return n.authority != nil }
 
-// Expiry returns when the node's certificate ends. The node must have one.
-func (n Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
+// Expiry returns when the node's certificate ends, or its authority if that is sooner. The node must have one.
+func (n Node) Expiry() time.Time { return n.expiry }
 
 // Covers returns an error if clients that dial the host would refuse the node's certificate.
 func (n Node) Covers(host string) error {
@@ -176,32 +177,44 @@ func (n Node) timeFor(chain []*x509.Certificate) time.Time {
 }
 
 func (n Node) verifyNode(c tls.ConnectionState) error {
-	if len(c.PeerCertificates) == 0 {
-		return errors.New("no certificate")
+	_, err := n.goodUntil(c.PeerCertificates)
+	return err
+}
+
+// goodUntil checks a node's certificate, which intermediates may follow, and returns when it will stop being accepted.
+func (n Node) goodUntil(shown []*x509.Certificate) (end time.Time, err error) {
+	if len(shown) == 0 {
+		return end, errors.New("no certificate")
 	}
-	leaf := c.PeerCertificates[0]
+	leaf := shown[0]
 	options := x509.VerifyOptions{
-		CurrentTime:   n.timeFor(c.PeerCertificates),
+		CurrentTime:   n.timeFor(shown),
 		Roots:         n.authority,
 		Intermediates: x509.NewCertPool(),
 		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	for _, cert := range c.PeerCertificates[1:] {
+	for _, cert := range shown[1:] {
 		options.Intermediates.AddCert(cert)
 	}
-	_, err := leaf.Verify(options)
+	chains, err := leaf.Verify(options)
 	if err != nil && n.FleetTime != nil {
 		// A clock can be wrong within the life of its own certificate too, and refuse one of another age.
 		if now, known := n.FleetTime(); known {
 			options.CurrentTime = now
-			_, err = leaf.Verify(options)
+			chains, err = leaf.Verify(options)
 		}
 	}
 	if err != nil {
-		return err
+		return end, err
 	}
 	if !slices.Contains(leaf.Subject.OrganizationalUnit, nodeUnit) {
-		return fmt.Errorf("the certificate of %q is not a node's: it lacks OU=%s", leaf.Subject.CommonName, nodeUnit)
+		return end, fmt.Errorf("the certificate of %q is not a node's: it lacks OU=%s", leaf.Subject.CommonName, nodeUnit)
 	}
-	return nil
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(end) {
+			end = first.NotAfter
+		}
+	}
+	return end, nil
 }

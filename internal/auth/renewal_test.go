@@ -60,6 +60,21 @@ func TestARenewalKeepsTheHostsAndThePasswords(t *testing.T) {
 }
 
 // A bubble's clock starts in the year 2000.
+func TestTheEndOfTheAuthorityIsSeenComingAndIsNotRenewedAway(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		generated(t, dir, year)
+		time.Sleep(authorityLife - year)
+		if left := time.Until(generated(t, dir, 2*year).Expiry()); left != year {
+			t.Errorf("the certificate is said to have %v left, though its authority has a year", left)
+		}
+		time.Sleep(2 * year)
+		if Generate(dir, nil, year) == nil {
+			t.Error("a renewal succeeds with an authority that has ended")
+		}
+	})
+}
+
 func TestAWrongClockCutsNoNodeOff(t *testing.T) {
 	dir := t.TempDir()
 	older, renewed := generated(t, dir, year), generated(t, dir, 2*year)

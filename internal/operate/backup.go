@@ -29,7 +29,7 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
 	var mu sync.Mutex
 	bar, left := newBar(o, "ensembles", m.Ensembles), m.Ensembles
-	err = backup.Save(ctx, dir, m, cluster.Now, cluster.Export, func() {
+	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Export, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		left--

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +19,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
@@ -299,22 +303,30 @@ func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.
 func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 2})
+	c := start(t, devcluster.Config{Nodes: 1})
 	other := devtest.Start(t, devcluster.Config{Nodes: 1})
+	// The operator's one address passes from the first cluster to the other.
+	var behind atomic.Pointer[devcluster.Cluster]
+	behind.Store(c.Cluster)
+	door := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		at, _ := address.Parse(behind.Load().Addrs()[0])
+		r.SetURL(&url.URL{Scheme: "http", Host: at.HTTP()})
+	}})
+	defer door.Close()
+	addr := fmt.Sprint("127.0.0.1:1/2/", door.Listener.Addr().(*net.TCPAddr).Port)
 	var operators []*admin.Client
 	for _, begin := range []func(context.Context, *admin.Client) error{
 		func(ctx context.Context, o *admin.Client) error { _, err := o.Transfer(ctx); return err },
 		func(ctx context.Context, o *admin.Client) error { _, err := o.Status(ctx, false); return err },
 		func(ctx context.Context, o *admin.Client) error { _, err := o.Plan(ctx); return err },
 	} {
-		operator, err := admin.NewClient(append(c.Addrs(), other.Addrs()...), auth.Client{})
+		operator, err := admin.NewClient([]string{addr}, auth.Client{})
 		must(t, err)
 		defer operator.Close()
-		other.Node("n0").Freeze()
 		c.eventually(func() error { return begin(devtest.Context(t), operator) })
-		other.Node("n0").Thaw()
 		operators = append(operators, operator)
 	}
+	behind.Store(other)
 	c.Kill()
 	for i, operator := range operators {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

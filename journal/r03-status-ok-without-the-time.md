@@ -18,7 +18,7 @@ clocks could then end holds early. A refusal is better than that.
 **The last quarter of a lease.** After that fix, a follower that had missed a write still counted as caught up until it was asked again. One look cannot do better: under load some follower always lacks the very last write,
 so a cluster would never be healthy. Now each leader reports *debts*: which followers lack committed writes, how far they have got, and how far the commit has. If all else is healthy, the node that answers `status` asks those leaders again,
 up to four times in 0.8 s, until each follower has acknowledged what was committed at the first look. One that has not is behind. Leaders remember nothing for this (`admin/debts.go`).
-The tests are `admin.TestHealthyWaitsForTheWritesThatWereCommittedAtTheFirstLook`, `sim.TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook` and `sim.TestAFollowerThatLacksAWriteIsInDebtUntilItHasIt`,
+The tests are `operate.TestAClusterIsNotHealthyJustAfterAFollowerHasMissedAWrite`, `admin.TestHealthyWaitsForTheWritesThatWereCommittedAtTheFirstLook`, `sim.TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook` and `sim.TestAFollowerThatLacksAWriteIsInDebtUntilItHasIt`,
 with the planted bugs `debts-unseen` and `debts-never-paid`. The last of those tests replaces one that asked for the verdict after a single look.
 On real processes, with one follower made to lose a write, `--healthy` passed in 3 trials of 3 before, and in none of 3 after. Under about 10,000 writes a second it passed 100 times of 100, in 30 ms instead of 20.
 

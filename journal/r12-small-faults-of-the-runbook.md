@@ -1,4 +1,4 @@
-# R12: three small faults of the runbook
+# R12: small faults of the runbook
 
 An independent tester found these by following [operations.md](../docs/operations.md). None lost anything, and their fixes cost nothing.
 
@@ -7,5 +7,7 @@ An independent tester found these by following [operations.md](../docs/operation
 
 **`status` blamed the network for an unfinished upgrade.** With one node of five still at 47501fc, nothing served, and only the logs said why. The advice now says when the peers of a stopped ensemble run different releases.
 `admin.TestAnOutageAmongDifferentReleasesSaysSo` fails without that.
+
+**It said to replay later sales "before you reopen", but never to close.** Gateways follow a restore at once. The runbook now says to take the seats off sale first.
 
 **The backup of a full cluster did not fit nodes with the same limit.** The restore stops, says to raise the limit, and can then be run again. That was left as it is, and the runbook now says so.

@@ -386,12 +386,12 @@ func (c *Cluster) procs() int {
 	return max(2, (cores+nodes-1)/nodes)
 }
 
-// childEnv leaves out the credentials that an operator's shell has for another cluster. It also spares a binary
-// built with -race its one second of sleep at exit.
+// childEnv leaves out the credentials and addresses that an operator's shell has for another cluster. It also spares
+// a binary built with -race its one second of sleep at exit.
 func childEnv() []string {
 	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
-		return name == "TUTTI_CA" || name == "TUTTI_PASSWORD" || name == "TUTTI_PASSWORD_FILE"
+		return slices.Contains([]string{"TUTTI_CA", "TUTTI_PASSWORD", "TUTTI_PASSWORD_FILE", "TUTTI_JOIN", "TUTTI_ADVERTISE"}, name)
 	})
 	return append(env, "GORACE=atexit_sleep_ms=0")
 }

@@ -372,6 +372,7 @@ func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
 func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 	dir := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), t}.backup()
 	t.Setenv("TUTTI_CA", "the/real/ca.crt")
+	t.Setenv("TUTTI_ADVERTISE", "127.0.0.1:1")
 	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
 	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
 }

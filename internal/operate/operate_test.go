@@ -163,7 +163,10 @@ func TestPowerCutWithOneMachineGone(t *testing.T) {
 	}
 	c.fails("recover --accept-data-loss --yes", "nothing to give up")
 	devtest.WithoutYes(t, func() error {
-		_, err := c.Admin(devtest.Context(t), "recover", "--lost", "n0")
+		out, err := c.Admin(devtest.Context(t), "recover", "--lost", "n0")
+		if err == nil && !strings.Contains(out, "n0 is lost") {
+			t.Errorf("recover says: %s", out)
+		}
 		return err
 	})
 	c.wantSold("seat", sold)

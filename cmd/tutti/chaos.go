@@ -58,18 +58,20 @@ Faults:` + kinds.String(),
 	flags.IntVar(&f.parallel, "parallel", 1, "how many seeds to run at once")
 	flags.DurationVar(&f.length, "duration", time.Minute, "about how long each seed runs")
 	flags.StringSliceVar(&f.faults, "faults", nil, "use only these `kinds` of fault")
-	// --each gives the outage of every kind of fault by itself, which a mixed run cannot; there is no gain to measure. It
-	// is off because it takes the faults one at a time, and so misses what they do together. Turn it on to measure
-	// outages. See journal/chaos.md.
+	// --each gives the outage that each fault of a minority causes by itself, which a mixed run cannot; there is no gain
+	// to measure. It is off because it misses what faults do together. Turn it on to measure outages. See
+	// journal/chaos.md.
 	flags.BoolVar(&f.each, "each", false, "run each fault of a minority alone, to measure its outage; ignores --duration")
 	flags.IntVar(&f.Nodes, "nodes", 6, "number of nodes")
+	// --gateways checks the gateways' promises too; there is no gain to measure. It is off so that the faults go to the
+	// nodes. Turn it on after a change to the gateway or the Go client. See journal/chaos.md and journal/gateway.md.
 	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, which get clients and faults of their own")
 	flags.IntVar(&f.Ensembles, "ensembles", 32, "number of ensembles")
 	flags.DurationVar(&f.Lease, "lease", admin.DefaultLease, "length of a lease")
 	flags.IntVar(&f.SaleRate, "write-rate", 500, "the on-sale's writes a second; it reads ten times as often")
-	// --no-push makes nodes act on stale views for seconds: without pushes, and with 20% of messages lost, a change took
-	// 13.8 s to reach 200 nodes, against 36 ms. It is off because real nodes push. Turn it on to test that safety does not
-	// rest on fresh metadata. See journal/gossip.md.
+	// --no-push makes nodes act on stale views for seconds. A change reached 200 nodes in 36 ms with pushes and no loss,
+	// and in 13.8 s without them and with 20% of messages lost. It is off because real nodes push. Turn it on to test that
+	// safety does not rest on fresh metadata. See journal/gossip.md.
 	flags.BoolVar(&f.NoPush, "no-push", false, "leave the spreading of metadata to periodic gossip")
 	flags.DurationVar(&f.Patience, "patience", time.Minute, "how long the cluster may take to be healthy again")
 	flags.StringVar(&f.Dir, "dir", "", "`directory` for the clusters (default: a temporary one)")

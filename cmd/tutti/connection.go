@@ -21,6 +21,8 @@ type connection struct {
 
 func (c *connection) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.addrs, "addr", []string{defaultAddr}, "HOST:PORT of some of the cluster's nodes, comma-separated")
+	// --ca turns on TLS, without which no password is sent; its cost to a command was not measured. It is off because a
+	// cluster without credentials does not speak TLS. Give it whenever the nodes have --credentials. See journal/tls.md.
 	flags.StringVar(&c.ca, "ca", "", "connect with TLS, trusting the certificate authority in this `file`")
 	flags.StringVar(&c.passwordFile, "password-file", "", "`file` with the password; TUTTI_PASSWORD may hold the password instead")
 }

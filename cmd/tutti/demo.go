@@ -29,6 +29,8 @@ func demoCommand() *cobra.Command {
 	flags.IntVar(&cfg.Ensembles, "ensembles", admin.DefaultEnsembles, "number of ensembles")
 	flags.DurationVar(&cfg.Calm, "calm", 5*time.Second, "how long the sale runs before the freeze, and after")
 	flags.DurationVar(&cfg.Freeze, "freeze", 8*time.Second, "how long the node stays frozen")
+	// --keep leaves time to look at the console; there is no gain to measure. It is off so that the demo ends by itself.
+	// Turn it on to explore afterwards. No journal entry is about it.
 	flags.BoolVar(&cfg.Keep, "keep", false, "leave the cluster and its console running until Ctrl-C")
 	return cmd
 }

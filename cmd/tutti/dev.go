@@ -35,10 +35,14 @@ Like a node, it refuses a command whose keys are in different slots.`,
 	f.IntVar(&cfg.Ensembles, "ensembles", admin.DefaultEnsembles, "number of ensembles")
 	f.IntVar(&cfg.Peers, "peers", admin.DefaultPeers, "peers in each ensemble")
 	f.DurationVar(&cfg.Lease, "lease", 0, "length of a lease (default: that of tutti init)")
+	// --zones gives the nodes the --zone of "tutti serve"; there is no gain to measure. It is off because one machine is
+	// one zone. Turn it on to try out placement. See journal/placement.md.
 	f.IntVar(&cfg.Zones, "zones", 0, "deal the nodes out to this many zones")
 	f.StringVar(&cfg.Dir, "dir", "tutti-dev", "directory for the nodes' data and logs")
 	f.IntVar(&cfg.Port, "port", 7379, "client port of the first node; 0 picks free ports")
 	f.StringVar(&gatewayAddr, "gateway", "", "`address` of the gateway (default "+defaultGatewayAddr+" if --port is not given and that is free, else any free port)")
+	// --credentials turns on TLS and passwords, which took 17% off the peak of requests. It is off because this cluster is
+	// on loopback. Turn it on to test a client's security settings. See journal/tls.md.
 	f.StringVar(&cfg.Credentials, "credentials", "", "use TLS and passwords, from this `directory` made by \"tutti certs\"")
 	f.StringVar(&cfg.Backup, "restore", "", "create the cluster from the backup in this `directory`")
 	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")

@@ -73,7 +73,7 @@ func oneScenarioCommand(s scenario.Scenario) *cobra.Command {
 	if c.Victim != "" {
 		f.StringVar(&c.Victim, "victim", c.Victim, "node, root (its leader) or zone (one of five)")
 		// --kill times a failover after a crash and a restart; there is no gain to measure. It is off because the brief asks
-		// about a freeze. Turn it on to compare the two. See journal/freeze.md.
+		// about a freeze. Turn it on to compare the two. See journal/failover.md.
 		f.BoolVar(&c.Kill, "kill", false, "kill the victims and start them again, instead of freezing them")
 	}
 	if c.Add != 0 {
@@ -81,8 +81,8 @@ func oneScenarioCommand(s scenario.Scenario) *cobra.Command {
 	}
 	if s.Name == "rebalance" {
 		// --faults tests that views stay right while a rebalance is disturbed; there is no gain to measure. It is off because
-		// the faults spoil the figure for how long a rebalance takes. Turn it on to test a change to moves. See
-		// journal/rebalance.md.
+		// the faults spoil the figure for how long a rebalance takes. Turn it on to test a change to moves.
+		// journal/rebalance.md describes the scenario, and docs/scale.md has the runs with faults.
 		f.BoolVar(&c.Faults, "faults", false, "delay gossip by 10 s, and kill the root's leader, other leaders and incoming nodes")
 	}
 	return cmd

@@ -59,9 +59,9 @@ Exit status 78 means that starting it again will not help; the message says what
 	flags.Uint16Var(&f.peerPort, "peer-port", 0, "`port` for other nodes, instead of PORT+1")
 	flags.Uint16Var(&f.httpPort, "http-port", 0, "`port` for HTTP, instead of PORT+2")
 	flags.StringSliceVar(&f.join, "join", nil, "`addresses` of other nodes, comma-separated")
-	// With --zone on nodes in three zones or more, peers are placed so that the loss of one zone leaves a majority. That
-	// gain follows from the placement, and was not measured against a fleet without zones. It is off because a node cannot
-	// find out where it stands. Set it whenever machines share racks or power. See journal/placement.md.
+	// With --zone, peers are spread so that the loss of one zone leaves a majority, if there are three zones or more with
+	// enough nodes in each. That gain was not measured against a fleet without zones. It is off because a node cannot find
+	// out where it stands. Set it whenever machines share racks or power. See journal/placement.md.
 	flags.StringVar(&f.Zone, "zone", "", "the node's failure domain, such as a rack or an availability zone")
 	// --credentials turns on TLS and passwords, which keep strangers out, and took 17% (5 to 23%) off the peak of
 	// requests. It is off because the operator must make the certificates first, and a node on loopback needs none. Turn

@@ -26,7 +26,10 @@ import (
 )
 
 var (
-	addrs    = flag.String("addr", "", "`addresses` of a Tutti cluster, with commas (default: start a temporary one)")
+	addrs = flag.String("addr", "", "`addresses` of a Tutti cluster, with commas (default: start a temporary one)")
+	// -postgres lets processes on several machines share the sales. Its speed was not compared with SQLite's. It is off so
+	// that the example runs with only Go installed. Turn it on to run the parts as a real shop would. See
+	// journal/box-office.md.
 	postgres = flag.String("postgres", "", "`URL` of a PostgreSQL database (default: SQLite, which with -addr is kept in ./orders.db)")
 	listen   = flag.String("listen", "127.0.0.1:8080", "`address` of the web server")
 	holdTime = flag.Duration("hold", time.Minute, "how long a customer has to pay")

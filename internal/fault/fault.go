@@ -18,9 +18,9 @@ import (
 	"github.com/brightgate/tutti/internal/gossip"
 )
 
-// descriptorVariable names the inherited descriptor.
-// The hooks that it turns on let a test fail syncs and cut the power without being root; there is no gain to measure.
-// They are off because they destroy data on command. Only tests and "tutti chaos" should set it. See journal/chaos.md.
+// descriptorVariable names the inherited descriptor. The hooks that it turns on let a test fail syncs and cut the
+// power without being root; there is no gain to measure. They are off because they destroy data on command. Only
+// tests, "tutti chaos" and "tutti scenario" should set it. See journal/chaos.md.
 const descriptorVariable = "TUTTI_FAULT_FD"
 
 // State is everything that is wrong with a node. The zero value is health.

@@ -69,6 +69,9 @@ type Mode uint8
 
 const (
 	// Eager is the design: periodic exchanges, and news pushed at once.
+	// The others gain only something to compare it with, so they are off unless a test's hooks choose them. On 200 nodes a
+	// change spread in 36 ms by Eager, and in 3.2 s by Naive, which sent 1.66 MB a second from each idle node. See
+	// journal/gossip.md.
 	Eager Mode = iota
 	// Periodic leaves news to the exchanges, to show that they are enough.
 	Periodic

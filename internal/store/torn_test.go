@@ -188,6 +188,8 @@ func TestWhatIsCommittedCanBeReadBack(t *testing.T) {
 
 	// The largest batch takes several GiB of memory.
 	values := 1
+	// So it is tried only with this variable set, which gains a test of the limit and nothing to measure. Set it after a
+	// change to the log's frames. See journal/torn-writes.md.
 	if os.Getenv("TUTTI_TEST_LARGE") != "" {
 		values = maxBatchBytes/maxValueBytes - 1
 	} else if testing.Short() {

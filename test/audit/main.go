@@ -23,15 +23,19 @@ import (
 )
 
 var (
-	bin       = flag.String("bin", "", "the tutti binary; ./run builds it, unless TUTTI names one")
-	office    = flag.String("office", "", "the box office's binary; ./run builds it, unless BOXOFFICE names one")
-	root      = flag.String("root", ".", "the project's root; ./run sets it")
-	which     = flag.String("scenario", "", "the scenarios to run, comma-separated (default all; see -list)")
-	seed      = flag.Uint64("seed", 1, "picks the order of the faults, their victims and their lengths")
-	seeds     = flag.Int("seeds", 1, "run this many seeds, from -seed on")
-	rounds    = flag.Int("rounds", 1, "go through each scenario's episodes this many times")
-	only      = flag.String("episodes", "", "run these episodes or stories, comma-separated, in place of the scenario's own")
-	lanes     = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 6)")
+	bin    = flag.String("bin", "", "the tutti binary; ./run builds it, unless TUTTI names one")
+	office = flag.String("office", "", "the box office's binary; ./run builds it, unless BOXOFFICE names one")
+	root   = flag.String("root", ".", "the project's root; ./run sets it")
+	which  = flag.String("scenario", "", "the scenarios to run, comma-separated (default all; see -list)")
+	seed   = flag.Uint64("seed", 1, "picks the order of the faults, their victims and their lengths")
+	seeds  = flag.Int("seeds", 1, "run this many seeds, from -seed on")
+	rounds = flag.Int("rounds", 1, "go through each scenario's episodes this many times")
+	only   = flag.String("episodes", "", "run these episodes or stories, comma-separated, in place of the scenario's own")
+	lanes  = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 6)")
+	// -tls checks the promises over TLS everywhere. It is off so that a run covers plain clusters too; use it once before
+	// a release. -record keeps evidence that is otherwise thrown away, and is off because that is large; use it to look
+	// into a run that passed. -strict excuses nothing, and is off because no server can close those gaps; use it to see
+	// them. None has a gain to measure. See journal/audit-of-47501fc.md.
 	secure    = flag.Bool("tls", false, "give every scenario credentials, and not just some")
 	narrow    = flag.Int("cores", 0, "run each scenario on this many cores, up to 4, in place of its own number")
 	busyLoops = flag.Int("busy", 0, "run this many busy loops beside each scenario, in place of its own number")

@@ -7,9 +7,13 @@
 **Fix.** While another export waits, a reader that has taken nothing for 2 s is dropped. An address that finds all eight places taken also gets a spare one of its own, of which there are eight more.
 So readers at up to seven other addresses cannot keep a backup waiting, however many or slow they are.
 
-**Tests.** `operate.TestReadersThatStallDoNotKeepABackupWaiting` and `admin.TestReadersAtOtherAddressesKeepNoBackupWaiting`.
+Readers at the backup's own address, or at eight others, still could. So the admin password has eight spares of its own, and when the HTTP port is full, each role at an address counts by itself. Otherwise such readers
+could have had the backup's connections closed, as the oldest of their address.
 
-**What remains.** A client with the read password can still delay a backup, from the backup's own address or from eight others, by reading steadily but slowly, or with hundreds of connections. Its requests are the same as those of a
-backup over a slow link, for which that password is enough. `operate.TestKnownU3EnoughReadersThatStallDelayABackup` shows it.
+**Tests.** `operate.TestReadersThatStallDoNotDelayABackupWithTheAdminPassword`, `admin.TestReadersAtAnyAddressesKeepNoBackupWithTheAdminPasswordWaiting`, `admit.TestAFloodWithOnePasswordTakesNoPlaceOfAnotherAtItsAddress`,
+`operate.TestReadersThatStallDoNotKeepABackupWaiting` and `admin.TestReadersAtOtherAddressesKeepNoBackupWaiting`.
 
-**Cost.** Of two backups at once, one whose disk stalls for 2 s starts that ensemble again. A node may hold up to 16 snapshots instead of eight.
+**What remains.** A client with the read password can still delay a backup that lacks the admin password, from the backup's own address or from eight others, by reading steadily but slowly, or with hundreds of connections. Its requests are the same as those of a
+backup over a slow link, for which that password is enough. Any rule that dropped them sooner would drop such a backup, and any that gave them all places would leave the snapshots unbounded. `operate.TestKnownU3EnoughReadersThatStallDelayABackup` shows it.
+
+**Cost.** Of two backups at once, one whose disk stalls for 2 s starts that ensemble again. A node may hold up to 24 snapshots instead of eight.

@@ -68,7 +68,7 @@ func (op *snapshotOp) Run(tx *kv.Txn) { op.Snapshot = tx.Snapshot() }
 // export streams an ensemble's keys. The snapshot is a read like any other: it is taken under
 // the lease, and sent only once everything in it is committed.
 func (s *Server) export(w http.ResponseWriter, r *http.Request) {
-	leave := s.exports.enter(r.Context(), auth.Source(r.RemoteAddr))
+	leave := s.exports.enter(r.Context(), auth.Source(r.RemoteAddr), roleOf(r))
 	if leave == nil {
 		return
 	}
@@ -93,12 +93,13 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 
 // exports bounds how many snapshots are held for backups. All callers share maxExports places. As many
 // more are spares, of which one address may have one, so that readers elsewhere cannot keep it waiting.
+// The admin password has as many spares again, so that nobody without it can keep its backup waiting at all.
 type exports struct {
 	shared  chan struct{}
 	waiting atomic.Int64
 
-	mu     sync.Mutex
-	spares map[netip.Addr]*spare
+	mu                  sync.Mutex
+	spares, adminSpares map[netip.Addr]*spare
 }
 
 // spare is an address's own place. It lasts for as long as any export holds it or waits for it.
@@ -108,11 +109,11 @@ type spare struct {
 }
 
 func newExports() *exports {
-	return &exports{shared: make(chan struct{}, maxExports), spares: map[netip.Addr]*spare{}}
+	return &exports{shared: make(chan struct{}, maxExports), spares: map[netip.Addr]*spare{}, adminSpares: map[netip.Addr]*spare{}}
 }
 
 // enter waits for a place, and returns the function that gives it back, or nil if ctx ends first.
-func (e *exports) enter(ctx context.Context, from netip.Addr) (leave func()) {
+func (e *exports) enter(ctx context.Context, from netip.Addr, role auth.Role) (leave func()) {
 	select {
 	case e.shared <- struct{}{}:
 		return func() { <-e.shared }
@@ -120,7 +121,7 @@ func (e *exports) enter(ctx context.Context, from netip.Addr) (leave func()) {
 	}
 	e.waiting.Add(1)
 	defer e.waiting.Add(-1)
-	own, done := e.spareFor(from)
+	own, done := e.spareFor(from, role)
 	select {
 	case own <- struct{}{}:
 		return func() { <-own; done() }
@@ -133,23 +134,27 @@ func (e *exports) enter(ctx context.Context, from netip.Addr) (leave func()) {
 }
 
 // spareFor returns an address's own place, or nil if all spares are given out. The caller must call done.
-func (e *exports) spareFor(from netip.Addr) (place chan struct{}, done func()) {
+func (e *exports) spareFor(from netip.Addr, role auth.Role) (place chan struct{}, done func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	s := e.spares[from]
+	spares := e.spares
+	if role == auth.Admin {
+		spares = e.adminSpares
+	}
+	s := spares[from]
 	if s == nil {
-		if len(e.spares) == maxExports {
+		if len(spares) == maxExports {
 			return nil, func() {}
 		}
 		s = &spare{place: make(chan struct{}, 1)}
-		e.spares[from] = s
+		spares[from] = s
 	}
 	s.users++
 	return s.place, func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		if s.users--; s.users == 0 {
-			delete(e.spares, from)
+			delete(spares, from)
 		}
 	}
 }

@@ -172,14 +172,22 @@ func (s *Server) require(needed auth.Role, next http.Handler) http.Handler {
 			rpc.Fail(w, &rpc.Error{Code: http.StatusUnauthorized, Message: "the password is missing or wrong: give --password-file, or set TUTTI_PASSWORD"})
 			return
 		}
-		admit.FromContext(r.Context()).Trust()
+		admit.FromContext(r.Context()).TrustAs(role)
 		w.Header().Del("Connection")
 		if role < needed {
 			rpc.Fail(w, &rpc.Error{Code: http.StatusForbidden, Message: "this takes the " + needed.String() + " password"})
 			return
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), roleKey{}, role)))
 	})
+}
+
+type roleKey struct{}
+
+// roleOf returns the role that require has found.
+func roleOf(r *http.Request) auth.Role {
+	role, _ := r.Context().Value(roleKey{}).(auth.Role)
+	return role
 }
 
 // authenticate takes a password as a bearer token or, for browsers, by basic authentication.

@@ -2,6 +2,7 @@ package operate_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -269,6 +270,41 @@ func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
 	defer cancel()
 	_, err := c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
 	knownbug.Allow(t, "U3", err)
+}
+
+// These readers have the backup's own address.
+func TestReadersThatStallDoNotDelayABackupWithTheAdminPassword(t *testing.T) {
+	dir := t.TempDir()
+	must(t, auth.Generate(dir, nil, time.Hour))
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: dir})
+	writer, err := auth.LoadClient(auth.ClientFiles(dir, auth.Write))
+	must(t, err)
+	cl, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), TLS: writer.TLS, Password: writer.Password})
+	must(t, err)
+	defer cl.Close()
+	value := strings.Repeat("x", 512<<10)
+	for i := range 24 {
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
+	}
+	reader, err := auth.LoadClient(auth.ClientFiles(dir, auth.Read))
+	must(t, err)
+	operator, err := admin.NewClient(c.Addrs(), reader)
+	must(t, err)
+	defer operator.Close()
+	status, err := operator.Status(devtest.Context(t), false)
+	must(t, err)
+	at := strings.TrimPrefix(c.Node("n0").URL, "https://")
+	for range 200 {
+		conn, err := tls.Dial("tcp", at, reader.TLS)
+		must(t, err)
+		defer conn.NetConn().Close()
+		fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\nAuthorization: Bearer %s\r\n\r\n", at, status.Cluster, reader.Password)
+	}
+	// Behind all of them, it would wait for over 40 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
+	must(t, err)
 }
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.

@@ -56,8 +56,8 @@ type listener struct {
 func Listen(l net.Listener, limits Limits, log *slog.Logger) net.Listener {
 	return &listener{
 		Listener: l, limits: limits, log: log.With("port", l.Addr().String()),
-		strangers: places{held: map[netip.Addr]int{}},
-		trusted:   places{held: map[netip.Addr]int{}},
+		strangers: places{held: map[source]int{}},
+		trusted:   places{held: map[source]int{}},
 	}
 }
 
@@ -72,7 +72,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &Conn{Conn: socket, listener: l, source: auth.Source(socket.RemoteAddr().String())}
+		c := &Conn{Conn: socket, listener: l, source: source{address: auth.Source(socket.RemoteAddr().String())}}
 		c.closed, c.markClosed = context.WithCancel(context.Background())
 		loser := l.placeStranger(c)
 		// Waiting serves callers in turn, even those that share an address with a flood. But a
@@ -83,7 +83,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		if loser != nil {
 			loser.Close()
-			l.warn("too many connections have not authenticated, so some are being closed", "from", loser.source)
+			l.warn("too many connections have not authenticated, so some are being closed", "from", loser.source.address)
 		}
 		if loser != c {
 			return c, nil
@@ -111,7 +111,7 @@ func (l *listener) placeStranger(c *Conn) (loser *Conn) {
 }
 
 // placeTrusted returns the connection that must go to make room for c, or nil.
-func (l *listener) placeTrusted(c *Conn) (loser *Conn) {
+func (l *listener) placeTrusted(c *Conn, role auth.Role) (loser *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.in != &l.strangers {
@@ -119,6 +119,7 @@ func (l *listener) placeTrusted(c *Conn) (loser *Conn) {
 	}
 	c.deadline.Stop()
 	l.strangers.remove(c)
+	c.source.role = role
 	if len(l.trusted.conns) >= l.limits.Trusted {
 		loser = l.trusted.firstToGo()
 		l.trusted.remove(loser)
@@ -151,10 +152,16 @@ func (l *listener) warn(message string, args ...any) {
 	}
 }
 
+// source is whose a connection is. Callers at one address are told apart once they have shown different passwords.
+type source struct {
+	address netip.Addr
+	role    auth.Role // under the listener's lock
+}
+
 // places is the connections of one kind, oldest first, and how many each source holds.
 type places struct {
 	conns []*Conn
-	held  map[netip.Addr]int
+	held  map[source]int
 }
 
 func (p *places) add(c *Conn) {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightgate/tutti/internal/auth"
 )
 
 const patience = 10 * time.Second
@@ -142,6 +144,21 @@ func TestStrangersRunOutOfTimeAndTheTrustedOutOfPlaces(t *testing.T) {
 		p.connect("10.0.0.3").Trust()
 		if isOpen(operator) || !isOpen(second) {
 			t.Error("the oldest trusted connection has not made room")
+		}
+	})
+}
+
+func TestAFloodWithOnePasswordTakesNoPlaceOfAnotherAtItsAddress(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		const shared = "10.0.0.1"
+		operator := p.connect(shared)
+		operator.listener.limits.Trusted = 3
+		operator.TrustAs(auth.Admin)
+		for range 10 {
+			p.connect(shared).TrustAs(auth.Read)
+		}
+		if !isOpen(operator) {
+			t.Error("the operator's connection was closed")
 		}
 	})
 }

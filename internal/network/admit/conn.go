@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/auth"
 )
 
 // Conn is an accepted connection. It keeps its place until its own Close is called, so closing
@@ -14,7 +15,7 @@ import (
 type Conn struct {
 	net.Conn
 	listener   *listener
-	source     netip.Addr
+	source     source
 	opened     time.Time
 	closed     context.Context
 	markClosed context.CancelFunc
@@ -80,14 +81,17 @@ func Of(c net.Conn) *Conn {
 }
 
 // Trust records that the other end has authenticated. It may be repeated, and does nothing if c is nil.
-func (c *Conn) Trust() {
+func (c *Conn) Trust() { c.TrustAs(auth.None) }
+
+// TrustAs is Trust for a caller whose role is known. The first role counts.
+func (c *Conn) TrustAs(role auth.Role) {
 	if c == nil || c.trusted.Load() {
 		return
 	}
 	c.trusted.Store(true)
-	if loser := c.listener.placeTrusted(c); loser != nil {
+	if loser := c.listener.placeTrusted(c, role); loser != nil {
 		loser.Close()
-		c.listener.warn("too many authenticated connections, so some are being closed", "from", loser.source)
+		c.listener.warn("too many authenticated connections, so some are being closed", "from", loser.source.address)
 	}
 }
 

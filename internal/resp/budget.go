@@ -45,6 +45,8 @@ type resources struct {
 	memory, tunnels *fair.Pool
 	// processors is for work that holds no lock, and is measured as it runs.
 	processors *fair.Queue
+	// longRuns has places for the long scripts of all clients: twice as many as any one client may have.
+	longRuns *fair.Queue
 	// store is for work under the node's locks and on the disks, which goes by the prices below.
 	store *fair.Queue
 	// hugeWrites spaces out the writes that stall the node for tens of milliseconds. They have a queue of
@@ -71,6 +73,7 @@ func newResources(c Config) *resources {
 		memory:     l.NewPool(int(c.BufferBytes), burst),
 		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
 		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
+		longRuns:   l.NewQueue(placesFor(2 * longScriptsEach())),
 		store:      l.NewQueue(store),
 		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
 		rota:       l.NewRota(),
@@ -90,8 +93,13 @@ type budget struct {
 // longScripts has a few places, which scripts that prove long keep to the end of a run. Each client has its own,
 // or a greedy one could keep them all while its scripts waited behind its other work.
 func (b *budget) longScripts() *fair.Queue {
-	places := max(runtime.GOMAXPROCS(0)/2, 2)
-	return b.account.OwnQueue(fair.Capacity{Window: time.Duration(places+1) * turnCost})
+	return b.account.OwnQueue(placesFor(longScriptsEach()))
+}
+
+func longScriptsEach() int { return max(runtime.GOMAXPROCS(0)/2, 2) }
+
+func placesFor(scripts int) fair.Capacity {
+	return fair.Capacity{Window: time.Duration(scripts+1) * turnCost}
 }
 
 func (b *budget) evicted() bool { return b.life.Err() != nil }

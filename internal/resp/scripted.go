@@ -31,6 +31,9 @@ const (
 	// A request is long once it has had shortSlices. It must then find a place within placePatience of its start,
 	// which leaves it time to finish.
 	shortSlices, placePatience = 5, costlyPatience * 2 / 3
+	// commonPlaceFor is how long a script keeps its place in longRuns. It then goes on without, so that greedy
+	// clients, whose scripts wait behind their other work, cannot keep anybody from a place until it is too late.
+	commonPlaceFor = 250 * time.Millisecond
 
 	// keyCost is the memory that a draft needs for a key, besides its name.
 	keyCost = 128
@@ -67,6 +70,8 @@ type scripted struct {
 	// slices counts the calls of pause, and hasPlace is set while it has one among the long scripts.
 	slices   int
 	hasPlace bool
+	// commonPlace is nil until it has had a place in longRuns too, and gives that back when it fires.
+	commonPlace *time.Timer
 	// loan covers compiledBytes, and the run under way.
 	loan          fair.Loan
 	compiledBytes int
@@ -168,12 +173,28 @@ func (s *scripted) takePlace() *wire.Error {
 	if s.slices <= shortSlices || s.hasPlace {
 		return nil
 	}
-	err := s.payWithin(placePatience, s.conn.budget.longScripts(), turnCost)
-	s.hasPlace = err == nil
-	return err
+	b := &s.conn.budget
+	if err := s.payWithin(placePatience, b.longScripts(), turnCost); err != nil {
+		return err
+	}
+	s.hasPlace = true
+	if s.commonPlace != nil {
+		return nil
+	}
+	if err := s.payWithin(placePatience, b.longRuns, turnCost); err != nil {
+		return err
+	}
+	s.commonPlace = time.AfterFunc(commonPlaceFor, b.leaveLongRuns)
+	return nil
 }
 
+func (b *budget) leaveLongRuns() { b.longRuns.Leave(b.account, turnCost, turnCost) }
+
 func (s *scripted) leavePlace() {
+	if s.commonPlace != nil && s.commonPlace.Stop() {
+		s.conn.budget.leaveLongRuns()
+	}
+	s.commonPlace = nil
 	if s.hasPlace {
 		s.hasPlace = false
 		s.conn.budget.longScripts().Leave(s.conn.budget.account, turnCost, turnCost)

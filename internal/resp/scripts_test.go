@@ -9,12 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/resp/wire"
 	"github.com/brightgate/tutti/internal/slot"
 )
@@ -213,22 +214,18 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	}
 }
 
-// finishedInACrowd counts the long scripts that some callers get through two processors. Each has the
+// finishedInACrowd counts the runs of a script that some callers get through a server. Each has the
 // address that host gives it.
-func finishedInACrowd(t testing.TB, callers int, host func(caller int) byte, lasting time.Duration) int64 {
-	const longScript = "local x = 0 for i = 1, 150000 do x = x + i end return 1"
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	f := start(t, Config{})
+func finishedInACrowd(f *fixture, request []string, callers int, host func(caller int) byte, lasting time.Duration) int64 {
 	var finished atomic.Int64
 	var calling sync.WaitGroup
 	end := time.Now().Add(lasting)
 	for i := range callers {
-		near, far := net.Pipe()
-		f.admit(fromAddress{far, host(i)})
-		c := f.newClient(near)
+		c := f.dialFrom(host(i))
 		calling.Go(func() {
+			defer c.Close()
 			for time.Now().Before(end) {
-				if c.do("EVAL", longScript, "0"); c.reply() == "1" {
+				if c.do(request...); c.reply() == "1" {
 					finished.Add(1)
 				}
 			}
@@ -238,23 +235,79 @@ func finishedInACrowd(t testing.TB, callers int, host func(caller int) byte, las
 	return finished.Load()
 }
 
-func oneHost(int) byte { return 1 }
+func oneHost(int) byte        { return 1 }
+func ownHost(caller int) byte { return byte(caller) }
 
-func TestKnownA17LongScriptsOfManyClientsRunOutOfTimeTogether(t *testing.T) {
-	few := finishedInACrowd(t, 2, oneHost, time.Second)
-	crowd := finishedInACrowd(t, 250, func(i int) byte { return byte(i) }, time.Second)
-	var failure error
-	if crowd < few/2 {
-		failure = fmt.Errorf("%d scripts of 250 clients finished, and %d of one client's", crowd, few)
+// slowReads makes a script's work take time in a bubble, where the clock stands still while Lua runs.
+// The slot of the key stuck becomes very slow once its scripts have proved long.
+type slowReads struct {
+	*fakeNode
+	began time.Time
+}
+
+func (n slowReads) Read(at int, tx *kv.Txn, op kv.Op) bool {
+	time.Sleep(script.Slice)
+	if at == slot.Of("stuck") && time.Since(n.began) > 25*time.Millisecond {
+		time.Sleep(costlyPatience)
 	}
-	knownbug.Allow(t, "A17", failure)
+	return n.fakeNode.Read(at, tx, op)
+}
+
+// twentySlices is a script that takes about 4 ms with slowReads.
+func twentySlices(tag string) []string {
+	return []string{"EVAL_RO", "for i = 1, 20 do redis.call('get', KEYS[1] .. i) for j = 1, 2500 do end end return 1", "1", "{" + tag + "}"}
+}
+
+// onTwoProcessors runs a test in a bubble, so that its result does not depend on the machine.
+func onTwoProcessors(t *testing.T, test func(*testing.T, *fixture)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, Server: NewServer(Config{Backend: slowReads{newFakeNode(), time.Now()}})}
+		defer f.Shutdown(t.Context())
+		test(t, f)
+	})
+}
+
+func TestLongScriptsOfManyClientsDoNotRunOutOfTimeTogether(t *testing.T) {
+	onTwoProcessors(t, func(t *testing.T, f *fixture) {
+		few := finishedInACrowd(f, twentySlices("a"), 2, oneHost, time.Second)
+		crowd := finishedInACrowd(f, twentySlices("a"), 250, ownHost, time.Second)
+		if few == 0 || crowd < few/2 {
+			t.Errorf("%d scripts of 250 clients finished, and %d of one client's", crowd, few)
+		}
+	})
+}
+
+// These clients' scripts get on as slowly as those that wait behind their client's other work.
+func TestAFewClientsCannotKeepEveryPlaceForLongScripts(t *testing.T) {
+	onTwoProcessors(t, func(t *testing.T, f *fixture) {
+		for host := range byte(4) {
+			c := f.dialFrom(host)
+			defer c.Close()
+			c.do(twentySlices("stuck")...)
+		}
+		time.Sleep(costlyPatience / 10)
+		if f.resources.longRuns.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), turnCost) {
+			t.Fatal("they have not taken every place")
+		}
+		polite := f.dialFrom(99)
+		defer polite.Close()
+		polite.do(twentySlices("a")...)
+		polite.expect("1")
+	})
 }
 
 // BenchmarkACrowdOfLongScripts counts those that finish in 4 s. Run it with -benchtime 1x.
 func BenchmarkACrowdOfLongScripts(b *testing.B) {
-	for _, callers := range []int{2, 200, 800} {
-		b.Run(fmt.Sprint(callers), func(b *testing.B) {
-			b.ReportMetric(float64(finishedInACrowd(b, callers, oneHost, 4*time.Second)), "finished")
+	long := []string{"EVAL", "local x = 0 for i = 1, 150000 do x = x + i end return 1", "0"}
+	run := func(name string, callers int, host func(int) byte) {
+		b.Run(name, func(b *testing.B) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+			b.ReportMetric(float64(finishedInACrowd(start(b, Config{}), long, callers, host, 4*time.Second)), "finished")
 		})
 	}
+	for _, callers := range []int{2, 200, 800} {
+		run(fmt.Sprint(callers), callers, oneHost)
+	}
+	run("250 clients", 250, ownHost)
 }

@@ -1,17 +1,26 @@
 # A16: two suspicions about logins and waits
 
-[An earlier review](second-review-of-scripts-and-gateways.md) suspected both. Both are real, and one is fixed.
+[An earlier review](second-review-of-scripts-and-gateways.md) suspected both. Both are real. One is fixed, and the other in part.
 
 ## The waits that a Go client has not sent yet
 
 While a node read nothing, every new wait was added to its connection's queue, until the client gave the node up after three seconds. In a gateway, callers choose how large that gets.
 Now, once 4 MiB are unsent, a new wait polls instead. That costs it up to some tens of milliseconds. `client.TestWaitsForANodeThatReadsNothingTakeBoundedMemory` fails without the fix.
 
-## Guesses from ever new addresses: open
+## Guesses from ever new addresses
 
-A gateway asks the cluster about each password that it does not know yet, and the nodes allow one address 50 wrong ones a second. Addresses that have failed go last. But 400 first guesses, from 400 addresses,
+A gateway asks the cluster about each password that it does not know yet, and the nodes allow one address 50 wrong ones a second. Addresses that had failed went last. But 400 first guesses, from 400 addresses,
 kept an honest first login out (`gateway.TestKnownA16GuessesFromEverNewAddressesKeepAFirstLoginOut`). Passwords that the gateway knows already are not affected.
 
-We made no change. Until the cluster has been asked, an honest first login and a first guess look the same, so no order of asking helps, and asking faster is guessing faster.
+**Trying again did not help either.** Beside a steady 200 to 1,000 guesses a second, an honest caller that kept trying for 8 s got in in none of eight runs. There were two causes.
+
+- In an overfull queue, whoever came to the head had hardly any time left. The gateway asked all the same and gave up, but the question stayed in the node's queue for the gateway's address, so no later one was answered in time.
+  Now the cluster is not asked about a login that has under 250 ms left.
+- A second try waited behind all the first guesses. Now addresses whose last try failed take turns with the rest. That alone let the honest caller in in five runs of eight, after 3 to 6 s, and never beside 1,000 guesses a second.
+
+With both, it was in after 1.2 s, at its first or second try, in four runs of four. When each guessing address also tried twice, it took 8 and 21 tries, and 2.1 and 3.4 s.
+`gateway.TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut` fails without either. The cost is that beside a guesser that keeps trying, new addresses have half of the gateway's questions.
+
+**The first try can still be refused, and no order of asking can cure that.** Until the cluster has been asked, it looks the same as a first guess. Only about 70 of those that come together can be asked about in time, and asking faster is guessing faster.
 A gateway could check passwords itself if it were given their digests, but that is a new feature, and it now holds no secrets.
 Keeping digests of the passwords that it has seen on disk would not help the first login either, and would be such a secret.

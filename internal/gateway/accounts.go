@@ -27,6 +27,9 @@ const (
 	maxAccounts = 256
 	// guesserPatience is short, because other sources may be queued behind a guesser in auth.GuessLimiter.
 	guesserPatience = 100 * time.Millisecond
+	// leastTimeToAsk is what a login must have left, for the cluster to be asked. A question that is given up stays in
+	// the node's queue for this address, and a stream of those would leave no later one time for its answer.
+	leastTimeToAsk = 250 * time.Millisecond
 )
 
 var (
@@ -65,16 +68,18 @@ type accounts struct {
 	// asking has a token while the cluster is asked about a new password. Nodes slow down an address
 	// from which wrong ones come, so a crowd of guesses would hold up the gateway's own connections.
 	asking chan struct{}
-	// guessing has a token while one of the guessers is asking, or waiting to.
-	guessing chan struct{}
-	guessers guessers
+	// guessing has a token while one of the guessers is asking, or waiting to, and arriving while any other source is.
+	// So the two kinds take turns, and a crowd of either does not keep the other out.
+	guessing, arriving chan struct{}
+	guessers           guessers
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
 }
 
 func newAccounts(cfg Config) *accounts {
-	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), guessing: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
+	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
+	a.guessing, a.arriving = make(chan struct{}, 1), make(chan struct{}, 1)
 	if cfg.ClusterTLS == nil {
 		a.anonymous = new(account)
 	}
@@ -155,23 +160,26 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 	if known := a.acquire(key); known != nil {
 		return a.recheck(ctx, known, user, password)
 	}
+	kind, patience := a.arriving, ctx.Done()
 	if a.guessers.add(from) {
-		// Only one guesser at a time waits among the others, so a crowd of them keeps nobody out.
+		brief, cancel := context.WithTimeout(ctx, guesserPatience)
+		defer cancel()
+		kind, patience = a.guessing, brief.Done()
+	}
+	for _, turn := range [...]chan struct{}{kind, a.asking} {
 		select {
-		case a.guessing <- struct{}{}:
-			defer func() { <-a.guessing }()
-		case <-time.After(guesserPatience):
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-patience:
 			return nil, errBusy
 		}
+		if known := a.acquire(key); known != nil {
+			return a.recheck(ctx, known, user, password)
+		}
+		patience = ctx.Done()
 	}
-	select {
-	case a.asking <- struct{}{}:
-		defer func() { <-a.asking }()
-	case <-ctx.Done():
+	if time.Until(deadline) < leastTimeToAsk {
 		return nil, errBusy
-	}
-	if known := a.acquire(key); known != nil {
-		return a.recheck(ctx, known, user, password)
 	}
 	if a.full() {
 		return nil, errManyAccounts
@@ -313,8 +321,9 @@ func (a *accounts) close() {
 
 // guessers is the sources whose last attempt with a new password has not succeeded.
 type guessers struct {
-	mu      sync.Mutex
-	sources map[netip.Addr]bool
+	mu sync.Mutex
+	// earlier is what sources was when it last got full, so that a source which has just been added is not forgotten.
+	sources, earlier map[netip.Addr]bool
 }
 
 // add notes an attempt, and reports whether its source was a guesser already.
@@ -324,9 +333,9 @@ func (g *guessers) add(from netip.Addr) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.sources == nil || len(g.sources) >= most {
-		g.sources = make(map[netip.Addr]bool)
+		g.earlier, g.sources = g.sources, make(map[netip.Addr]bool)
 	}
-	already := g.sources[from]
+	already := g.sources[from] || g.earlier[from]
 	g.sources[from] = true
 	return already
 }
@@ -335,4 +344,5 @@ func (g *guessers) remove(from netip.Addr) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.sources, from)
+	delete(g.earlier, from)
 }

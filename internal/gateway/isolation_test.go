@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -130,6 +133,42 @@ func TestAGuesserDoesNotQueueAheadOfOthers(t *testing.T) {
 	if _, err := a.login(deadline, from, "", "second guess"); err != errBusy || time.Now().After(deadline) {
 		t.Errorf("a second guess waited among the others, and got %v", err)
 	}
+}
+
+type slowWriter struct{}
+
+func (slowWriter) Write(b []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return len(b), nil
+}
+
+// These accounts have no cluster, so a login about which they try to ask gets errNoReply. Logging that
+// takes as long as a node makes a guess wait.
+func TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAccounts(Config{Log: slog.New(slog.NewTextHandler(slowWriter{}, nil))})
+		var logins sync.WaitGroup
+		defer logins.Wait()
+		isAsked := func(from int) bool {
+			deadline := time.Now().Add(answerWithin)
+			_, err := a.login(deadline, netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "", "password")
+			if time.Now().After(deadline) && err == errNoReply {
+				t.Error("a question was asked too late for its answer, and would have stayed in the node's queue")
+			}
+			return err == errNoReply
+		}
+		logins.Go(func() {
+			for from := 1; from <= 6000; from++ {
+				logins.Go(func() { isAsked(from) })
+				time.Sleep(time.Millisecond)
+			}
+		})
+		time.Sleep(3500 * time.Millisecond) // The list of guessers gets full between the two tries.
+		isAsked(0)
+		if began := time.Now(); !isAsked(0) || time.Since(began) > guesserPatience {
+			t.Errorf("a second try was refused, or kept waiting, after %v", time.Since(began))
+		}
+	})
 }
 
 func TestAnOrdinaryReadNeedsNoPlace(t *testing.T) {

@@ -39,6 +39,6 @@ Those that a fix explains are in its file. These two have no certain cause:
 
 - `chaos.TestSlice` failed under the race detector, with outages of up to 30 s, while it shared eight cores with `e2e/fleet` and other work. It passed with those cores to itself, and in the full suite on 32.
   Its part `lasting` also once left a cut-off client unserved for 4.16 s on a busy machine. Both look like [T4](t04-starved-clients.md), which is open.
-- `resp.TestTheHeapStaysWithinWhatIsCharged` failed once on a busy machine, before the last fixes to S4, and its output was not kept.
+- `resp.TestTheHeapStaysWithinWhatIsCharged` failed once on a busy machine, before the last fixes to S4, and its output was not kept. [A likely cause](s04-uncharged-memory.md#a-failure-of-the-heaps-test) was found later.
 
 One new test, `server.TestRecordsThatCannotBeReadAreRefusedForGood`, failed once with "address already in use". It gave up its cluster's reserved ports and then used them, while other tests could take them. It now keeps them.

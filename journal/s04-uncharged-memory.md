@@ -44,3 +44,17 @@ A pipeline of reads through a gateway is about 800 deep instead of over 2,000. I
 The cache of scripts was already bounded, at 32 MiB, and is still charged to nobody. Parsing and queueing take time and not memory, and belong with [S9](s09-busy-connections.md).
 
 **Programs that share an address and a password** are one client, and nothing but the sizes of their requests tells them apart. So a hoard that is spread over hundreds of connections can make the large request of another such program pay (`fair.TestKnownS4GreedOverManyConnectionsMakesAnotherProgramPay`, which is expected to fail).
+
+We tried sparing whoever asks for under a hundredth of the pool, and recalling its client's other loans instead. That passes the test, and we took it out again. The same 301 connections, byte for byte, may be
+300 modest programs and the first connection of a greedy one, which could then end all their waits by asking for a little more each time. One of the two cases must lose under any rule, and the rule that stands never lets a larger
+holding push out a smaller. A name that a connection gives itself would not help, since a hoarder can give each its own. The remedy is to give the programs different addresses or roles.
+
+## A failure of the heap's test
+
+`resp.TestTheHeapStaysWithinWhatIsCharged` once failed on a busy machine, and its output was not kept. We have since run it 108 times, 30 of them under the race detector and 48 with twelve copies on two cores, without a failure.
+We also had it print its margins, and look only once each case had settled. The least margin was 2.3 MiB of the 4 that it allows.
+
+The one failure that we could bring back is of its first version, at f4ecbd0, in 20 runs of 20. There the test's own stand-in for a node never called `Hub.Mark`, so the hub kept the last write under each prefix, which was 5 MB.
+That was mended in f0a3439, and with that line alone it passes 20 of 20. It fits the time of the failure, but without the output we cannot be sure.
+
+One thing does depend on chance. After the case of `CAS.WAIT`, about 5 MB of that case's server stay alive into the next cases, most likely through its stopped timers of 5 s. A case that is over its allowance looks again for 10 s, which covers that.

@@ -37,3 +37,6 @@ One more reading of the clock for each batch. While a process is crowded, each b
 Of a client with over 256 connections that have borrowed, and none a 256th of the pool, the one that pays is the largest of 256 picked at random.
 
 **Programs that share an address and a password** are one client, and nothing but the sizes of their requests tells them apart. So a long pipeline waits as long as the flood of another such program does (`fair.TestKnownS9ALongPipelineAtAFloodsAddressWaitsAsTheFloodDoes`, which is expected to fail).
+
+We tried letting the larger batch go first. That passes the test, but a short request then waits behind the whole flood (`fair.TestARotaStarvesNobody` fails), so we took it out again. Letting a new connection go first would reward a flood that reconnects.
+No order can cure this: the pipeline's connection sends just what one of the flood's might. It waits for a number of rounds that its size bounds. The remedy is to give the programs different addresses or roles.

@@ -40,7 +40,8 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
   (`sim.TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend`). No election can safely drop that write. Had the two acknowledged it, and then come back with old disks, all five disks would be just the same, and a client would have been told that it was done.
   The leader could tell the two apart only by syncing every commit before it answers, which would double the time of a write.
 - The same holds if a node's uncommitted writes have replaced over 16 MiB (`sim.TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB`). One write may replace any amount, so any bound can be passed, and without one a client could use up the node's memory.
-  Refusing such writes would fail honest deletes on sound links.
+  Refusing such writes would fail honest deletes on sound links. We tried leaving out of the bound what a write frees, since the node had that memory anyway, and the test passed. But a withdrawal must put all the old values back on disk
+  in one batch. After a short delete of many large values that could fill the disk, or pass the store's limit of 1 GiB for a batch, which is worse than the wait. So that was not kept.
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
 

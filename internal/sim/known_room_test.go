@@ -55,3 +55,28 @@ func TestKnownA13AFollowerWithoutRoomForASecondCopyNeverCatchesUp(t *testing.T) 
 	})
 	knownbug.Expect(t, "A13", failure)
 }
+
+// This is why such a follower may not just drop its old state. Without its mark, one lost disk of three would leave no majority that has one.
+func TestAFollowerWithoutRoomForASecondCopyStillHelpsToSurviveALostDisk(t *testing.T) {
+	p := calm(4, 1)
+	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		lost, b, c := cast[0], cast[1], cast[2]
+		everything := bulk{count: 2000, value: make([]byte, 500)}
+		s.require(s.outcomeOf(everything) == kv.Done, "the keys were not written")
+		s.pass(s.lease)
+		needs := c.core.DiskNeeds()
+		c.crash()
+		s.require(s.outcomeOf(everything) == kv.Done, "the keys were not overwritten")
+		c.boot()
+		c.core.SetDiskCapacity(needs, needs*3/2)
+		s.await("the repair has begun", func() bool { return c.peer(0).Draft != nil })
+		s.within(time.Minute, func() bool { return c.peer(0).Mark.IsZero() })
+		lost.destroy()
+		lost.lost = true
+		b.step(func() { b.core.MarkLost(lost.id, func() {}) })
+		c.core.SetDiskCapacity(ample, ample)
+		s.require(s.takesAWrite(time.Minute), "two of three disks are sound and have room, and the ensemble takes no write")
+		s.replace(lost)
+	})
+}

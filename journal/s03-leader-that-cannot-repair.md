@@ -44,6 +44,8 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
   in one batch. After a short delete of many large values that could fill the disk, or pass the store's limit of 1 GiB for a batch, which is worse than the wait. So that was not kept.
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
+- If the leader's writes to the member are lost, but the steps of its repair are not, the repair gets on for ever and the member never counts as stranded (`sim.TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds`).
+  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. No fix has been tried.
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/ensemble"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/root"
 )
 
@@ -63,6 +65,24 @@ func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
 			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
 		}
 		giveRoom(room.Plenty, cast[2:5]...)
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// Every step of the repair gets through, so the member is not stranded. But it gets none of the writes, and never draws level.
+func TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds(t *testing.T) {
+	var failure error
+	p := fleetOf(6, 1, 2)
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		late := 30 * ms
+		s.rebootBehind(cast, bulk{first: 1 << 28, count: 100}, func() {
+			s.drop(all(kind(ensemble.Write), from(cast[0]), to(cast[1])))
+			s.delayBy(all(kind(ensemble.Pull), from(cast[1]), to(cast[0])), &late)
+		})
+		if !s.writeSmall(30*time.Second, cast[1].peer(0).Proven) {
+			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
+		}
 	})
 	knownbug.Expect(t, "S3", failure)
 }

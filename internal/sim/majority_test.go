@@ -97,6 +97,35 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 	}
 }
 
+// The quick member promises at once and never confirms, so a candidate needs the last of the slow promises too.
+// If those that have confirmed heard nothing meanwhile, one of them would stand, with that member's vote.
+func TestACandidateKeepsItsVotersWhileItWaitsForASlowPromise(t *testing.T) {
+	for i := range 16 {
+		tell(t, fleetOf(5, 5, 10), func(s *story) {
+			s.settle()
+			const sync = 680 * time.Millisecond
+			leader := s.leader(0)
+			others := s.nodesWhere(func(n *node) bool { return n != leader })
+			for j, n := range others {
+				if j == i%4 {
+					s.drop(all(kind(ensemble.Confirm, ensemble.Willing), to(n)))
+				} else {
+					n.limp.sync = sync
+				}
+				s.longestWithoutLeader(time.Duration(i/4+1) * 90 * time.Millisecond)
+			}
+			s.longestWithoutLeader(5 * time.Second)
+			s.require(s.leader(0) == leader, "the story needs the leader to stay")
+			leader.crash()
+			outage := s.longestWithoutLeader(20 * time.Second)
+			s.require(outage < 4*time.Second+6*sync, "there was no leader for %v", outage)
+			s.endFaults()
+			s.sitOutProbations()
+			s.recoverAndAudit()
+		})
+	}
+}
+
 // writeSmall writes ten small values a second to ensemble 0 until done holds, and reports whether it did in time.
 func (s *story) writeSmall(limit time.Duration, done func() bool) bool {
 	for end := s.now + limit; s.now < end && !done(); s.pass(100 * time.Millisecond) {

@@ -466,6 +466,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "|| !env.MayStandIn || p.outgoing()", "|| p.outgoing()"}}},
 	{"stopping-node-stands-in", "a follower that is stopping is handed the lead for a member's sake",
 		[]edit{{"ensemble", "|| member == p.env.Self || !p.env.MayStandIn", "|| member == p.env.Self"}}},
+	{"voters-left-waiting", "a candidate that waits for a slow promise lets those that have confirmed stand against it",
+		[]edit{{"ensemble", "(b.confirmed < c.round || awaitsDisks)", "(b.confirmed < c.round || awaitsDisks && false)"}}},
 	{"withdrawal-gives-way", "a leader that withdraws gives way although nobody has objected",
 		[]edit{{"ensemble", "if env.Now >= giveUp { p.stop(env.Self)", "if env.Now >= giveUp { p.stop(0)"}}},
 	{"withdrawal-unchallenged", "no probe can pass beside a leader that nobody can do without",

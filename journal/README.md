@@ -80,6 +80,10 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W12](w12-repeated-requests.md) | the box office held seats twice, and misled the fan |
 | [W13](w13-late-holds.md) | a late copy of a hold took a seat that had been released |
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
+| [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
+| [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
+| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first |
+| [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -100,6 +104,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
+| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
 | [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |
 | [R3](r03-status-ok-without-the-time.md) | `status` passed while every hold was refused |
@@ -111,6 +116,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |
 | [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
+| [R12](r12-small-faults-of-the-runbook.md) | three small faults of the runbook |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |
@@ -129,6 +135,6 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes (open) |
 | [A8](a08-overload-sets-nodes-aside.md) | overload sets sound nodes aside (open) |
 | [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never catches up (open) |
-| [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open) |
+| [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open for a rebalance) |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
 | [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

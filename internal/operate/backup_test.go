@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/fault"
 	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -215,6 +216,31 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	}
 }
 
+// The operator cannot tell this from a restore whose last reply was lost, and is told to run that again.
+func TestARestoreThatIsRunAgainDoesNotAdviseWipingItsCluster(t *testing.T) {
+	dir := start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).backup()
+	c := launch(t, devcluster.Config{Nodes: 1})
+	c.succeeds("restore "+dir, "Restored.")
+	sold := c.sell("seat")
+	_, err := c.Admin(devtest.Context(t), "restore", dir)
+	if said := fmt.Sprint(err); !strings.Contains(said, "it had finished") || strings.Contains(said, "empty") {
+		t.Errorf("the second run says: %s", said)
+	}
+	c.wantSold("seat", sold)
+}
+
+// All the nodes, old and new, agree on the time. Only the machine that runs the commands is an hour ahead of them.
+func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		behind := new(fault.Switch)
+		behind.Change(func(s *fault.State) { s.WallOffset = -time.Hour })
+		return behind.Attach(cmd)
+	}}
+	dir := start(t, cfg).backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	must(t, err)
+}
+
 // A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.
 func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
 	line := func(c cluster) (line any) {
@@ -273,7 +299,7 @@ func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.
 func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1})
+	c := start(t, devcluster.Config{Nodes: 2})
 	other := devtest.Start(t, devcluster.Config{Nodes: 1})
 	var operators []*admin.Client
 	for _, begin := range []func(context.Context, *admin.Client) error{
@@ -297,4 +323,43 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+// The first of the operator's addresses has passed to another cluster.
+func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Ensembles: 1})
+	c.sell("seat")
+	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
+	addrs := c.Addrs()
+	run := func(addrs []string, args ...string) (string, error) {
+		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
+	}
+	mixed := []string{stranger, addrs[0], addrs[1]}
+	var saved string
+	c.eventually(func() (err error) {
+		saved, err = run(mixed, "backup", filepath.Join(t.TempDir(), "backup"))
+		return err
+	})
+	if !strings.Contains(saved, "Saved 1 key") {
+		t.Errorf("the backup is not of the cluster that has the seat: %s", saved)
+	}
+
+	// One node is enough if it knows the silent addresses, as in any outage.
+	devcluster.Kill(c.Nodes()[:2]...)
+	c.eventually(func() error {
+		if _, err := run(addrs, "status"); !strings.Contains(fmt.Sprint(err), "n0") {
+			return fmt.Errorf("status does not name the nodes that are down: %v", err)
+		}
+		return nil
+	})
+	if out, err := run(mixed, "status", "--healthy"); err == nil {
+		t.Errorf("status passes for the stranger, while the cluster is down:\n%s", out)
+	}
+}
+
+func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
+	dir := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), t}.backup()
+	t.Setenv("TUTTI_CA", "the/real/ca.crt")
+	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
+	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
 }

@@ -55,6 +55,9 @@ func Join(joiner meta.Node) Command {
 		n := withState(&joiner, meta.Active)
 		n.Down = false
 		n.Overfull = false
+		n.Shunned = false
+		n.Awaited = false
+		n.Aside = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -105,6 +108,9 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.State = known.State
 	n.Down = known.Down
 	n.Overfull = known.Overfull
+	n.Shunned = known.Shunned
+	n.Awaited = known.Awaited
+	n.Aside = known.Aside
 	if *n == *known {
 		return nil, nil
 	}

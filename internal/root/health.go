@@ -70,7 +70,16 @@ func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdic
 // resume starts again the waits that the last leader may have been in the middle of.
 func (h *health) resume(now mono.Time, s *meta.State) {
 	h.resumed = true
+	shun := leases(s, shunFor)
+	for e := range s.Ensembles() {
+		if e.View.Founding() {
+			shun = leases(s, shunFounderFor)
+		}
+	}
 	for _, n := range s.Nodes() {
+		if n.Shunned {
+			h.shunned[n.ID] = now.Add(shun)
+		}
 		if n.Down {
 			h.suspect(now, n.ID)
 		}
@@ -161,6 +170,21 @@ func (r *Root) recordRoom(d *draft) {
 		}
 	}
 	clear(r.overfull)
+	d.put(changed...)
+}
+
+// recordAside records which nodes are set aside. That guides later plans, and calls off no move:
+// overload sets sound nodes aside too.
+func (r *Root) recordAside(d *draft) {
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.aside) {
+		if n := d.Node(id); n != nil && n.Aside != r.aside[id] {
+			n = clone(n)
+			n.Aside = r.aside[id]
+			changed = append(changed, n)
+		}
+	}
+	clear(r.aside)
 	d.put(changed...)
 }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ type fakeNode struct {
 	mayPass bool
 	// afterRead, unless nil, is called with mu held.
 	afterRead func()
+	// passed is added to its clock.
+	passed atomic.Int64
 }
 
 type fakeRequest struct {
@@ -89,7 +92,7 @@ func (n *fakeNode) pending() (count int) {
 }
 
 func (n *fakeNode) Self() quorum.NodeID      { return self }
-func (n *fakeNode) Now() mono.Time           { return fakeNow }
+func (n *fakeNode) Now() mono.Time           { return fakeNow + mono.Time(n.passed.Load()) }
 func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
 func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
 

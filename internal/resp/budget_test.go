@@ -222,6 +222,28 @@ func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 	c.expect("NOTAPPLIED too many scripts or large requests...", "OK", "0")
 }
 
+func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
+	f := start(t, Config{})
+	c, request := f.dial(), []string{"TUTTI.BY", "abcdef0123456789", "2000", "MSET"}
+	for i := range 7 {
+		request = append(request, fmt.Sprint("{a}", i), strings.Repeat("v", kv.MaxValueBytes))
+	}
+	// Its deadline passes during the second run, which is the last before it waits among the huge ones.
+	runs := 0
+	f.node.with(func() {
+		f.node.afterRead = func() {
+			if runs++; runs == 2 {
+				f.node.passed.Store(int64(time.Hour))
+			}
+		}
+	})
+	go c.Write(encode(request...))
+	c.expect("TRYAGAIN ...")
+	if !f.resources.hugeWrites.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), 1) {
+		t.Error("a write that was refused has kept its charge")
+	}
+}
+
 func TestNothingCostlyRunsOnAGatewaysSharedConnection(t *testing.T) {
 	c := start(t, Config{}).dial()
 	c.script("SETRANGE a 100000 x => 100001")

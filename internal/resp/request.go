@@ -175,6 +175,11 @@ func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
 		err = c.pay(c.budget.hugeWrites, priceOfHuge(t.due))
+		if err == nil && c.tooLate() {
+			// It will stall nothing. If it paid all the same, its repeat would have to wait just as long, and be late too.
+			c.budget.hugeWrites.Adjust(c.budget.account, -priceOfHuge(t.due))
+			err = failures[kv.Late]
+		}
 		c.op.out = c.out
 		c.op.start = c.out.Mark()
 	}

@@ -101,6 +101,9 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 // If those that have confirmed heard nothing meanwhile, one of them would stand, with that member's vote.
 func TestACandidateKeepsItsVotersWhileItWaitsForASlowPromise(t *testing.T) {
 	for i := range 16 {
+		if testing.Short() && i != 6 { // the trial that first showed it
+			continue
+		}
 		tell(t, fleetOf(5, 5, 10), func(s *story) {
 			s.settle()
 			const sync = 680 * time.Millisecond

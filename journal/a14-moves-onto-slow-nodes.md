@@ -15,5 +15,5 @@ move that stands still is called off and planned round ([S7](s07-moves-that-stan
 **What remains.** Moves that are already planned go on, for that reason. A rebalance still gives such a node its share, because it promises to end even, and a new node may be set aside by the very copies that it is taking.
 `sim.TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside` shows that, and is expected to fail.
 
-**Cost.** The root makes a decision whenever a node is set aside or taken back. A node's record has one more bit, in layout 5 of the disk, and a report two more bytes, in version 5 of the peer protocol.
+**Cost.** The root makes a decision whenever a node is set aside or taken back. A node's record has one more bit, in layout 5 of the disk, and a report two more bytes, in version 6 of the peer protocol.
 The other nodes take the slow one's share, so a drain can leave the fleet uneven until the next rebalance. If most nodes are set aside, the few others do all the copying, which then takes longer.

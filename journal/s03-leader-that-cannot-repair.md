@@ -47,7 +47,7 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 - If the leader's writes to the member are lost, but the steps of its repair are not, the repair gets on for ever and the member never counts as stranded (`sim.TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds`).
   Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. No fix has been tried.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
 ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.

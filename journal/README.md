@@ -84,6 +84,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
 | [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first |
 | [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers |
+| [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -130,6 +131,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [T8](t08-a-list-outgrows-its-target.md) | a drain could never end, which a random test found now and then |
 | [T9](t09-a-sweep-without-routes.md) | the Go client could panic just after `Dial` |
 | [T10](t10-a-disaster-during-a-move.md) | the simulator's operator misjudged a disaster during a move |
+| [T11](t11-a-confirm-that-was-sent-twice.md) | the audit took a repeated confirm for a lost hold |
 | [U1](u01-views-ahead-of-a-new-root.md) | a root that was founded again gave one view version two lists |
 | [U2](u02-failed-sync-read-from-the-cache.md) | a commit whose sync had failed was read back from the cache |
 | [U3](u03-stalled-exports.md) | readers that stalled kept backups waiting |

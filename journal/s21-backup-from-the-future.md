@@ -7,6 +7,6 @@
 **Fix.** A backup now takes its times from the fleet. At first it asked one node, and a second tester showed that one which had restarted beyond a cut sent it back to its own clock. It now asks all, until one knows. The refusal names both times, and says to leave clocks that are right alone.
 Dropping the check would have let older backups through too, but it is what stops a restore onto new machines whose clocks have never been set.
 
-**Test.** `operate.TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored` fails without the fix.
+**Test.** `operate.TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored` and `admin.TestABackupFindsTheTimeThoughItsFirstNodeHasNone` fail without the fix.
 
 **Cost.** The answer of `/v1/leaders` has one more field. The backup's format is the same. A backup that 47501fc stamped with a wrong clock is still refused until then, with the true reason, and so is one of a fleet that did not know the time.

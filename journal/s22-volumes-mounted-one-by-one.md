@@ -5,9 +5,11 @@ In three trials of three, 4 to 13 of 256 ensembles went down, and the page had n
 
 **Cause.** As soon as the first real disk was back, its ensembles served, and the root moved their lost peers onto the nodes that were still on empty directories. Mounting a volume over such a directory takes those peers away.
 
-**Fix.** The runbook and `status` now say to stop all such nodes first. Until then the root can have replaced only a minority of any list, so giving those directories up is safe. The tester's control does just that, and ends well.
-Both also say that the data may be in the directory beneath the mount point, which mends the cluster if the nodes were taken one by one after all. A node cannot refuse to be stopped or mounted over, so the advice is what had to change.
+**Fix.** The runbook and `status` now say to stop all such nodes first. The tester's control does just that, and ends well. A node cannot refuse to be stopped or mounted over, so the advice is what had to change.
+
+The first version said to do so whenever the cluster was not healthy. A second tester followed it after a rolling restart in which three nodes had each copied their data to a new directory, and took every ensemble down.
+So the old disks are now brought back only if ensembles are unavailable without them. A rebalance may still have put a majority of some other list on the new directories. The runbook and `status` therefore say that the data may be beneath the mount points, and the runbook says to keep it.
 
 **Test.** `fleet.TestNodesLostByMistakeComeBackByFollowingStatus` mounts them together, and fails if `status` does not say to.
 
-**Cost.** None.
+**Cost.** If some ensembles need the old disks and others the new directories, the nodes must be started on each in turn, and the others wait meanwhile.

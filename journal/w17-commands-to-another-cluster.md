@@ -11,8 +11,8 @@ So one survivor of an outage is still enough. If no cluster has most, it says wh
 A second tester broke the first version twice. If both clusters had once had the silent address, the first in the list won; such a command is now refused. And a silent address that was spelt otherwise than its node advertises counted for nobody, so commands
 were refused with one address of two down; names are now looked up before a command is refused.
 
-**Tests.** `operate.TestACommandGoesToTheClusterThatHasMostOfItsAddresses` and `admin.TestWhichClustersHaveMostOfTheAddresses` fail without the fix. `operate.TestACommandStaysWithTheClusterThatItBeganWith` gave one address of each of two clusters, which is now refused.
-Giving it a second node made it weaker, as that tester showed. It now has one address, which passes from one cluster to the other.
+**Tests.** `operate.TestACommandGoesToTheClusterThatHasMostOfItsAddresses` and `admin.TestWhichClusterHasMostOfTheAddresses` fail without the fix. `operate.TestACommandStaysWithTheClusterThatItBeganWith` gave one address of each of two clusters, which is now refused.
+Giving it a second node made it weaker, as that tester showed. It now has one address, which passes from one cluster to the other, as does the node's own.
 
 **Cost.** A command takes two more round trips, and up to a second longer if most of its addresses are frozen or cut off. It is refused if half of them or more are silent and unknown to the cluster, as those of a proxy are; it then works with the ones that answer.
 `/v1/identity` can list the nodes' addresses. As with the Go client, a command cannot tell if another cluster has taken most of its addresses, or its only one. Nor can it if that cluster once had most of them, and its own is silent at all.

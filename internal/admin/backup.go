@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -196,28 +197,51 @@ type importRequest struct {
 type importOp struct {
 	importRequest
 	meta func() *meta.State
-	err  error
+	// It writes only in the epoch caughtUpIn, and ranIn is the one that it found.
+	caughtUpIn, ranIn uint64
+	err               error
 }
 
-// Run checks that the restore is still under way at the moment of the write, and not before,
-// so that a delayed batch cannot follow a client's write.
+// Run checks that the restore is still under way at the moment of the write, and not before, so that a delayed
+// batch cannot follow a client's write. This node's metadata shows that only if it has caught up since it was
+// elected. Otherwise an earlier leader may have heard that the restore is over, and served clients.
 func (op *importOp) Run(tx *kv.Txn) {
+	op.ranIn, op.err = tx.Epoch(), nil
 	if restoring := op.meta().Cluster.Restoring; restoring == 0 || restoring != op.Backup {
 		op.err = rpc.Refuse("the cluster is not restoring this backup")
 		return
 	}
-	op.err = backup.Entries(op.Entries, func(e kv.Entry) error {
+	if op.ranIn != op.caughtUpIn {
+		op.err = errNewEpoch
+		return
+	}
+	op.err = asRefusal(backup.Entries(op.Entries, func(e kv.Entry) error {
 		tx.Restore(e)
 		return nil
-	})
+	}))
 }
+
+var errNewEpoch = errors.New("it has just had an election")
 
 func (s *Server) importEntries(ctx context.Context, req importRequest) (done struct{}, err error) {
 	op := &importOp{importRequest: req, meta: s.node.Load().Meta}
+	if epoch, ok := s.importEpochs.Load(req.Ensemble); ok {
+		op.caughtUpIn = epoch.(uint64)
+	}
 	if err := s.run(ctx, req.Ensemble, op); err != nil {
 		return done, err
 	}
-	return done, asRefusal(op.err)
+	if op.err == errNewEpoch {
+		if _, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}}); err != nil {
+			return done, err
+		}
+		op.caughtUpIn = op.ranIn
+		s.importEpochs.Store(req.Ensemble, op.caughtUpIn)
+		if err := s.run(ctx, req.Ensemble, op); err != nil {
+			return done, err
+		}
+	}
+	return done, op.err
 }
 
 // run returns nil once op is committed.

@@ -93,6 +93,8 @@ const (
 	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of ResumeAfter 0.
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
+	// catchUp changes nothing. A node that asks for it has all that the root had decided by then.
+	catchUp Verb = "catch-up"
 )
 
 // Command is an operator's request to the root. Every one is safe to repeat.
@@ -150,6 +152,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
+	case catchUp:
+		return func(*meta.State) ([]meta.Record, error) { return nil, nil }
 	case SetResumeAfter:
 		return root.SetResumeAfter(c.ResumeAfter)
 	case ConfirmResumeOff:

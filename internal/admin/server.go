@@ -71,6 +71,8 @@ type Server struct {
 	refounding sync.Mutex
 	exports    *exports
 	gallery    gallery
+	// importEpochs has, for an ensemble, an epoch of this node's in which it has caught up with the root.
+	importEpochs sync.Map
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.

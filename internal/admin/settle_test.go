@@ -1,40 +1,84 @@
 package admin
 
 import (
-	"slices"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 )
 
-func TestWhichClustersHaveMostOfTheAddresses(t *testing.T) {
-	at := func(hosts ...string) (list []address.Address) {
-		for _, host := range hosts {
-			list = append(list, address.Address{Host: host, HTTPPort: 7381})
+// fakeNode answers every request with what says points to at the time, or fails if that is nil.
+func fakeNode[T any](t *testing.T, says **T) address.Address {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if *says == nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
 		}
-		return list
+		_ = json.NewEncoder(w).Encode(*says)
+	}))
+	t.Cleanup(server.Close)
+	return address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: server.Listener.Addr().(*net.TCPAddr).Port}
+}
+
+func clientOf(t *testing.T, nodes ...address.Address) *Client {
+	var addrs []string
+	for _, at := range nodes {
+		addrs = append(addrs, at.String())
 	}
-	given := at("127.0.0.1", "127.0.0.2", "127.0.0.3")
-	ours := identity{Cluster: "ours", Addrs: given}
+	c, err := NewClient(addrs, auth.Client{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+// Of three addresses, the second is always silent. Cluster 1 is the operator's, and cluster 2 a stranger.
+func TestWhichClusterHasMostOfTheAddresses(t *testing.T) {
+	const ours, stranger = "0000000000000001", "0000000000000002"
 	for name, c := range map[string]struct {
-		first, last identity
-		want        []string
+		answers func(given []address.Address) (first, last *identity)
+		want    meta.ClusterID
 	}{
-		"one survivor":                   {identity{}, ours, []string{"ours"}},
-		"a stranger beside it":           {identity{Cluster: "other", Addrs: given[:1]}, ours, []string{"ours"}},
-		"a stranger alone":               {identity{Cluster: "other", Addrs: given[:1]}, identity{}, nil},
-		"both have had the silent one":   {identity{Cluster: "other", Addrs: given[:2]}, ours, []string{"other", "ours"}},
-		"a silent one known by its name": {identity{}, identity{Cluster: "ours", Addrs: at("localhost")}, []string{"ours"}},
+		"one survivor": {func(given []address.Address) (_, _ *identity) { return nil, &identity{Cluster: ours, Addrs: given} }, 1},
+		"a stranger beside it": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given[:1]}, &identity{Cluster: ours, Addrs: given}
+		}, 1},
+		"a stranger alone": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given[:1]}, nil
+		}, 0},
+		"both have had the silent one": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given[:2]}, &identity{Cluster: ours, Addrs: given}
+		}, 0},
+		"a silent one is known by its name": {func(given []address.Address) (_, _ *identity) {
+			named := given[1]
+			named.Host = "localhost"
+			return nil, &identity{Cluster: ours, Addrs: []address.Address{named}}
+		}, 1},
 	} {
-		answers := map[address.Address]identity{}
-		for at, is := range map[address.Address]identity{given[0]: c.first, given[2]: c.last} {
-			if is.Cluster != "" {
-				answers[at] = is
-			}
+		var says [3]*identity
+		given := []address.Address{fakeNode(t, &says[0]), fakeNode(t, &says[1]), fakeNode(t, &says[2])}
+		says[0], says[2] = c.answers(given)
+		operator := clientOf(t, given...)
+		if err := operator.settle(t.Context()); operator.caller.Cluster != c.want || (err == nil) != (c.want != 0) {
+			t.Errorf("%s: it keeps to cluster %v, with the error %v", name, operator.caller.Cluster, err)
 		}
-		got := withMost(given, answers, resolver(t.Context()))
-		if slices.Sort(got); !slices.Equal(got, c.want) {
-			t.Errorf("%s: got %v, want %v", name, got, c.want)
-		}
+	}
+}
+
+func TestABackupFindsTheTimeThoughItsFirstNodeHasNone(t *testing.T) {
+	then := time.Now().Add(-8 * time.Hour)
+	timeless, knowing := new(Leaders), &Leaders{Time: kv.Wall(then.UnixMicro())}
+	nodes := []address.Address{fakeNode(t, &timeless), fakeNode(t, &knowing)}
+	transfer := &Transfer{Leaders: &Leaders{Nodes: nodes}, caller: clientOf(t, nodes[0]).caller}
+	if got := transfer.Clock(t.Context())(); got.Sub(then).Abs() > time.Hour {
+		t.Errorf("the time is %v, and the fleet's is %v", got, then)
 	}
 }

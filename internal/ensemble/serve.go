@@ -101,7 +101,7 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (l *leadership) basis(wall kv.Wall) kv.Basis {
 	p := l.peer
-	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Cluster: p.env.Cluster, Settled: l.committed == p.Mark.Seq,
+	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Cluster: p.env.Cluster, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Next: p.Mark.Seq + 1, Now: wall, SteadySince: l.expiry.steadySince, Inherited: l.expiry.stamped,
 		Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
 }

@@ -16,6 +16,8 @@ type Basis struct {
 	Erasures *Erasures
 	// Cluster is the id of the cluster.
 	Cluster uint64
+	// Epoch is the number of the leader's epoch.
+	Epoch uint64
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// Replaced, unless empty, is what every uncommitted write replaced, oldest first. The
@@ -187,6 +189,9 @@ func (tx *Txn) Replace(key, value []byte, old Entry) {
 	}
 	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: old.Expiry})
 }
+
+// Epoch returns the number of the epoch in which the op is running.
+func (tx *Txn) Epoch() uint64 { return tx.basis.Epoch }
 
 // Restore writes a key from a backup, unless it is present. Another clock stamped its timer.
 func (tx *Txn) Restore(e Entry) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -362,8 +363,14 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 		c.eventually(func() error { return begin(devtest.Context(t), operator) })
 		operators = append(operators, operator)
 	}
+	// So does the node's own address, which some commands have learned.
 	behind.Store(other)
 	c.Kill()
+	own, _ := address.Parse(c.Node("n0").Addr)
+	taken, err := net.Listen("tcp", own.HTTP())
+	must(t, err)
+	defer taken.Close()
+	go http.Serve(taken, door.Config.Handler)
 	for i, operator := range operators {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		if _, err := operator.Do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: 1}); err == nil {

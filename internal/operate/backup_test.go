@@ -365,7 +365,7 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 	}
 	// So does the node's own address, which some commands have learned.
 	behind.Store(other)
-	c.Kill()
+	devcluster.Kill(c.Nodes()...)
 	own, _ := address.Parse(c.Node("n0").Addr)
 	taken, err := net.Listen("tcp", own.HTTP())
 	must(t, err)

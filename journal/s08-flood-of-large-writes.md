@@ -48,6 +48,9 @@ receiving and refusing the requests is enough to hold up a starved node's heartb
 
 In eight more runs of the audit's flood on busy cores, three failed ordinary requests.
 
+On three cores of a busy machine, the audit's narrower flood at the nodes (`floodnodes`) also failed a few ordinary writes, 3 and 6, in two of some 27 floods after the reading of large requests was made to count.
+It failed none in 26 floods before. Run in turn, 22 floods of each had no election at all, so we put those two down to the machine, but have not proved that.
+
 `go test -v -tags clients -run TestKnownS8 ./e2e` runs the last row, and is expected to fail.
 
 ## Tests

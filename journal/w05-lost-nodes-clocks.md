@@ -33,6 +33,11 @@ If there are no other clocks, it waits to hear every node, since any that has bo
 used to be expected to fail, and `sim.TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers`. They catch the planted bugs `outvoted-clocks-not-saved`, `doubt-not-passed-on` and `outvoted-clocks-do-not-wait`.
 This file once argued that the second could not be fixed, because the rest see just what they would if the outvoted clocks had been set right during the outage, and the others had gone wrong. That is so, but they can refuse in both cases.
 
+An independent tester then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They had no order, so a node that had been
+away kept to its old one. And they named node ids, so a wrong clock was trusted again once its machine had a new disk. A list now has the time of its census, and the latest wins. That replaces the rule that only a node
+in doubt gave its list, and only a node without doubts took one. A node that joins under a former node's name takes its place on the lists. `sim.TestTheLatestDiskSaysWhichClocksWereOutvoted` and
+`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted` catch the planted bugs `stale-disk-names-the-outvoted` and `empty-disk-clears-a-clock`.
+
 **Rejected on paper.**
 
 - A few seconds of grace after every removal. It would help only while the node that remembers is silent for less, and not at all after a power cut.
@@ -40,18 +45,17 @@ This file once argued that the second could not be fixed, because the rest see j
 - Asking all of the rest to agree. One wrong clock would stop a recovery.
 - Counting lost nodes always. With most machines destroyed there would be no time, and giving up their data needs it.
 - Keeping to the bounds after every removal. A fleet whose clocks were all corrected about then would never follow them.
+- Giving no say to clocks that have never agreed with the fleet, or keeping to the bounds until a census confirms them. Either closes more of what remains. But a fleet that began with a wrong time would keep it, however many right clocks joined.
+- Joining all the lists that the nodes have. Clocks that were wrong in turn would all be on it, and none would be left to check them against.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains, and why it cannot be fixed.** In each case most of the fleet is lost, and most clocks of the rest are wrong.
+**What remains, and why it cannot be fixed.** Once losses or removals leave a fleet in which most clocks share a wrong time, it is beyond the assumption that most are right. It sees just what a fleet would see whose old
+time was wrong, and whose clocks have been set right, or one that has been off for an hour. Those must follow their clocks (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), or a fleet with right clocks would tell a wrong time, or none, for ever.
+Only memory tells the two apart. So the rest are safe while the nodes in reach remember that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
+them follow the wrong time, and holds end early. No further rule can close this class. Four tests that are expected to fail show examples of it:
 
-If every clock that is left was outvoted, and all of those nodes restart, they go by their clocks (`sim.TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart`). No other clock counts through a power cut, so they see just what they
-would if they had been off for an hour and been set right meanwhile. They must believe that, or they could never have the time again.
-
-The other case is clocks that no census of the whole fleet saw wrong, because they went wrong in the last window before the others were lost, or later. Nodes that restart, with none in reach for 3 s that has kept running, follow them
-(`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`). Three of which two are an hour ahead see just what three would see that had been off for an hour, and of which one is an hour behind. There the assumption holds, and
-they must tell the time. Once the lost nodes are removed, the fleet follows such clocks without a restart
-(`sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved`). It sees just what a fleet would see whose clocks were all an hour behind, and were set right on the survivors. That correction
-must be followed (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), so this mistake is too. Both cases are beyond the assumption that most clocks of the fleet are right.
+- The fleet never saw the clocks wrong: `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`, `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved` and `sim.TestKnownW5NewMachinesShareTheWrongTimeOfTheRest`.
+- Nothing is left to check them against: `sim.TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart`.
 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
 that, or if all have restarted, they refuse holds until the clock is set right or enough nodes have rejoined, and `status` says to check the clocks. Survivors that restart after most of the fleet is lost find the time 3 s later. While a lost node runs, half of the whole roster must, so more nodes may have to be
@@ -60,5 +64,5 @@ While half of the fleet or more is recorded as lost, a correction of all the oth
 If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
 
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
-other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is one more byte longer.
+other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is ten more bytes longer, and a node that has no bounds sends its lists, if it has any.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

@@ -369,6 +369,78 @@ func TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers(t *testing.T) {
 	}
 }
 
+// The first node's disk names its own clock and the third's, which has been set right since. The second went wrong later.
+func TestTheLatestDiskSaysWhichClocksWereOutvoted(t *testing.T) {
+	for i := range 3 {
+		tell(t, calm(7, 3), func(s *story) {
+			left, away := s.keepAllOnThree()
+			first, second, third := left[i], left[(i+1)%3], left[(i+2)%3]
+			setClocks(time.Hour, first, third)
+			s.pass(censusTime)
+			first.crash()
+			setClocks(0, third)
+			s.pass(censusTime)
+			setClocks(time.Hour, second)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			s.giveUpOn(away...)
+			reboot(left...)
+			s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+			s.loseAndRemove(away)
+			s.pass(censusTime)
+			setClocks(0, left...)
+			s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
+// joinWithClock adds a node whose clock is off by so much.
+func (s *story) joinWithClock(name string, by time.Duration) *node {
+	n := s.newNode(name)
+	n.clock.step = by
+	s.join(n)
+	s.await("it has joined", n.up)
+	return n
+}
+
+func TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		tell(t, calm(7, 3), func(s *story) {
+			left, away := s.keepAllOnThree()
+			setClocks(time.Hour, left[:2]...)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			s.loseAndRemove(away)
+			s.giveUpOn(left[0])
+			left[0] = s.joinWithClock(left[0].name, time.Hour)
+			s.pass(4 * censusTime)
+			if restart {
+				reboot(left...)
+				s.pass(censusTime)
+			}
+			setClocks(0, left...)
+			s.await("they know the time", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
+// They see just what they would if the old time had been wrong, and the new machines had brought the right one.
+func TestKnownW5NewMachinesShareTheWrongTimeOfTheRest(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, left[:2]...)
+		s.pass(censusTime)
+		s.loseAndRemove(away)
+		s.anyTime = true
+		s.joinWithClock("eighth", time.Hour)
+		s.joinWithClock("ninth", time.Hour)
+		s.pass(2 * censusTime)
+		knownbug.Expect(t, "W5", s.aheadOfTime(left[2]))
+	})
+}
+
 // They see just what they would if their clocks had been set right during the restart, and must believe those.
 func TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {

@@ -12,7 +12,7 @@ type memory struct {
 	// grown too wide to tell a time from, since it can still show that a census of fewer nodes is wrong.
 	carried knowledge
 	carries bool
-	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
+	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is the latest from any disk.
 	Outvoted
 	talliedAt time.Duration
 }
@@ -49,6 +49,7 @@ func (c *Clock) tally(steady, age time.Duration) {
 	}
 	old := c.memory
 	c.ahead, c.behind, c.talliedAt = nil, nil, steady-age
+	c.seenAt = truth.earliest + c.talliedAt
 	for i, s := range c.samples {
 		// A clock that this census lacks stays as it was last seen.
 		id, counted := c.roster.members[i], s.covers(steady, age)
@@ -74,8 +75,8 @@ func (m memory) worthTelling(roster Roster) bool {
 func (c *Clock) recall(other memory) {
 	switch {
 	case !other.carries:
-		// The other is in doubt, and this node may be new, or have been away when the clocks were outvoted.
-		if !c.carries && !c.doubts() {
+		// Either node may be new, or have been away at the last censuses.
+		if !c.carries && other.seenAt > c.seenAt {
 			c.Outvoted = other.Outvoted
 		}
 		return

@@ -14,6 +14,8 @@ type Roster struct {
 	members quorum.List // ordered by id
 	// lost is the members that are recorded as lost. They may be running all the same; see lost.go.
 	lost quorum.List
+	// heirs has, for a node that is lost or removed, the member that has since joined under its name.
+	heirs map[quorum.NodeID]quorum.NodeID
 	// version rises with every join, loss and removal that a node learns of.
 	version uint64
 	// digest differs between any two rosters. Nodes talk only if theirs are the same.
@@ -22,7 +24,7 @@ type Roster struct {
 
 // RosterOf returns the roster of a node with the given metadata, and list of lost nodes.
 func RosterOf(state *meta.State, lost quorum.List) Roster {
-	var roster Roster
+	roster := Roster{heirs: heirsOf(state)}
 	for _, n := range state.Nodes() {
 		if n.State == meta.Removed {
 			roster.version += 3
@@ -38,6 +40,24 @@ func RosterOf(state *meta.State, lost quorum.List) Roster {
 		}
 	}
 	return roster
+}
+
+func heirsOf(state *meta.State) map[quorum.NodeID]quorum.NodeID {
+	former := map[string]quorum.List{}
+	for _, n := range state.Nodes() {
+		if n.State >= meta.Lost {
+			former[n.Name] = append(former[n.Name], n.ID)
+		}
+	}
+	heirs := map[quorum.NodeID]quorum.NodeID{}
+	for _, n := range state.Nodes() {
+		if n.State < meta.Lost {
+			for _, id := range former[n.Name] {
+				heirs[id] = n.ID
+			}
+		}
+	}
+	return heirs
 }
 
 func (r *Roster) mix(id quorum.NodeID) {

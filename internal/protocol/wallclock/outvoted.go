@@ -1,6 +1,7 @@
 package wallclock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,14 +15,33 @@ import (
 // as far as the other clocks agree with it. In any other fleet the lists change nothing.
 
 // Outvoted is the clocks that were ahead of the fleet's time, and those that were behind it.
-type Outvoted struct{ ahead, behind quorum.List }
+type Outvoted struct {
+	ahead, behind quorum.List
+	// seenAt is the fleet's time of day at the census that found this, or zero if none has. It shows which
+	// of two disks is the later.
+	seenAt time.Duration
+}
 
 // Append encodes o.
-func (o Outvoted) Append(b []byte) []byte { return o.behind.Append(o.ahead.Append(b)) }
+func (o Outvoted) Append(b []byte) []byte {
+	return codec.AppendInt(o.behind.Append(o.ahead.Append(b)), o.seenAt)
+}
 
 // ReadOutvoted decodes what Outvoted.Append wrote.
 func ReadOutvoted(r *codec.Reader) Outvoted {
-	return Outvoted{quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes)}
+	return Outvoted{quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes), time.Duration(r.Int())}
+}
+
+// inherited returns the lists with each node's place given to its heir, which has the same machine's clock.
+func (o Outvoted) inherited(heirs map[quorum.NodeID]quorum.NodeID) Outvoted {
+	inherit := func(ids quorum.List) (list quorum.List) {
+		for _, id := range ids {
+			list = append(list, cmp.Or(heirs[id], id))
+		}
+		slices.Sort(list)
+		return slices.Compact(list)
+	}
+	return Outvoted{inherit(o.ahead), inherit(o.behind), o.seenAt}
 }
 
 // areHalfOf reports whether the clocks of either list are enough to win a census of some nodes, which are ordered by id.

@@ -140,6 +140,7 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	if sameMembers {
 		return
 	}
+	c.Outvoted = c.inherited(roster.heirs)
 	c.samples = make([]sample, len(roster.members))
 	c.contacts = nil
 	c.due = 0

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/fault"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -314,6 +316,22 @@ func pauseARebalance(t *testing.T, meanwhile func(cluster)) []int {
 	must(t, <-ended)
 	peers, _ := c.load()
 	return peers
+}
+
+func TestARebalanceFailsIfNoDataGetsThroughToTheNewNode(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 16, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		link := new(fault.Switch)
+		link.Change(func(s *fault.State) { s.To = map[string]fault.Filter{"n3": {Over: 1500}} })
+		return link.Attach(cmd)
+	}})
+	c.succeeds("bench --reads 0 --writes 500 --duration 1s --value-bytes 2000", "")
+	_, err := c.Add(devtest.Context(t), 1)
+	must(t, err)
+	c.wantPeers(16, 16, 16, 0)
+	out, err := c.Admin(devtest.Context(t), "rebalance", "--wait")
+	if err == nil || !strings.Contains(fmt.Sprint(out, err), "no data gets through to n3") {
+		t.Errorf("the command ends with %v, and says:\n%s", err, out)
+	}
 }
 
 // A rule that compares a metric is silent when there is nobody to report it.

@@ -49,6 +49,10 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 		if len(short) == 0 {
 			return o.finish(ctx, end)
 		}
+		stoodStill := func(l admin.Load) bool { return l.Awaited && !l.Down && slices.Contains(short, l.ID) }
+		if i := slices.IndexFunc(end.Nodes, stoodStill); i >= 0 && end.Ordered == plan.Ordered {
+			return fmt.Errorf("the cluster is not even: %s; no data gets through to %s, so check its network; the cluster tries again by itself until you run: tutti rebalance --cancel", why, end.Nodes[i].Name)
+		}
 		awaited := slices.DeleteFunc(short, func(id string) bool { return !faltered[id] })
 		if len(awaited) > 0 && end.Ordered == plan.Ordered {
 			o.say("Interrupted by a node that went down: %s.", why)
@@ -78,11 +82,12 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 func shortfall(planned, end *admin.Plan) (ids []string, why string) {
 	wanted := map[string]int{}
 	for _, l := range planned.Nodes {
-		wanted[l.ID] = l.PlannedPeers
+		// A machine that comes back with an empty disk keeps its name, but not its id.
+		wanted[l.Name] += l.PlannedPeers
 	}
 	var each []string
 	for _, l := range end.Nodes {
-		if want := wanted[l.ID]; l.State == meta.Active.String() && want-l.Peers > max(1, want/10) {
+		if want := wanted[l.Name]; l.State == meta.Active.String() && want-l.Peers > max(1, want/10) {
 			ids, each = append(ids, l.ID), append(each, fmt.Sprintf("%s has %d of its %s", l.Name, l.Peers, count(want, "peer")))
 		}
 	}

@@ -104,7 +104,7 @@ func (r *Root) plan(d *draft) {
 	for i := range lists {
 		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
 	}
-	resumes := r.interrupted.update(r.now, d.State, fix.missed)
+	resumes := r.interrupted.update(r.now, d.State, &r.health, fix.missed)
 	switch {
 	case fix.unbalanced || resumes:
 		lists = f.Rebalance(lists)
@@ -138,10 +138,10 @@ func recordedInterruption(now mono.Time, s *meta.State) interruption {
 	return i
 }
 
-func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && now > i.until }
+func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && now >= i.until }
 
 // update takes the nodes for which moves have just been called off, and reports whether one is back.
-func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) (resumes bool) {
+func (i *interruption) update(now mono.Time, s *meta.State, h *health, missed quorum.List) (resumes bool) {
 	if i.lapsed(now) || s.Cluster != i.settings {
 		i.missed = nil
 	}
@@ -150,11 +150,21 @@ func (i *interruption) update(now mono.Time, s *meta.State, missed quorum.List) 
 		i.until, i.settings = now.Add(resumeWithin), s.Cluster
 	}
 	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
-		n := s.Node(id)
+		// A machine that comes back with an empty disk has a new id.
+		n := named(s, s.Node(id).Name)
+		if mayReturn(n, h) {
+			return false
+		}
 		resumes = resumes || open(n)
-		return !n.Down || n.State >= meta.Lost
+		return true
 	})
 	return resumes
+}
+
+// mayReturn reports whether a fault keeps a node from taking peers. Being overfull is not one, since the
+// moves may have caused that, and would again.
+func mayReturn(n *meta.Node, h *health) bool {
+	return n.Down || h.shunned[n.ID] != 0 || n.State >= meta.Lost
 }
 
 func found(d *draft, f placement.Fleet) {
@@ -231,7 +241,7 @@ type fixer struct {
 	health       *health
 
 	repairable, unbalanced, leaderLeaving bool
-	// missed has the nodes that were to get peers by a rebalance, and are down.
+	// missed has the nodes that were to get peers by a rebalance, and may yet take them.
 	missed quorum.List
 }
 
@@ -313,7 +323,7 @@ func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) 
 	// A healthy member was going only to even out the fleet, which is now to be done afresh.
 	if e.ID != quorum.Root && open(fix.s.Node(kept)) {
 		fix.unbalanced = true
-		if fix.s.Node(id).Down && !fix.missed.Has(id) {
+		if mayReturn(fix.s.Node(id), fix.health) && !fix.missed.Has(id) {
 			fix.missed = append(fix.missed, id)
 		}
 	}

@@ -41,6 +41,21 @@ func TestARebalanceThatNobodyFollowsGoesOnAfterAPause(t *testing.T) {
 	}
 }
 
+func TestARebalanceGoesOnWhenTheNodeIsBackWithAnEmptyDisk(t *testing.T) {
+	replace := func(m *model) { m.join(5, 6) }
+	for how, meanwhile := range map[string]func(*model){
+		"at once":                    replace,
+		"after it was declared lost": func(m *model) { m.lose(5); m.run(time.Minute); m.failOver(); replace(m) },
+	} {
+		if peers := pausedRebalance(t, meanwhile); peers < 450 {
+			t.Errorf("the node that was replaced %s has %d of its 500 peers", how, peers)
+		}
+	}
+	if peers := pausedRebalance(t, func(m *model) { m.lose(5); m.run(resumeWithin); m.failOver(); replace(m) }); peers > 50 {
+		t.Errorf("%d peers were moved although the node was away for too long", peers)
+	}
+}
+
 func TestANewRootLeaderResumesARebalance(t *testing.T) {
 	if peers := pausedRebalance(t, (*model).failOver); peers < 450 {
 		t.Errorf("the node that paused has %d of its 500 peers", peers)

@@ -53,7 +53,7 @@ type Root struct {
 	health health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
-	// interrupted is a rebalance whose moves were called off for nodes that went down.
+	// interrupted is a rebalance whose moves were called off for nodes that had a fault.
 	interrupted interruption
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
@@ -147,12 +147,14 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)
 	r.endShunning()
-	// The nodes that are awaited are down, so the root keeps deciding, and needs no timer for this.
 	if r.mustPlan || r.interrupted.lapsed(now) {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 		clear(r.health.stalled)
 		r.noteForNextLeader(d)
+	}
+	if len(r.interrupted.missed) > 0 {
+		r.due = min(r.due, r.interrupted.until)
 	}
 	if r.mustMove {
 		r.move(d, s, learned, hears)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 	"github.com/brightgate/tutti/internal/root"
 )
@@ -62,6 +63,38 @@ func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
 		peers := s.peersOn(joiner)
 		s.require(peers == 10, "the new node has %d of its 10 peers", peers)
 	})
+}
+
+func TestARebalanceWhoseMovesStoodStillIsTriedAgainUnlessCancelled(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		tell(t, fleetOf(5, 5, 12), func(s *story) {
+			s.settle()
+			for id := range quorum.EnsembleID(12) {
+				n, op := s.leader(id), bulk{count: 20, value: make([]byte, 600)}
+				n.step(func() { n.core.Submit(id, &kv.Request{Op: op, Finish: func(kv.Outcome, quorum.NodeID) {}}) })
+			}
+			joiner := s.newNode("joiner")
+			s.order(root.Join(*joiner.record()))
+			joiner.install(s.leader(quorum.Root).meta.Since(0))
+			joiner.boot()
+			s.settle()
+			cut := s.drop(all(large, to(joiner)))
+			s.order(root.Rebalance(0))
+			done := func() bool { return root.Plan(s.latest).Done() }
+			s.require(s.within(time.Minute, done), "the moves are not called off")
+			s.require(s.within(time.Minute, func() bool { return !done() }), "the moves are not tried again")
+			s.require(s.within(time.Minute, done), "the moves are not called off again")
+			want := 10
+			if cancelled {
+				s.order(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{new(*s.Cluster)}, nil })
+				want = s.peersOn(joiner)
+			}
+			s.mend(cut)
+			s.pass(time.Minute)
+			s.recoverAndAudit()
+			s.require(s.peersOn(joiner) == want, "the new node has %d peers, not %d", s.peersOn(joiner), want)
+		})
+	}
 }
 
 // Each ensemble that loses a peer has two nodes to choose from, of which at most one is set aside.

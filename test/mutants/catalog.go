@@ -709,6 +709,8 @@ var catalog = []mutant{
 		[]edit{{"root", "h.shunned[n.ID] = now.Add(shun)", "_ = shun"}}},
 	{"new-root-leader-awaits-nobody", "a new leader of the root does not go on with a rebalance when a node is back",
 		[]edit{{"root", "r.interrupted = recordedInterruption(now, s)", ""}}},
+	{"stalled-rebalance-dropped", "a rebalance whose moves have stood still is never tried again",
+		[]edit{{"root", "return n.Down || h.shunned[n.ID] != 0 ||", "return n.Down ||"}}},
 	{"drain-onto-slow-nodes", "a drain moves peers onto a node that is set aside, though a sound one is free",
 		[]edit{{"root", "Slow: n.Aside", "Slow: false"}}},
 	{"shunned-for-ever", "a node on which a move stood still is never tried again",

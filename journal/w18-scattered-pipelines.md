@@ -12,7 +12,7 @@ Redirecting only a connection's last outstanding request would leave nothing to 
 
 **Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyBetweenPipelines` checks the rule. The tester's script then found no wrong value in 60 pipelines.
 
-**Cost.** A connection may be referred to a dead peer for 3 s, where it used to get another at each try. That was not timed.
+**Cost.** A connection may be referred to a dead peer for 3 s, or longer if it draws the same one again, where it used to get another at each try. With one peer dead, a second tester saw no write of 6 pipelines in 30 get through, where some always had.
 
 **What no redirect can promise.** A command that is redirected is a new request when it comes again. If the leader changes in the middle of a pipeline, later commands may have run by then, as at 47501fc and in Redis Cluster.
 [The commands](../docs/commands.md#pipelines) now say so. A gateway follows redirects itself, and keeps the order.

@@ -199,11 +199,11 @@ func (s *Server) admit(socket net.Conn) {
 			time.Sleep(time.Millisecond)
 		case stranger != nil:
 			s.strangers.remove(stranger)
-			s.evicted[stranger.conn] = struct{}{}
+			s.takePlace(stranger.conn)
 			s.mu.Unlock()
 			stranger.conn.cutOff()
 		case hoarded != nil:
-			s.evicted[hoarded] = struct{}{}
+			s.takePlace(hoarded)
 			s.mu.Unlock()
 			hoarded.evict()
 		case full:
@@ -235,6 +235,24 @@ func (s *Server) hold(address netip.Addr, more held) {
 	}
 }
 
+// count adds to what a connection's address holds, unless it has lost its place. It is called with mu held.
+func (s *Server) count(c *conn, places int) {
+	switch _, gone := s.evicted[c]; {
+	case gone:
+	case c.tunnelled.Load():
+		s.hold(c.address, held{tunnelled: places})
+	default:
+		s.hold(c.address, held{direct: places})
+	}
+}
+
+// takePlace frees the place of a connection that is about to be ended. Its address must not pay for it
+// again meanwhile. It is called with mu held.
+func (s *Server) takePlace(c *conn) {
+	s.count(c, -1)
+	s.evicted[c] = struct{}{}
+}
+
 // hoardedPlace returns a connection of another client that may have most of the places, or nil. A newcomer
 // has shown no password yet, so here a client is just an address. Tunnelled connections may all be the busiest
 // address's too, so they count with it, and the larger of those two parts pays. It is called with mu held.
@@ -249,7 +267,7 @@ func (s *Server) hoardedPlace(newcomer netip.Addr) *conn {
 	own := s.byAddress[newcomer]
 	tunnelled := s.tunnelled - own.tunnelled
 	// The payer must be left with no less than the newcomer, or two would keep pushing each other out.
-	if direct+s.tunnelled <= s.MaxConnections/2 || max(direct, tunnelled)-1 <= own.direct+own.tunnelled {
+	if direct+tunnelled <= s.MaxConnections/2 || max(direct, tunnelled)-1 <= own.direct+own.tunnelled {
 		return nil
 	}
 	pays := func(c *conn) bool { return !c.tunnelled.Load() && c.address == busiest }
@@ -272,7 +290,7 @@ func (s *Server) start(socket net.Conn) {
 	s.past.Accepted++
 	c := newConn(s, socket, s.past.Accepted)
 	s.conns[c] = struct{}{}
-	s.hold(c.address, held{direct: 1})
+	s.count(c, 1)
 	if c.role == auth.None {
 		c.visit = s.strangers.add(c)
 	}
@@ -283,13 +301,9 @@ func (s *Server) start(socket net.Conn) {
 		if c.visit != nil {
 			s.strangers.remove(c.visit)
 		}
+		s.count(c, -1)
 		delete(s.evicted, c)
 		delete(s.conns, c)
-		if c.tunnelled.Load() {
-			s.hold(c.address, held{tunnelled: -1})
-		} else {
-			s.hold(c.address, held{direct: -1})
-		}
 		c.counters.addTo(&s.past)
 	})
 }

@@ -75,9 +75,9 @@ func (l *local) openTunnel(args command.Args) *wire.Error {
 func (l *local) markTunnelled(command.Args) *wire.Error {
 	c := l.conn
 	c.server.mu.Lock()
-	if !c.tunnelled.Swap(true) {
-		c.server.hold(c.address, held{direct: -1, tunnelled: 1})
-	}
+	c.server.count(c, -1)
+	c.tunnelled.Store(true)
+	c.server.count(c, 1)
 	c.server.mu.Unlock()
 	// The address is that of the node in the middle. If it counted, one client could pass for as many as there are nodes.
 	c.chargedAs.Address = netip.Addr{}

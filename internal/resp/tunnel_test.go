@@ -3,6 +3,7 @@ package resp
 import (
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -224,6 +225,29 @@ func TestNobodyLosesAPlaceToAnAddressThatHasAsMany(t *testing.T) {
 		f.fill(places/4, true, 2)
 		f.fill(places/4, false, 3)
 		f.newcomerGets(greedy, "ERR max number of clients reached")
+	}
+}
+
+func TestAClientCannotMakeAnotherPayByCallingItsOwnConnectionsTunnelled(t *testing.T) {
+	const greedy = 1
+	f := start(t, Config{MaxConnections: 40, Patience: time.Hour})
+	f.fill(4, true, greedy)
+	f.fill(18, false, 2)
+	f.fill(6, false, 3, 4, 5)
+	f.newcomerGets(greedy, "ERR max number of clients reached")
+}
+
+// The connection that is evicted takes a moment to end, and newcomers may come faster than that.
+func TestAnAddressDoesNotPayTwiceForAPlaceThatItHasLost(t *testing.T) {
+	f := start(t, Config{MaxConnections: 40, Patience: time.Hour})
+	f.fill(21, false, 1)
+	f.fill(19, false, 2)
+	newcomer := netip.MustParseAddr("10.0.0.9")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.takePlace(f.hoardedPlace(newcomer))
+	if f.hoardedPlace(newcomer) != nil {
+		t.Error("an address that is left with half of the places pays again")
 	}
 }
 

@@ -180,11 +180,14 @@ func (p *places) remove(c *Conn) {
 	}
 }
 
-// firstToGo returns the oldest connection of the source that holds the most.
+// firstToGo returns the oldest connection of the source that holds the most. Admins come after all others, or a
+// crowd with one connection at each address would close those of a backup.
 func (p *places) firstToGo() *Conn {
-	most := 0
-	for _, count := range p.held {
-		most = max(most, count)
+	claim := func(s source) int {
+		if s.role == auth.Admin {
+			return p.held[s] - len(p.conns)
+		}
+		return p.held[s]
 	}
-	return p.conns[slices.IndexFunc(p.conns, func(c *Conn) bool { return p.held[c.source] == most })]
+	return slices.MaxFunc(p.conns, func(a, b *Conn) int { return claim(a.source) - claim(b.source) })
 }

@@ -163,6 +163,21 @@ func TestAFloodWithOnePasswordTakesNoPlaceOfAnotherAtItsAddress(t *testing.T) {
 	})
 }
 
+func TestACrowdOfReadersTakesNoPlaceOfAnAdminThatHasMore(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		backup := p.connect("10.0.0.1")
+		backup.listener.limits.Trusted = 4
+		backup.TrustAs(auth.Admin)
+		p.connect("10.0.0.1").TrustAs(auth.Admin)
+		for _, reader := range []string{"10.0.1.1", "10.0.1.2", "10.0.1.3", "10.0.1.4"} {
+			p.connect(reader).TrustAs(auth.Read)
+		}
+		if !isOpen(backup) {
+			t.Error("the backup's connection was closed")
+		}
+	})
+}
+
 func TestOnlyTheTrustedMaySendMuch(t *testing.T) {
 	withPort(t, func(t *testing.T, p *port) {
 		c := p.connect("10.0.0.1")

@@ -34,6 +34,10 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 - Probes that took answers from unproven members set a sound leader aside for a follower's fault, although those members had acknowledged its write too. Such a leader now asks for no such probes
   (`sim.TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault`; `withdrawal-blames-the-leader`).
 
+An independent tester then let probes reach a member, and nothing over 20,000 bytes. Every follower seemed able to repair it and none was, so the lead went round for ever. With stand-ins that happened among full nodes too, where it had stood still before.
+Larger probes would cure only that one fault. Instead, a peer that has led and left a member stranded does not offer itself again for 90 s, and for twice as long after each further failure
+(`sim.TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither` and `sim.TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot`; `failed-heir-…`).
+
 **What remains.** Each of these has a test that is expected to fail.
 
 - If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link
@@ -49,5 +53,6 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
-ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.
+ensemble concerned. If probes pass and no follower can repair the member, it costs up to two for each follower, and as many again after each pause. If only such a follower's link is then mended, the member waits for the pause to end, 24 minutes at most.
+Large writes, and all writes while a member is missing, cost one more lookup for each key.
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.

@@ -45,6 +45,8 @@ type Peer struct {
 	adoptedAt mono.Time
 	// efforts has what this peer has spent on the members that View adds, in all its times as leader.
 	efforts map[quorum.NodeID]*copyEffort
+	// failures has the members that this peer, as leader under View, has left stranded.
+	failures map[quorum.NodeID]failure
 
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
@@ -193,7 +195,7 @@ func (p *Peer) adopt(v quorum.View) {
 	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
-	p.adoptedAt, p.efforts = p.env.Now, nil
+	p.adoptedAt, p.efforts, p.failures = p.env.Now, nil, nil
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {
@@ -246,6 +248,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 		p.env.Notify(p.id, Withdrawn)
 	}
 	l.pauseEfforts()
+	l.noteFailures()
 	l.forgetTail(math.MaxUint64)
 	l.closeFeed()
 	for _, f := range l.followers {

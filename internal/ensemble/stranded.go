@@ -25,6 +25,9 @@ import (
 // If no follower that is fit to lead gets through, one that is draining or full may stand in. It keeps the
 // lead for as long as the repair gets on, and then hands it over like any leader that is not fit.
 //
+// A probe may pass where a repair does not. So a peer that has led, and left a member stranded, does not
+// offer itself again for a long while, or the lead would go round for ever.
+//
 // None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
 
 // Finding is what a follower tells its leader about a stranded member.
@@ -191,10 +194,50 @@ func (p *Peer) passOn(member quorum.NodeID, finding Finding) {
 	if !p.led() || member == p.leader.Node || member == p.env.Self || !p.env.MayStandIn {
 		return
 	}
+	if (finding == probed || finding == polled) && p.failedLately(member) {
+		return
+	}
 	if finding == probed && !p.View.Old.Has(member) {
 		p.reachedUnder = p.View.Version
 	}
 	p.send(p.leader.Node, &Message{Kind: Reached, Epoch: p.leader, Member: member, Finding: finding})
+}
+
+// failure records that a peer's leadership ended while one boot of a member was stranded.
+type failure struct {
+	boot  quorum.Boot
+	up    bool
+	at    mono.Time
+	pause time.Duration
+}
+
+// A peer that has failed a member offers itself again after firstPause leases. That doubles with each failure, up to longestPause.
+const firstPause, longestPause = 256, 4096
+
+// noteFailures follows the end of a leadership. It leaves out members that are being added, since such a move is called off.
+func (l *leadership) noteFailures() {
+	p, env := l.peer, l.peer.env
+	for i := range l.followers {
+		f := &l.followers[i]
+		s := &f.stranding
+		if s.since == 0 || s.spare || !p.View.Old.Has(f.id) || env.Now.Sub(l.strandedSince(f)) < env.settling() {
+			continue
+		}
+		pause := firstPause * env.Leases.Period()
+		if last := p.failures[f.id]; last.boot == s.boot && last.up == s.up {
+			pause = min(max(pause, 2*last.pause), longestPause*env.Leases.Period())
+		}
+		if p.failures == nil {
+			p.failures = map[quorum.NodeID]failure{}
+		}
+		p.failures[f.id] = failure{boot: s.boot, up: s.up, at: env.Now, pause: pause}
+	}
+}
+
+// failedLately reports whether this peer has had its try at a member, which has neither restarted nor come into hearing since.
+func (p *Peer) failedLately(member quorum.NodeID) bool {
+	last, n := p.failures[member], p.env.neighbour(member)
+	return last.boot == n.Boot && last.up == n.Up && p.env.Now < last.at.Add(last.pause)
 }
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {

@@ -143,3 +143,54 @@ func TestNobodyStandsInWithoutNeedOrWhileStopping(t *testing.T) {
 		})
 	}
 }
+
+// handoversIn writes for some time, and counts the leaderships that begin meanwhile.
+func (s *story) handoversIn(d time.Duration, witness *node) uint64 {
+	before := witness.peer(0).Promised.Number
+	s.writeSmall(d, notYet)
+	return uint64(witness.peer(0).Promised.Number - before)
+}
+
+// overProbeSize matches what is larger than a probe, and hugeWrite is such a write.
+func overProbeSize(p *packet, _ *ensemble.Message) bool {
+	return len(p.payload) > ensemble.MinProbeBytes+4000
+}
+
+var hugeWrite = bulk{count: 1, value: make([]byte, 2*ensemble.MinProbeBytes)}
+
+// Every follower seems able to repair the member, and none is. Each may try, but the lead must then come to rest.
+func TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither(t *testing.T) {
+	for followers, level := range map[string]room.Level{"fit": room.Plenty, "full": room.Full} {
+		t.Run(followers, func(t *testing.T) {
+			atDefaultLease(t, func(s *story, cast []*node) {
+				s.rebootBehind(cast, hugeWrite, func() {
+					giveRoom(level, cast[2:5]...)
+					s.drop(all(overProbeSize, to(cast[1])))
+				})
+				first, later := s.handoversIn(30*time.Second, cast[0]), s.handoversIn(time.Minute, cast[0])
+				s.require(!cast[1].peer(0).Proven(), "the story needs a member that stays behind")
+				s.require(first <= 7 && later <= 1, "the lead moved %d times in 30 s, and %d times in the next minute", first, later)
+				giveRoom(room.Plenty, cast[2:5]...)
+			})
+		})
+	}
+}
+
+func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
+	for _, reboot := range []bool{false, true} {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			s.drop(all(overProbeSize, from(cast[0], cast[2], cast[3]), to(cast[1])))
+			lost := s.drop(all(overProbeSize, from(cast[4]), to(cast[1])))
+			s.rebootBehind(cast, hugeWrite, func() { giveRoom(room.Full, cast[2:5]...) })
+			s.require(!s.writeSmall(30*time.Second, cast[1].peer(0).Proven), "the story needs a member that stays behind")
+			s.mend(lost)
+			limit := 2 * time.Minute
+			if reboot {
+				s.powerCut(cast[1:2])
+				limit = 30 * time.Second
+			}
+			s.require(s.writeSmall(limit, cast[1].peer(0).Proven), "the member is not proven")
+			giveRoom(room.Plenty, cast[2:5]...)
+		})
+	}
+}

@@ -49,7 +49,9 @@ Larger probes would cure only that one fault. Instead, a peer that has led and l
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
 - If the leader's writes to the member are lost, but the steps of its repair are not, the repair gets on for ever and the member never counts as stranded (`sim.TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds`).
-  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. No fix has been tried.
+  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. We tried to stop counting steps as progress once eight times the state had been sent, as for a [move](s07-moves-that-stand-still.md).
+  Small steps take too long to add up to that, and the test still failed. Under heavier writes the member was proven after 28 s, but when it got no writes from anybody, the lead moved three times in a minute for nothing.
+  A lower bound would take a member that is merely slower than the writes for a stranded one, so that was not kept.
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. The disk's format is unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each

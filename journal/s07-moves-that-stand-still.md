@@ -25,6 +25,9 @@ An independent audit and a review then found three more:
 - **A learner that rebooted or dropped out every 8 s, or a handover as often, restarted the wait for ever.** Each peer now also adds up how long it has led under the view while the learner took no keys in, and reports at 64 leases
   (`sim.TestAMoveThatStandsStillIsCalledOffThoughTheWaitIsInterrupted`; `interrupted-stall-unreported` and `handover-restarts-the-wait`).
 
+A founder that answered polls and lost only its promises was never named, since each campaign got past its poll and then began afresh. A candidate now counts its campaigns that fail in a row for want of one founder's promise,
+although a quorum have promised, and names that founder in the third, once the 96 leases are over (`sim.TestAFoundingViewGoesOnWithoutAFounderThatLosesOnlyItsPromises`; `unpromising-founder-unreported`).
+
 A new leader of the root used to forget which nodes to avoid, and took 11 s to find out again. That is now a bit in the node's record, and a new leader starts the wait again
 (`root.TestANewLeaderKnowsWhichNodesToAvoid` and `sim.TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill`; `new-root-leader-shuns-nobody`).
 
@@ -37,7 +40,7 @@ small repairs of the same node in other ensembles restarted it too; only steps o
 Another found that two faulty founders took turns in the list for ever, so a founder is now left out for 384 leases, and that a cluster of three could never leave one out (`sim.TestAFoundingViewGoesOnWithoutAnyMinority`; `founder-returns-too-soon`).
 
 **What remains.** The very first election of a new cluster's root needs every founder, because nobody is proven yet, and there is no root to do without one. Leaving one out would count unproven peers, so this stays open:
-`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. A founder that answers polls and loses only its promises, which no real link does, is never named (`sim.TestKnownS7AFounderThatLosesOnlyItsPromisesHoldsAViewUp`). After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)).
+`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)).
 
 **Cost.** A leader's report has two more fields, in version 5 of the peer protocol. A copy that is called off starts again from nothing. Avoiding a node takes two decisions of the root, and a bit of its record in layout 5 of the disk.
 Each change of the root's leader prolongs that by up to 96 leases, or 384 while an ensemble is being founded, even if the node has been mended and is the only spare one.

@@ -109,6 +109,7 @@ func (c *campaign) concede() {
 	p := c.peer
 	if c.phase != polling {
 		p.giveTurn(p.env.Self, 0)
+		c.noteHoldUp()
 	}
 	p.campaign = nil
 	// Those that have promised go on waiting for it.

@@ -47,6 +47,8 @@ type Peer struct {
 	efforts map[quorum.NodeID]*copyEffort
 	// failures has the members that this peer, as leader under View, has left stranded.
 	failures map[quorum.NodeID]failure
+	// heldUp says which founder, if any, has been holding up this peer's campaigns under View.
+	heldUp holdUp
 
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
@@ -196,6 +198,7 @@ func (p *Peer) adopt(v quorum.View) {
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
 	p.adoptedAt, p.efforts, p.failures = p.env.Now, nil, nil
+	p.heldUp = holdUp{}
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {

@@ -399,7 +399,7 @@ func (c *copyEffort) note(now mono.Time, replyBytes int, state repair.Summary) {
 const foundingPatience = 96
 
 // missingFounder returns a member that has long held up a founding view, or zero. It has not answered
-// polls that a quorum has, or the leader gets nowhere with it.
+// polls that a quorum has, or never promises when a quorum does, or the leader gets nowhere with it.
 func (p *Peer) missingFounder() quorum.NodeID {
 	env, c := p.env, p.campaign
 	patience := foundingPatience * env.Leases.Period()
@@ -409,6 +409,9 @@ func (p *Peer) missingFounder() quorum.NodeID {
 	if l := p.lead; l != nil && l.established && !l.installed {
 		return l.hopelessMember(movePatience)
 	}
+	if c != nil && c.phase == preparing && p.heldUp.campaigns >= maxHeldUp && c.awaitedFounder() == p.heldUp.by {
+		return p.heldUp.by
+	}
 	if c == nil || c.phase != polling || c.asked < 2*movePatience { // A poll is repeated twice in a lease.
 		return 0
 	}
@@ -417,6 +420,41 @@ func (p *Peer) missingFounder() quorum.NodeID {
 	}
 	for _, id := range p.members {
 		if b, answered := c.ballots[id]; id != env.Self && (!answered || env.Now.Sub(b.at) >= patience) {
+			return id
+		}
+	}
+	return 0
+}
+
+// holdUp counts a peer's campaigns under a founding view that have failed, in a row, for want of one founder's promise.
+type holdUp struct {
+	by        quorum.NodeID
+	campaigns int
+}
+
+// maxHeldUp is after how many of those the next campaign names the founder.
+const maxHeldUp = 2
+
+// noteHoldUp follows a campaign that has failed after its poll.
+func (c *campaign) noteHoldUp() {
+	h := &c.peer.heldUp
+	if id := c.awaitedFounder(); id == 0 || id != h.by {
+		*h = holdUp{by: id}
+	}
+	if h.by != 0 {
+		h.campaigns++
+	}
+}
+
+// awaitedFounder returns the first founder whose promise is missing a lease after it was asked for, if a quorum have promised.
+func (c *campaign) awaitedFounder() quorum.NodeID {
+	p, env := c.peer, c.peer.env
+	overdue := p.View.Founding() && c.phase == preparing && env.Now.Sub(c.progressAt) >= env.Leases.Period()
+	if !overdue || !p.rule.Met(c.votes(c.ballots, func(ballot) bool { return true }).Given) {
+		return 0
+	}
+	for _, id := range p.members {
+		if _, promised := c.ballots[id]; !promised && id != env.Self {
 			return id
 		}
 	}

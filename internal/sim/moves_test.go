@@ -428,19 +428,16 @@ func TestAFoundingViewGoesOnWithoutAnyMinority(t *testing.T) {
 	}
 }
 
-// The founder answers polls, so nobody names it. Real links do not lose messages by their kind.
-func TestKnownS7AFounderThatLosesOnlyItsPromisesHoldsAViewUp(t *testing.T) {
-	var failure error
+// The founder answers polls, so only the campaigns that follow them can show that it is missing.
+func TestAFoundingViewGoesOnWithoutAFounderThatLosesOnlyItsPromises(t *testing.T) {
 	tell(t, fleetOf(5, 5, 4), func(s *story) {
 		faulty := s.node(s.latest.Ensemble(quorum.Root).View.New[2])
 		s.faultAfterFirstElection(all(touching(faulty), func(_ *packet, m *ensemble.Message) bool {
 			return m != nil && m.Kind == ensemble.Promise
 		}))
-		if !s.within(2*time.Minute, s.allFounded) {
-			failure = errors.New("a founding view is still pending after two minutes")
-		}
+		s.require(s.within(2*time.Minute, s.allFounded), "a founding view is still pending after two minutes")
+		t.Logf("all were founded at %v", s.now)
 	})
-	knownbug.Expect(t, "S7", failure)
 }
 
 // Nobody is proven yet, so the first election needs every founder, and there is no root to do without one.

@@ -685,6 +685,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "(outrun || idle)", "(outrun && false || idle)"}}},
 	{"long-copy-called-off", "a copy is called off for taking long, although it keeps up",
 		[]edit{{"ensemble", "e.sent > maxCopies*e.largest", "e.sent > 0"}}},
+	{"unpromising-founder-unreported", "a founder that answers polls and never promises holds its view up for ever",
+		[]edit{{"ensemble", "p.heldUp.campaigns >= maxHeldUp", "false"}}},
 	{"silent-founder-unreported", "only a leader reports that a founding view is held up",
 		[]edit{{"ensemble", "return lead, lead.Founder != 0", "return lead, false"}}},
 	{"all-founders-shunned", "the root blames every member for a founding view that is held up",

@@ -34,6 +34,10 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 - Probes that took answers from unproven members set a sound leader aside for a follower's fault, although those members had acknowledged its write too. Such a leader now asks for no such probes
   (`sim.TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault`; `withdrawal-blames-the-leader`).
 
+An independent tester then let probes reach a member, and nothing over 20,000 bytes. Every follower seemed able to repair it and none was, so the lead went round for ever. With stand-ins that happened among full nodes too, where it had stood still before.
+Larger probes would cure only that one fault. Instead, a peer that has led and left a member stranded does not offer itself again for 90 s, and for twice as long after each further failure
+(`sim.TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither` and `sim.TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot`; `failed-heir-…`).
+
 **What remains.** Each of these has a test that is expected to fail.
 
 - If the faulty leader restarts in the second or two before it withdraws, it no longer knows that the write is uncommitted. With two other peers unproven the ensemble then waits for the link
@@ -45,9 +49,12 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
 - If the leader's writes to the member are lost, but the steps of its repair are not, the repair gets on for ever and the member never counts as stranded (`sim.TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds`).
-  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. No fix has been tried.
+  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. We tried to stop counting steps as progress once eight times the state had been sent, as for a [move](s07-moves-that-stand-still.md).
+  Small steps take too long to add up to that, and the test still failed. Under heavier writes the member was proven after 28 s, but when it got no writes from anybody, the lead moved three times in a minute for nothing.
+  A lower bound would take a member that is merely slower than the writes for a stranded one, so that was not kept.
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
-ensemble concerned. Large writes, and all writes while a member is missing, cost one more lookup for each key.
+ensemble concerned. If probes pass and no follower can repair the member, it costs up to two for each follower, and as many again after each pause. If only such a follower's link is then mended, the member waits for the pause to end, 24 minutes at most.
+Large writes, and all writes while a member is missing, cost one more lookup for each key.
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.

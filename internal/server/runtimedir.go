@@ -7,11 +7,12 @@ import (
 	"os"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // openRuntimeDir locks the directory that holds the node's token (core.Token). Two nodes that wrote
 // to one token could vouch for each other's peers.
-func openRuntimeDir(path string, log *slog.Logger) (*core.Token, io.Closer, error) {
+func openRuntimeDir(path string, owner quorum.NodeID, log *slog.Logger) (*core.Token, io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, nil, refusal("cannot make the runtime directory: %v", err)
 	}
@@ -19,7 +20,7 @@ func openRuntimeDir(path string, log *slog.Logger) (*core.Token, io.Closer, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	token, err := openToken(path, log)
+	token, err := openToken(path, owner, log)
 	if err != nil {
 		return nil, nil, errors.Join(refusal("cannot use the runtime directory %s: %v", path, err), lock.Close())
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 const (
@@ -37,7 +38,7 @@ type mappedToken struct {
 //
 // A token on a disk could be rolled back together with the data, and would then vouch for it. So
 // if the directory is not in memory, it holds only a link to a token that is.
-func openToken(dir string, log *slog.Logger) (*core.Token, error) {
+func openToken(dir string, owner quorum.NodeID, log *slog.Logger) (*core.Token, error) {
 	path := filepath.Join(dir, tokenFile)
 	if inMemory(dir) {
 		return mapToken(path)
@@ -50,7 +51,8 @@ func openToken(dir string, log *slog.Logger) (*core.Token, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := sha256.Sum256([]byte(absolute))
+	// The directory's lock does not cover this file, and nodes in different containers can have the same path.
+	name := sha256.Sum256(fmt.Append(nil, owner, " ", absolute))
 	target := filepath.Join(sharedMemory, fmt.Sprintf("tutti-token-%x", name[:12]))
 	log.Warn("--runtime-dir is not in memory, so the token is kept elsewhere", "dir", dir, "token", target)
 	token, err := mapToken(target)

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // A token on a disk could be rolled back with the data.
@@ -16,7 +18,7 @@ func TestATokenIsNeverKeptOnADisk(t *testing.T) {
 	}
 	open := func() []byte {
 		t.Helper()
-		if _, err := openToken(dir, slog.New(slog.DiscardHandler)); err != nil {
+		if _, err := openToken(dir, 1, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 		contents, err := os.ReadFile(filepath.Join(dir, tokenFile))
@@ -57,5 +59,24 @@ func TestATokenIsNeverKeptOnADisk(t *testing.T) {
 		if !bytes.Equal(open(), c.wantedAfter) {
 			t.Errorf("the token is wrong after %s", c.name)
 		}
+	}
+}
+
+// Two containers each have a directory of their own at one path, and share the machine's memory.
+func TestNodesWithTheSamePathDoNotShareAToken(t *testing.T) {
+	dir := t.TempDir()
+	if inMemory(dir) || !inMemory(sharedMemory) {
+		t.Skip("this needs a temporary directory on a disk, and shared memory")
+	}
+	tokenOf := func(owner quorum.NodeID) string {
+		if _, err := openToken(dir, owner, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		target, _ := os.Readlink(filepath.Join(dir, tokenFile))
+		t.Cleanup(func() { os.Remove(target) })
+		return target
+	}
+	if first := tokenOf(1); first == tokenOf(2) {
+		t.Errorf("both keep their token in %s", first)
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"log/slog"
 
 	"github.com/brightgate/tutti/internal/core"
+	"github.com/brightgate/tutti/internal/quorum"
 )
 
-func openToken(dir string, log *slog.Logger) (*core.Token, error) {
+func openToken(dir string, _ quorum.NodeID, log *slog.Logger) (*core.Token, error) {
 	log.Warn("ignoring --runtime-dir, which works only on Linux", "dir", dir)
 	return nil, nil
 }

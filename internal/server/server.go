@@ -138,7 +138,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer s.dir.lock.Close()
 	if cfg.RuntimeDir != "" {
-		token, lock, err := openRuntimeDir(cfg.RuntimeDir, cfg.Log)
+		token, lock, err := openRuntimeDir(cfg.RuntimeDir, s.dir.ID, cfg.Log)
 		if err != nil {
 			return err
 		}

@@ -24,3 +24,6 @@ The root now waits for the machine, by its name, whether it is down, lost, or av
 **What remains.** A node that is away for over ten minutes gets its peers only by another `rebalance`. So does one that was overfull, since the moves might fill it again. Both are on purpose.
 
 **Cost.** `rebalance --wait` asks for one status first. Peers may start to move again up to ten minutes after a rebalance seemed to have ended, or after the last change of the root's leader in that time. While a link stays bad, the moves are tried about every 45 s until they are cancelled, as those of a drain are. A node's record has one more bit, in layout 5 of the disk.
+
+**Moves that are called off as they are planned.** Another independent tester ran `rebalance --wait` again while the root was still avoiding the new node. The plan was then empty, so the command said "already even" or "Done." of a node with no peers.
+It now fails whenever the root is keeping moves back from a node that is up. `operate.TestARebalanceFailsIfNoDataGetsThroughToTheNewNode` runs it twice, and fails without that. So it also fails for up to 34 s after the link has been mended.

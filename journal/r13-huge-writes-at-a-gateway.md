@@ -9,3 +9,5 @@
 **Test.** `resp.TestAHugeWriteThatIsLateDoesNotDelayItsRepeat` fails without the fix.
 
 **Cost.** None. Such a write is still sent to its node twice.
+
+Two clients that send such writes at once ask for more than [the documented pace](../docs/security.md#one-client-among-many) of about one a second. Then 7 of 16 still got `TIMEOUT` through a gateway, where 14 had, and 6 of 16 got `NOTAPPLIED` from the node itself.

@@ -58,3 +58,6 @@ A reboot beside a bad link costs two handovers in each
 ensemble concerned. If probes pass and no follower can repair the member, it costs up to two for each follower, and as many again after each pause. If only such a follower's link is then mended, the member waits for the pause to end, 24 minutes at most.
 Large writes, and all writes while a member is missing, cost one more lookup for each key.
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.
+
+An independent tester measured what the heirs' pause costs. After a fault of 30 s, with every link but the leader's mended, the member stayed behind for 67 to 82 s more, where it had taken 1 to 3 s. A lead that goes round for ever is worse, so the pause stays.
+`sim.TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed` shows it.

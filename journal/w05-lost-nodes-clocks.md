@@ -34,9 +34,13 @@ used to be expected to fail, and `sim.TestOutvotedClocksDoNotWinByAPowerCutThatD
 This file once argued that the second could not be fixed, because the rest see just what they would if the outvoted clocks had been set right during the outage, and the others had gone wrong. That is so, but they can refuse in both cases.
 
 An independent tester then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They had no order, so a node that had been
-away kept to its old one. And they named node ids, so a wrong clock was trusted again once its machine had a new disk. A list now has the time of its census, and the latest wins. That replaces the rule that only a node
-in doubt gave its list, and only a node without doubts took one. A node that joins under a former node's name takes its place on the lists. `sim.TestTheLatestDiskSaysWhichClocksWereOutvoted` and
+away kept to its old one. And they named node ids, so a wrong clock was trusted again once its machine had a new disk. A list now has the time of its census, and the latest wins.
+ A node that joins under a former node's name takes its place on the lists. `sim.TestTheLatestDiskSaysWhichClocksWereOutvoted` and
 `sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted` catch the planted bugs `stale-disk-names-the-outvoted` and `empty-disk-clears-a-clock`.
+
+Another tester showed that this had caused a new bug. After the fleet's time had been set back by an hour, a list from before looked like the latest, and ended the doubts of nodes that were right to have them. So once again only a node in doubt
+gives its list, any node without doubts takes it, and the time decides only between two that are both in doubt (`sim.TestAListFromBeforeACorrectionEndsNobodysDoubt`; `list-from-the-future-ends-doubt`). The price is that an old list can make survivors doubt without need,
+and they then refuse holds until the clocks that are not on it agree.
 
 **Rejected on paper.**
 

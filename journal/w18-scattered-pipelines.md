@@ -6,11 +6,14 @@ in 14 and 16 pipelines of 30. 47501fc did not do it.
 **Cause.** The fix of [W7](w07-pipelines-sent-again.md) caused it. A node without a majority redirects every second command to another peer, and it drew that peer afresh for each one. A library follows each redirect by itself, and
 some took one hop to the new leader while others took two.
 
-**Fix.** A connection is now referred to one peer of an ensemble (`resp.referrals`). The choice must still change at times, since that peer may be cut off too. It does so after 3 s at the earliest, and never for a request that was already there at the last refusal.
+**Fix.** A connection is now referred to one peer of an ensemble (`resp.referrals`). The choice must still change at times, since that peer may be cut off too.
+
+At first it changed after 3 s, for any request that had arrived since the last refusal. A second tester aimed a pipeline of several packets at that moment, and split it for 4 to 6 clients of 40. Now it changes only after half a second without a referral.
+If referrals have followed each other for 3 s, the node makes such a gap, by only refusing.
 
 Redirecting only a connection's last outstanding request would leave nothing to overtake. That was rejected on paper: a client that never stops sending has no last request, and would never leave the node.
 
-**Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyBetweenPipelines` checks the rule. The tester's script then found no wrong value in 60 pipelines.
+**Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyAfterAGap` checks the rule. The tester's script then found no wrong value in 60 pipelines.
 
 **Cost.** A connection may be referred to a dead peer for 3 s, or longer if it draws the same one again, where it used to get another at each try. With one peer dead, a second tester saw no write of 6 pipelines in 30 get through, where some always had.
 

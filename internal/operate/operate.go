@@ -90,6 +90,9 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 		return err
 	}
 	if plan.Done && plan.Handovers == 0 {
+		if err := heldBack(plan); err != nil {
+			return err
+		}
 		o.say("The cluster is already even.")
 		return nil
 	}

@@ -335,6 +335,10 @@ func TestARebalanceFailsIfNoDataGetsThroughToTheNewNode(t *testing.T) {
 	if err == nil || !strings.Contains(fmt.Sprint(out, err), "no data gets through to n3") {
 		t.Errorf("the command ends with %v, and says:\n%s", err, out)
 	}
+	// The root now avoids n3, so the next plan is empty.
+	if out, err := c.Admin(devtest.Context(t), "rebalance", "--wait"); err == nil {
+		t.Errorf("run again, it succeeds, and says:\n%s", out)
+	}
 }
 
 // A rule that compares a metric is silent when there is nobody to report it.

@@ -45,13 +45,12 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 		if err != nil {
 			return err
 		}
+		if err := heldBack(end); err != nil && end.Ordered == plan.Ordered {
+			return err
+		}
 		short, why := shortfall(plan, end)
 		if len(short) == 0 {
 			return o.finish(ctx, end)
-		}
-		stoodStill := func(l admin.Load) bool { return l.Awaited && !l.Down && slices.Contains(short, l.ID) }
-		if i := slices.IndexFunc(end.Nodes, stoodStill); i >= 0 && end.Ordered == plan.Ordered {
-			return fmt.Errorf("the cluster is not even: %s; no data gets through to %s, so check its network; the cluster tries again by itself until you run: tutti rebalance --cancel", why, end.Nodes[i].Name)
 		}
 		awaited := slices.DeleteFunc(short, func(id string) bool { return !faltered[id] })
 		if len(awaited) > 0 && end.Ordered == plan.Ordered {
@@ -75,6 +74,22 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 		}
 		o.printPlan(plan)
 	}
+}
+
+// heldBack fails if the root is keeping moves back from a node that is up. Those are called off even as they are
+// planned, so the plan may never show them.
+func heldBack(plan *admin.Plan) error {
+	awaited := map[string]bool{}
+	for _, l := range plan.Nodes {
+		awaited[l.Name] = awaited[l.Name] || l.Awaited
+	}
+	for _, l := range plan.Nodes {
+		if awaited[l.Name] && !l.Down && l.State == meta.Active.String() {
+			return fmt.Errorf("the cluster is not even: no data gets through to %s, or none did a moment ago, so check its network; "+
+				"the cluster tries again by itself until you run: tutti rebalance --cancel", l.Name)
+		}
+	}
+	return nil
 }
 
 // shortfall returns the ids of the active nodes that have ended over a tenth short of their planned

@@ -87,8 +87,12 @@ func (c *conn) referral(at int, arrived time.Time) *wire.Error {
 	return c.server.redirect(state, at, others[choice%len(others)])
 }
 
-// choiceLasts is the least time for which a connection is referred to the same peer of an ensemble.
-const choiceLasts = 3 * time.Second
+const (
+	// The peer to which a connection is referred changes only after referralGap without a referral.
+	referralGap = 500 * time.Millisecond
+	// choiceLasts is for how long referrals may follow each other before such a gap is made.
+	choiceLasts = 3 * time.Second
+)
 
 // referrals chooses the peer. A client follows each redirect by itself, so commands that are sent different ways
 // overtake each other. Yet the choice must change at times, since that peer may be cut off too.
@@ -98,14 +102,18 @@ type referrals struct {
 	chosenAt, lastAt time.Time
 }
 
-// next counts the refusal of a request. It keeps its choice for one that was already here at the last refusal.
+// next counts the refusal of a request, and says whether to refer it, and where.
 func (r *referrals) next(arrived, now time.Time) (choice int, refers bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if arrived.After(r.lastAt) && now.Sub(r.chosenAt) >= choiceLasts {
-		r.choice, r.chosenAt = rand.Int(), now
+	if r.refusals++; r.refusals%2 == 1 {
+		return 0, false
 	}
-	r.refusals++
+	if arrived.Sub(r.lastAt) >= referralGap {
+		r.choice, r.chosenAt = rand.Int(), now
+	} else if now.Sub(r.chosenAt) >= choiceLasts {
+		return 0, false
+	}
 	r.lastAt = now
-	return r.choice, r.refusals%2 == 0
+	return r.choice, true
 }

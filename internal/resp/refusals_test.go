@@ -34,18 +34,27 @@ func TestAPipelineIsReferredToOnePeer(t *testing.T) {
 	}
 }
 
-func TestAReferralChangesItsPeerOnlyBetweenPipelines(t *testing.T) {
-	var r referrals
-	began := time.Now()
-	choice := func(arrived, now time.Duration) int {
-		choice, _ := r.next(began.Add(arrived), began.Add(now))
-		return choice
-	}
-	first := choice(0, time.Second)
-	if choice(2*time.Second, 3*time.Second) != first || choice(2*time.Second, 5*time.Second) != first {
-		t.Error("the choice changed soon after it was made, or for a request that had arrived with the last")
-	}
-	if choice(6*time.Second, 7*time.Second) == first {
-		t.Error("the choice never changes, though that peer may be cut off too")
+// However they are timed, two commands that come close together may be of one pipeline.
+func TestAReferralChangesItsPeerOnlyAfterAGap(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Second} {
+		var r referrals
+		var lastChoice int
+		var lastAt time.Time
+		choices, began := 0, time.Now()
+		for arrived := began; arrived.Sub(began) < 20*time.Second; arrived = arrived.Add(time.Millisecond) {
+			choice, refers := r.next(arrived, arrived.Add(wait))
+			if !refers {
+				continue
+			}
+			if choice != lastChoice {
+				if choices++; arrived.Sub(lastAt) < referralGap {
+					t.Fatalf("commands that are %v apart are sent different ways", arrived.Sub(lastAt))
+				}
+			}
+			lastChoice, lastAt = choice, arrived
+		}
+		if choices < 4 {
+			t.Errorf("only %d peers are chosen in 20 s, though one may be cut off too", choices)
+		}
 	}
 }

@@ -395,6 +395,35 @@ func TestTheLatestDiskSaysWhichClocksWereOutvoted(t *testing.T) {
 	}
 }
 
+// The first node's disk is from before the fleet's time was set back, so its list looks like the latest.
+func TestAListFromBeforeACorrectionEndsNobodysDoubt(t *testing.T) {
+	for i := range 3 {
+		tell(t, calm(7, 3), func(s *story) {
+			left, away := s.keepAllOnThree()
+			first, second, third := left[i], left[(i+1)%3], left[(i+2)%3]
+			rest := append([]*node{second, third}, away...)
+			s.anyTime = true
+			setClocks(time.Hour, rest...)
+			s.pass(4 * censusTime)
+			first.crash()
+			setClocks(0, rest...)
+			s.pass(4 * censusTime)
+			s.anyTime = false
+			setClocks(time.Hour, second, third)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			s.giveUpOn(away...)
+			reboot(left...)
+			s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+			s.loseAndRemove(away)
+			s.pass(censusTime)
+			setClocks(0, left...)
+			s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
 // joinWithClock adds a node whose clock is off by so much.
 func (s *story) joinWithClock(name string, by time.Duration) *node {
 	n := s.newNode(name)

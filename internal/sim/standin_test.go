@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/room"
 	"github.com/brightgate/tutti/internal/ensemble"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/meta"
 )
 
@@ -193,4 +195,21 @@ func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
 			giveRoom(room.Plenty, cast[2:5]...)
 		})
 	}
+}
+
+// It cannot know that its link has been mended, since its probes got through before too.
+func TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(overProbeSize, from(cast[0]), to(cast[1])))
+		lost := s.drop(all(overProbeSize, from(cast[2:5]...), to(cast[1])))
+		s.rebootBehind(cast, hugeWrite, func() {})
+		s.require(!s.writeSmall(30*time.Second, cast[1].peer(0).Proven), "the story needs a member that stays behind")
+		s.mend(lost)
+		if !s.writeSmall(15*time.Second, cast[1].peer(0).Proven) {
+			failure = errors.New("the member is not proven 15 s after every follower's link was mended")
+		}
+		s.require(s.writeSmall(2*time.Minute, cast[1].peer(0).Proven), "the member is never proven")
+	})
+	knownbug.Expect(t, "S3", failure)
 }

@@ -180,11 +180,14 @@ func (p *places) remove(c *Conn) {
 	}
 }
 
-// firstToGo returns the oldest connection of the source that holds the most. Admins come after all others, or a
-// crowd with one connection at each address would close those of a backup.
+// modestAdmin is more connections than a backup or a restore has to one node.
+const modestAdmin = 40
+
+// firstToGo returns the oldest connection of the source that holds the most. A modest admin comes after all
+// others, or a crowd with one connection at each address would close those of a backup.
 func (p *places) firstToGo() *Conn {
 	claim := func(s source) int {
-		if s.role == auth.Admin {
+		if s.role == auth.Admin && p.held[s] <= modestAdmin {
 			return p.held[s] - len(p.conns)
 		}
 		return p.held[s]

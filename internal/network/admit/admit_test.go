@@ -178,6 +178,20 @@ func TestACrowdOfReadersTakesNoPlaceOfAnAdminThatHasMore(t *testing.T) {
 	})
 }
 
+func TestAnAdminWithVeryManyConnectionsPaysForThem(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		reader := p.connect("10.0.0.2")
+		reader.listener.limits.Trusted = 2 * modestAdmin
+		reader.TrustAs(auth.Read)
+		for range 3 * modestAdmin {
+			p.connect("10.0.0.1").TrustAs(auth.Admin)
+		}
+		if !isOpen(reader) {
+			t.Error("the reader's connection was closed")
+		}
+	})
+}
+
 func TestOnlyTheTrustedMaySendMuch(t *testing.T) {
 	withPort(t, func(t *testing.T, p *port) {
 		c := p.connect("10.0.0.1")

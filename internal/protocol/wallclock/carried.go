@@ -12,7 +12,7 @@ type memory struct {
 	// grown too wide to tell a time from, since it can still show that a census of fewer nodes is wrong.
 	carried knowledge
 	carries bool
-	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is the latest from any disk.
+	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
 	Outvoted
 	talliedAt time.Duration
 }
@@ -75,8 +75,9 @@ func (m memory) worthTelling(roster Roster) bool {
 func (c *Clock) recall(other memory) {
 	switch {
 	case !other.carries:
-		// Either node may be new, or have been away at the last censuses.
-		if !c.carries && other.seenAt > c.seenAt {
+		// The other is in doubt. Either node may be new, or have been away at the last censuses. A correction can make
+		// an old list look the later, so that decides only if both are in doubt.
+		if !c.carries && (!c.doubts() || other.seenAt > c.seenAt) {
 			c.Outvoted = other.Outvoted
 		}
 		return

@@ -106,7 +106,7 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 		carried := c.carried
 		carried.advance(r.Steady)
 		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), Outvoted: c.Outvoted}
-	} else if !c.carries && c.seenAt != 0 {
+	} else if c.doubts() {
 		a.memory = &quotedMemory{Outvoted: c.Outvoted}
 	}
 	window := c.roster.window()

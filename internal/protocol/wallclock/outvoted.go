@@ -18,7 +18,7 @@ import (
 type Outvoted struct {
 	ahead, behind quorum.List
 	// seenAt is the fleet's time of day at the census that found this, or zero if none has. It shows which
-	// of two disks is the later.
+	// of two disks is the later, unless the fleet's time has been set back in between.
 	seenAt time.Duration
 }
 

@@ -20,3 +20,5 @@ An independent tester still made such a backup give up, with readers at 300 addr
 backup over a slow link, for which that password is enough. Any rule that dropped them sooner would drop such a backup, and any that gave them all places would leave the snapshots unbounded. `operate.TestKnownU3EnoughReadersThatStallDelayABackup` shows it.
 
 **Cost.** Of two backups at once, one whose disk stalls for 2 s starts that ensemble again. A node may hold up to 24 snapshots instead of eight.
+
+Idle connections with the admin password can still fill the port, if they come from eight addresses or more, and readers are then closed first. That is the price of sparing a backup; whoever has that password can do far worse.

@@ -33,14 +33,13 @@ If there are no other clocks, it waits to hear every node, since any that has bo
 used to be expected to fail, and `sim.TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers`. They catch the planted bugs `outvoted-clocks-not-saved`, `doubt-not-passed-on` and `outvoted-clocks-do-not-wait`.
 This file once argued that the second could not be fixed, because the rest see just what they would if the outvoted clocks had been set right during the outage, and the others had gone wrong. That is so, but they can refuse in both cases.
 
-An independent tester then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They had no order, so a node that had been
-away kept to its old one. And they named node ids, so a wrong clock was trusted again once its machine had a new disk. A list now has the time of its census, and the latest wins.
- A node that joins under a former node's name takes its place on the lists. `sim.TestTheLatestDiskSaysWhichClocksWereOutvoted` and
-`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted` catch the planted bugs `stale-disk-names-the-outvoted` and `empty-disk-clears-a-clock`.
+An independent tester then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They named node ids, so a wrong clock was trusted again
+once its machine had a new disk. A node that joins under a former node's name now takes its place on the lists (`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted`; `empty-disk-clears-a-clock`).
 
-Another tester showed that this had caused a new bug. After the fleet's time had been set back by an hour, a list from before looked like the latest, and ended the doubts of nodes that were right to have them. So once again only a node in doubt
-gives its list, any node without doubts takes it, and the time decides only between two that are both in doubt (`sim.TestAListFromBeforeACorrectionEndsNobodysDoubt`; `list-from-the-future-ends-doubt`). The price is that an old list can make survivors doubt without need,
-and they then refuse holds until the clocks that are not on it agree.
+The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new tester showed that the attempt had caused a new bug. The first took the list with the latest time of day,
+but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node now keeps every list that it hears of until it has bounds again,
+and a census must satisfy them all, so hearing more can only add doubt. `sim.TestEveryDiskHasASayInWhichClocksWereOutvoted`, `sim.TestAListFromBeforeACorrectionEndsNobodysDoubt` and `sim.TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne`
+are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree.
 
 **Rejected on paper.**
 
@@ -68,5 +67,5 @@ While half of the fleet or more is recorded as lost, a correction of all the oth
 If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
 
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
-other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is ten more bytes longer, and a node that has no bounds sends its lists, if it has any.
+other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node that has no bounds sends its lists, if it has any.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

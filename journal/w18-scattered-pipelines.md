@@ -13,7 +13,7 @@ If referrals have followed each other for 3 s, the node makes such a gap, by onl
 
 Redirecting only a connection's last outstanding request would leave nothing to overtake. That was rejected on paper: a client that never stops sending has no last request, and would never leave the node.
 
-**Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyAfterAGap` checks the rule. The tester's script then found no wrong value in 60 pipelines.
+**Tests.** `resp.TestAPipelineIsReferredToOnePeer` fails without the fix, and `resp.TestAReferralChangesItsPeerOnlyAfterAGap` and `resp.TestCommandsThatArrivedTogetherAreReferredAlikeHoweverLongTheyWait` check the rule. The tester's script then found no wrong value in 60 pipelines.
 
 **Cost.** A connection may be referred to a dead peer for 3 s, or longer if it draws the same one again, where it used to get another at each try. With one peer dead, a second tester saw no write of 6 pipelines in 30 get through, where some always had.
 

@@ -40,21 +40,35 @@ func TestAReferralChangesItsPeerOnlyAfterAGap(t *testing.T) {
 		var r referrals
 		var lastChoice int
 		var lastAt time.Time
-		choices, began := 0, time.Now()
+		choices, referred, began := 0, 0, time.Now()
 		for arrived := began; arrived.Sub(began) < 20*time.Second; arrived = arrived.Add(time.Millisecond) {
 			choice, refers := r.next(arrived, arrived.Add(wait))
 			if !refers {
 				continue
 			}
 			if choice != lastChoice {
-				if choices++; arrived.Sub(lastAt) < referralGap {
+				if choices++; arrived.Sub(lastAt) < 500*time.Millisecond {
 					t.Fatalf("commands that are %v apart are sent different ways", arrived.Sub(lastAt))
 				}
 			}
 			lastChoice, lastAt = choice, arrived
+			referred++
 		}
-		if choices < 4 {
-			t.Errorf("only %d peers are chosen in 20 s, though one may be cut off too", choices)
+		if choices < 4 || choices > 7 || referred < 6000 {
+			t.Errorf("in 20 s, %d of 20,000 commands are referred to %d peers in turn; want one about every 3 s", referred, choices)
 		}
+	}
+}
+
+func TestCommandsThatArrivedTogetherAreReferredAlikeHoweverLongTheyWait(t *testing.T) {
+	var r referrals
+	arrived, choices := time.Now(), map[int]bool{}
+	for i := range 12 {
+		if choice, refers := r.next(arrived, arrived.Add(time.Duration(i)*time.Second)); refers {
+			choices[choice] = true
+		}
+	}
+	if len(choices) != 1 {
+		t.Errorf("they are sent %d ways", len(choices))
 	}
 }

@@ -370,7 +370,7 @@ func TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers(t *testing.T) {
 }
 
 // The first node's disk names its own clock and the third's, which has been set right since. The second went wrong later.
-func TestTheLatestDiskSaysWhichClocksWereOutvoted(t *testing.T) {
+func TestEveryDiskHasASayInWhichClocksWereOutvoted(t *testing.T) {
 	for i := range 3 {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -417,6 +417,36 @@ func TestAListFromBeforeACorrectionEndsNobodysDoubt(t *testing.T) {
 			s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
 			s.loseAndRemove(away)
 			s.pass(censusTime)
+			setClocks(0, left...)
+			s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+		})
+	}
+}
+
+// The first node's old list names three of the four that are lost. It gives cause for doubt once the fourth has gone, and none later.
+func TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne(t *testing.T) {
+	for i := range 3 {
+		tell(t, calm(7, 3), func(s *story) {
+			left, away := s.keepAllOnThree()
+			first, second, third := left[i], left[(i+1)%3], left[(i+2)%3]
+			setClocks(time.Hour, away[1:]...)
+			s.pass(censusTime)
+			first.crash()
+			setClocks(0, away...)
+			s.pass(censusTime)
+			setClocks(time.Hour, second, third)
+			s.pass(censusTime)
+			s.require(s.holdFor(50*time.Minute), "the hold is refused")
+			for _, n := range away {
+				n.crash()
+			}
+			reboot(left...)
+			s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+			for _, n := range away {
+				s.loseAndRemove([]*node{n})
+				s.pass(censusTime)
+			}
 			setClocks(0, left...)
 			s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
 			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")

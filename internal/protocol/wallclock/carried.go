@@ -15,6 +15,8 @@ type memory struct {
 	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
 	Outvoted
 	talliedAt time.Duration
+	// borrowed is from other nodes' disks, and is kept only until there are bounds.
+	borrowed []Outvoted
 }
 
 // contradictsCarried reports whether bounds lie outside those that the whole roster last gave.
@@ -38,7 +40,7 @@ func (c *Clock) carry(k knowledge) {
 	if !c.carries {
 		c.talliedAt = longAgo
 	}
-	c.carried, c.carries = k, true
+	c.carried, c.carries, c.borrowed = k, true, nil
 }
 
 // tally notes which clocks were outvoted the given time ago, if a census of then confirms the carried bounds.
@@ -49,7 +51,6 @@ func (c *Clock) tally(steady, age time.Duration) {
 	}
 	old := c.memory
 	c.ahead, c.behind, c.talliedAt = nil, nil, steady-age
-	c.seenAt = truth.earliest + c.talliedAt
 	for i, s := range c.samples {
 		// A clock that this census lacks stays as it was last seen.
 		id, counted := c.roster.members[i], s.covers(steady, age)
@@ -75,11 +76,7 @@ func (m memory) worthTelling(roster Roster) bool {
 func (c *Clock) recall(other memory) {
 	switch {
 	case !other.carries:
-		// The other is in doubt. Either node may be new, or have been away at the last censuses. A correction can make
-		// an old list look the later, so that decides only if both are in doubt.
-		if !c.carries && (!c.doubts() || other.seenAt > c.seenAt) {
-			c.Outvoted = other.Outvoted
-		}
+		c.borrow(other.Outvoted)
 		return
 	case !c.carries:
 	case !c.contradictsCarried(other.carried):

@@ -106,8 +106,8 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 		carried := c.carried
 		carried.advance(r.Steady)
 		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), Outvoted: c.Outvoted}
-	} else if c.doubts() {
-		a.memory = &quotedMemory{Outvoted: c.Outvoted}
+	} else if list, ok := c.listToTell(); ok {
+		a.memory = &quotedMemory{Outvoted: list}
 	}
 	window := c.roster.window()
 	for i, s := range c.samples {

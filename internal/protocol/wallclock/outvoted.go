@@ -13,23 +13,19 @@ import (
 // No bounds outlast a restart, since no steady clock counts through one. But which clocks were outvoted can be
 // kept on disk. If those are half of the nodes that are left, a node that has no bounds believes a census only
 // as far as the other clocks agree with it. In any other fleet the lists change nothing.
+//
+// Disks may have different lists, and nothing shows which is the latest: even the fleet's time can have been set
+// back. So a node drops none that it has heard of, and a census must satisfy them all.
 
 // Outvoted is the clocks that were ahead of the fleet's time, and those that were behind it.
-type Outvoted struct {
-	ahead, behind quorum.List
-	// seenAt is the fleet's time of day at the census that found this, or zero if none has. It shows which
-	// of two disks is the later, unless the fleet's time has been set back in between.
-	seenAt time.Duration
-}
+type Outvoted struct{ ahead, behind quorum.List }
 
 // Append encodes o.
-func (o Outvoted) Append(b []byte) []byte {
-	return codec.AppendInt(o.behind.Append(o.ahead.Append(b)), o.seenAt)
-}
+func (o Outvoted) Append(b []byte) []byte { return o.behind.Append(o.ahead.Append(b)) }
 
 // ReadOutvoted decodes what Outvoted.Append wrote.
 func ReadOutvoted(r *codec.Reader) Outvoted {
-	return Outvoted{quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes), time.Duration(r.Int())}
+	return Outvoted{quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes)}
 }
 
 // inherited returns the lists with each node's place given to its heir, which has the same machine's clock.
@@ -41,7 +37,7 @@ func (o Outvoted) inherited(heirs map[quorum.NodeID]quorum.NodeID) Outvoted {
 		slices.Sort(list)
 		return slices.Compact(list)
 	}
-	return Outvoted{inherit(o.ahead), inherit(o.behind), o.seenAt}
+	return Outvoted{inherit(o.ahead), inherit(o.behind)}
 }
 
 // areHalfOf reports whether the clocks of either list are enough to win a census of some nodes, which are ordered by id.
@@ -58,17 +54,53 @@ func (o Outvoted) areHalfOf(nodes quorum.List) bool {
 	return areHalf(o.ahead) || areHalf(o.behind)
 }
 
-// doubts reports whether outvoted clocks could win a census, with no bounds to check it against.
-func (c *Clock) doubts() bool {
-	return !c.carries && len(c.ahead)+len(c.behind) > 0 && c.areHalfOf(c.Members())
+func (o Outvoted) equal(other Outvoted) bool {
+	return slices.Equal(o.ahead, other.ahead) && slices.Equal(o.behind, other.behind)
+}
+
+// maxBorrowed bounds the lists that a node keeps from other disks. Those that were running together have the same.
+const maxBorrowed = 64
+
+// borrow keeps the lists of another node that has no bounds.
+func (c *Clock) borrow(o Outvoted) {
+	if c.carries || c.Outvoted.equal(o) || slices.ContainsFunc(c.borrowed, o.equal) {
+		return
+	}
+	if len(c.borrowed) < maxBorrowed || len(c.doubts()) == 0 && o.areHalfOf(c.Members()) {
+		c.borrowed = append(c.borrowed, o)
+	}
+}
+
+// doubts returns the lists whose clocks could win a census, if there are no bounds to check it against.
+func (c *Clock) doubts() []Outvoted {
+	if c.carries || len(c.ahead)+len(c.behind)+len(c.borrowed) == 0 {
+		return nil
+	}
+	members := c.Members()
+	return slices.DeleteFunc(append([]Outvoted{c.Outvoted}, c.borrowed...), func(o Outvoted) bool { return !o.areHalfOf(members) })
+}
+
+// listToTell returns what a node that has no bounds tells the others: a list that gives cause for doubt, or else its own.
+func (c *Clock) listToTell() (_ Outvoted, ok bool) {
+	if doubts := c.doubts(); len(doubts) > 0 {
+		return doubts[0], true
+	}
+	return c.Outvoted, !c.carries && len(c.ahead)+len(c.behind) > 0
 }
 
 // corroborate widens the result of a census that is in doubt, to cover what the clocks that were not outvoted
 // show. If the two disagree it is then too wide, and no time is learned.
 func (c *Clock) corroborate(truth interval, steady, age time.Duration) (_ interval, enough bool) {
-	if !c.doubts() {
-		return truth, true
+	for _, o := range c.doubts() {
+		if truth, enough = c.coverOthers(o, truth, steady, age); !enough {
+			return truth, false
+		}
 	}
+	return truth, true
+}
+
+// coverOthers is corroborate for one pair of lists.
+func (c *Clock) coverOthers(o Outvoted, truth interval, steady, age time.Duration) (_ interval, enough bool) {
 	var trusted []sample
 	allHeard := true
 	for i, id := range c.roster.members {
@@ -76,7 +108,7 @@ func (c *Clock) corroborate(truth interval, steady, age time.Duration) (_ interv
 			continue
 		}
 		allHeard = allHeard && c.samples[i].covers(steady, age)
-		if !c.ahead.Has(id) && !c.behind.Has(id) {
+		if !o.ahead.Has(id) && !o.behind.Has(id) {
 			trusted = append(trusted, c.samples[i])
 		}
 	}
@@ -91,7 +123,7 @@ func (c *Clock) corroborate(truth interval, steady, age time.Duration) (_ interv
 // saveOutvoted has the lists saved if they have changed. A clock that is barely wrong may come and go with
 // every census, so it saves no more often than a node asks when it is in no hurry.
 func (c *Clock) saveOutvoted(r Reading) {
-	if r.Now < c.saveAt || slices.Equal(c.ahead, c.saved.ahead) && slices.Equal(c.behind, c.saved.behind) {
+	if r.Now < c.saveAt || c.Outvoted.equal(c.saved) {
 		return
 	}
 	c.saved, c.saveAt = c.Outvoted, r.Now.Add(c.roster.interval())

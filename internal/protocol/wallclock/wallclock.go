@@ -141,6 +141,9 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 		return
 	}
 	c.Outvoted = c.inherited(roster.heirs)
+	for i, o := range c.borrowed {
+		c.borrowed[i] = o.inherited(roster.heirs)
+	}
 	c.samples = make([]sample, len(roster.members))
 	c.contacts = nil
 	c.due = 0

@@ -12,7 +12,7 @@ Independent testers attacked 6d77daa on real processes, each with a load and a c
 
 The loads showed no lost write or stale read, but for W18's pipelines. The other finds came from reading the code for a way in, and then taking it.
 
-**Most first fixes were broken by their tester.** Those of W17, W18, S21, S22, R2, S3 and U3 needed a second or third version, and that of W5 a fourth. Each file says how.
+**Most first fixes were broken by their tester.** Those of W17, W18, S21, S22, R2, S3 and U3 needed a second or third version, and that of W5 a fifth. Each file says how.
 
 ## The audit
 

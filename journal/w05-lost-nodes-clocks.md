@@ -39,7 +39,8 @@ once its machine had a new disk. A node that joins under a former node's name no
 The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new tester showed that the attempt had caused a new bug. The first took the list with the latest time of day,
 but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node now keeps every list that it hears of until it has bounds again,
 and a census must satisfy them all, so hearing more can only add doubt. `sim.TestEveryDiskHasASayInWhichClocksWereOutvoted`, `sim.TestAListFromBeforeACorrectionEndsNobodysDoubt` and `sim.TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne`
-are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree.
+are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. A fourth tester showed that the borrowed lists must be on disk too (`sim.TestABorrowedListOfOutvotedClocksOutlastsARestart`; `borrowed-list-not-saved`).
+The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree.
 
 **Rejected on paper.**
 
@@ -54,10 +55,12 @@ are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and
 
 **What remains, and why it cannot be fixed.** Once losses or removals leave a fleet in which most clocks share a wrong time, it is beyond the assumption that most are right. It sees just what a fleet would see whose old
 time was wrong, and whose clocks have been set right, or one that has been off for an hour. Those must follow their clocks (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), or a fleet with right clocks would tell a wrong time, or none, for ever.
-Only memory tells the two apart. So the rest are safe while the nodes in reach remember that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
-them follow the wrong time, and holds end early. No further rule can close this class. Four tests that are expected to fail show examples of it:
+Only memory tells the two apart. So the rest are safe while all the nodes in reach remember that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
+them follow the wrong time, and holds end early. No further rule can close this class. Five tests that are expected to fail show examples of it:
 
 - The fleet never saw the clocks wrong: `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`, `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved` and `sim.TestKnownW5NewMachinesShareTheWrongTimeOfTheRest`.
+- One route does have a fix left to try. A survivor that was paused while the others were outvoted still has bounds, and takes no notice of the lists on their disks. That tester sold 2 to 5 of 10 holds twice in that way, where 6d77daa sold all
+  (`sim.TestKnownW5ASurvivorThatWasPausedKeepsToItsOwnList`). A node with bounds could keep borrowed lists too, until its next census of the whole fleet.
 - Nothing is left to check them against: `sim.TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart`.
 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After

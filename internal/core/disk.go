@@ -107,7 +107,7 @@ func (c *Core) deleteEntries(id quorum.EnsembleID, tag byte) {
 	c.open.saved++
 }
 
-func (c *Core) writeOutvoted(o wallclock.Outvoted) { c.set([]byte{outvotedTag}, o.Append(nil)) }
+func (c *Core) writeOutvoted(o wallclock.Lists) { c.set([]byte{outvotedTag}, o.Append(nil)) }
 
 func appendLayout(b []byte, secret meta.Secret) []byte {
 	return codec.AppendBytes(codec.AppendUint(b, layoutVersion), secret[:])
@@ -141,7 +141,7 @@ type Image struct {
 	secret    meta.Secret
 	meta      meta.Delta
 	lost      quorum.List
-	outvoted  wallclock.Outvoted
+	outvoted  wallclock.Lists
 	stamp     uint64
 	// parts groups the peers by the first byte of their ids, as written in keys.
 	parts [slot.Count>>8 + 1][]*peerImage
@@ -185,7 +185,7 @@ func (im *Image) Load(key, value []byte) error {
 	case lostTag:
 		im.lost = quorum.ReadList(&r, meta.MaxNodes)
 	case outvotedTag:
-		im.outvoted = wallclock.ReadOutvoted(&r)
+		im.outvoted = wallclock.ReadLists(&r)
 	case recordTag:
 		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
 	case stampTag:

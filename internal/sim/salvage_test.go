@@ -454,6 +454,54 @@ func TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne(t *testing.T) {
 	}
 }
 
+// Only the third node's own list names both wrong clocks, and it is the last to start.
+func TestABorrowedListOfOutvotedClocksOutlastsARestart(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, left[0])
+		s.pass(censusTime)
+		left[0].crash()
+		setClocks(time.Hour, left[1])
+		s.pass(censusTime)
+		s.giveUpOn(away...)
+		reboot(left...)
+		s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+		s.loseAndRemove(away)
+		s.giveUpOn(left[1])
+		left[1] = s.joinWithClock(left[1].name, time.Hour)
+		s.pass(4 * censusTime)
+		left[2].crash()
+		reboot(left[:2]...)
+		s.pass(censusTime)
+		reboot(left[2])
+		setClocks(0, left...)
+		s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+	})
+}
+
+// The first node was paused while the others were outvoted. It still has bounds, so it takes no notice of their disks' lists.
+func TestKnownW5ASurvivorThatWasPausedKeepsToItsOwnList(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		left[0].pause(censusTime)
+		setClocks(time.Hour, left[1:]...)
+		s.pass(censusTime - time.Second)
+		s.giveUpOn(away...)
+		s.anyTime = true
+		reboot(left[1:]...)
+		s.pass(2 * time.Second)
+		s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
+		s.pass(5 * time.Second)
+		s.loseAndRemove(away)
+		var failure error
+		s.within(2*censusTime, func() bool {
+			failure = s.aheadOfTime(left[0])
+			return failure != nil
+		})
+		knownbug.Expect(t, "W5", failure)
+	})
+}
+
 // joinWithClock adds a node whose clock is off by so much.
 func (s *story) joinWithClock(name string, by time.Duration) *node {
 	n := s.newNode(name)

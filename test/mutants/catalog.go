@@ -646,6 +646,8 @@ var catalog = []mutant{
 		[]edit{{"protocol/wallclock", "range c.doubts() {", "range c.doubts()[:min(len(c.doubts()), 1)] {"}}},
 	{"borrowed-list-replaces-own", "a node gives up its list of outvoted clocks for one that may be older",
 		[]edit{{"protocol/wallclock", "c.borrowed = append(c.borrowed, o)", "c.Outvoted = o"}}},
+	{"borrowed-list-not-saved", "a node forgets at a restart the lists of outvoted clocks that it had from other disks",
+		[]edit{{"protocol/wallclock", "cfg.Saved[0], cfg.Saved[1:]", "cfg.Saved[0], nil"}}},
 	{"empty-disk-clears-a-clock", "a clock that was outvoted is trusted once its machine has rejoined with an empty disk",
 		[]edit{{"protocol/wallclock", "c.Outvoted = c.inherited(roster.heirs)", ""}}},
 	{"outvoted-clocks-do-not-wait", "if all clocks that are left were outvoted, half of them do not wait for a node that remembers the time",

@@ -28,6 +28,29 @@ func ReadOutvoted(r *codec.Reader) Outvoted {
 	return Outvoted{quorum.ReadList(r, meta.MaxNodes), quorum.ReadList(r, meta.MaxNodes)}
 }
 
+// Lists is what a node keeps on disk: its own lists, and then those that it has borrowed.
+type Lists []Outvoted
+
+// Append encodes l.
+func (l Lists) Append(b []byte) []byte {
+	b = codec.AppendUint(b, len(l))
+	for _, o := range l {
+		b = o.Append(b)
+	}
+	return b
+}
+
+// ReadLists decodes what Lists.Append wrote.
+func ReadLists(r *codec.Reader) (l Lists) {
+	const smallest = 2
+	for range r.Count(smallest) {
+		l = append(l, ReadOutvoted(r))
+	}
+	return l
+}
+
+func (m memory) lists() Lists { return append(Lists{m.Outvoted}, m.borrowed...) }
+
 // inherited returns the lists with each node's place given to its heir, which has the same machine's clock.
 func (o Outvoted) inherited(heirs map[quorum.NodeID]quorum.NodeID) Outvoted {
 	inherit := func(ids quorum.List) (list quorum.List) {
@@ -77,7 +100,7 @@ func (c *Clock) doubts() []Outvoted {
 		return nil
 	}
 	members := c.Members()
-	return slices.DeleteFunc(append([]Outvoted{c.Outvoted}, c.borrowed...), func(o Outvoted) bool { return !o.areHalfOf(members) })
+	return slices.DeleteFunc(c.lists(), func(o Outvoted) bool { return !o.areHalfOf(members) })
 }
 
 // listToTell returns what a node that has no bounds tells the others: a list that gives cause for doubt, or else its own.
@@ -123,9 +146,9 @@ func (c *Clock) coverOthers(o Outvoted, truth interval, steady, age time.Duratio
 // saveOutvoted has the lists saved if they have changed. A clock that is barely wrong may come and go with
 // every census, so it saves no more often than a node asks when it is in no hurry.
 func (c *Clock) saveOutvoted(r Reading) {
-	if r.Now < c.saveAt || c.Outvoted.equal(c.saved) {
+	if r.Now < c.saveAt || c.Outvoted.equal(c.saved[0]) && slices.EqualFunc(c.borrowed, c.saved[1:], Outvoted.equal) {
 		return
 	}
-	c.saved, c.saveAt = c.Outvoted, r.Now.Add(c.roster.interval())
+	c.saved, c.saveAt = c.lists(), r.Now.Add(c.roster.interval())
 	c.cfg.Save(c.saved)
 }

@@ -64,8 +64,8 @@ type Config struct {
 	// Ask sends a question to another node, which is to be given to its Answer.
 	Ask func(to quorum.NodeID, q Question)
 	// Save puts the outvoted clocks on disk, and Saved is what it last put there before this start.
-	Save  func(Outvoted)
-	Saved Outvoted
+	Save  func(Lists)
+	Saved Lists
 }
 
 // Clock is what one node knows of the time of day. Calls must not overlap, except those of At.
@@ -76,7 +76,7 @@ type Clock struct {
 	lostWatch
 	memory
 	// saved is what Config.Save was last given, and saveAt when it may next be called.
-	saved  Outvoted
+	saved  Lists
 	saveAt mono.Time
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
@@ -111,7 +111,11 @@ type Status struct {
 // New returns the clock of a node that has just started. It knows no time, not even its own
 // system clock's.
 func New(cfg Config, roster Roster) *Clock {
-	c := &Clock{cfg: cfg, memory: memory{Outvoted: cfg.Saved}, saved: cfg.Saved}
+	c := &Clock{cfg: cfg}
+	if len(cfg.Saved) > 0 {
+		c.Outvoted, c.borrowed = cfg.Saved[0], cfg.Saved[1:]
+	}
+	c.saved = c.lists()
 	c.SetRoster(roster, false)
 	return c
 }

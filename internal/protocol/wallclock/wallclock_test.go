@@ -58,7 +58,7 @@ func newFleet(t testing.TB, size int, step time.Duration) *fleet {
 	roster := RosterOf(state, nil)
 	for i, id := range roster.members {
 		m := &machine{fleet: f, drift: time.Duration(i%2*2 - 1)}
-		m.Clock = New(Config{Self: id, Boot: 1, Lease: 350 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(i), 1)), Ask: m.ask, Save: func(Outvoted) {}}, roster)
+		m.Clock = New(Config{Self: id, Boot: 1, Lease: 350 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(i), 1)), Ask: m.ask, Save: func(Lists) {}}, roster)
 		var neighbours quorum.List
 		for distance := 1; distance <= 8; distance++ {
 			neighbours = append(neighbours, roster.members[(i+distance)%size], roster.members[(i+8*size-distance)%size])

@@ -60,6 +60,21 @@ func (c cluster) eventually(try func() error) {
 	must(c.t, devcluster.Until(devtest.Context(c.t), 50*time.Millisecond, try))
 }
 
+// grow adds a node, and waits until it answers as a member. The root records it a moment before that.
+func (c cluster) grow() []*devcluster.Node {
+	c.t.Helper()
+	added, err := c.Add(devtest.Context(c.t), 1)
+	must(c.t, err)
+	c.eventually(func() error {
+		out, err := c.Admin(devtest.Context(c.t), "status")
+		if want := fmt.Sprintf("%d of %[1]d up", len(c.Nodes())); err == nil && !strings.Contains(out, want) {
+			return fmt.Errorf("the new node does not answer yet:\n%s", out)
+		}
+		return err
+	})
+	return added
+}
+
 // load waits for health, and returns the peers and the leaders of each node.
 func (c cluster) load() (peers, leads []int) {
 	c.t.Helper()
@@ -109,8 +124,7 @@ func TestGrowAndShrink(t *testing.T) {
 	sold := c.sell("seat")
 	c.fails("drain n0", "join another node first")
 	c.fails("remove n9", "no such node")
-	_, err := c.Add(devtest.Context(t), 1)
-	must(t, err)
+	c.grow()
 	c.wantPeers(32, 32, 32, 0)
 
 	c.succeeds("rebalance --dry-run", "0 -> 24")
@@ -292,8 +306,7 @@ func TestARebalanceThatIsCancelledDuringAPauseStaysCancelled(t *testing.T) {
 // meanwhile has run. It returns the nodes' peers at the end.
 func pauseARebalance(t *testing.T, meanwhile func(cluster)) []int {
 	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 256})
-	added, err := c.Add(devtest.Context(t), 1)
-	must(t, err)
+	added := c.grow()
 	c.wantPeers(256, 256, 256, 0)
 	operator, err := admin.NewClient(c.Addrs()[:3], auth.Client{})
 	must(t, err)
@@ -328,8 +341,7 @@ func TestARebalanceFailsIfNoDataGetsThroughToTheNewNode(t *testing.T) {
 		return link.Attach(cmd)
 	}})
 	c.succeeds("bench --reads 0 --writes 500 --duration 1s --value-bytes 2000", "")
-	_, err := c.Add(devtest.Context(t), 1)
-	must(t, err)
+	c.grow()
 	c.wantPeers(16, 16, 16, 0)
 	out, err := c.Admin(devtest.Context(t), "rebalance", "--wait")
 	if err == nil || !strings.Contains(fmt.Sprint(out, err), "no data gets through to n3") {

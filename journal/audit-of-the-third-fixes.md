@@ -18,7 +18,7 @@ The loads showed no lost write or stale read, but for W18's pipelines. The other
 
 | Commit | `test/audit/run` with | Requests | Faults | Broken |
 |---|---|--:|--:|---|
-| 6d77daa | `-seed 270600` | 5.8 million | 215 | P46: one large write of a flooder was answered after 1.61 s ([S8](s08-flood-of-large-writes.md), since fixed) |
+| 6d77daa | `-seed 270600` | 5.8 million | 215 | P46: one large write of a flooder was answered after 1.61 s (a part of [S8](s08-flood-of-large-writes.md) that has since been fixed) |
 | 7527471 | `-seed 270700` | 5.2 million | 215 | none |
 
 Both reached every promise. As before, B3 held only but for a stock client's own timeout, and the audit does not take the open routes to P42.

@@ -37,7 +37,7 @@ An independent tester then sold ten holds of 30 minutes twice on real processes,
 once its machine had a new disk. A node that joins under a former node's name now takes its place on the lists (`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted`; `empty-disk-clears-a-clock`).
 
 The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new tester showed that the attempt had caused a new bug. The first took the list with the latest time of day,
-but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node now keeps every list that it hears of until it has bounds again,
+but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node without bounds now keeps the lists that it hears of (64, and more only if none yet gives cause for doubt) until it has bounds again,
 and a census must satisfy them all, so hearing more can only add doubt. `sim.TestEveryDiskHasASayInWhichClocksWereOutvoted`, `sim.TestAListFromBeforeACorrectionEndsNobodysDoubt` and `sim.TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne`
 are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. A fourth tester showed that the borrowed lists must be on disk too (`sim.TestABorrowedListOfOutvotedClocksOutlastsARestart`; `borrowed-list-not-saved`).
 The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree.
@@ -53,10 +53,10 @@ The price is that an old list can make survivors doubt without need. They then r
 - Joining all the lists that the nodes have. Clocks that were wrong in turn would all be on it, and none would be left to check them against.
 - Counting just those lost nodes that are heard. They come back one by one, and two wrong clocks with the first of them are a quorum that the two outvote.
 
-**What remains, and why it cannot be fixed.** Once losses or removals leave a fleet in which most clocks share a wrong time, it is beyond the assumption that most are right. It sees just what a fleet would see whose old
+**What remains, and why not all of it can be fixed.** Once losses or removals leave a fleet in which most clocks share a wrong time, it is beyond the assumption that most are right. It sees just what a fleet would see whose old
 time was wrong, and whose clocks have been set right, or one that has been off for an hour. Those must follow their clocks (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), or a fleet with right clocks would tell a wrong time, or none, for ever.
 Only memory tells the two apart. So the rest are safe while all the nodes in reach remember that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
-them follow the wrong time, and holds end early. No further rule can close this class. Five tests that are expected to fail show examples of it:
+them follow the wrong time, and holds end early. No rule can close the whole class. Five tests that are expected to fail show examples of it:
 
 - The fleet never saw the clocks wrong: `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`, `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved` and `sim.TestKnownW5NewMachinesShareTheWrongTimeOfTheRest`.
 - One route does have a fix left to try. A survivor that was paused while the others were outvoted still has bounds, and takes no notice of the lists on their disks. That tester sold 2 to 5 of 10 holds twice in that way, where 6d77daa sold all

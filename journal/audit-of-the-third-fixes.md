@@ -29,6 +29,7 @@ Each reached every promise. As before, B3 held only but for a stock client's own
 - Two of the core tester's runs left an ensemble down on nearly full disks, after restarts and a wipe. By the logs that is [A13](a13-no-room-for-a-second-copy.md), which is open.
 - `sim.TestHardships` failed for seeds 61300181 ([S2](s02-elections-on-slow-disks.md), since fixed) and 61302123 ([S3](s03-leader-that-cannot-repair.md), open).
 - `sim.TestSeeds` failed for seed 2027724455, of 30,000 at f70fe91 ([R7](r07-stuck-leader-gives-way-late.md), open).
+- In full runs of the tests, `operate.TestGrowAndShrink` failed once ([T12](t12-recorded-before-it-runs.md), fixed), and `fleet.TestARollingRestartFailsNoRequest` once ([T4](t04-starved-clients.md), open).
 - On three cores, the audit's floods broke P64 several times. That is the open part of [S8](s08-flood-of-large-writes.md).
 - While [T11](t11-a-confirm-that-was-sent-twice.md) was being traced, the audit's episodes ran in orders of our own. A second `full` reported P13, because the check had left its key behind. Once `slowsubscribers` reported P64: 25 requests failed at once on connections to the node that the episode before it had killed.
 

@@ -24,3 +24,7 @@ Only shedding load by the lateness of heartbeats could help, and we have not bui
 **The test.** `go test -v -tags clients -run TestKnownT4 ./internal/chaos` is expected to fail.
 
 **The cost.** A write that was refused as late may take twice as long to be given up, if its leader then fails.
+
+**A rolling restart.** `fleet.TestARollingRestartFailsNoRequest` failed once in a full `.ci/run` at 2f87065, under the race detector and beside three other packages. Five writes ended as unknown, because "the leader went quiet".
+The client does that to a write that is 200 ms old, on a connection that has been silent for 40 ms, once it knows of another leader or another way. The ends of the logs show no election, pause or stalled disk, so the silence was not traced.
+Alone on eight cores, the test passed 20 runs of 20 both there and at 6d77daa. It is unchanged, and this is open. A fix to try is for the client to wait longer for a node that has handed over of its own accord, since that node will still answer.

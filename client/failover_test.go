@@ -64,6 +64,41 @@ func TestFrozenLeader(t *testing.T) {
 	})
 }
 
+// Replies come in order, so a write can wait behind others at a node that has handed its ensemble over.
+func TestAWriteWaitsForAFormerLeaderThatStillTalks(t *testing.T) {
+	for _, story := range []struct {
+		name                  string
+		talks, answers, limit time.Duration
+		want                  []error
+	}{
+		{"it answers late", time.Minute, 600 * ms, 620 * ms, nil},
+		{"it never answers", time.Minute, 30 * time.Second, cutOffAfter + 2*tick, []error{ErrUnknown}},
+		{"it falls silent", 300 * ms, 30 * time.Second, 500*ms + 2*tick, []error{ErrUnknown}},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			inCluster(t, func(t *testing.T, f *fakeCluster) {
+				c, old := f.dial(Options{}), f.nodes[0]
+				expect(t, hold(t.Context(), c, "warm"))
+				old.on("CAS.SET", func() string { time.Sleep(story.answers); return ":7" })
+				began := time.Now()
+				time.AfterFunc(ms, func() { f.elect(1, 2, 0, 1, 2) })
+				go func() { // This stands for the reads of the ensembles that it still leads.
+					for ; time.Since(began) < story.talks && t.Context().Err() == nil; time.Sleep(20 * ms) {
+						c.poller.refresh(c.node(old.addr))
+					}
+				}()
+				expect(t, hold(t.Context(), c, "a"), story.want...)
+				if took := time.Since(began); took > story.limit || c.Leader("a") != f.nodes[1].addr {
+					t.Errorf("the write took %v, and the leader is taken to be %s", took, c.Leader("a"))
+				}
+				if n := f.count("CAS.SET", 0, 1, 2); n != 2 {
+					t.Errorf("two writes were sent %d times", n)
+				}
+			})
+		})
+	}
+}
+
 func TestOlderMapIsIgnored(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.elect(1, 2, 0, 1, 2)

@@ -140,7 +140,13 @@ func hideFromGit(dir string) error {
 
 func ensureAuthority(dir string) (tls.Certificate, error) {
 	certFile, keyFile := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
-	if _, err := os.Stat(certFile); errors.Is(err, os.ErrNotExist) {
+	if !exists(certFile) {
+		// A new authority would overwrite keys that may have no other copy, and its certificates would be of no use to their cluster.
+		for _, file := range []string{authorityKeyFile, nodeFile, nodeKeyFile} {
+			if exists(filepath.Join(dir, file)) {
+				return tls.Certificate{}, fmt.Errorf("%s has %s but no %s, and nothing was changed; copy %[3]s there from any node, or use an empty directory for a new cluster", dir, file, authorityFile)
+			}
+		}
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Tutti authority " + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,

@@ -59,6 +59,21 @@ func TestARenewalKeepsTheHostsAndThePasswords(t *testing.T) {
 	}
 }
 
+// The authority's key is kept apart from the rest, so a renewal may well be tried without ca.crt.
+func TestARenewalWithoutTheAuthoritysCertificateOverwritesNothing(t *testing.T) {
+	for _, file := range []string{authorityKeyFile, nodeFile, nodeKeyFile} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, file)
+		if err := os.WriteFile(path, []byte("the only copy"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		err := Generate(dir, []string{"localhost"}, year)
+		if kept, _ := os.ReadFile(path); err == nil || string(kept) != "the only copy" || HasAuthority(dir) || exists(Admin.passwordFile(dir)) {
+			t.Errorf("beside %s, new credentials were made: %v", file, err)
+		}
+	}
+}
+
 // A bubble's clock starts in the year 2000.
 func TestTheEndOfTheAuthorityIsSeenComingAndIsNotRenewedAway(t *testing.T) {
 	dir := t.TempDir()

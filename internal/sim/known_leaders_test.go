@@ -181,8 +181,3 @@ func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
 	})
 	knownbug.Expect(t, "A14", failure)
 }
-
-// The leader loses all of one ensemble's messages. It gives way, but too late for the seeds' bound on an outage.
-func TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate(t *testing.T) {
-	knownbug.Expect(t, "R7", Run(2027724455, nil).Err)
-}

@@ -11,8 +11,20 @@ So one survivor of an outage is still enough. If no cluster has most, it says wh
 A second tester broke the first version twice. If both clusters had once had the silent address, the first in the list won; such a command is now refused. And a silent address that was spelt otherwise than its node advertises counted for nobody, so commands
 were refused with one address of two down; names are now looked up before a command is refused.
 
-**Tests.** `operate.TestACommandGoesToTheClusterThatHasMostOfItsAddresses` and `admin.TestWhichClusterHasMostOfTheAddresses` fail without the fix. `operate.TestACommandStaysWithTheClusterThatItBeganWith` gave one address of each of two clusters, which is now refused.
+Two more routes were closed later. A stranger that had once had most of the addresses was taken while the operator's cluster was silent. Now the address of a removed node counts only for a cluster that has had *all* the given ones.
+And a stranger that answered at most of them was taken even while the operator's cluster answered at the rest. Now a command is refused if another cluster that answers has had all the addresses, and the winner has not.
+Not counting removed nodes at all was rejected. Lost nodes are removed by themselves, so `status` would be refused just after a recovery from the loss of most machines.
+
+**Tests.** `operate.TestACommandGoesToTheClusterThatHasMostOfItsAddresses` fails without the fix. `admin.TestWhichClusterHasMostOfTheAddresses` calls the new code, so it cannot run without it. It was seen to fail with each of four rules taken out in turn:
+the majority, the refusal of a tie, the looking up of names, and the rule for removed nodes. `operate.TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt` and `admin.TestACommandIsRefusedIfMostOfItsAddressesHavePassedToAnotherCluster` fail without the two later rules.
+`operate.TestACommandStaysWithTheClusterThatItBeganWith` gave one address of each of two clusters, which is now refused.
 Giving it a second node made it weaker, as that tester showed. It now has one address, which passes from one cluster to the other, as does the node's own.
 
 **Cost.** A command takes two more round trips, and up to a second longer if most of its addresses are frozen or cut off. It is refused if half of them or more are silent and unknown to the cluster, as those of a proxy are; it then works with the ones that answer.
-`/v1/identity` can list the nodes' addresses. As with the Go client, a command cannot tell if another cluster has taken most of its addresses, or its only one. Nor can it if that cluster once had most of them, and its own is silent at all.
+`/v1/identity` can list the addresses of present and former nodes. A command also waits up to a second for a frozen address that its cluster does not list under that spelling.
+After a restore onto most of the old addresses and a new one, a list that still names a running old node is refused.
+
+**What remains, and why it cannot be fixed.** While the operator's cluster answers at none of the addresses, a command goes to a stranger that has most of them now, or has had them all. So it does if the stranger has had them all and answers at most.
+Take a second run, in which the operator means that other cluster, and its remaining addresses are dead or have passed on. A command remembers nothing from earlier ones, so it has the same list and gets the same answers in both runs.
+It must work in the second, or one dead node would stop every command. Only a name for the cluster, given with each command, would tell the runs apart, and that would be a new feature.
+`admin.TestKnownW17ACommandGoesToAClusterThatHasMostAddressesWhileItsOwnIsSilent` and `admin.TestKnownW17ACommandGoesToAClusterThatHasHadAllItsAddressesWhileItsOwnIsSilent` are expected to fail.

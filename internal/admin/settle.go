@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -29,13 +30,14 @@ func (c *Client) settle(ctx context.Context) error {
 		// A node that refuses the password, or is too old for the question, will say more when it is called.
 		return unanswered
 	}
-	meant := withMost(given, answers, func(host string) []string { return []string{host} })
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	resolved := resolver(ctx)
+	meant := withMost(given, answers, asSpelt)
 	if len(meant) == 0 {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		meant = withMost(given, answers, resolver(ctx))
+		meant = withMost(given, answers, resolved)
 	}
-	if len(meant) == 1 {
+	if len(meant) == 1 && !fitsAnotherBetter(given, answers, meant[0], resolved) {
 		c.keepTo(meant[0])
 		return nil
 	}
@@ -51,18 +53,12 @@ func (c *Client) settle(ctx context.Context) error {
 }
 
 // withMost returns the clusters that have most of the addresses. Two may, since both may have known a silent one.
-// Hosts are the same if spellings gives them one in common.
-func withMost(given []address.Address, answers map[address.Address]identity, spellings func(host string) []string) (clusters []string) {
-	knows := func(is identity, at address.Address) bool {
-		return slices.ContainsFunc(is.Addrs, func(known address.Address) bool {
-			isKnown := func(host string) bool { return slices.Contains(spellings(known.Host), host) }
-			return known.HTTPPort == at.HTTPPort && slices.ContainsFunc(spellings(at.Host), isKnown)
-		})
-	}
+// That of a removed node counts only for a cluster that has had them all, as the operator's has after a disaster.
+func withMost(given []address.Address, answers map[address.Address]identity, spell spellings) (clusters []string) {
 	for _, is := range answers {
-		count := 0
+		count, hadAll := 0, is.hasHadAll(given, answers, spell)
 		for _, at := range given {
-			if other, answered := answers[at]; other.Cluster == is.Cluster || !answered && knows(is, at) {
+			if other, answered := answers[at]; other.Cluster == is.Cluster || !answered && (hadAll || spell.among(is.Addrs, at)) {
 				count++
 			}
 		}
@@ -73,8 +69,35 @@ func withMost(given []address.Address, answers map[address.Address]identity, spe
 	return clusters
 }
 
+// fitsAnotherBetter reports whether another cluster has had all the addresses, and this one has not. The list
+// may then have been written for that one, before most of them passed to this.
+func fitsAnotherBetter(given []address.Address, answers map[address.Address]identity, cluster string, spell spellings) bool {
+	all := slices.Collect(maps.Values(answers))
+	return slices.ContainsFunc(all, func(is identity) bool { return is.Cluster != cluster && is.hasHadAll(given, answers, spell) }) &&
+		!slices.ContainsFunc(all, func(is identity) bool { return is.Cluster == cluster && is.hasHadAll(given, answers, spell) })
+}
+
+// hasHadAll reports whether every given address leads to the cluster, or is or was that of one of its nodes.
+func (is identity) hasHadAll(given []address.Address, answers map[address.Address]identity, spell spellings) bool {
+	return !slices.ContainsFunc(given, func(at address.Address) bool {
+		return answers[at].Cluster != is.Cluster && !spell.among(is.Addrs, at) && !spell.among(is.Former, at)
+	})
+}
+
+// spellings gives the names of a host. Two hosts are the same if they have one in common.
+type spellings func(host string) []string
+
+func asSpelt(host string) []string { return []string{host} }
+
+func (spell spellings) among(addrs []address.Address, at address.Address) bool {
+	return slices.ContainsFunc(addrs, func(known address.Address) bool {
+		isKnown := func(host string) bool { return slices.Contains(spell(known.Host), host) }
+		return known.HTTPPort == at.HTTPPort && slices.ContainsFunc(spell(at.Host), isKnown)
+	})
+}
+
 // resolver returns a function that gives a host together with its IP addresses, and looks each up only once.
-func resolver(ctx context.Context) func(host string) []string {
+func resolver(ctx context.Context) spellings {
 	known := map[string][]string{}
 	return func(host string) []string {
 		if known[host] == nil {
@@ -85,8 +108,8 @@ func resolver(ctx context.Context) func(host string) []string {
 	}
 }
 
-// identities asks every address at once, until most have named one cluster. It also returns a failure
-// of some address, unless one of them has turned the question down.
+// identities asks every address at once, until most have named one cluster that has had them all.
+// It also returns a failure of some address, unless one of them has turned the question down.
 func (c *Client) identities(ctx context.Context, given []address.Address) (map[address.Address]identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -115,7 +138,7 @@ func (c *Client) identities(ctx context.Context, given []address.Address) (map[a
 		if answers[a.at] = a.is; len(answers) == 1 {
 			defer time.AfterFunc(settleGrace, cancel).Stop()
 		}
-		if votes[a.is.Cluster]++; votes[a.is.Cluster] > len(given)/2 {
+		if votes[a.is.Cluster]++; votes[a.is.Cluster] > len(given)/2 && a.is.hasHadAll(given, answers, asSpelt) {
 			break
 		}
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/kv"
 	"github.com/brightgate/tutti/internal/meta"
 )
@@ -57,6 +59,12 @@ func TestWhichClusterHasMostOfTheAddresses(t *testing.T) {
 		"both have had the silent one": {func(given []address.Address) (_, _ *identity) {
 			return &identity{Cluster: stranger, Addrs: given[:2]}, &identity{Cluster: ours, Addrs: given}
 		}, 0},
+		"a stranger alone, which once had most of them": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given[:1], Former: given[1:2]}, nil
+		}, 0},
+		"one survivor, which has removed the rest": {func(given []address.Address) (_, _ *identity) {
+			return nil, &identity{Cluster: ours, Addrs: given[2:], Former: given[:2]}
+		}, 1},
 		"a silent one is known by its name": {func(given []address.Address) (_, _ *identity) {
 			named := given[1]
 			named.Host = "localhost"
@@ -71,6 +79,45 @@ func TestWhichClusterHasMostOfTheAddresses(t *testing.T) {
 			t.Errorf("%s: it keeps to cluster %v, with the error %v", name, operator.caller.Cluster, err)
 		}
 	}
+}
+
+// takenOver has a stranger at two of three addresses, and lets the test say what is at the third.
+func takenOver(t *testing.T, third func(given []address.Address) *identity) (meta.ClusterID, error) {
+	var says [3]*identity
+	given := []address.Address{fakeNode(t, &says[0]), fakeNode(t, &says[1]), fakeNode(t, &says[2])}
+	stranger := &identity{Cluster: "0000000000000002", Addrs: given[:2]}
+	says = [3]*identity{stranger, stranger, third(given)}
+	operator := clientOf(t, given...)
+	err := operator.settle(t.Context())
+	return operator.caller.Cluster, err
+}
+
+func TestACommandIsRefusedIfMostOfItsAddressesHavePassedToAnotherCluster(t *testing.T) {
+	chosen, err := takenOver(t, func(given []address.Address) *identity {
+		return &identity{Cluster: "0000000000000001", Addrs: given[2:], Former: given[:2]}
+	})
+	if chosen != 0 || err == nil {
+		t.Errorf("it keeps to cluster %v, with the error %v", chosen, err)
+	}
+}
+
+func TestKnownW17ACommandGoesToAClusterThatHasMostAddressesWhileItsOwnIsSilent(t *testing.T) {
+	var wrong error
+	if chosen, _ := takenOver(t, func([]address.Address) *identity { return nil }); chosen != 0 {
+		wrong = fmt.Errorf("it keeps to cluster %v, which is the stranger", chosen)
+	}
+	knownbug.Expect(t, "W17", wrong)
+}
+
+func TestKnownW17ACommandGoesToAClusterThatHasHadAllItsAddressesWhileItsOwnIsSilent(t *testing.T) {
+	var says [3]*identity
+	given := []address.Address{fakeNode(t, &says[0]), fakeNode(t, &says[1]), fakeNode(t, &says[2])}
+	says[0] = &identity{Cluster: "0000000000000002", Addrs: given[:1], Former: given[1:]}
+	var wrong error
+	if operator := clientOf(t, given...); operator.settle(t.Context()) == nil {
+		wrong = fmt.Errorf("it keeps to cluster %v, which is the stranger", operator.caller.Cluster)
+	}
+	knownbug.Expect(t, "W17", wrong)
 }
 
 func TestABackupFindsTheTimeThoughItsFirstNodeHasNone(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/quorum"
 )
 
@@ -33,15 +34,20 @@ const (
 type identity struct {
 	Cluster string `json:"cluster"`
 	ID      string `json:"id"`
-	// Addrs, if they are asked for, are those of all the nodes that the cluster has ever had.
-	Addrs []address.Address `json:"addrs,omitempty"`
+	// Addrs, if they are asked for, are those of the cluster's nodes, and Former those of the nodes that it has removed.
+	Addrs  []address.Address `json:"addrs,omitempty"`
+	Former []address.Address `json:"former,omitempty"`
 }
 
 func (s *Server) identity(r *http.Request) (identity, error) {
 	is := identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String()}
 	if r.URL.Query().Has(addrsParameter) {
 		for _, n := range s.node.Load().Meta().Nodes() {
-			is.Addrs = append(is.Addrs, address.Of(n))
+			if n.State == meta.Removed {
+				is.Former = append(is.Former, address.Of(n))
+			} else {
+				is.Addrs = append(is.Addrs, address.Of(n))
+			}
 		}
 	}
 	return is, nil

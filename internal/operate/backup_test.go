@@ -419,3 +419,18 @@ func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
 	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
 }
+
+// The operator's cluster is silent at two addresses, one of which the stranger had before it.
+func TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt(t *testing.T) {
+	stranger := start(t, devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1})
+	stays, leaver := stranger.Addrs()[0], stranger.grow()[0]
+	stranger.succeeds("remove "+leaver.Name, "")
+	devcluster.Kill(leaver)
+	stranger.eventually(func() error {
+		out, err := stranger.Exec(devtest.Context(t), "status", "--addr", stays+","+leaver.Addr+",127.0.0.1:1")
+		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+			return fmt.Errorf("status ends with %v, and says:\n%s", err, out)
+		}
+		return nil
+	})
+}

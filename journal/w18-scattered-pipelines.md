@@ -19,3 +19,10 @@ Redirecting only a connection's last outstanding request would leave nothing to 
 
 **What no redirect can promise.** A command that is redirected is a new request when it comes again. If the leader changes in the middle of a pipeline, later commands may have run by then, as at 47501fc and in Redis Cluster.
 [The commands](../docs/commands.md#pipelines) now say so. A gateway follows redirects itself, and keeps the order.
+`resp.TestKnownW18APipelineAcrossAChangeOfLeaderLosesItsOrder` shows it, and is expected to fail.
+
+No node can prevent it. Take two runs, in which a node redirects `SET k 1`, becomes the leader, and then reads `SET k 2` from the same connection. In the first the two were one pipeline, whose second packet was slow, and the first write has yet to be sent again.
+In the second the client has followed the redirect, has had its `OK`, and has come back with a new write. The node gets the same bytes at the same times. Nor can the other node tell it, since a request has no id, and a `SET k 1` there may be anybody's.
+If it runs the write, the first run goes wrong. If it redirects or refuses it, it must do so for as long as a packet can be late, and a client that keeps its connections never reaches the leader. If it closes the connection, libraries [send writes again](w07-pipelines-sent-again.md) that may have applied.
+
+Redirecting all that had been *read* before the first redirect would make it rarer. That was not built: it leaves this case, and those commands can still part at the next node if the leader changes again.

@@ -27,4 +27,6 @@ The root now waits for the machine, by its name, whether it is down, lost, or av
 
 **Moves that are called off as they are planned.** Another independent tester ran `rebalance --wait` again while the root was still avoiding the new node. The plan was then empty, so the command said "already even" or "Done." of a node with no peers.
 It now fails whenever the root is keeping moves back from a node that is up. `operate.TestARebalanceFailsIfNoDataGetsThroughToTheNewNode` runs it twice, and fails without that. So it also fails for up to 34 s after the link has been mended.
-If the new node is declared lost meanwhile, the command says "Done." though nothing has moved. The nodes that are left are even, so that was left as it is.
+
+**A new node that is declared lost meanwhile.** The command said "Done." though nothing had moved, because it looked only at the nodes that were still active. It now fails, and names the node, if one that was to get peers is lost or removed at the end
+and no machine has taken its name. `operate.TestARebalanceFailsIfTheNewNodeIsDeclaredLostMeanwhile` fails without that. A node that an operator drains meanwhile is meant to get nothing, and is no failure until it is removed.

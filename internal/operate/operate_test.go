@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/fault"
+	"github.com/brightgate/tutti/internal/operate"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -351,6 +352,46 @@ func TestARebalanceFailsIfNoDataGetsThroughToTheNewNode(t *testing.T) {
 	if out, err := c.Admin(devtest.Context(t), "rebalance", "--wait"); err == nil {
 		t.Errorf("run again, it succeeds, and says:\n%s", out)
 	}
+}
+
+// The command is held up between its plan and its first look at the moves, so that it never sees the node down.
+func TestARebalanceFailsIfTheNewNodeIsDeclaredLostMeanwhile(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 16})
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	added := c.grow()
+	out := &interrupter{meanwhile: func() {
+		devcluster.Kill(added...)
+		c.eventually(func() error {
+			_, err := c.Admin(devtest.Context(t), "recover", "--lost", "n3", "--yes")
+			return err
+		})
+		c.eventually(func() error {
+			if plan, err := operator.Plan(devtest.Context(t)); err != nil || plan.Load("n3") != nil && plan.Load("n3").State != "lost" {
+				return errors.Join(fmt.Errorf("the plan is %+v", plan), err)
+			}
+			return nil
+		})
+	}}
+	err = operate.Operator{Client: operator, Out: out}.Rebalance(devtest.Context(t), 1, false, true)
+	if !strings.Contains(fmt.Sprint(err), "n3 was declared lost") {
+		t.Errorf("the command ends with %v, and says:\n%s", err, out.said)
+	}
+}
+
+// interrupter takes a command's output, and calls meanwhile at the first of it.
+type interrupter struct {
+	meanwhile func()
+	said      []byte
+}
+
+func (i *interrupter) Write(b []byte) (int, error) {
+	if i.said == nil {
+		i.meanwhile()
+	}
+	i.said = append(i.said, b...)
+	return len(b), nil
 }
 
 // A rule that compares a metric is silent when there is nobody to report it.

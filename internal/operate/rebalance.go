@@ -34,6 +34,7 @@ func (o Operator) silentNodes(ctx context.Context) (ids []string) {
 // followRebalance says "Done." only if the nodes got what was planned. It does not wait for those
 // that were away from the start.
 func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []string) error {
+	first := plan
 	for try := 1; ; try++ {
 		faltered := map[string]bool{}
 		end, err := o.follow(ctx, plan, "moves", 0, func(p *admin.Plan) (int, error) {
@@ -46,6 +47,9 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			return err
 		}
 		if err := heldBack(end); err != nil && end.Ordered == plan.Ordered {
+			return err
+		}
+		if err := lostMeanwhile(first, end); err != nil {
 			return err
 		}
 		short, why := shortfall(plan, end)
@@ -87,6 +91,18 @@ func heldBack(plan *admin.Plan) error {
 		if awaited[l.Name] && !l.Down && l.State == meta.Active.String() {
 			return fmt.Errorf("the cluster is not even: no data gets through to %s, or none did a moment ago, so check its network; "+
 				"the cluster tries again by itself until you run: tutti rebalance --cancel", l.Name)
+		}
+	}
+	return nil
+}
+
+// lostMeanwhile fails if a node that was to get peers has been declared lost or removed, and its machine has not come back.
+func lostMeanwhile(planned, end *admin.Plan) error {
+	for _, l := range planned.Nodes {
+		wasToGain := l.State == meta.Active.String() && (l.PlannedPeers > l.Peers || l.Awaited)
+		if now := end.Load(l.Name); wasToGain && (now == nil || now.State == meta.Lost.String()) {
+			return fmt.Errorf("%s was declared lost or removed meanwhile, so it does not have the peers that were planned for it; "+
+				"see \"tutti status\", and run this again once it is back or replaced", l.Name)
 		}
 	}
 	return nil

@@ -24,6 +24,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/fault"
@@ -245,6 +246,24 @@ func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
 	dir := start(t, cfg).backup()
 	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
 	must(t, err)
+}
+
+// 47501fc stamped a backup by the operator's clock, as this does. So does a backup of a fleet that does not know the time.
+func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1}
+	operator, err := admin.NewClient(start(t, cfg).Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	from, err := operator.Transfer(devtest.Context(t))
+	must(t, err)
+	dir, ahead := filepath.Join(t.TempDir(), "backup"), func() time.Time { return time.Now().Add(time.Hour) }
+	m := &backup.Manifest{Cluster: from.Cluster.String(), Ensembles: from.Ensembles, Peers: from.Peers}
+	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Export, func() {}))
+	_, err = launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "a clock was ahead when the backup was made") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "S21", err)
 }
 
 // A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.

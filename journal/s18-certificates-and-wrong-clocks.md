@@ -11,14 +11,14 @@ A clock that was years ahead did the same.
 
 **The cost.** A node cannot tell that its own certificate has ended from a clock that is far ahead. So it now starts and logs an error, and nodes whose certificates have all ended go on talking to each other.
 Such a node also accepts the certificate that its own replaced, even after that has ended.
-Clients still refuse them.
+Clients still refuse them. `auth.TestKnownS18ANodeWhoseCertificateHasEndedAcceptsAnotherThatHasEnded` shows it, and is expected to fail.
 
 **A clock that is wrong within the life of its own certificate** was still believed. During a renewal it refused the certificates of another age, which it took to have ended or not begun, and so its node was cut off.
 Now a node that would refuse a certificate checks it once more, by the fleet's time, if it knows that. A running node does, and goes on learning it from the renewed nodes. One that has just started needs one answer from a node that it accepts.
 That time is right whenever most clocks are, so a sound node accepts nothing more than before. `auth.TestTheFleetsTimeOverrulesAWrongClockDuringARenewal` and `server.TestANodeWhoseClockIsBehindTheFleetsAcceptsARenewedNode` fail without it.
 
-**What stays open** is such a node that starts when it accepts none of the nodes that it asks, and so cannot learn the time (`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode`, which is expected to fail).
-All that it has is its clock and a certificate that begins later. A sound node has just the same when it is shown a certificate from a machine whose clock is ahead, and must refuse that: the first version of this fix accepted
+**What stays open** is such a node that starts when it accepts none of the nodes that it asks, and so cannot learn the time (`auth.TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode` and `auth.TestKnownS18AClockThatIsAheadRefusesANodeThatIsNotYetRenewed`, which are expected to fail).
+With a clock that is ahead, it has just what a sound node has when it is shown a certificate that has really ended, which must be refused. With one that is behind, all that it has is its clock and a certificate that begins later. A sound node has just the same when it is shown a certificate from a machine whose clock is ahead, and must refuse that: the first version of this fix accepted
 any certificate that had not begun, and an independent review showed that such a renewal then locked every client out, at the last restart. `auth.TestACertificateThatHasNotBegunIsRefusedByASoundNode` guards that.
 Nor would it help for the other node to vouch for its certificate in the handshake. A node that made its own, by a clock that is ahead, would vouch too, and would then lead ensembles while clients refused it.
 

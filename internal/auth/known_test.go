@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,5 +26,36 @@ func TestKnownS18AWrongClockWithinItsCertificateRefusesARenewedNode(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(year/2 - year/12)
 		knownbug.Expect(t, "S18", older.accepts(renewed))
+	})
+}
+
+// The same, but this node has been renewed first, and its clock is ahead by nine months.
+func TestKnownS18AClockThatIsAheadRefusesANodeThatIsNotYetRenewed(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		older := generated(t, dir, year)
+		time.Sleep(year / 2)
+		renewed := generated(t, dir, year)
+		if err := renewed.accepts(older); err != nil {
+			t.Fatalf("it is refused by a right clock too: %v", err)
+		}
+		time.Sleep(year * 3 / 4)
+		knownbug.Expect(t, "S18", renewed.accepts(older))
+	})
+}
+
+// Every clock is right, and nobody has renewed anything.
+func TestKnownS18ANodeWhoseCertificateHasEndedAcceptsAnotherThatHasEnded(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		replaced := generated(t, dir, year)
+		time.Sleep(year / 2)
+		ended := generated(t, dir, year)
+		time.Sleep(2 * year)
+		var wrong error
+		if ended.accepts(replaced) == nil {
+			wrong = errors.New("a certificate is accepted a year and a half after its end")
+		}
+		knownbug.Expect(t, "S18", wrong)
 	})
 }

@@ -21,4 +21,5 @@ backup over a slow link, for which that password is enough. Any rule that droppe
 
 **Cost.** Of two backups at once, one whose disk stalls for 2 s starts that ensemble again. A node may hold up to 24 snapshots instead of eight.
 
-Idle connections with the admin password can still fill the port, if they come from seven addresses or more, and readers are then closed first. That is the price of sparing a backup; whoever has that password can do far worse.
+Idle connections with the admin password could still fill the port, if they came from seven addresses or more, and readers were then closed first. So admins are now spared only while together they have at most half of the places, or 40.
+Beyond that the address with the most connections pays, whatever its password. `admit.TestAdminsAtManyAddressesCannotKeepEveryPlace` fails without that. The cost is that while other admins hold that many, a crowd of readers can close a backup's connections again.

@@ -184,10 +184,18 @@ func (p *places) remove(c *Conn) {
 const modestAdmin = 40
 
 // firstToGo returns the oldest connection of the source that holds the most. A modest admin comes after all
-// others, or a crowd with one connection at each address would close those of a backup.
+// others, or a crowd with one connection at each address would close those of a backup. But admins at
+// many addresses are spared only up to half of the places in all, or they would close everybody else's.
 func (p *places) firstToGo() *Conn {
+	modest := func(s source) bool { return s.role == auth.Admin && p.held[s] <= modestAdmin }
+	spared := 0
+	for s, held := range p.held {
+		if modest(s) {
+			spared += held
+		}
+	}
 	claim := func(s source) int {
-		if s.role == auth.Admin && p.held[s] <= modestAdmin {
+		if modest(s) && spared <= max(modestAdmin, len(p.conns)/2) {
 			return p.held[s] - len(p.conns)
 		}
 		return p.held[s]

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -185,6 +186,20 @@ func TestAnAdminWithVeryManyConnectionsPaysForThem(t *testing.T) {
 		reader.TrustAs(auth.Read)
 		for range 3 * modestAdmin {
 			p.connect("10.0.0.1").TrustAs(auth.Admin)
+		}
+		if !isOpen(reader) {
+			t.Error("the reader's connection was closed")
+		}
+	})
+}
+
+func TestAdminsAtManyAddressesCannotKeepEveryPlace(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		reader := p.connect("10.0.0.2")
+		reader.listener.limits.Trusted = 256
+		reader.TrustAs(auth.Read)
+		for i := range 8 * modestAdmin {
+			p.connect(fmt.Sprint("10.0.1.", i%8)).TrustAs(auth.Admin)
 		}
 		if !isOpen(reader) {
 			t.Error("the reader's connection was closed")

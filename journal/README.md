@@ -100,7 +100,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S12](s12-renewing-certificates.md) | renewing certificates locked every client out |
 | [S13](s13-refounded-root-stuck.md) | a root that lost a founder stayed down for ever |
 | [S14](s14-a-repair-fills-the-disk.md) | a repair filled a follower's disk, and stalled that node for good |
-| [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader |
+| [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader (partly open) |
 | [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |

@@ -10,4 +10,7 @@
 
 **What failed.** An independent review showed that the first version let a node with no room at all fetch 20 MB, which would stall its other ensembles. At that level it now fetches only what grows it by a sixteenth.
 
-**Cost.** None known. An ensemble whose majority has no room at all, and is further behind than that, waits for room.
+**Cost.** None known.
+
+**What remains.** An ensemble that has no majority without a peer that has no room at all, and is further behind than that, waits for room. Letting it copy would stall its node's other ensembles, as above, and counting it without the copy could lose writes.
+`sim.TestKnownS15AnEnsembleThatNeedsAPeerWithNoRoomAtAllHasNoLeader` is expected to fail. [S16](s16-overfull-followers-cannot-elect.md) leaves the same wait after a reboot.

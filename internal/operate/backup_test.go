@@ -453,3 +453,23 @@ func TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt(t *testing.T) {
 		return nil
 	})
 }
+
+// Growth is refused a moment after the limit is passed, and how far each of the two clusters gets by then is chance.
+func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 16, ServeArgs: []string{"--memory-limit", "16MiB"}}
+	c := start(t, cfg)
+	cl, keys, value := c.dial(), 0, strings.Repeat("x", 256<<10)
+	c.eventually(func() error {
+		var err error
+		for ; err == nil && keys < 1000; keys++ {
+			_, err = cl.Do(devtest.Context(t), "SET", fmt.Sprint(keys), value)
+		}
+		return wantFull(err)
+	})
+	dir := c.backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "raise --memory-limit") {
+		t.Fatal(err)
+	}
+	knownbug.Allow(t, "R12", err)
+}

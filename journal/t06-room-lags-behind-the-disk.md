@@ -13,3 +13,5 @@ Measuring alone would not do, because the ballast counts as free, and can be mor
 **The test.** `store.TestRoomKeepsUpWithADiskThatFillsWhileTheBackgroundIsBusy`, with and without ballast. Both cases fail without the fix.
 
 **The cost.** One more system call for each 2 MiB of log.
+
+**What remains.** The first failure was never reproduced, so the README's known issues list it. No test can be expected to fail, since nothing is known to make the real check fail. The test that failed once still runs that check, and stays an ordinary one.

@@ -82,8 +82,8 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
-| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first |
-| [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers |
+| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first (partly open) |
+| [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers (a change of leader is open) |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
@@ -100,13 +100,13 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S12](s12-renewing-certificates.md) | renewing certificates locked every client out |
 | [S13](s13-refounded-root-stuck.md) | a root that lost a founder stayed down for ever |
 | [S14](s14-a-repair-fills-the-disk.md) | a repair filled a follower's disk, and stalled that node for good |
-| [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader |
+| [S15](s15-full-disks-and-a-power-cut.md) | full disks and a power cut left no leader (partly open) |
 | [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
-| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
+| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless (open for older backups) |
 | [S22](s22-volumes-mounted-one-by-one.md) | the runbook for missing volumes took ensembles down |
 | [S23](s23-the-authority-ends.md) | the end of the authority came without warning |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |

@@ -24,6 +24,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/backup"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
 	"github.com/brightgate/tutti/internal/fault"
@@ -247,6 +248,24 @@ func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
 	must(t, err)
 }
 
+// 47501fc stamped a backup by the operator's clock, as this does. So does a backup of a fleet that does not know the time.
+func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1}
+	operator, err := admin.NewClient(start(t, cfg).Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	from, err := operator.Transfer(devtest.Context(t))
+	must(t, err)
+	dir, ahead := filepath.Join(t.TempDir(), "backup"), func() time.Time { return time.Now().Add(time.Hour) }
+	m := &backup.Manifest{Cluster: from.Cluster.String(), Ensembles: from.Ensembles, Peers: from.Peers}
+	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Export, func() {}))
+	_, err = launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "a clock was ahead when the backup was made") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "S21", err)
+}
+
 // A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.
 func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
 	line := func(c cluster) (line any) {
@@ -418,4 +437,39 @@ func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 	t.Setenv("TUTTI_ADVERTISE", "127.0.0.1:1")
 	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
 	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
+}
+
+// The operator's cluster is silent at two addresses, one of which the stranger had before it.
+func TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt(t *testing.T) {
+	stranger := start(t, devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1})
+	stays, leaver := stranger.Addrs()[0], stranger.grow()[0]
+	stranger.succeeds("remove "+leaver.Name, "")
+	devcluster.Kill(leaver)
+	stranger.eventually(func() error {
+		out, err := stranger.Exec(devtest.Context(t), "status", "--addr", stays+","+leaver.Addr+",127.0.0.1:1")
+		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+			return fmt.Errorf("status ends with %v, and says:\n%s", err, out)
+		}
+		return nil
+	})
+}
+
+// Growth is refused a moment after the limit is passed, and how far each of the two clusters gets by then is chance.
+func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 16, ServeArgs: []string{"--memory-limit", "16MiB"}}
+	c := start(t, cfg)
+	cl, keys, value := c.dial(), 0, strings.Repeat("x", 256<<10)
+	c.eventually(func() error {
+		var err error
+		for ; err == nil && keys < 1000; keys++ {
+			_, err = cl.Do(devtest.Context(t), "SET", fmt.Sprint(keys), value)
+		}
+		return wantFull(err)
+	})
+	dir := c.backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "raise --memory-limit") {
+		t.Fatal(err)
+	}
+	knownbug.Allow(t, "R12", err)
 }

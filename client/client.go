@@ -47,8 +47,9 @@ type Options struct {
 	// Timeout limits calls that have no deadline of their own. The default is 5 s.
 	Timeout time.Duration
 	// StartWithin is how long a node has to start a write once it is sent, and so how long
-	// the client waits before it gives up a write that is stuck on a failed leader. A write
-	// that arrives later is refused, and sent again with twice the time. The default is 200 ms.
+	// the client waits before it gives up a write that is stuck on a failed leader. A leader
+	// that has answered anything in that time gets up to a second. A write that arrives later
+	// is refused, and sent again with twice the time. The default is 200 ms.
 	StartWithin time.Duration
 	// Quiet is how long a connection may owe a reply before the client holds back new work
 	// and looks for another leader. Keep it above the round trip. The default is 40 ms.

@@ -25,6 +25,18 @@ Only shedding load by the lateness of heartbeats could help, and we have not bui
 
 **The cost.** A write that was refused as late may take twice as long to be given up, if its leader then fails.
 
-**A rolling restart.** `fleet.TestARollingRestartFailsNoRequest` failed once in a full `.ci/run` at 2f87065, under the race detector and beside three other packages. Five writes ended as unknown, because "the leader went quiet".
-The client does that to a write that is 200 ms old, on a connection that has been silent for 40 ms, once it knows of another leader or another way. The ends of the logs show no election, pause or stalled disk, so the silence was not traced.
-Alone on eight cores, the test passed 20 runs of 20 both there and at 6d77daa. It is unchanged, and this is open. A fix to try is for the client to wait longer for a node that has handed over of its own accord, since that node will still answer.
+**A rolling restart, which is fixed.** `fleet.TestARollingRestartFailsNoRequest` failed once in a full `.ci/run` at 2f87065, under the race detector and beside three other packages. Five writes ended as unknown, because "the leader went quiet".
+The client did that to a write that was 200 ms old, on a connection that had been silent for 40 ms, as soon as it knew of another leader. But replies come in order, so a write can wait that long behind others at a node that is well,
+and has only handed its ensemble over. We traced the test on overloaded cores, where it failed again: of 6,568 writes that were given up, 6,218 were at a node that had answered on another connection in the last 200 ms.
+
+Now the client waits for such a node, until the write's own connection has been silent for a second. A frozen node answers nothing, so its writes are given up as soon as before.
+`client.TestAWriteWaitsForAFormerLeaderThatStillTalks` fails without that, and the rolling restart's test is unchanged. We also ran its story with every disk slowed down, once each:
+
+| Time for a sync | Writes that ended as unknown, before | now |
+|---|--:|--:|
+| 100 ms (three runs) | 0 | 0 |
+| 160 ms | 8 | 0 |
+| 230 ms | 19 | 0 |
+
+On two cores under the race detector, the test itself passed 14 runs of 14 both before and after, so that shows nothing. A node that is starved for 200 ms on end still looks frozen, and can still fail the test.
+The cost is that a write at a leader which talks but cannot commit may be reported unknown after up to 1 s, instead of 200 ms.

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -37,7 +36,7 @@ func (c *Client) settle(ctx context.Context) error {
 	if len(meant) == 0 {
 		meant = withMost(given, answers, resolved)
 	}
-	if len(meant) == 1 && !fitsAnotherBetter(given, answers, meant[0], resolved) {
+	if len(meant) == 1 && !contested(given, answers, meant[0], resolved) {
 		c.keepTo(meant[0])
 		return nil
 	}
@@ -69,19 +68,34 @@ func withMost(given []address.Address, answers map[address.Address]identity, spe
 	return clusters
 }
 
-// fitsAnotherBetter reports whether another cluster has had all the addresses, and this one has not. The list
-// may then have been written for that one, before most of them passed to this.
-func fitsAnotherBetter(given []address.Address, answers map[address.Address]identity, cluster string, spell spellings) bool {
-	all := slices.Collect(maps.Values(answers))
-	return slices.ContainsFunc(all, func(is identity) bool { return is.Cluster != cluster && is.hasHadAll(given, answers, spell) }) &&
-		!slices.ContainsFunc(all, func(is identity) bool { return is.Cluster == cluster && is.hasHadAll(given, answers, spell) })
+// contested reports whether the list may have been written for another cluster that answers. That is ruled out
+// only if this one has had all the addresses, and the other has never had most of them.
+func contested(given []address.Address, answers map[address.Address]identity, cluster string, spell spellings) bool {
+	var rivalled, hadAll bool
+	for _, is := range answers {
+		if is.Cluster == cluster {
+			hadAll = hadAll || is.hasHadAll(given, answers, spell)
+			continue
+		}
+		if rivalled = true; is.hasHad(given, answers, spell) > len(given)/2 {
+			return true
+		}
+	}
+	return rivalled && !hadAll
 }
 
-// hasHadAll reports whether every given address leads to the cluster, or is or was that of one of its nodes.
+// hasHad counts the given addresses that lead to the cluster, or are or were those of its nodes.
+func (is identity) hasHad(given []address.Address, answers map[address.Address]identity, spell spellings) (count int) {
+	for _, at := range given {
+		if answers[at].Cluster == is.Cluster || spell.among(is.Addrs, at) || spell.among(is.Former, at) {
+			count++
+		}
+	}
+	return count
+}
+
 func (is identity) hasHadAll(given []address.Address, answers map[address.Address]identity, spell spellings) bool {
-	return !slices.ContainsFunc(given, func(at address.Address) bool {
-		return answers[at].Cluster != is.Cluster && !spell.among(is.Addrs, at) && !spell.among(is.Former, at)
-	})
+	return is.hasHad(given, answers, spell) == len(given)
 }
 
 // spellings gives the names of a host. Two hosts are the same if they have one in common.

@@ -59,6 +59,12 @@ func TestWhichClusterHasMostOfTheAddresses(t *testing.T) {
 		"both have had the silent one": {func(given []address.Address) (_, _ *identity) {
 			return &identity{Cluster: stranger, Addrs: given[:2]}, &identity{Cluster: ours, Addrs: given}
 		}, 0},
+		"both have had the silent one, and one has removed it": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given}, &identity{Cluster: ours, Addrs: given[2:], Former: given[1:2]}
+		}, 0},
+		"neither has had them all, as after a restore": {func(given []address.Address) (_, _ *identity) {
+			return &identity{Cluster: stranger, Addrs: given[:2]}, &identity{Cluster: ours, Addrs: given[2:]}
+		}, 0},
 		"a stranger alone, which once had most of them": {func(given []address.Address) (_, _ *identity) {
 			return &identity{Cluster: stranger, Addrs: given[:1], Former: given[1:2]}, nil
 		}, 0},

@@ -408,7 +408,22 @@ func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
 	run := func(addrs []string, args ...string) (string, error) {
 		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
 	}
-	mixed := []string{stranger, addrs[0], addrs[1]}
+	// A cluster that never had the third address may as well be the stranger, which has taken the other two.
+	_, err := run([]string{stranger, addrs[0], addrs[1]}, "backup", filepath.Join(t.TempDir(), "backup"))
+	if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+		t.Errorf("a list that no cluster has had gave %v", err)
+	}
+
+	leaver := c.grow()[0]
+	c.succeeds("remove "+leaver.Name, "")
+	devcluster.Kill(leaver)
+	given, _ := address.Parse(leaver.Addr)
+	behind, _ := address.Parse(stranger)
+	taken, err := net.Listen("tcp", given.HTTP())
+	must(t, err)
+	defer taken.Close()
+	go http.Serve(taken, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	mixed := []string{leaver.Addr, addrs[0], addrs[1]}
 	var saved string
 	c.eventually(func() (err error) {
 		saved, err = run(mixed, "backup", filepath.Join(t.TempDir(), "backup"))

@@ -37,10 +37,42 @@ An independent tester then sold ten holds of 30 minutes twice on real processes,
 once its machine had a new disk. A node that joins under a former node's name now takes its place on the lists (`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted`; `empty-disk-clears-a-clock`).
 
 The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new tester showed that the attempt had caused a new bug. The first took the list with the latest time of day,
-but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node without bounds now keeps the lists that it hears of (64, and more only if none yet gives cause for doubt) until it has bounds again,
+but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node without bounds now keeps the lists that it hears of (64, and more only if none yet gives cause for doubt) until a later census,
 and a census must satisfy them all, so hearing more can only add doubt. `sim.TestEveryDiskHasASayInWhichClocksWereOutvoted`, `sim.TestAListFromBeforeACorrectionEndsNobodysDoubt` and `sim.TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne`
 are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. A fourth tester showed that the borrowed lists must be on disk too (`sim.TestABorrowedListOfOutvotedClocksOutlastsARestart`; `borrowed-list-not-saved`).
-The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree.
+The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree (`sim.TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed`, which is expected to fail).
+To end that, a node would have to choose between lists again.
+
+That tester also paused one survivor while the others were outvoted, and sold 2 to 5 of 10 holds twice. The paused node still had bounds, so it took no notice of the lists on the others' disks, and its own empty list, which had a date, displaced theirs, which had none.
+But one thing is known of a list from a disk: it was made before that node started. So every node, with bounds or without, now keeps such lists until it knows of a census of the whole fleet at a later instant, and passes them on, up to eight in an answer, where it used to pass on one.
+Until then they bind it as its own list does. If that census lacks a clock that any of them names, the clock stays outvoted. The tests are `sim.TestASurvivorThatWasPausedHeedsTheListsOfTheOthers`, which used to be expected to fail, and
+`wallclock.TestClocksOfABorrowedListStayOutvotedWhileTheyAreNotHeard`, and the planted bugs are `bounds-ignore-borrowed-lists` and `borrowed-for-ever`. The tester's case, on real processes, sold 3 holds twice just before the change, and none in three runs after it.
+
+An old list must not stop a correction, though. Only a removal makes a list half of the fleet, so such a list is older than any census of the present roster, and does not bind a node that knows of one. The first draft left a node alone with the old time,
+because nobody told it of a census that had outvoted no clock. A question now says whether the asker has borrowed lists (`sim.TestAnOldListDoesNotStopACorrection`; `old-list-stops-a-correction` and `empty-tally-not-told`).
+
+Stories had missed something each time, so `wallclock` now has random histories of restarts, pauses, cuts, wrong and mended clocks, losses, removals and joins. Run more of them with `go test ./internal/protocol/wallclock -ordeals 6000`.
+`TestSurvivorsRefuseTheClocksThatAnyOfThemSawOutvoted` checks safety, and `TestNoHistoryLeavesAFleetInDoubtForGood` and `TestOldListsEndWithTheNextCensus` check that doubt ends. They found the fault in that draft, and two more routes to a wrong time:
+
+- In a fleet of even size, a census was set aside if its outvoted clocks, with those that were away, made half of the fleet. Nothing then recorded the ones that it had seen. They are now kept as a borrowed list
+  (`sim.TestClocksAreNotedAsOutvotedWhileAnotherIsAway`; `outvoted-in-turn-unrecorded`).
+- If a list named every clock that was left, most of those were believed, even against one that had been set right. Now they must all agree (`sim.TestClocksThatWereAllOutvotedMustAllAgree`; `outvoted-clocks-outvote-each-other`).
+
+| Of 6,000 histories of each kind | Before | After |
+|---|---|---|
+| A survivor saw the clocks outvoted, and a node tells the wrong time all the same | 1,655 | 0 |
+| After any faults at all, with every clock set right, the nodes must be stopped together to find the time | 113 | 110 |
+| The same, although no node ever told a wrong time, or they do not find it even then | 0 | 0 |
+| All clocks are corrected within seconds of a removal that leaves three nodes, and some node does not follow | 248 | 239 |
+| Those three restart with one wrong clock, and doubt without need | 166 | 216 |
+
+The last two rows were measured once, with variants of those tests. In the second and fourth rows the histories are not all the same ones: 5 and 11 are new.
+
+**Tried, and dropped.**
+
+- Letting a node drop its borrowed lists when another has a later census with a different time. It helped in one history of 18,000, and would let one misled node mislead the others.
+- Having a node that doubts refuse the time that another node knows, until its own census corroborates it. It then refuses the true time from a node that has kept running, and `sim.TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted` waits in vain.
+  Nor would it prevent the harm: a node that sends a wrong time has already gone by it.
 
 **Rejected on paper.**
 
@@ -55,12 +87,10 @@ The price is that an old list can make survivors doubt without need. They then r
 
 **What remains, and why not all of it can be fixed.** Once losses or removals leave a fleet in which most clocks share a wrong time, it is beyond the assumption that most are right. It sees just what a fleet would see whose old
 time was wrong, and whose clocks have been set right, or one that has been off for an hour. Those must follow their clocks (`sim.TestACorrectionOfTheRestIsFollowedAfterARemoval`), or a fleet with right clocks would tell a wrong time, or none, for ever.
-Only memory tells the two apart. So the rest are safe while all the nodes in reach remember that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
-them follow the wrong time, and holds end early. No rule can close the whole class. Five tests that are expected to fail show examples of it:
+Only memory tells the two apart. So the rest are safe if they hear in time, from any disk or memory, that half of their clocks were outvoted, and have either the old bounds or another clock that disagrees. Without that, a restart, a removal or a join can make
+them follow the wrong time, and holds end early. No rule can close the whole class. Four tests that are expected to fail show examples of it:
 
 - The fleet never saw the clocks wrong: `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart`, `sim.TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved` and `sim.TestKnownW5NewMachinesShareTheWrongTimeOfTheRest`.
-- One route does have a fix left to try. A survivor that was paused while the others were outvoted still has bounds, and takes no notice of the lists on their disks. That tester sold 2 to 5 of 10 holds twice in that way, where 6d77daa sold all
-  (`sim.TestKnownW5ASurvivorThatWasPausedKeepsToItsOwnList`). A node with bounds could keep borrowed lists too, until its next census of the whole fleet.
 - Nothing is left to check them against: `sim.TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart`.
 
 **Cost.** One right clock beside four wrong ones on lost nodes looks just like this bug, so no rule can tell the time in both cases. The nodes go on with the time that they carry, for about 15 minutes. After
@@ -70,5 +100,5 @@ While half of the fleet or more is recorded as lost, a correction of all the oth
 If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
 
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
-other clocks are running and agree, or all of its nodes run if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node that has no bounds sends its lists, if it has any.
+other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until the next census of the whole fleet: about 7 s after a restart, in a small one.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

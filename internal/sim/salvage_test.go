@@ -479,8 +479,8 @@ func TestABorrowedListOfOutvotedClocksOutlastsARestart(t *testing.T) {
 	})
 }
 
-// The first node was paused while the others were outvoted. It still has bounds, so it takes no notice of their disks' lists.
-func TestKnownW5ASurvivorThatWasPausedKeepsToItsOwnList(t *testing.T) {
+// The first node was paused while the others were outvoted. It still has bounds, and only their disks have the list.
+func TestASurvivorThatWasPausedHeedsTheListsOfTheOthers(t *testing.T) {
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		left[0].pause(censusTime)
@@ -498,7 +498,99 @@ func TestKnownW5ASurvivorThatWasPausedKeepsToItsOwnList(t *testing.T) {
 			failure = s.aheadOfTime(left[0])
 			return failure != nil
 		})
+		s.require(failure == nil, "%v", failure)
+		s.anyTime = false
+		s.requireTimeOffBy(0, left)
+
+		// The clocks have agreed with the carried time, so the list is gone, and a correction is followed.
+		setClocks(0, left...)
+		s.pass(2 * censusTime)
+		s.anyTime = true
+		setClocks(-time.Hour, left...)
+		s.pass(2 * censusTime)
+		s.requireTimeOffBy(-time.Hour, left)
+	})
+}
+
+// awayWithAnOldList removes four nodes while the first of the rest is down. Its disk names the other two, whose clocks have been set right.
+func (s *story) awayWithAnOldList() (left []*node) {
+	left, away := s.keepAllOnThree()
+	setClocks(time.Hour, left[1:]...)
+	s.pass(censusTime)
+	left[0].crash()
+	setClocks(0, left...)
+	s.pass(censusTime)
+	s.loseAndRemove(away)
+	s.pass(censusTime)
+	return left
+}
+
+// The other two have taken a census of the three, so a list that is half of those must be older.
+func TestAnOldListDoesNotStopACorrection(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left := s.awayWithAnOldList()
+		s.anyTime = true
+		left[0].boot()
+		s.await("it knows the time", left[0].knowsTime)
+		s.pass(2 * time.Second)
+		setClocks(-time.Hour, left...)
+		s.pass(2 * censusTime)
+		s.requireTimeOffBy(-time.Hour, left)
+	})
+}
+
+// Two clocks of three are right. But nothing shows that the list which names them is the older one, and the third disagrees.
+func TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left := s.awayWithAnOldList()
+		left[1].crash()
+		left[2].crash()
+		setClocks(time.Hour, left[0])
+		reboot(left[:2]...)
+		s.pass(censusTime)
+		reboot(left[2])
+		var failure error
+		if !s.within(4*censusTime, left[1].knowsTime) {
+			failure = errors.New("a node does not find the time, though most clocks are right")
+		}
+		setClocks(0, left...)
+		s.await("they know the time", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
 		knownbug.Expect(t, "W5", failure)
+	})
+}
+
+// With the one that is away, three clocks of six have been outvoted, which no list may say. The last two must be noted all the same.
+func TestClocksAreNotedAsOutvotedWhileAnotherIsAway(t *testing.T) {
+	tell(t, calm(6, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, away[0])
+		s.pass(censusTime)
+		away[0].crash()
+		s.pass(censusTime)
+		setClocks(time.Hour, left[:2]...)
+		s.pass(censusTime)
+		s.require(s.holdFor(50*time.Minute), "the hold is refused")
+		s.loseAndRemove(away)
+		s.pass(2 * censusTime)
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+	})
+}
+
+// The third clock was set right while its node was down, so the list names all three.
+func TestClocksThatWereAllOutvotedMustAllAgree(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(time.Hour, left...)
+		s.pass(censusTime)
+		s.require(s.holdFor(50*time.Minute), "the hold is refused")
+		s.loseAndRemove(away)
+		left[2].crash()
+		setClocks(0, left[2])
+		reboot(left...)
+		s.pass(censusTime)
+		setClocks(0, left...)
+		s.await("they know the time again", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
 	})
 }
 

@@ -1,6 +1,11 @@
 package wallclock
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/quorum"
+)
 
 // Clocks that the fleet has outvoted must not win just because the others have gone. So a node keeps
 // the bounds that the whole roster last gave, and notes which clocks were outside them. It gives both
@@ -15,8 +20,12 @@ type memory struct {
 	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
 	Outvoted
 	talliedAt time.Duration
-	// borrowed is from other nodes' disks, and is kept only until there are bounds.
-	borrowed []Outvoted
+	// sameRoster is set if that tally was of the present roster.
+	sameRoster bool
+	// borrowed is lists from disks, this node's included, and from tallies that were set aside. All that is known of
+	// their age is that they were made by borrowedAt, so they are kept until there is a tally of a later instant.
+	borrowed   []Outvoted
+	borrowedAt time.Duration
 }
 
 // contradictsCarried reports whether bounds lie outside those that the whole roster last gave.
@@ -28,19 +37,28 @@ func (m memory) contradictsCarried(news knowledge) bool {
 
 // binds reports whether the outvoted clocks are now enough to win a census, which only a removal can
 // bring about. Their time is then no correction, and no census may contradict the carried bounds.
+// For the same reason, a borrowed list that is half of a roster is older than any tally of that roster.
 func (m memory) binds(roster Roster) bool {
-	return m.carries && m.areHalfOf(roster.members)
+	areHalf := func(o Outvoted) bool { return o.areHalfOf(roster.members) }
+	return m.carries && (areHalf(m.Outvoted) || !m.sameRoster && slices.ContainsFunc(m.borrowed, areHalf))
 }
 
 // carry keeps knowledge that rests on the whole roster.
 func (c *Clock) carry(k knowledge) {
 	if c.contradictsCarried(k) {
-		c.memory = memory{}
+		c.memory = memory{talliedAt: longAgo, borrowedAt: longAgo}
 	}
-	if !c.carries {
-		c.talliedAt = longAgo
+	c.carried, c.carries = k, true
+}
+
+// dropBounds forgets the time and the carried bounds. The list is then like one from a disk.
+func (c *Clock) dropBounds() {
+	c.forget()
+	if c.carries {
+		at := c.talliedAt
+		c.carries, c.talliedAt, c.sameRoster = false, longAgo, false
+		c.borrow(Lists{c.Outvoted}, at)
 	}
-	c.carried, c.carries, c.borrowed = k, true, nil
 }
 
 // tally notes which clocks were outvoted the given time ago, if a census of then confirms the carried bounds.
@@ -50,38 +68,57 @@ func (c *Clock) tally(steady, age time.Duration) {
 		return
 	}
 	old := c.memory
-	c.ahead, c.behind, c.talliedAt = nil, nil, steady-age
+	var listed Outvoted
+	for _, o := range c.lists() {
+		listed.ahead, listed.behind = append(listed.ahead, o.ahead...), append(listed.behind, o.behind...)
+	}
+	c.setTally(Outvoted{}, steady-age, true)
+	var lacking quorum.List
 	for i, s := range c.samples {
-		// A clock that this census lacks stays as it was last seen.
+		// A clock that this census lacks stays outvoted if any list says that it was.
 		id, counted := c.roster.members[i], s.covers(steady, age)
+		if !counted {
+			lacking = append(lacking, id)
+		}
 		switch {
-		case counted && s.earliest > truth.latest || !counted && old.ahead.Has(id):
+		case counted && s.earliest > truth.latest || !counted && listed.ahead.Has(id):
 			c.ahead = append(c.ahead, id)
-		case counted && s.latest < truth.earliest || !counted && old.behind.Has(id):
+		case counted && s.latest < truth.earliest || !counted && listed.behind.Has(id):
 			c.behind = append(c.behind, id)
 		}
 	}
 	// In a fleet of even size, clocks that were outvoted in turn can add up to half. That may be a correction under way.
+	// Those that this census did count are fewer, and must not be forgotten if the others are removed.
 	if c.binds(c.roster) && !old.binds(c.roster) {
+		seen := Outvoted{c.ahead.Without(lacking...), c.behind.Without(lacking...)}
 		c.memory = old
+		c.borrow(Lists{seen}, steady-age)
 	}
 }
 
-// worthTelling reports whether another node could need this memory.
-func (m memory) worthTelling(roster Roster) bool {
-	return m.carries && len(roster.lost)+len(m.ahead)+len(m.behind) > 0
+// setTally replaces the list, and drops the borrowed ones if they are certainly older.
+func (m *memory) setTally(o Outvoted, at time.Duration, sameRoster bool) {
+	m.Outvoted, m.talliedAt, m.sameRoster = o, at, sameRoster
+	if at > m.borrowedAt {
+		m.borrowed = nil
+	}
+}
+
+// worthTelling reports whether the node that asks could need this memory.
+func (m memory) worthTelling(roster Roster, q Question) bool {
+	return m.carries && (q.borrows || len(roster.lost)+len(m.ahead)+len(m.behind)+len(m.borrowed) > 0)
 }
 
 // recall takes in another node's memory, which holds as of the last observe.
 func (c *Clock) recall(other memory) {
+	c.borrow(other.borrowed, other.borrowedAt)
 	switch {
 	case !other.carries:
-		c.borrow(other.Outvoted)
 		return
 	case !c.carries:
 	case !c.contradictsCarried(other.carried):
 		if other.talliedAt > c.talliedAt {
-			c.Outvoted, c.talliedAt = other.Outvoted, other.talliedAt
+			c.setTally(other.Outvoted, other.talliedAt, other.sameRoster)
 		}
 		return
 	case c.binds(c.roster):
@@ -94,7 +131,8 @@ func (c *Clock) recall(other memory) {
 	case other.talliedAt <= c.talliedAt || c.knows && !c.known.withoutLost:
 		return
 	}
-	c.memory = other
+	c.carried, c.carries = other.carried, true
+	c.setTally(other.Outvoted, other.talliedAt, other.sameRoster)
 	if c.contradictsCarried(c.known) {
 		c.forget()
 	}

@@ -39,6 +39,7 @@ func RosterOf(state *meta.State, lost quorum.List) Roster {
 			roster.mix(n.ID)
 		}
 	}
+	roster.digest &^= borrowsBit
 	return roster
 }
 
@@ -117,7 +118,7 @@ type census struct {
 // watch extends this node's own sample or, if its system clock has moved, starts another.
 func (c *Clock) watch(r Reading) {
 	if !c.watching {
-		c.startedAt = r.Steady
+		c.startedAt, c.borrowedAt = r.Steady, r.Steady
 	}
 	offset := r.system() - r.Steady
 	extended := interval{min(c.own.earliest, offset), max(c.own.latest, offset)}

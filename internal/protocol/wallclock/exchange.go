@@ -1,6 +1,7 @@
 package wallclock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (c *Clock) ask(r Reading) {
 }
 
 func (c *Clock) question(r Reading) Question {
-	return Question{Boot: c.cfg.Boot, Sent: r.Steady, Roster: c.roster.digest}
+	return Question{Boot: c.cfg.Boot, Sent: r.Steady, Roster: c.roster.digest, borrows: len(c.borrowed) > 0}
 }
 
 // drawContacts replaces the oldest contact now and then. It is slow even in a hurry, since each
@@ -102,12 +103,15 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 		a.truth = c.known.shifted(r.Steady)
 		a.censusAge = r.Steady - max(c.known.countedAt, longAgo)
 	}
-	if c.worthTelling(c.roster) {
+	if c.worthTelling(c.roster, q) {
 		carried := c.carried
 		carried.advance(r.Steady)
-		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo), Outvoted: c.Outvoted}
-	} else if list, ok := c.listToTell(); ok {
-		a.memory = &quotedMemory{Outvoted: list}
+		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo),
+			Outvoted: c.Outvoted, sameRoster: c.sameRoster}
+	}
+	if len(c.borrowed) > 0 {
+		a.memory = cmp.Or(a.memory, &quotedMemory{})
+		a.memory.borrowed, a.memory.borrowedAge = c.listsToTell(), r.Steady-max(c.borrowedAt, longAgo)
 	}
 	window := c.roster.window()
 	for i, s := range c.samples {
@@ -146,7 +150,8 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 	c.observe(r)
 	if m := a.memory; m != nil {
 		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: m.carries,
-			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip})
+			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip, sameRoster: m.sameRoster,
+			borrowed: m.borrowed, borrowedAt: r.Steady - m.borrowedAge - roundTrip})
 	}
 	if a.knows {
 		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip, withoutLost: a.withoutLost})

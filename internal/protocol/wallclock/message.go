@@ -16,6 +16,8 @@ type Question struct {
 	Sent time.Duration
 	// Roster is the digest of the asker's roster.
 	Roster uint64
+	// borrows is set if the asker has borrowed lists, so that even a tally that outvoted nobody is news to it.
+	borrows bool
 }
 
 // Answer is what a node knew of the time, at the moment when it answered.
@@ -33,11 +35,30 @@ type Answer struct {
 
 // quotedMemory is a memory in an answer.
 type quotedMemory struct {
-	// bounds and tallyAge are zero unless carries is set.
-	carries  bool
-	bounds   interval
-	tallyAge time.Duration
+	// All but the borrowed lists and their age is zero unless carries is set.
+	carries, sameRoster bool
+	bounds              interval
+	tallyAge            time.Duration
 	Outvoted
+	borrowed    Lists
+	borrowedAge time.Duration
+}
+
+// borrowsBit is clear in every digest of a roster, and carries Question.borrows in its place.
+const borrowsBit = 1
+
+// These bits start a quotedMemory.
+const (
+	carriesBit = 1 << iota
+	sameRosterBit
+	borrowedBit
+)
+
+func bitIf(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
 }
 
 // knowsWithoutLost is sent in place of knows.
@@ -76,12 +97,13 @@ func (q quoted) began() time.Duration { return time.Duration(q.age+q.length) * a
 
 // Append encodes q.
 func (q Question) Append(b []byte) []byte {
-	return codec.AppendFixed(codec.AppendInt(codec.AppendFixed(b, q.Boot), q.Sent), q.Roster)
+	return codec.AppendFixed(codec.AppendInt(codec.AppendFixed(b, q.Boot), q.Sent), q.Roster|bitIf(q.borrows, borrowsBit))
 }
 
 // ReadQuestion decodes what Question.Append wrote.
 func ReadQuestion(r *codec.Reader) Question {
-	return Question{Boot: quorum.Boot(r.Fixed()), Sent: time.Duration(r.Int()), Roster: r.Fixed()}
+	boot, sent, word := quorum.Boot(r.Fixed()), time.Duration(r.Int()), r.Fixed()
+	return Question{Boot: boot, Sent: sent, Roster: word &^ borrowsBit, borrows: word&borrowsBit != 0}
 }
 
 // Append encodes a. Most samples have nearly the same time and length as the one before, so only
@@ -108,9 +130,12 @@ func (a *Answer) Append(b []byte) []byte {
 	}
 	b = codec.AppendBool(b, a.memory != nil)
 	if m := a.memory; m != nil {
-		b = codec.AppendBool(b, m.carries)
+		b = codec.AppendUint(b, bitIf(m.carries, carriesBit)|bitIf(m.sameRoster, sameRosterBit)|bitIf(len(m.borrowed) > 0, borrowedBit))
 		b = codec.AppendInt(codec.AppendInt(b, m.bounds.earliest), m.bounds.width())
 		b = m.Outvoted.Append(codec.AppendInt(b, m.tallyAge))
+		if len(m.borrowed) > 0 {
+			b = codec.AppendInt(m.borrowed.Append(b), m.borrowedAge)
+		}
 	}
 	return b
 }
@@ -132,11 +157,18 @@ func ReadAnswer(r *codec.Reader) *Answer {
 		}
 	}
 	if r.Bool() {
-		m := &quotedMemory{carries: r.Bool()}
+		bits := r.UintUpTo(carriesBit | sameRosterBit | borrowedBit)
+		m := &quotedMemory{carries: bits&carriesBit != 0, sameRoster: bits&sameRosterBit != 0}
 		m.bounds.earliest = time.Duration(r.Int())
 		m.bounds.latest = m.bounds.earliest + time.Duration(r.Int())
 		m.tallyAge = time.Duration(r.Int())
 		m.Outvoted = ReadOutvoted(r)
+		if bits&borrowedBit != 0 {
+			m.borrowed = ReadLists(r)
+		}
+		if len(m.borrowed) > 0 {
+			m.borrowedAge = time.Duration(r.Int())
+		}
 		a.memory = m
 	}
 	return a

@@ -15,7 +15,8 @@ import (
 // as far as the other clocks agree with it. In any other fleet the lists change nothing.
 //
 // Disks may have different lists, and nothing shows which is the latest: even the fleet's time can have been set
-// back. So a node drops none that it has heard of, and a census must satisfy them all.
+// back. So a node drops none that it has heard of, and a census must satisfy them all. That goes for a node with
+// bounds too, since it may have been paused while the lists were made. Only a later tally ends them.
 
 // Outvoted is the clocks that were ahead of the fleet's time, and those that were behind it.
 type Outvoted struct{ ahead, behind quorum.List }
@@ -49,7 +50,11 @@ func ReadLists(r *codec.Reader) (l Lists) {
 	return l
 }
 
-func (m memory) lists() Lists { return append(Lists{m.Outvoted}, m.borrowed...) }
+func (m memory) lists() Lists {
+	return append(Lists{m.Outvoted}, slices.DeleteFunc(slices.Clone(m.borrowed), m.Outvoted.equal)...)
+}
+
+func (o Outvoted) empty() bool { return len(o.ahead)+len(o.behind) == 0 }
 
 // inherited returns the lists with each node's place given to its heir, which has the same machine's clock.
 func (o Outvoted) inherited(heirs map[quorum.NodeID]quorum.NodeID) Outvoted {
@@ -84,15 +89,26 @@ func (o Outvoted) equal(other Outvoted) bool {
 // maxBorrowed bounds the lists that a node keeps from other disks. Those that were running together have the same.
 const maxBorrowed = 64
 
-// borrow keeps the lists of another node that has no bounds.
-func (c *Clock) borrow(o Outvoted) {
-	if c.carries || c.Outvoted.equal(o) || slices.ContainsFunc(c.borrowed, o.equal) {
+// borrow keeps lists that were made before the given instant, unless this node has a later tally.
+func (c *Clock) borrow(lists Lists, before time.Duration) {
+	if before < c.talliedAt {
 		return
 	}
-	if len(c.borrowed) < maxBorrowed || len(c.doubts()) == 0 && o.areHalfOf(c.Members()) {
-		c.borrowed = append(c.borrowed, o)
+	for _, o := range lists {
+		if o.empty() {
+			continue
+		}
+		c.borrowedAt = max(c.borrowedAt, before)
+		if slices.ContainsFunc(c.borrowed, o.equal) {
+			continue
+		}
+		if len(c.borrowed) < maxBorrowed || c.couldWin(o) && !slices.ContainsFunc(c.borrowed, c.couldWin) {
+			c.borrowed = append(c.borrowed, o)
+		}
 	}
 }
+
+func (c *Clock) couldWin(o Outvoted) bool { return o.areHalfOf(c.Members()) }
 
 // doubts returns the lists whose clocks could win a census, if there are no bounds to check it against.
 func (c *Clock) doubts() []Outvoted {
@@ -103,12 +119,20 @@ func (c *Clock) doubts() []Outvoted {
 	return slices.DeleteFunc(c.lists(), func(o Outvoted) bool { return !o.areHalfOf(members) })
 }
 
-// listToTell returns what a node that has no bounds tells the others: a list that gives cause for doubt, or else its own.
-func (c *Clock) listToTell() (_ Outvoted, ok bool) {
-	if doubts := c.doubts(); len(doubts) > 0 {
-		return doubts[0], true
+// maxTold bounds the borrowed lists in one answer.
+const maxTold = 8
+
+// listsToTell returns the borrowed lists that go in an answer. Those that give cause for doubt come first.
+func (c *Clock) listsToTell() Lists {
+	var first, rest Lists
+	for _, o := range c.borrowed {
+		if c.couldWin(o) {
+			first = append(first, o)
+		} else {
+			rest = append(rest, o)
+		}
 	}
-	return c.Outvoted, !c.carries && len(c.ahead)+len(c.behind) > 0
+	return append(first, rest...)[:min(len(c.borrowed), maxTold)]
 }
 
 // corroborate widens the result of a census that is in doubt, to cover what the clocks that were not outvoted
@@ -136,7 +160,10 @@ func (c *Clock) coverOthers(o Outvoted, truth interval, steady, age time.Duratio
 		}
 	}
 	if len(trusted) == 0 {
-		// Nothing can show whether they have been set right. But a node that still had bounds would have sent them with its sample.
+		// Nothing can show which have been set right, so all must agree. A node that still had bounds would have sent them with its sample.
+		for _, s := range c.samplesWithoutLost() {
+			truth = truth.covering(s.interval)
+		}
 		return truth, allHeard
 	}
 	theirs, enough := count(trusted, steady, age)
@@ -146,7 +173,7 @@ func (c *Clock) coverOthers(o Outvoted, truth interval, steady, age time.Duratio
 // saveOutvoted has the lists saved if they have changed. A clock that is barely wrong may come and go with
 // every census, so it saves no more often than a node asks when it is in no hurry.
 func (c *Clock) saveOutvoted(r Reading) {
-	if r.Now < c.saveAt || c.Outvoted.equal(c.saved[0]) && slices.EqualFunc(c.borrowed, c.saved[1:], Outvoted.equal) {
+	if r.Now < c.saveAt || slices.EqualFunc(c.lists(), c.saved, Outvoted.equal) {
 		return
 	}
 	c.saved, c.saveAt = c.lists(), r.Now.Add(c.roster.interval())

@@ -17,6 +17,7 @@ package wallclock
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -112,8 +113,9 @@ type Status struct {
 // system clock's.
 func New(cfg Config, roster Roster) *Clock {
 	c := &Clock{cfg: cfg}
+	c.talliedAt = longAgo
 	if len(cfg.Saved) > 0 {
-		c.Outvoted, c.borrowed = cfg.Saved[0], cfg.Saved[1:]
+		c.Outvoted, c.borrowed = cfg.Saved[0], slices.DeleteFunc(slices.Clone(cfg.Saved), Outvoted.empty)
 	}
 	c.saved = c.lists()
 	c.SetRoster(roster, false)
@@ -151,13 +153,12 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	c.samples = make([]sample, len(roster.members))
 	c.contacts = nil
 	c.due = 0
-	c.graceGiven, c.lostSilent = false, false
+	c.graceGiven, c.lostSilent, c.sameRoster = false, false, false
 	c.known.withoutLost = c.known.withoutLost && len(roster.lost) > 0
 	// Any census of the new roster outranks those of the old.
 	c.known.countedAt = longAgo
 	if !confirmed {
-		c.forget()
-		c.carries = false
+		c.dropBounds()
 	}
 }
 
@@ -180,8 +181,7 @@ func (c *Clock) HeardRoster(now mono.Time, version uint64, confirmed bool) {
 	}
 	c.outdatedUntil = now.Add(c.cfg.Lease)
 	if !confirmed {
-		c.forget()
-		c.carries = false
+		c.dropBounds()
 	}
 }
 

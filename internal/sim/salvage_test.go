@@ -526,17 +526,22 @@ func (s *story) awayWithAnOldList() (left []*node) {
 }
 
 // The other two have taken a census of the three, so a list that is half of those must be older.
+// If the first is cut off for a while after it starts, they do not even borrow its list.
 func TestAnOldListDoesNotStopACorrection(t *testing.T) {
-	tell(t, calm(7, 3), func(s *story) {
-		left := s.awayWithAnOldList()
-		s.anyTime = true
-		left[0].boot()
-		s.await("it knows the time", left[0].knowsTime)
-		s.pass(2 * time.Second)
-		setClocks(-time.Hour, left...)
-		s.pass(2 * censusTime)
-		s.requireTimeOffBy(-time.Hour, left)
-	})
+	for _, cutOff := range []time.Duration{0, censusTime} {
+		tell(t, calm(7, 3), func(s *story) {
+			left := s.awayWithAnOldList()
+			s.anyTime = true
+			silence := s.drop(apart(left[0]))
+			left[0].boot()
+			s.pass(cutOff)
+			setClocks(-time.Hour, left...)
+			s.pass(2 * time.Second)
+			s.mend(silence)
+			s.pass(2 * censusTime)
+			s.requireTimeOffBy(-time.Hour, left)
+		})
+	}
 }
 
 // Two clocks of three are right. But nothing shows that the list which names them is the older one, and the third disagrees.

@@ -663,7 +663,7 @@ var catalog = []mutant{
 	{"empty-disk-clears-a-clock", "a clock that was outvoted is trusted once its machine has rejoined with an empty disk",
 		[]edit{{"protocol/wallclock", "c.Outvoted = c.inherited(roster.heirs)", ""}}},
 	{"outvoted-clocks-do-not-wait", "if all clocks that are left were outvoted, half of them do not wait for a node that remembers the time",
-		[]edit{{"protocol/wallclock", "return truth, allHeard", "return truth, true"}}},
+		[]edit{{"protocol/wallclock", "return truth, allHeard", "return truth, true"}, {"protocol/wallclock", "truth = truth.covering(s.interval)", "if s.covers(steady, age) { truth = truth.covering(s.interval) }"}}},
 	{"outvoted-clocks-forgotten", "a census forgets that a clock which it lacks was outvoted",
 		[]edit{{"protocol/wallclock", "|| !counted && listed.ahead.Has(id)", ""}}},
 	{"outvoted-in-turn-bind", "clocks that were corrected one after another stop the correction of the rest",

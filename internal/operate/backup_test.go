@@ -401,7 +401,7 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 
 // The first of the operator's addresses has passed to another cluster.
 func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 3, Ensembles: 1})
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 1})
 	c.sell("seat")
 	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
 	addrs := c.Addrs()

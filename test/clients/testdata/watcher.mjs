@@ -10,6 +10,9 @@ const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
 tutti.on("error", () => {});
 const steps = {
   watch: (key) => tutti.watch(key),
+  unwatch: () => tutti.unwatch(),
+  // A transaction that only reads the key goes to its node, and ends the watch there.
+  giveUp: (key) => tutti.multi().get(key).exec(),
   get: (key) => tutti.get(key),
   // This reads some other key, and waits until any redirect has had its effect.
   elsewhere: async () => {

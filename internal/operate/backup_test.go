@@ -422,7 +422,10 @@ func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
 	taken, err := net.Listen("tcp", given.HTTP())
 	must(t, err)
 	defer taken.Close()
-	go http.Serve(taken, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	door := http.NewServeMux()
+	door.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	door.Handle("/v1/views", http.NotFoundHandler()) // The check of views would take the stranger's for the removed node's.
+	go http.Serve(taken, door)
 	mixed := []string{leaver.Addr, addrs[0], addrs[1]}
 	var saved string
 	c.eventually(func() (err error) {

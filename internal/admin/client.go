@@ -190,7 +190,9 @@ func (c *Client) choose(ctx context.Context, member bool) error {
 				c.addrs[0], c.addrs[a.index] = c.addrs[a.index], c.addrs[0]
 				return nil
 			}
-			if failed++; failure == nil || errors.Is(a.err, errNoCluster) {
+			failed++
+			saysMore := errors.Is(a.err, errInvited) || errors.Is(a.err, errNoCluster) && !errors.Is(failure, errInvited)
+			if failure == nil || saysMore {
 				failure = a.err
 			}
 		case <-next:
@@ -210,6 +212,11 @@ func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bo
 		return fmt.Errorf("node %s uses TLS, so give --ca: %w", at, err)
 	case err != nil:
 		return fmt.Errorf("cannot reach node %s: %w", at, err)
+	case member && h.Invited:
+		// Who has invited it is not for strangers, so it takes a call that has the password.
+		if why := caller.Call(ctx, at.HTTP(), identityPath, nil, new(identity)); why != nil {
+			return fmt.Errorf("%s is %w: %v", at, errInvited, why)
+		}
 	case member && !h.Member:
 		return fmt.Errorf("%s is %w", at, errNoCluster)
 	}

@@ -4,6 +4,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -57,7 +58,9 @@ type Config struct {
 	Pprof    bool
 	Version  string
 	Init     func(context.Context, InitRequest) (InitResult, error)
-	Log      *slog.Logger
+	// Inviter returns the last member that has come looking for this node, or the zero address.
+	Inviter func() address.Address
+	Log     *slog.Logger
 }
 
 // Server answers operators, and other nodes that are answering operators.
@@ -88,6 +91,7 @@ func (s *Server) Attach(n *node.Node, front *resp.Server) {
 
 var (
 	errNoCluster   = errors.New("not in a cluster yet: the node is waiting for `tutti init`, or to join")
+	errInvited     = errors.New("not in its cluster")
 	errUnconfirmed = errors.New("the root has not yet confirmed this node's metadata; `tutti status` works without it")
 	errRestoring   = errors.New("the cluster is being restored from a backup")
 )
@@ -148,11 +152,24 @@ func (s *Server) cluster() meta.ClusterID {
 func (s *Server) asMember(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.node.Load() == nil {
-			rpc.Fail(w, errNoCluster)
+			rpc.Fail(w, s.whyNoMember())
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s *Server) whyNoMember() error {
+	if !s.invited() {
+		return errNoCluster
+	}
+	return fmt.Errorf("a cluster has come looking for this node, whose data directory is empty, so do not run `tutti init`. "+
+		"It may have started without its volume. Ask that cluster what it needs: tutti status --addr %s", s.cfg.Inviter())
+}
+
+// invited reports whether this node is in no cluster, although one counts it as its own.
+func (s *Server) invited() bool {
+	return s.node.Load() == nil && s.cfg.Inviter != nil && s.cfg.Inviter() != address.Address{}
 }
 
 // require passes on the requests of callers that have a role. A connection is kept for further
@@ -246,10 +263,13 @@ func (s *Server) answersTo(hostPort string) bool {
 
 // health says that the process is alive. It is all that a stranger can learn.
 type health struct {
-	Member bool `json:"member"`
+	Member  bool `json:"member"`
+	Invited bool `json:"invited,omitzero"`
 }
 
-func (s *Server) health(*http.Request) (health, error) { return health{s.node.Load() != nil}, nil }
+func (s *Server) health(*http.Request) (health, error) {
+	return health{Member: s.node.Load() != nil, Invited: s.invited()}, nil
+}
 
 func (s *Server) ready(r *http.Request) (health, error) {
 	switch n := s.node.Load(); {

@@ -113,7 +113,7 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 	// Nodes that started before this one have all asked to join by now.
 	wait.For(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
 	for {
-		v := &survey{s: s, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
+		v := &survey{s: s, restoring: req.Restoring != 0, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
 		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
 		for err == nil && len(v.next) > 0 {
 			err = v.ask(ctx, v.next, false)
@@ -132,8 +132,9 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 
 // A survey follows --join lists, in both directions, from the nodes that init was given.
 type survey struct {
-	s     *server
-	asked map[address.Address]bool
+	s         *server
+	asked     map[address.Address]bool
+	restoring bool
 
 	mu           sync.Mutex
 	found        map[quorum.NodeID]*meta.Node
@@ -174,11 +175,32 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 			case g.Cluster != 0:
 				return alreadyMember(g.Node.Name, g.Cluster)
 			}
+			if err := v.checkInviter(ctx, g); err != nil {
+				return err
+			}
 			v.note(at, g)
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// checkInviter refuses a founder that an existing cluster has come looking for, such as a member
+// that has started without its volume. An inviter that is silent may only be paused. Only a restore
+// goes on without its answer, because the first step of a restore is to stop the old cluster.
+func (v *survey) checkInviter(ctx context.Context, founder greeting) error {
+	if founder.Inviter == (address.Address{}) {
+		return nil
+	}
+	switch g, err := v.s.hello(ctx, founder.Inviter, hello{}); {
+	case err == nil && g.Cluster != 0:
+		return rpc.Refuse("already initialised: cluster %s is running, and counts node %s as its own. To see what it needs: tutti status --addr %s",
+			g.Cluster, founder.Node.Name, founder.Inviter)
+	case err != nil && !v.restoring:
+		return rpc.Refuse("already initialised: a cluster has come looking for node %s from %s, which does not answer now. Start that node, or mend the network. "+
+			"Only if that whole cluster has been stopped for good, restart the empty nodes, and run init again", founder.Node.Name, founder.Inviter)
+	}
+	return nil
 }
 
 func (v *survey) note(at address.Address, g greeting) {

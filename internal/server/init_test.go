@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/devcluster"
 	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/knownbug"
 	"github.com/brightgate/tutti/internal/meta"
 	"github.com/brightgate/tutti/internal/rpc"
 )
@@ -144,4 +145,90 @@ func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 	for _, n := range nodes {
 		eventually(t, func() error { _, err := n.Views(t.Context()); return err })
 	}
+}
+
+// seeded is a cluster of five nodes, whose --join lists name only the first three.
+type seeded struct {
+	t            *testing.T
+	addrs, seeds []string
+	kills        [5]func()
+}
+
+func startSeeded(t *testing.T) *seeded {
+	at := spareAddrs(t)
+	c := &seeded{t: t, addrs: at[:5], seeds: at[:3]}
+	c.startEmpty(0, 1, 2, 3, 4)
+	must(t, tutti(t, initArgs(c.addrs...)...))
+	waitForNodes(t, 5, c.addrs...)
+	return c
+}
+
+func (c *seeded) startEmpty(nodes ...int) {
+	for _, i := range nodes {
+		c.kills[i] = background(c.t, serveArgs(fmt.Sprint("n", i), newData(c.t), c.addrs[i], "--join", strings.Join(c.seeds, ","))...)
+	}
+}
+
+func (c *seeded) kill(nodes ...int) {
+	for _, i := range nodes {
+		c.kills[i]()
+	}
+}
+
+// The seeds start without their volumes, and the other two nodes are too few to admit them.
+func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"restore", "init"} {
+		t.Run("and then "+ending, func(t *testing.T) {
+			t.Parallel()
+			c, backup := startSeeded(t), filepath.Join(t.TempDir(), "backup")
+			sellSeats(t, c.addrs...)
+			must(t, tutti(t, "backup", backup, "--addr", c.addrs[0]))
+			c.kill(0, 1, 2)
+			c.startEmpty(0, 1, 2)
+			for _, seed := range c.seeds {
+				eventually(t, func() error {
+					_, err := statusAt(t, seed)
+					_, advised, _ := strings.Cut(fmt.Sprint(err), "tutti status --addr ")
+					if advised != c.addrs[3] && advised != c.addrs[4] {
+						return fmt.Errorf("status does not say where the cluster is: %v", err)
+					}
+					return nil
+				})
+			}
+			wantError(t, tutti(t, initArgs(c.seeds...)...), "already initialised")
+
+			// For all that the seeds know, the others are only out of reach.
+			c.kill(3, 4)
+			wantError(t, tutti(t, initArgs(c.seeds...)...), "does not answer now")
+
+			if ending == "restore" {
+				must(t, tutti(t, "restore", backup, "--addr", strings.Join(c.seeds, ",")))
+				wantSeatsSold(t, c.seeds...)
+				return
+			}
+			c.startEmpty(3, 4)
+			for _, at := range c.addrs[3:] {
+				eventually(t, func() error {
+					if _, err := statusAt(t, at); !strings.Contains(fmt.Sprint(err), "not in a cluster yet") {
+						return fmt.Errorf("%s is not waiting: %v", at, err)
+					}
+					return nil
+				})
+			}
+			must(t, tutti(t, initArgs(c.addrs...)...))
+		})
+	}
+}
+
+func TestKnownW21InitOnEmptyNodesThatNoMemberHasReached(t *testing.T) {
+	t.Parallel()
+	c := startSeeded(t)
+	c.kill(0, 1, 2, 3, 4)
+	c.startEmpty(0, 1, 2)
+	var failure error
+	if tutti(t, initArgs(c.seeds...)...) == nil {
+		failure = errors.New("init succeeded again, while two members were down with their data")
+	}
+	knownbug.Expect(t, "W21", failure)
 }

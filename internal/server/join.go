@@ -184,12 +184,17 @@ func holdsPeers(state *meta.State, id quorum.NodeID) bool {
 
 // watchRing greets the next member in order of id, and those after it while they are silent.
 // One that has lost its disk, and has no --join to go by, thereby learns where its cluster is.
+// A silent one is greeted more often, so that it has heard before an init can take it for a new node.
 func (s *server) watchRing() {
-	for wait.For(s.ctx, watchRingEvery/2+rand.N(watchRingEvery)) {
+	for every := watchRingEvery; wait.For(s.ctx, every/2+rand.N(every)); {
+		every = watchRingEvery
 		for _, next := range s.successors() {
 			g, err := s.hello(s.ctx, address.Of(next), hello{Expect: next.Name, From: s.Advertise})
 			if err == nil && g.Node.ID == next.ID && g.Cluster != 0 {
 				break
+			}
+			if err != nil {
+				every = askUnansweredEvery
 			}
 		}
 	}

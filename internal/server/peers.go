@@ -45,6 +45,8 @@ type greeting struct {
 	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
 	Cluster, Founding meta.ClusterID
 	Seeds, Waiters    []address.Address
+	// Inviter is, for a node in no cluster, the last member that came looking for it.
+	Inviter address.Address `json:",omitzero"`
 	// Time is what its system clock says.
 	Time time.Time
 }
@@ -90,8 +92,15 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if h.Survey {
 		s.forgetWaiters()
 		g.Seeds, g.Waiters = s.Join, slices.Collect(maps.Keys(s.waiters))
+		g.Inviter = s.inviter
 	}
 	return g, nil
+}
+
+func (s *server) invitedBy() address.Address {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inviter
 }
 
 func (s *server) forgetWaiters() {

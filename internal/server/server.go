@@ -168,7 +168,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, s.store.Close()) }()
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: cfg.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
-		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Log: cfg.Log,
+		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Inviter: s.invitedBy, Log: cfg.Log,
 		Store: s.store, MemoryLimit: cfg.MemoryLimit,
 	})
 	return s.serve(ctx)

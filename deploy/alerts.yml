@@ -40,7 +40,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.instance }} has stopped finishing syncs."
-          action: Its ensembles go on without it. Repair or replace the machine.
+          action: Repair the disk. Replace the machine only while "tutti status" passes, which shows that its ensembles go on without it.
 
       - alert: TuttiNodeSetAside
         expr: tutti_set_aside == 1

@@ -147,7 +147,8 @@ func (s *Server) survey(ctx context.Context, running quorum.List) *assessment {
 	a := s.assess(reports)
 	// Nodes answer at different moments, so during a handover neither may be seen to lead.
 	// A vote that is on its way looks like a cut, and a node that has just started is about to have the time.
-	electing := func(o *Outage) bool { return o.Reason == Electing || o.Reason == CutOff || o.Reason == NoTime }
+	// Beside a stalled disk, followers that are a moment behind a new leader look like an outage.
+	electing := func(o *Outage) bool { return slices.Contains([]Reason{Electing, CutOff, NoTime, Stalled}, o.Reason) }
 	for look := 0; look < secondLooks && slices.ContainsFunc(a.Unavailable, electing) && wait.For(ctx, lookAgainAfter); look++ {
 		answered := slices.DeleteFunc(slices.Clone(n.Meta().Nodes()), func(n *meta.Node) bool { return reports[n.ID] == nil })
 		reports = combine(reports, gather(answered))

@@ -20,6 +20,7 @@ const (
 	Creating   Reason = "creating"
 	Restoring  Reason = "restoring"
 	NoTime     Reason = "no-time"
+	Stalled    Reason = "stalled"
 	CutOff     Reason = "cut-off"
 	Resuming   Reason = "resuming"
 	Restarted  Reason = "restarted"
@@ -93,6 +94,17 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 		return CutOff, unheard
 	}
 	return Electing, nil
+}
+
+// stalledBy returns the members that are behind, if a disk has stalled and the leader has no majority
+// without them. Its lease does not show that, since a node whose disk has stalled still grants leases.
+func (a *assessment) stalledBy(e *meta.Ensemble, l leadBy) quorum.List {
+	members := e.View.Members()
+	stalled := func(m quorum.NodeID) bool { return a.reports[m] != nil && a.reports[m].DiskStalled }
+	if !slices.ContainsFunc(l.Behind, stalled) || majorityOfEach(e.View, members.Without(l.Behind...)) {
+		return nil
+	}
+	return only(members, l.Behind.Has)
 }
 
 // cutOff reports whether a node is known to be running, although it has not answered.
@@ -244,6 +256,10 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 			remedy = "Start " + who + ". If a machine is no longer wanted: tutti remove " + which
 		}
 		return "holds are refused, because the leader does not know the time: half of all nodes, drained ones included, must be running, with clocks that agree", remedy
+	case reason == Stalled:
+		return "waiting for " + who + ": a disk has stalled, and too few other peers are in step for a write to commit",
+			`Free some space on, or mend, the disks that are marked "disk stalled", and start any node that is down. Service then resumes by itself. ` +
+				"Empty no data directory: it may hold writes that few others do."
 	case reason == CutOff:
 		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
 	case reason == Resuming:

@@ -36,7 +36,7 @@ type Status struct {
 	// besides, that every peer is caught up, no node is stuck or slow and no view is pending.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
-	// RootLeader is empty while the root is not serving.
+	// RootLeader is empty while no node has the root's lease.
 	RootLeader  string        `json:"root_leader"`
 	Ensembles   Totals        `json:"ensembles"`
 	Nodes       []*NodeStatus `json:"nodes"`
@@ -297,6 +297,7 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	// A leader takes no client's request under a founding view, and may not have heard of a later one.
 	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
 	detail.Leader = ""
+	stalledBy := a.stalledBy(e, l)
 	switch {
 	case !detail.Serving:
 		reason, waitingFor := a.diagnose(e)
@@ -305,6 +306,11 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 			reason, waitingFor = CutOff, cut
 		}
 		a.addOutage(id, reason, waitingFor)
+	case len(stalledBy) > 0:
+		// It keeps its leader, so that nobody takes a stalled root for one that must be founded again.
+		detail.Serving = false
+		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+		a.addOutage(id, Stalled, stalledBy)
 	case id != quorum.Root && a.reports[l.node].Restoring:
 		detail.Serving = false
 		a.addOutage(id, Restoring, nil)

@@ -303,3 +303,37 @@ func TestReportsCarryTheViewsThatAreAheadOfGossip(t *testing.T) {
 		t.Errorf("%v arrives as %+v", view, ahead)
 	}
 }
+
+func TestALeaseIsNotServiceWhileStalledDisksLeaveNoMajority(t *testing.T) {
+	for _, c := range []struct {
+		name                    string
+		stalled, silent, behind quorum.List
+		incoming                quorum.List
+		awaited                 []string
+	}{
+		{name: "three disks have stalled", stalled: quorum.List{3, 4, 5}, behind: quorum.List{3, 4, 5}, awaited: []string{"n3", "n4", "n5"}},
+		{name: "one has, beside two dead nodes", stalled: quorum.List{3}, silent: quorum.List{4, 5}, behind: quorum.List{3, 4, 5}, awaited: []string{"n3", "n4", "n5"}},
+		{name: "most of the new list have", stalled: quorum.List{4, 5}, behind: quorum.List{4, 5}, incoming: quorum.List{1, 4, 5}, awaited: []string{"n4", "n5"}},
+		{name: "two have", stalled: quorum.List{4, 5}, behind: quorum.List{4, 5}},
+		{name: "two have, and only a report is late", stalled: quorum.List{4, 5}, silent: quorum.List{3}, behind: quorum.List{4, 5}},
+		{name: "the third has recovered", stalled: quorum.List{3, 4, 5}, behind: quorum.List{4, 5}},
+		{name: "none has, and three are catching up", behind: quorum.List{3, 4, 5}},
+	} {
+		s := assessAfter(func(s scene) {
+			for _, id := range c.stalled {
+				s.reports[id].DiskStalled = true
+			}
+			s.silence(c.silent...)
+			s.reports[1].Leads[0].Behind = c.behind
+			s.ensemble.View.New = c.incoming
+		})
+		if serves := c.awaited == nil; s.Available != serves || (s.Ensembles.Serving == 1) != serves {
+			t.Errorf("%s: available %v, with %d serving", c.name, s.Available, s.Ensembles.Serving)
+		}
+		for _, o := range s.Unavailable {
+			if o.Reason != "stalled" || !slices.Equal(o.WaitingFor, c.awaited) || strings.Contains(o.Remedy, "recover") {
+				t.Errorf("%s: %+v", c.name, o)
+			}
+		}
+	}
+}

@@ -2,7 +2,7 @@
 #
 #   docker build -f deploy/Dockerfile -t tutti .
 #   docker run --network host -v tutti:/var/lib/tutti -v /etc/tutti/credentials:/credentials:ro \
-#       --env-file deploy/tutti.env tutti serve --credentials /credentials
+#       --stop-timeout 130 --env-file deploy/tutti.env tutti serve --credentials /credentials
 #
 # The credentials must be readable by user 65532.
 

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// leaveTimeout bounds the handovers at shutdown, and then the last replies to clients.
+	// leaveTimeout bounds the handovers at shutdown.
 	leaveTimeout = 3 * time.Second
 	// redirectGrace is how long a node that has handed over stays to tell clients where to go.
 	redirectGrace = 300 * time.Millisecond
@@ -325,12 +325,18 @@ func (s *server) stop() {
 	if m == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), lastRepliesTimeout(m.Meta().Cluster.Lease))
 	defer cancel()
 	if err := errors.Join(m.front.Shutdown(ctx), m.Close()); err != nil {
 		s.Log.Warn("the node did not close cleanly", "err", err)
 	}
 	s.Log.Info("stopped")
+}
+
+// lastRepliesTimeout outlasts a request that cannot commit, which is answered after two leases and
+// a little more. The stop timeouts in deploy/ allow for it at the longest lease.
+func lastRepliesTimeout(lease time.Duration) time.Duration {
+	return max(3*time.Second, 2*lease+2*time.Second)
 }
 
 // cluster returns the cluster that this node belongs to, or zero.

@@ -124,6 +124,9 @@ func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err
 	for _, l := range plan.Nodes {
 		c.learn(l.Addr)
 	}
+	if plan.DiskStalled {
+		c.passOver()
+	}
 	return plan, nil
 }
 
@@ -160,6 +163,11 @@ func (c *Client) learn(at address.Address) {
 	if !slices.Contains(c.addrs, at) {
 		c.addrs = append(c.addrs, at)
 	}
+}
+
+// use brings a node to the front of the list.
+func (c *Client) use(at address.Address) {
+	c.addrs = slices.Insert(slices.DeleteFunc(c.addrs, func(other address.Address) bool { return other == at }), 0, at)
 }
 
 // passOver sends the node in use to the back of the list.

@@ -128,6 +128,7 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 		a = s.assess(a.reports)
 	}
 	status := a.Status
+	status.AskInstead = a.betterInformed(s.cfg.Self.ID)
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}

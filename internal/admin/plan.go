@@ -23,6 +23,8 @@ type Plan struct {
 	Ordered meta.Revision `json:"ordered,omitzero"`
 	// MaxMoves is as in meta.Cluster.
 	MaxMoves int `json:"max_moves,omitzero"`
+	// DiskStalled says that the node takes in no metadata for now, so that later news must come from another.
+	DiskStalled bool `json:"disk_stalled,omitzero"`
 }
 
 // Load is what a node holds now, and will hold when the plan is done.
@@ -47,7 +49,9 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 	if !confirmed {
 		return nil, errUnconfirmed
 	}
-	return planOf(state, root.Plan(state)), nil
+	p := planOf(state, root.Plan(state))
+	p.DiskStalled = s.node.Load().Status().DiskStalled
+	return p, nil
 }
 
 func planOf(state *meta.State, s root.Summary) *Plan {

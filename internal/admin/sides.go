@@ -78,6 +78,14 @@ func (c *Client) oneSide(ctx context.Context, details bool) (*Status, error) {
 	status := new(Status)
 	err := c.call(ctx, statusQuery(details, nil), nil, status)
 	c.keepTo(status.Cluster)
+	if at := status.AskInstead; err == nil && at != (address.Address{}) && probe(ctx, c.caller, at, true) == nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if newer := new(Status); c.caller.Call(ctx, at.HTTP(), statusQuery(details, nil), nil, newer) == nil && newer.Cluster == status.Cluster {
+			c.use(at)
+			return newer, nil
+		}
+	}
 	return status, err
 }
 
@@ -148,7 +156,7 @@ func (c *Client) bestSide(ctx context.Context, first *Status, details bool) *Sta
 	for _, n := range best.Nodes {
 		n.CutOff = !n.Up && slices.Contains(running, n.ID)
 	}
-	c.addrs = slices.Insert(slices.DeleteFunc(c.addrs, func(at address.Address) bool { return at == bestAt }), 0, bestAt)
+	c.use(bestAt)
 	return best
 }
 

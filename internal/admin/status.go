@@ -25,9 +25,11 @@ type Status struct {
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
 	Confirmed bool          `json:"confirmed"`
 	Revision  meta.Revision `json:"revision,omitzero"`
-	Peers     int           `json:"peers"`
-	Lease     string        `json:"lease"`
-	HealAfter string        `json:"heal_after"`
+	// AskInstead is set if the answering node's disk has stalled, so that it takes in no metadata, and another node has newer.
+	AskInstead address.Address `json:"ask_instead,omitzero"`
+	Peers      int             `json:"peers"`
+	Lease      string          `json:"lease"`
+	HealAfter  string          `json:"heal_after"`
 	// ResumeAfter is a duration, or TurningOff. In that case ResumeUnheard names the nodes that are
 	// not known to have heard.
 	ResumeAfter   string   `json:"resume_after"`
@@ -181,6 +183,20 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	slices.SortFunc(a.Elections, func(e, f Election) int { return f.At.Compare(e.At) })
 	a.Elections = a.Elections[:min(len(a.Elections), recentElections)]
 	return a
+}
+
+// betterInformed returns the sound node with the newest metadata, if self has stalled and is behind that.
+func (a *assessment) betterInformed(self quorum.NodeID) (at address.Address) {
+	if own := a.reports[self]; own == nil || !own.DiskStalled {
+		return at
+	}
+	newest := a.state.Revision
+	for _, n := range a.state.Nodes() {
+		if r := a.reports[n.ID]; r != nil && r.Confirmed && !r.DiskStalled && r.Revision > newest {
+			at, newest = address.Of(n), r.Revision
+		}
+	}
+	return at
 }
 
 // nodesBefore names the nodes that are not lost, and have not shown that their disks have a revision.

@@ -126,6 +126,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R14](r14-status-ok-without-commits.md) | `status` passed while stalled disks let no write commit |
 | [R15](r15-shutdown-with-a-long-lease.md) | with a long lease, a node that was stopping hung up on a write |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
+| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |

@@ -30,6 +30,8 @@ type Transfer struct {
 	*Leaders
 	client *Client
 	caller rpc.Caller
+	// turn is held by an import that is being sent again after a stall.
+	turn sync.Mutex
 
 	mu     sync.Mutex
 	latest *Leaders
@@ -79,7 +81,7 @@ func (t *Transfer) Clock(ctx context.Context) func() time.Time {
 
 // Export is a backup.Source.
 func (t *Transfer) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
-	return t.withLeader(ctx, ensemble, func(ctx context.Context, leader string, progress func()) error {
+	return t.withLeader(ctx, ensemble, false, func(ctx context.Context, leader string, progress func()) error {
 		stream, err := t.caller.Open(ctx, leader, fmt.Sprint(exportPath, "?ensemble=", ensemble), nil)
 		if err != nil {
 			return err
@@ -101,13 +103,15 @@ func (r watchedReader) Read(b []byte) (int, error) {
 
 // Import is a backup.Target, for the backup that the cluster is restoring.
 func (t *Transfer) Import(ctx context.Context, ensemble int, entries []byte) error {
-	return t.withLeader(ctx, ensemble, func(ctx context.Context, leader string, _ func()) error {
+	// An upload shows no progress, so many that share a slow link would all be cancelled, every time.
+	return t.withLeader(ctx, ensemble, true, func(ctx context.Context, leader string, _ func()) error {
 		return t.caller.Call(ctx, leader, importPath, importRequest{t.Restoring, ensemble, entries}, nil)
 	})
 }
 
 // withLeader repeats a call until it succeeds. The call is cancelled if it reports no progress.
-func (t *Transfer) withLeader(ctx context.Context, ensemble int, call func(ctx context.Context, leader string, progress func()) error) error {
+// With takeTurns set, those that have been cancelled are repeated one at a time.
+func (t *Transfer) withLeader(ctx context.Context, ensemble int, takeTurns bool, call func(ctx context.Context, leader string, progress func()) error) error {
 	var (
 		known  *Leaders
 		giveUp time.Time
@@ -115,7 +119,14 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, call func(ctx c
 	)
 	for ctx.Err() == nil {
 		err := errors.New("it has not been created yet")
-		if known = t.newerThan(ctx, known); ensemble < len(known.Leaders) {
+		known = t.newerThan(ctx, known)
+		inTurn := takeTurns && stall > stallTimeout
+		if inTurn {
+			t.turn.Lock()
+			// Leaders may have changed during the wait.
+			known = t.newerThan(ctx, nil)
+		}
+		if ensemble < len(known.Leaders) {
 			try, cancel := context.WithCancel(ctx)
 			watchdog := time.AfterFunc(stall, cancel)
 			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP(), func() { watchdog.Reset(stall) })
@@ -123,6 +134,9 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, call func(ctx c
 				stall *= 2
 			}
 			cancel()
+		}
+		if inTurn {
+			t.turn.Unlock()
 		}
 		switch {
 		case err == nil:

@@ -76,7 +76,7 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
 	}
 	if err != nil {
-		return fmt.Errorf("the restore was cut short, and clients are refused unless it had finished; run the same command again, which goes on with it or says so: %w", err)
+		return fmt.Errorf("the restore was cut short, and clients are refused unless it had finished; run the same command again, which goes on with it or says so (if your link to the nodes is slow, from a machine nearer to them): %w", err)
 	}
 	o.say("Restored. Every key has a new version, above all that the old cluster used.")
 	return o.awaitFounding(ctx)

@@ -271,7 +271,8 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 	case reason == DataLost:
 		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer",
 			"If those disks still exist, as when nodes have started before their volumes were mounted, first stop all those nodes, and then start them on " +
-				"their original data directories: that loses nothing. If a node has run on a second directory, as beneath a mount point, the data may be in that one. Otherwise make sure that each of those machines is off or wiped, " +
+				"their original data directories: that loses nothing. If a node has run on a second directory, as beneath a mount point, the data may be in that one, " +
+				`and "When a node has started without its volume" in docs/operations.md says how to get at both. Otherwise make sure that each of those machines is off or wiped, ` +
 				"and not just out of reach. Then, to go on from what survives: tutti recover --accept-data-loss"
 	}
 	return "electing a leader", "Wait a moment."

@@ -86,6 +86,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers (a change of leader is open) |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
+| [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open if no member has reached them) |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -122,6 +123,10 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
 | [R12](r12-small-faults-of-the-runbook.md) | small faults of the runbook |
 | [R13](r13-huge-writes-at-a-gateway.md) | the largest writes timed out at an idle gateway |
+| [R14](r14-status-ok-without-commits.md) | `status` passed while stalled disks let no write commit |
+| [R15](r15-shutdown-with-a-long-lease.md) | with a long lease, a node that was stopping hung up on a write |
+| [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
+| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
 | [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |

@@ -30,9 +30,11 @@ since an overloaded leader is often slower than its followers. That may well be 
 We also tried objecting as soon as a probe has passed, if the leader says that nothing has got on. With syncs of 300 ms the next leader then came after 2.4 s instead of 2.7 s, and with 400 or 650 ms no sooner.
 That keeps the promise in no more cases, and gives up the wait that tells a hiccup from a fault, so it was not kept.
 
-**A third seed, which is fixed.** Seed 2027724455 of `TestSeeds` passed the bound with quick disks: the followers began to probe four leases late. Their links had lagged a little earlier, and a node whose links are congested
-after a probe paused its probes for eight leases, whatever the cause ([S1](s01-aside-candidates.md)). Now the first pause is two leases, and it is eight only if the congestion comes back with later probes.
-`sim.TestCongestionThatHasPassedKeepsNoStuckLeader` shows it, with the planted bug `first-pause-is-long`. It costs thin links one more round of probes.
+**After congestion.** Seed 2027724455 of `TestSeeds` passes the bound with quick disks: the followers begin to probe four leases late. Their links had lagged a little earlier, and a node whose links are congested
+after a probe pauses its probes for eight leases, whatever the cause ([S1](s01-aside-candidates.md)). An independent tester showed the same on real processes: the next leader came after 2.7 s instead of 1 s.
+
+We tried a first pause of two leases, and eight only if the congestion came back with later probes. That mended the seed. But the tester showed that congestion of 5 s or more still led to the long pause, in one case where it had not before.
+And it made S1's thin links worse: 15 simulated runs of 50 took too few writes, against 6. So it was undone. `sim.TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate` is expected to fail.
 
 **On real processes,** `go test -tags bounds ./test/bounds` now guards the 2 s, and the 3 s of [R6](r06-slow-nodes-found-by-chance.md). In twelve runs each on a busy machine, a leader whose data was cut had a successor
 after 1.0 to 1.1 s, and a node that sent 100 ms late led nothing after 1.1 to 1.3 s. Each test fails when its mechanism is taken out.

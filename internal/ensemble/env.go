@@ -147,8 +147,6 @@ type Env struct {
 	campaigns succession.Pace
 	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.
 	probedAt, probesPausedUntil mono.Time
-	// firstBlamed is when the probe was sent that began the latest run of pauses.
-	firstBlamed mono.Time
 
 	// copiedAt is when any peer last took in a sizeable step of a repair.
 	copiedAt  mono.Time

@@ -62,22 +62,10 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 
 // NoteCongestion pauses the node's probes if they may be the cause. On thin links they would otherwise hold up
 // the very answers that a leader is waiting for, and so keep it stuck, and themselves going, for ever.
-//
-// Congestion has other causes too, and a leader that gets stuck after one of those has passed must not stay for
-// the sake of a long pause. So the pause is long only once the congestion has come back with later probes.
 func (e *Env) NoteCongestion() {
-	short, long := 2*e.Leases.Period(), 8*e.Leases.Period()
-	if e.probedAt == 0 || e.Now >= e.probedAt.Add(long) {
-		return
+	if pause := 8 * e.Leases.Period(); e.probedAt != 0 && e.Now < e.probedAt.Add(pause) {
+		e.probesPausedUntil = e.Now.Add(pause)
 	}
-	if e.firstBlamed == 0 || e.Now >= e.probesPausedUntil.Add(long) {
-		e.firstBlamed = e.probedAt
-	}
-	pause := long
-	if e.probedAt == e.firstBlamed {
-		pause = short
-	}
-	e.probesPausedUntil = e.Now.Add(pause)
 }
 
 func newProbe(round uint64, bytes int) *Message {

@@ -181,3 +181,9 @@ func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
 	})
 	knownbug.Expect(t, "A14", failure)
 }
+
+// In this seed links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
+// It gives way, but too late for the seeds' bound on an outage.
+func TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate(t *testing.T) {
+	knownbug.Expect(t, "R7", Run(2027724455, nil).Err)
+}

@@ -645,13 +645,6 @@ func stickLeaderOnSlowDisks(t *testing.T, sync, offset time.Duration) (stopped, 
 	return stopped, replaced
 }
 
-// In this seed all links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
-func TestCongestionThatHasPassedKeepsNoStuckLeader(t *testing.T) {
-	if err := Run(2027724455, nil).Err; err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestAStuckLeaderOnSlowDisksStopsInTime(t *testing.T) {
 	for _, sync := range []time.Duration{200 * ms, 300 * ms, 400 * ms} {
 		for i := range 8 {

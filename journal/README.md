@@ -110,6 +110,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless (open for older backups) |
 | [S22](s22-volumes-mounted-one-by-one.md) | the runbook for missing volumes took ensembles down |
 | [S23](s23-the-authority-ends.md) | the end of the authority came without warning |
+| [S24](s24-authority-overwritten.md) | a renewal overwrote the authority's key |
 | [R1](r01-stale-redirects.md) | a retired peer redirected to an old heir for ever |
 | [R2](r02-rebalance-done-but-uneven.md) | `rebalance --wait` said "Done." with most peers unmoved |
 | [R3](r03-status-ok-without-the-time.md) | `status` passed while every hold was refused |
@@ -121,13 +122,13 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R9](r09-receipts-on-the-seat-map.md) | a seat map was sent keys that are not seats |
 | [R10 and R11](r10-r11-corrections-of-text.md) | statements that were not true |
 | [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
-| [R12](r12-small-faults-of-the-runbook.md) | small faults of the runbook |
+| [R12](r12-small-faults-of-the-runbook.md) | small faults of the runbook (partly open) |
 | [R13](r13-huge-writes-at-a-gateway.md) | the largest writes timed out at an idle gateway |
 | [R14](r14-status-ok-without-commits.md) | `status` passed while stalled disks let no write commit |
 | [R15](r15-shutdown-with-a-long-lease.md) | with a long lease, a node that was stopping hung up on a write |
+| [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
 | [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
-| [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |

@@ -144,7 +144,7 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 		// A new authority would overwrite keys that may have no other copy, and its certificates would be of no use to their cluster.
 		for _, file := range []string{authorityKeyFile, nodeFile, nodeKeyFile} {
 			if exists(filepath.Join(dir, file)) {
-				return tls.Certificate{}, fmt.Errorf("%s has %s but no %s, and nothing was changed; copy %[3]s there from any node, or use an empty directory for a new cluster", dir, file, authorityFile)
+				return tls.Certificate{}, fmt.Errorf("%s has %s but no %s, so no credentials were made; copy %[3]s there from any node, or use an empty directory for a new cluster", dir, file, authorityFile)
 			}
 		}
 		template := &x509.Certificate{

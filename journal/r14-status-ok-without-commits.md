@@ -12,4 +12,4 @@ The alert `TuttiDiskStalled` said to repair or replace the machine. It now says 
 
 **Test.** `admin.TestALeaseIsNotServiceWhileStalledDisksLeaveNoMajority` fails without the fix. The tester's script passes with it.
 
-**Cost.** `status --json` has one more reason. A disk counts as stalled only after two leases, so `status` still passes for that long.
+**Cost.** `status --json` has one more reason. A disk counts as stalled only after two leases, so `status` still passes for that long. On an idle cluster no sync is tried, so it passes until the first write.

@@ -14,6 +14,7 @@ were refused with one address of two down; names are now looked up before a comm
 Two more routes were closed later. A stranger that had once had most of the addresses was taken while the operator's cluster was silent. Now the address of a removed node counts only for a cluster that has had *all* the given ones.
 And a stranger that answered at most of them was taken even while the operator's cluster answered at the rest. Now, if two clusters answer, a command goes on only with one that has had all the addresses, and only if the other has never had most of them.
 The first version of that rule looked only for a rival that had had them all. A third tester got past it with a restored cluster, and showed that it broke one tie the wrong way. Both are now cases of the test below.
+A fourth showed that a command stopped listening once it had a majority, and so saw the rival only by chance. It now waits for every address (`admin.TestARivalIsHeardEvenIfItAnswersLast`), and that tester checked the change to the test below.
 Not counting removed nodes at all was rejected. Lost nodes are removed by themselves, so `status` would be refused just after a recovery from the loss of most machines.
 
 **Tests.** `operate.TestACommandGoesToTheClusterThatHasMostOfItsAddresses` fails without the fix. `admin.TestWhichClusterHasMostOfTheAddresses` calls the new code, so it cannot run without it. It was seen to fail with each of four rules taken out in turn:
@@ -23,11 +24,11 @@ It now demands a refusal for that list, and makes its other checks with a strang
 `operate.TestACommandStaysWithTheClusterThatItBeganWith` gave one address of each of two clusters, which is now refused.
 Giving it a second node made it weaker, as that tester showed. It now has one address, which passes from one cluster to the other, as does the node's own.
 
-**Cost.** A command takes two more round trips, and up to a second longer if most of its addresses are frozen or cut off. It is refused if half of them or more are silent and unknown to the cluster, as those of a proxy are; it then works with the ones that answer.
-`/v1/identity` can list the addresses of present and former nodes. A command also waits up to a second for a frozen address that its cluster does not list under that spelling.
+**Cost.** A command takes two more round trips, and up to a second longer if any of its addresses is frozen or cut off. It is refused if half of them or more are silent and unknown to the cluster, as those of a proxy are; it then works with the ones that answer.
+`/v1/identity` can list the addresses of present and former nodes.
 After a restore onto most of the old addresses and a new one, a list that still names a running old node is refused.
 
-**What remains, and why it cannot be fixed.** While the operator's cluster answers at none of the addresses, a command goes to a stranger that has most of them now, or has had them all. So it does if the stranger has had them all, and either answers at most or faces a cluster that never had most.
+**What remains, and why it cannot be fixed.** While the operator's cluster answers at none of the addresses, a command goes to a stranger that has most of them now, or has had them all. So it does if the stranger has had them all, and faces a cluster that never had most.
 Take a second run, in which the operator means that other cluster, and its remaining addresses are dead or have passed on. A command remembers nothing from earlier ones, so it has the same list and gets the same answers in both runs.
 It must work in the second, or one dead node would stop every command. Only a name for the cluster, given with each command, would tell the runs apart, and that would be a new feature.
 `admin.TestKnownW17ACommandGoesToAClusterThatHasMostAddressesWhileItsOwnIsSilent` and `admin.TestKnownW17ACommandGoesToAClusterThatHasHadAllItsAddressesWhileItsOwnIsSilent` are expected to fail.

@@ -11,14 +11,16 @@
 |---|---|---|
 | is in a cluster | is refused | is refused |
 | is silent, and so may only be paused | is refused | goes on, since its first step is to stop the old cluster |
-| has been emptied too | goes on | goes on |
+| is empty too, and so may only lack its volume | is refused | goes on |
+
+The first version let `init` go on if the inviter was empty too, and a second tester sold a seat twice that way.
 
 `status` at an invited node says not to run `init`, and gives the inviter's address. A member now greets a silent node about three times a second, and not every two seconds, so that the invitation comes soon after the node's start.
 
-**Still open.** Empty nodes that no member has reached yet look just like new ones. If the other members are down or cut off, no node can tell. If they are running, the gap lasts up to three seconds, or longer while their calls
+**Still open.** Empty nodes that no member has reached since they last started look just like new ones. If the other members are down or cut off, no node can tell. If they are running, the gap lasts up to three seconds, or longer while their calls
 to silent machines time out. Having every `init` wait would narrow that, but no wait is long enough for a member that is paused. `--expect` refuses all these cases, as long as it counts the missing nodes.
 
 **Tests.** `server.TestInitRefusesNodesThatAClusterIsLookingFor` fails without the fix. It also restores, and starts afresh, at the same addresses. `server.TestKnownW21InitOnEmptyNodesThatNoMemberHasReached` shows what is open.
 
-**Cost.** If empty nodes were started before the old cluster was stopped, they must be restarted before `init`, unless their inviter has been emptied and started too. The refusal says so.
+**Cost.** If empty nodes were started before the old cluster was stopped, they must be restarted before `init`. The refusal says so.
 A node that is down gets about three small calls a second from one member. The greeting and `/healthz` each have one more optional field.

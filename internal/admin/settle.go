@@ -122,7 +122,7 @@ func resolver(ctx context.Context) spellings {
 	}
 }
 
-// identities asks every address at once, until most have named one cluster that has had them all.
+// identities asks every address at once, and waits for them all, since the last may name a rival.
 // It also returns a failure of some address, unless one of them has turned the question down.
 func (c *Client) identities(ctx context.Context, given []address.Address) (map[address.Address]identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -140,7 +140,7 @@ func (c *Client) identities(ctx context.Context, given []address.Address) (map[a
 			arrivals <- a
 		}()
 	}
-	answers, votes := map[address.Address]identity{}, map[string]int{}
+	answers := map[address.Address]identity{}
 	var failure error
 	turnedDown := false
 	for range given {
@@ -151,9 +151,6 @@ func (c *Client) identities(ctx context.Context, given []address.Address) (map[a
 		}
 		if answers[a.at] = a.is; len(answers) == 1 {
 			defer time.AfterFunc(settleGrace, cancel).Stop()
-		}
-		if votes[a.is.Cluster]++; votes[a.is.Cluster] > len(given)/2 && a.is.hasHadAll(given, answers, asSpelt) {
-			break
 		}
 	}
 	if turnedDown {

@@ -107,6 +107,19 @@ func TestACommandIsRefusedIfMostOfItsAddressesHavePassedToAnotherCluster(t *test
 	}
 }
 
+// Both clusters have had all the addresses, so the answer must not depend on which is heard first.
+func TestARivalIsHeardEvenIfItAnswersLast(t *testing.T) {
+	for range 30 {
+		var says [3]*identity
+		given := []address.Address{fakeNode(t, &says[0]), fakeNode(t, &says[1]), fakeNode(t, &says[2])}
+		stranger := &identity{Cluster: "0000000000000002", Addrs: given[:2], Former: given[2:]}
+		says = [3]*identity{stranger, stranger, {Cluster: "0000000000000001", Addrs: given[2:], Former: given[:2]}}
+		if operator := clientOf(t, given...); operator.settle(t.Context()) == nil {
+			t.Fatalf("it keeps to cluster %v", operator.caller.Cluster)
+		}
+	}
+}
+
 func TestKnownW17ACommandGoesToAClusterThatHasMostAddressesWhileItsOwnIsSilent(t *testing.T) {
 	var wrong error
 	if chosen, _ := takenOver(t, func([]address.Address) *identity { return nil }); chosen != 0 {

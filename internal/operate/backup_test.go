@@ -409,10 +409,13 @@ func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
 		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
 	}
 	// A cluster that never had the third address may as well be the stranger, which has taken the other two.
-	_, err := run([]string{stranger, addrs[0], addrs[1]}, "backup", filepath.Join(t.TempDir(), "backup"))
-	if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
-		t.Errorf("a list that no cluster has had gave %v", err)
-	}
+	c.eventually(func() error {
+		_, err := run([]string{stranger, addrs[0], addrs[1]}, "backup", filepath.Join(t.TempDir(), "backup"))
+		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+			return fmt.Errorf("a list that no cluster has had gave %v", err)
+		}
+		return nil
+	})
 
 	leaver := c.grow()[0]
 	c.succeeds("remove "+leaver.Name, "")

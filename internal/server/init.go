@@ -186,8 +186,8 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 }
 
 // checkInviter refuses a founder that an existing cluster has come looking for, such as a member
-// that has started without its volume. An inviter that is silent may only be paused. Only a restore
-// goes on without its answer, because the first step of a restore is to stop the old cluster.
+// that has started without its volume. An inviter that is silent may only be paused, and one that is
+// empty may lack its volume too. Only a restore goes on then, since its first step is to stop the old cluster.
 func (v *survey) checkInviter(ctx context.Context, founder greeting) error {
 	if founder.Inviter == (address.Address{}) {
 		return nil
@@ -196,8 +196,9 @@ func (v *survey) checkInviter(ctx context.Context, founder greeting) error {
 	case err == nil && g.Cluster != 0:
 		return rpc.Refuse("already initialised: cluster %s is running, and counts node %s as its own. To see what it needs: tutti status --addr %s",
 			g.Cluster, founder.Node.Name, founder.Inviter)
-	case err != nil && !v.restoring:
-		return rpc.Refuse("already initialised: a cluster has come looking for node %s from %s, which does not answer now. Start that node, or mend the network. "+
+	case !v.restoring:
+		return rpc.Refuse("already initialised: a cluster has come looking for node %s from %s, which does not answer now as a member. "+
+			"Start the cluster's nodes on their own data directories, or mend the network. "+
 			"Only if that whole cluster has been stopped for good, restart the empty nodes, and run init again", founder.Node.Name, founder.Inviter)
 	}
 	return nil

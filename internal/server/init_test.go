@@ -207,15 +207,23 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 				wantSeatsSold(t, c.seeds...)
 				return
 			}
-			c.startEmpty(3, 4)
-			for _, at := range c.addrs[3:] {
-				eventually(t, func() error {
-					if _, err := statusAt(t, at); !strings.Contains(fmt.Sprint(err), "not in a cluster yet") {
-						return fmt.Errorf("%s is not waiting: %v", at, err)
-					}
-					return nil
-				})
+			awaitEmpty := func(addrs []string) {
+				for _, at := range addrs {
+					eventually(t, func() error {
+						if _, err := statusAt(t, at); !strings.Contains(fmt.Sprint(err), "not in a cluster yet") {
+							return fmt.Errorf("%s is not waiting: %v", at, err)
+						}
+						return nil
+					})
+				}
 			}
+			// The inviter may have started without its volume too.
+			c.startEmpty(3, 4)
+			awaitEmpty(c.addrs[3:])
+			wantError(t, tutti(t, initArgs(c.addrs...)...), "restart the empty nodes")
+			c.kill(0, 1, 2)
+			c.startEmpty(0, 1, 2)
+			awaitEmpty(c.seeds)
 			must(t, tutti(t, initArgs(c.addrs...)...))
 		})
 	}

@@ -45,7 +45,7 @@ To end that, a node would have to choose between lists again.
 
 That tester also paused one survivor while the others were outvoted, and sold 2 to 5 of 10 holds twice. The paused node still had bounds, so it took no notice of the lists on the others' disks, and its own empty list, which had a date, displaced theirs, which had none.
 But one thing is known of a list from a disk: it was made before that node started. So every node, with bounds or without, now keeps such lists until it knows of a census of the whole fleet at a later instant, and passes them on, up to eight in an answer, where it used to pass on one.
-Until then they bind it as its own list does. If that census lacks a clock that any of them names, the clock stays outvoted. The tests are `sim.TestASurvivorThatWasPausedHeedsTheListsOfTheOthers`, which used to be expected to fail, and
+Until then they bind it as its own list does. If the node's own census lacks a clock that any of them names, the clock stays outvoted. The tests are `sim.TestASurvivorThatWasPausedHeedsTheListsOfTheOthers`, which used to be expected to fail, and
 `wallclock.TestClocksOfABorrowedListStayOutvotedWhileTheyAreNotHeard`, and the planted bugs are `bounds-ignore-borrowed-lists` and `borrowed-for-ever`. The tester's case, on real processes, sold 3 holds twice just before the change, and none in three runs after it.
 
 An old list must not stop a correction, though. Only a removal makes a list half of the fleet, so such a list is older than any census of the present roster, and does not bind a node that knows of one. The first draft left a node alone with the old time,
@@ -68,8 +68,29 @@ Stories had missed something each time, so `wallclock` now has random histories 
 
 The last two rows were measured once, with variants of those tests. In the second and fourth rows the histories are not all the same ones: 5 and 11 are new.
 
+That change caused a new bug, which another independent tester found. Two nodes of five were left, and one had been down while the other's clock was outvoted. It came back, and being half of the fleet it took a census by itself.
+Its tally, which is the list that a census gives, named nobody and was the latest, so it ended the other's list. When it stopped again, the other followed its own clock, and all ten holds were sold twice, in three runs of three.
+But a tally says nothing of a clock that it did not count. So it now says which it counted, and every other clock stays on every list, whoever holds the list and whenever it arrives. What is left of an older list is kept as a borrowed one.
+The tester's case now sells nothing twice, in three runs of three, and the case of the paused survivor still does not. The tests are `sim.TestANodeThatNeverHeardOfAListDoesNotEraseIt` (`tally-clears-uncounted-clocks`) and
+`wallclock.TestATallyEndsNoListOfAClockThatItDidNotCount`. A fleet that had grown and shrunk again also had its old digest, so a node that was paused meanwhile took its tally for the later one. The digest now covers the roster's version
+(`wallclock.TestAFleetThatHasGrownAndShrunkHasAnotherRoster`).
+
+The tester's own random histories, which are not in the repository, leave a fleet in which half of the clocks or more are wrong, whether or not anybody saw that. So about half of them mislead any build.
+
+| Of 20,000 such histories | 115c14e | With the new bug | Now |
+|---|---|---|---|
+| A node tells a wrong time | 10,377 | 10,136 | 10,042 |
+| Of those, it did not at 115c14e | | 38 | 14 |
+| With every clock set right, a fleet that has told a wrong time does not find the true one by itself | 284 | 240 | 318 |
+| The same, although no node ever told a wrong time | 0 | 0 | 0 |
+
+All 14 are down to one or two nodes when they go wrong, so that one clock is a census. In 13, no list of the survivors named the wrong clock. At 115c14e they were saved by an old list that named the right clock, or they found the time
+a little sooner, and so saw the wrong one in time. In the last, the listed clock was the only one left, and had restarted. These belong to what remains, below. Going back would lose 349 histories to save those 14.
+The third row is a cost: lists now last longer, and can bind a fleet to a wrong time that it has already gone by. Its nodes must then be stopped together.
+
 **Tried, and dropped.**
 
+- Taking a tally only with more than half of the clocks, which was the tester's trial. It left 10 of the 38, but about twice as many fleets had to be stopped together.
 - Letting a node drop its borrowed lists when another has a later census with a different time. It helped in one history of 18,000, and would let one misled node mislead the others.
 - Having a node that doubts refuse the time that another node knows, until its own census corroborates it. It then refuses the true time from a node that has kept running, and `sim.TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted` waits in vain.
   Nor would it prevent the harm: a node that sends a wrong time has already gone by it.
@@ -100,5 +121,7 @@ While half of the fleet or more is recorded as lost, a correction of all the oth
 If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
 
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
-other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until the next census of the whole fleet: about 7 s after a restart, in a small one.
+other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until a later census of the whole fleet has counted their clocks: about 7 s after a restart, in a small one whose nodes all run.
+An answer with bounds also has a byte, and a bit for each node, to say which clocks were counted (peer protocol 7). While most nodes are recorded as lost there is no such census, so an old list spreads to every disk and stays there, where 115c14e dropped it.
+If it names half of the rest, and they restart while another clock is wrong, they refuse holds until that clock is set right. A tester saw that in two runs of two. It is the doubt without need that is described above, and is still open.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

@@ -512,6 +512,28 @@ func TestASurvivorThatWasPausedHeedsTheListsOfTheOthers(t *testing.T) {
 	})
 }
 
+// Two nodes are left, and the second was down while the first was outvoted. It is half of the fleet, so it takes a tally before it hears of that.
+func TestANodeThatNeverHeardOfAListDoesNotEraseIt(t *testing.T) {
+	tell(t, calm(5, 1), func(s *story) {
+		left, away := s.keepAllOnThree()
+		first, second := left[0], away[0]
+		second.crash()
+		setClocks(time.Hour, first)
+		s.pass(censusTime)
+		s.require(s.holdFor(50*time.Minute), "the hold is refused")
+		s.loseAndRemove(away[1:])
+		reboot(first)
+		s.pass(censusTime)
+		second.boot()
+		s.await("the first knows the time", first.knowsTime)
+		s.pass(censusTime)
+		second.crash()
+		s.pass(2 * censusTime)
+		s.requireTimeOffBy(0, left)
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+	})
+}
+
 // awayWithAnOldList removes four nodes while the first of the rest is down. Its disk names the other two, whose clocks have been set right.
 func (s *story) awayWithAnOldList() (left []*node) {
 	left, away := s.keepAllOnThree()

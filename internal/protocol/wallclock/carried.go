@@ -20,10 +20,12 @@ type memory struct {
 	// Outvoted is as of talliedAt, which is longAgo if that is not known. Unless carries is set, it is from a disk.
 	Outvoted
 	talliedAt time.Duration
+	// counted is the clocks that this tally counted, ordered by id. It ends no list's word on any other.
+	counted quorum.List
 	// sameRoster is set if that tally was of the present roster.
 	sameRoster bool
-	// borrowed is lists from disks, this node's included, and from tallies that were set aside. All that is known of
-	// their age is that they were made by borrowedAt, so they are kept until there is a tally of a later instant.
+	// borrowed is lists from disks, this node's included, and from other tallies. All that is known of their age
+	// is that they were made by borrowedAt, so a clock stays on them until a tally of a later instant has counted it.
 	borrowed   []Outvoted
 	borrowedAt time.Duration
 }
@@ -37,10 +39,26 @@ func (m memory) contradictsCarried(news knowledge) bool {
 
 // binds reports whether the outvoted clocks are now enough to win a census, which only a removal can
 // bring about. Their time is then no correction, and no census may contradict the carried bounds.
-// For the same reason, a borrowed list that is half of a roster is older than any tally of that roster.
+// For the same reason, a borrowed list that is half of a roster is older than any tally of that roster,
+// so it binds only if what that tally leaves of it is still half.
 func (m memory) binds(roster Roster) bool {
-	areHalf := func(o Outvoted) bool { return o.areHalfOf(roster.members) }
-	return m.carries && (areHalf(m.Outvoted) || !m.sameRoster && slices.ContainsFunc(m.borrowed, areHalf))
+	stillHalf := func(o Outvoted) bool {
+		if m.sameRoster {
+			o = m.leaves(o, roster)
+		}
+		return o.areHalfOf(roster.members)
+	}
+	return m.carries && (m.areHalfOf(roster.members) || slices.ContainsFunc(m.borrowed, stillHalf))
+}
+
+// leaves returns what the tally leaves of an older list: the members that it did not count, or outvoted again.
+func (m memory) leaves(o Outvoted, roster Roster) Outvoted {
+	left := func(ids, again quorum.List) quorum.List {
+		return slices.DeleteFunc(slices.Clone(ids), func(id quorum.NodeID) bool {
+			return !among(roster.members, id) || among(m.counted, id) && !among(again, id)
+		})
+	}
+	return Outvoted{left(o.ahead, m.ahead), left(o.behind, m.behind)}
 }
 
 // carry keeps knowledge that rests on the whole roster.
@@ -56,7 +74,7 @@ func (c *Clock) dropBounds() {
 	c.forget()
 	if c.carries {
 		at := c.talliedAt
-		c.carries, c.talliedAt, c.sameRoster = false, longAgo, false
+		c.carries, c.talliedAt, c.counted, c.sameRoster = false, longAgo, nil, false
 		c.borrow(Lists{c.Outvoted}, at)
 	}
 }
@@ -72,21 +90,24 @@ func (c *Clock) tally(steady, age time.Duration) {
 	for _, o := range c.lists() {
 		listed.ahead, listed.behind = append(listed.ahead, o.ahead...), append(listed.behind, o.behind...)
 	}
-	c.setTally(Outvoted{}, steady-age, true)
+	fresh := memory{talliedAt: steady - age, sameRoster: true}
 	var lacking quorum.List
 	for i, s := range c.samples {
 		// A clock that this census lacks stays outvoted if any list says that it was.
 		id, counted := c.roster.members[i], s.covers(steady, age)
-		if !counted {
+		if counted {
+			fresh.counted = append(fresh.counted, id)
+		} else {
 			lacking = append(lacking, id)
 		}
 		switch {
 		case counted && s.earliest > truth.latest || !counted && listed.ahead.Has(id):
-			c.ahead = append(c.ahead, id)
+			fresh.ahead = append(fresh.ahead, id)
 		case counted && s.latest < truth.earliest || !counted && listed.behind.Has(id):
-			c.behind = append(c.behind, id)
+			fresh.behind = append(fresh.behind, id)
 		}
 	}
+	c.setTally(fresh)
 	// In a fleet of even size, clocks that were outvoted in turn can add up to half. That may be a correction under way.
 	// Those that this census did count are fewer, and must not be forgotten if the others are removed.
 	if c.binds(c.roster) && !old.binds(c.roster) {
@@ -96,12 +117,12 @@ func (c *Clock) tally(steady, age time.Duration) {
 	}
 }
 
-// setTally replaces the list, and drops the borrowed ones if they are certainly older.
-func (m *memory) setTally(o Outvoted, at time.Duration, sameRoster bool) {
-	m.Outvoted, m.talliedAt, m.sameRoster = o, at, sameRoster
-	if at > m.borrowedAt {
-		m.borrowed = nil
-	}
+// setTally goes over to the tally of another memory. What that leaves of this node's lists is kept as borrowed ones.
+func (c *Clock) setTally(m memory) {
+	old := c.memory
+	c.Outvoted, c.talliedAt, c.counted, c.sameRoster, c.borrowed = m.Outvoted, m.talliedAt, m.counted, m.sameRoster, nil
+	c.borrow(old.borrowed, old.borrowedAt)
+	c.borrow(Lists{old.Outvoted}, old.talliedAt)
 }
 
 // worthTelling reports whether the node that asks could need this memory.
@@ -118,7 +139,9 @@ func (c *Clock) recall(other memory) {
 	case !c.carries:
 	case !c.contradictsCarried(other.carried):
 		if other.talliedAt > c.talliedAt {
-			c.setTally(other.Outvoted, other.talliedAt, other.sameRoster)
+			c.setTally(other)
+		} else {
+			c.borrow(Lists{other.Outvoted}, other.talliedAt)
 		}
 		return
 	case c.binds(c.roster):
@@ -131,8 +154,12 @@ func (c *Clock) recall(other memory) {
 	case other.talliedAt <= c.talliedAt || c.knows && !c.known.withoutLost:
 		return
 	}
+	if c.contradictsCarried(other.carried) {
+		// This node's list says only which clocks differed from the time that it is giving up.
+		c.Outvoted = Outvoted{}
+	}
 	c.carried, c.carries = other.carried, true
-	c.setTally(other.Outvoted, other.talliedAt, other.sameRoster)
+	c.setTally(other)
 	if c.contradictsCarried(c.known) {
 		c.forget()
 	}

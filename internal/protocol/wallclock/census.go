@@ -39,6 +39,8 @@ func RosterOf(state *meta.State, lost quorum.List) Roster {
 			roster.mix(n.ID)
 		}
 	}
+	// A fleet that has grown and shrunk again has the same members, but lists may have been made in between.
+	roster.mix(quorum.NodeID(roster.version))
 	roster.digest &^= borrowsBit
 	return roster
 }

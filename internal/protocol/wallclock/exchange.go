@@ -107,7 +107,7 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 		carried := c.carried
 		carried.advance(r.Steady)
 		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo),
-			Outvoted: c.Outvoted, sameRoster: c.sameRoster}
+			Outvoted: c.Outvoted, counted: c.roster.mark(c.counted), sameRoster: c.sameRoster}
 	}
 	if len(c.borrowed) > 0 {
 		a.memory = cmp.Or(a.memory, &quotedMemory{})
@@ -150,7 +150,7 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 	c.observe(r)
 	if m := a.memory; m != nil {
 		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: m.carries,
-			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip, sameRoster: m.sameRoster,
+			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip, counted: c.roster.marked(m.counted), sameRoster: m.sameRoster,
 			borrowed: m.borrowed, borrowedAt: r.Steady - m.borrowedAge - roundTrip})
 	}
 	if a.knows {

@@ -1,6 +1,7 @@
 package wallclock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/codec"
@@ -40,8 +41,33 @@ type quotedMemory struct {
 	bounds              interval
 	tallyAge            time.Duration
 	Outvoted
+	counted     marks
 	borrowed    Lists
 	borrowedAge time.Duration
+}
+
+// marks is some members of a roster, with a bit for each member in turn.
+type marks []byte
+
+// mark returns the marks of those of some nodes, which are ordered by id, that are members.
+func (r Roster) mark(nodes quorum.List) marks {
+	m := make(marks, (len(r.members)+7)/8)
+	for i, id := range r.members {
+		if among(nodes, id) {
+			m[i/8] |= 1 << (i % 8)
+		}
+	}
+	return m
+}
+
+// marked is the reverse of mark.
+func (r Roster) marked(m marks) (nodes quorum.List) {
+	for i, id := range r.members {
+		if i/8 < len(m) && m[i/8]&(1<<(i%8)) != 0 {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }
 
 // borrowsBit is clear in every digest of a roster, and carries Question.borrows in its place.
@@ -133,6 +159,7 @@ func (a *Answer) Append(b []byte) []byte {
 		b = codec.AppendUint(b, bitIf(m.carries, carriesBit)|bitIf(m.sameRoster, sameRosterBit)|bitIf(len(m.borrowed) > 0, borrowedBit))
 		b = codec.AppendInt(codec.AppendInt(b, m.bounds.earliest), m.bounds.width())
 		b = m.Outvoted.Append(codec.AppendInt(b, m.tallyAge))
+		b = codec.AppendBytes(b, m.counted)
 		if len(m.borrowed) > 0 {
 			b = codec.AppendInt(m.borrowed.Append(b), m.borrowedAge)
 		}
@@ -163,6 +190,7 @@ func ReadAnswer(r *codec.Reader) *Answer {
 		m.bounds.latest = m.bounds.earliest + time.Duration(r.Int())
 		m.tallyAge = time.Duration(r.Int())
 		m.Outvoted = ReadOutvoted(r)
+		m.counted = slices.Clone(r.Bytes())
 		if bits&borrowedBit != 0 {
 			m.borrowed = ReadLists(r)
 		}

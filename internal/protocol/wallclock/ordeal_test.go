@@ -395,3 +395,75 @@ func TestClocksOfABorrowedListStayOutvotedWhileTheyAreNotHeard(t *testing.T) {
 		}
 	}
 }
+
+// Of the two nodes that are left, the second was away while the first was outvoted. It is half of the
+// fleet, so it takes a tally by itself, before it has heard of the list or counted the other clock.
+func TestATallyEndsNoListOfAClockThatItDidNotCount(t *testing.T) {
+	for _, restarts := range []string{"never", "before the tally", "after the tally"} {
+		o := &ordeal{plan: rand.New(rand.NewPCG(1, 1))}
+		for i := range 5 {
+			o.join(fmt.Sprint(i), 0)
+		}
+		o.pass(15 * time.Second)
+		first, second := o.hosts[0], o.hosts[1]
+		second.clock, first.wrong = nil, time.Hour
+		o.pass(15 * time.Second)
+		for _, h := range slices.Clone(o.hosts[2:]) {
+			o.lose(h)
+			o.remove(h.id)
+		}
+		if restarts == "before the tally" {
+			o.restart(first)
+		}
+		o.pass(5 * time.Second)
+		first.paused = true
+		o.restart(second)
+		o.pass(20 * time.Second)
+		if first.paused = false; restarts == "after the tally" {
+			o.restart(first)
+		}
+		o.pass(10 * time.Second)
+		if !second.clock.binds(o.roster) {
+			t.Errorf("the first restarts %s: the second does not heed its list", restarts)
+		}
+		second.clock = nil
+		o.pass(20 * time.Second)
+		if o.misled || !o.tells(first, 0) {
+			t.Errorf("the first restarts %s: it does not keep to the true time", restarts)
+			continue
+		}
+		// Once the clock has been counted and found right, the list is gone.
+		o.setClocks(0)
+		o.settlesOn(0)
+		if o.setClocks(-time.Hour); !o.settlesOn(-time.Hour) {
+			t.Errorf("the first restarts %s: a correction is not followed", restarts)
+		}
+	}
+}
+
+// The first node is paused while others join, outvote the rest and are removed. Its tally is of the same members, but older than the list.
+func TestAFleetThatHasGrownAndShrunkHasAnotherRoster(t *testing.T) {
+	o := &ordeal{plan: rand.New(rand.NewPCG(1, 1))}
+	for i := range 3 {
+		o.join(fmt.Sprint(i), 0)
+	}
+	o.pass(20 * time.Second)
+	first, wrong := o.hosts[0], slices.Clone(o.hosts[1:])
+	first.paused = true
+	for i := range 4 {
+		o.join(fmt.Sprint(3+i), 0)
+	}
+	o.pass(15 * time.Second)
+	wrong[0].wrong, wrong[1].wrong = time.Hour, time.Hour
+	o.pass(20 * time.Second)
+	for _, h := range slices.Clone(o.hosts[3:]) {
+		o.lose(h)
+		o.remove(h.id)
+	}
+	o.restart(wrong[0])
+	o.restart(wrong[1])
+	o.pass(5 * time.Second)
+	if !o.settlesOn(0) || o.misled {
+		t.Error("the nodes do not keep to the true time")
+	}
+}

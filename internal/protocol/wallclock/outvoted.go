@@ -16,7 +16,8 @@ import (
 //
 // Disks may have different lists, and nothing shows which is the latest: even the fleet's time can have been set
 // back. So a node drops none that it has heard of, and a census must satisfy them all. That goes for a node with
-// bounds too, since it may have been paused while the lists were made. Only a later tally ends them.
+// bounds too, since it may have been paused while the lists were made. A clock leaves them only when a later
+// tally has counted it. Half of a fleet is enough for a tally, and its maker may never have heard of the lists.
 
 // Outvoted is the clocks that were ahead of the fleet's time, and those that were behind it.
 type Outvoted struct{ ahead, behind quorum.List }
@@ -86,15 +87,31 @@ func (o Outvoted) equal(other Outvoted) bool {
 	return slices.Equal(o.ahead, other.ahead) && slices.Equal(o.behind, other.behind)
 }
 
+// includes reports whether o says all that another does.
+func (o Outvoted) includes(other Outvoted) bool {
+	all := func(ids, in quorum.List) bool {
+		return !slices.ContainsFunc(ids, func(id quorum.NodeID) bool { return !among(in, id) })
+	}
+	return all(other.ahead, o.ahead) && all(other.behind, o.behind)
+}
+
+// among reports whether a node is one of some that are ordered by id.
+func among(nodes quorum.List, id quorum.NodeID) bool {
+	_, found := slices.BinarySearch(nodes, id)
+	return found
+}
+
 // maxBorrowed bounds the lists that a node keeps from other disks. Those that were running together have the same.
 const maxBorrowed = 64
 
-// borrow keeps lists that were made before the given instant, unless this node has a later tally.
+// borrow keeps lists that were made before the given instant or, if this node has a later tally, what that leaves of them.
 func (c *Clock) borrow(lists Lists, before time.Duration) {
-	if before < c.talliedAt {
-		return
-	}
 	for _, o := range lists {
+		if before < c.talliedAt {
+			if o = c.leaves(o, c.roster); c.includes(o) {
+				continue
+			}
+		}
 		if o.empty() {
 			continue
 		}

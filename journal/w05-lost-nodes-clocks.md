@@ -84,7 +84,7 @@ The tester's own random histories, which are not in the repository, leave a flee
 | With every clock set right, a fleet that has told a wrong time does not find the true one by itself | 284 | 240 | 318 |
 | The same, although no node ever told a wrong time | 0 | 0 | 0 |
 
-All 14 are down to one or two nodes when they go wrong, so that one clock is a census. In 13, no list of the survivors named the wrong clock. At 115c14e they were saved by an old list that named the right clock, or they found the time
+All 14 are down to one or two nodes when they go wrong, so that one clock is a census. (A later tester found 7 more in 8,000, against 125 that only 115c14e had, and two of those had four nodes left.) In 13, no list of the survivors named the wrong clock. At 115c14e they were saved by an old list that named the right clock, or they found the time
 a little sooner, and so saw the wrong one in time. In the last, the listed clock was the only one left, and had restarted. These belong to what remains, below. Going back would lose 349 histories to save those 14.
 The third row is a cost: lists now last longer, and can bind a fleet to a wrong time that it has already gone by. Its nodes must then be stopped together.
 
@@ -121,7 +121,10 @@ While half of the fleet or more is recorded as lost, a correction of all the oth
 If it was the outvoted clocks that were right, a removal is not enough: the other clocks must be set right, and the rest must all be stopped together.
 
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
-other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are right. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until a later census of the whole fleet has counted their clocks: about 7 s after a restart, in a small one whose nodes all run.
+other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are within 50 ms of each other. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until a later census of the whole fleet has counted their clocks: about 7 s after a restart, in a small one whose nodes all run.
 An answer with bounds also has a byte, and a bit for each node, to say which clocks were counted (peer protocol 7). While most nodes are recorded as lost there is no such census, so an old list spreads to every disk and stays there, where 115c14e dropped it.
 If it names half of the rest, and they restart while another clock is wrong, they refuse holds until that clock is set right. A tester saw that in two runs of two. It is the doubt without need that is described above, and is still open.
+The last tester found that doubt with right clocks too. They may be 100 ms apart, and a clock that is over 50 ms from the median is listed. With seven nodes at ±45 ms, planned removals, an old disk's return and a power cut 3 s later,
+the rest refused holds until that node was started, in three runs of three, and in none at 115c14e (`sim.TestKnownW5AnOldListOfRightClocksMakesTheRestDoubt`). Listing only clocks that are 100 ms off would end that,
+but would let clocks that are really wrong by up to 150 ms win, and end holds early. So we kept the refusal. With such clocks among 300 nodes, an answer can have 10 KB instead of 3.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

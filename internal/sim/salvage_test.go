@@ -586,6 +586,33 @@ func TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed(t *testing.T) {
 	})
 }
 
+// Right clocks may be 100 ms apart, and so be listed as outvoted. The one node that was not listed is away.
+func TestKnownW5AnOldListOfRightClocksMakesTheRestDoubt(t *testing.T) {
+	tell(t, calm(7, 3), func(s *story) {
+		left, away := s.keepAllOnThree()
+		setClocks(45*ms, left...)
+		setClocks(-45*ms, away...)
+		s.pass(2 * censusTime)
+		away[0].crash()
+		s.loseAndRemove(away[1:])
+		s.pass(2 * censusTime)
+		reboot(away[0])
+		s.pass(3 * time.Second)
+		away[0].crash()
+		for _, n := range left {
+			n.crash()
+		}
+		reboot(left...)
+		var failure error
+		if !s.within(4*censusTime, left[0].knowsTime) {
+			failure = errors.New("a node does not find the time, though all clocks are right")
+		}
+		reboot(away[0])
+		s.await("they know the time", func() bool { return s.count(ids(left...), (*node).knowsTime) == 3 })
+		knownbug.Expect(t, "W5", failure)
+	})
+}
+
 // With the one that is away, three clocks of six have been outvoted, which no list may say. The last two must be noted all the same.
 func TestClocksAreNotedAsOutvotedWhileAnotherIsAway(t *testing.T) {
 	tell(t, calm(6, 3), func(s *story) {

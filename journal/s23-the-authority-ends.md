@@ -8,6 +8,7 @@ which reported success and did not help. Nothing was lost.
 **Fix.** The metric is the earliest end in the chain by which the node is accepted, so the alert warns 30 days before the authority or an intermediate ends. `tutti certs` refuses an authority that has ended. Both point to
 [the way to change it](../docs/security.md#certificates).
 
-**Test.** `auth.TestTheEndOfTheAuthorityIsSeenComingAndIsNotRenewedAway` fails without the fix.
+**Test.** `auth.TestTheEndOfTheAuthorityIsSeenComingAndIsNotRenewedAway` fails without the fix. An independent tester then read that `tutti certs --for-gateway` lacked the check.
+It has it now, and `auth.TestAnAuthorityThatHasEndedSignsForNoGateway` fails without it.
 
 **Cost.** None.

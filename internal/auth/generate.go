@@ -61,6 +61,9 @@ func GenerateGateway(dir string, hosts []string, life time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("%w; run this where the cluster's %s is kept", err, authorityKeyFile)
 	}
+	if err := checkNotEnded(authority, filepath.Join(dir, authorityFile)); err != nil {
+		return err
+	}
 	if err := hideFromGit(dir); err != nil {
 		return fmt.Errorf("keeping the credentials out of Git: %w", err)
 	}
@@ -160,11 +163,15 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 	if err != nil {
 		return authority, fmt.Errorf("%w; run this where %s is kept, or use an empty directory for a new cluster", err, authorityKeyFile)
 	}
+	return authority, checkNotEnded(authority, certFile)
+}
+
+func checkNotEnded(authority tls.Certificate, certFile string) error {
 	if ends := authority.Leaf.NotAfter; time.Now().After(ends) {
-		return authority, fmt.Errorf("the authority in %s ended on %s, so nothing that it signs is accepted. If this machine's clock is right, "+
+		return fmt.Errorf("the authority in %s ended on %s, so nothing that it signs is accepted. If this machine's clock is right, "+
 			"change the authority as docs/security.md says", certFile, ends.Format(time.DateOnly))
 	}
-	return authority, nil
+	return nil
 }
 
 // issue writes a new key and its certificate, which signs itself if signer is nil.

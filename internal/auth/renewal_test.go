@@ -90,6 +90,21 @@ func TestTheEndOfTheAuthorityIsSeenComingAndIsNotRenewedAway(t *testing.T) {
 	})
 }
 
+func TestAnAuthorityThatHasEndedSignsForNoGateway(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		generated(t, dir, year)
+		time.Sleep(authorityLife - year)
+		if err := GenerateGateway(dir, nil, year); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * year)
+		if GenerateGateway(dir, nil, year) == nil {
+			t.Error("a gateway gets a certificate from an authority that has ended")
+		}
+	})
+}
+
 func TestAWrongClockCutsNoNodeOff(t *testing.T) {
 	dir := t.TempDir()
 	older, renewed := generated(t, dir, year), generated(t, dir, 2*year)

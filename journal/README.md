@@ -86,6 +86,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers (a change of leader is open) |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
+| [W24](w24-restore-ignored-its-flags.md) | a restore that was run again ignored its flags, even `--rehearsal` |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |

@@ -21,7 +21,7 @@ func restoreCommand() *cobra.Command {
 
 The whole backup is checked first. The cluster may have any number of nodes and ensembles; the
 ensembles and peers default to those of the backup. It answers clients NOTAPPLIED until every
-key is in. If the restore is interrupted, run it again.
+key is in. If the restore is interrupted, run it again with the same flags.
 
 Keys keep their values and expiries. They get new versions, which start from the time of day
 and so are above all that the old cluster used, even after the backup.`,

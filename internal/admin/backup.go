@@ -40,9 +40,12 @@ type Leaders struct {
 	Cluster   meta.ClusterID `json:"cluster,string"`
 	Ensembles int            `json:"ensembles"`
 	Peers     int            `json:"peers"`
-	// Restoring is as in meta.Cluster.
-	Restoring uint64            `json:"restoring,string"`
-	Nodes     []address.Address `json:"nodes"`
+	// These are as in meta.Cluster. Earlier releases leave the three durations out.
+	Lease       time.Duration     `json:"lease_ns"`
+	HealAfter   time.Duration     `json:"heal_after_ns"`
+	ResumeAfter time.Duration     `json:"resume_after_ns"`
+	Restoring   uint64            `json:"restoring,string"`
+	Nodes       []address.Address `json:"nodes"`
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
 	// Time is the fleet's time of day, or zero if the node does not know it.
@@ -54,6 +57,7 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	routes := node.Routes()
 	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
 	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
+	l.Lease, l.HealAfter, l.ResumeAfter = c.Lease, c.HealAfter, c.ResumeAfter
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {
 			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))

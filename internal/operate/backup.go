@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,6 +59,7 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 		return nil
 	}
 	cluster, err := o.Client.Transfer(ctx)
+	resumed := err == nil
 	if err != nil && !rpc.Refused(err) {
 		cluster, err = o.createClosed(ctx, b, req)
 	}
@@ -69,6 +71,10 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 			"If you ran this restore before and it was cut short, it had finished: see \"tutti status\". A restore takes the place of init, on new nodes", cluster.Cluster)
 	case cluster.Restoring != b.ID():
 		return errors.New("the cluster is part-way through restoring another backup: finish that, or start again with empty data directories")
+	case resumed:
+		if err := sameFlags(cluster.Leaders, b, req); err != nil {
+			return err
+		}
 	}
 	bar := newBar(o, "keys", b.Total().Keys)
 	err = b.Load(ctx, cluster.Ensembles, cluster.Import, bar.show)
@@ -80,6 +86,37 @@ func (o Operator) Restore(ctx context.Context, dir string, req admin.InitRequest
 	}
 	o.say("Restored. Every key has a new version, above all that the old cluster used.")
 	return o.awaitFounding(ctx)
+}
+
+// sameFlags refuses to go on with a restore whose cluster is not the one that req asks for.
+func sameFlags(cluster *admin.Leaders, b *backup.Backup, req admin.InitRequest) error {
+	if from, err := strconv.ParseUint(b.Cluster, 16, 64); err == nil {
+		switch successor := cluster.Cluster.Line() == meta.ClusterID(from).Line(); {
+		case successor && req.Rehearsal:
+			return errors.New("this restore was begun without --rehearsal, so the old cluster's clients would take the result for its successor. " +
+				"Nothing has been changed. To rehearse, stop these nodes and restore onto new ones")
+		case !successor && !req.Rehearsal:
+			return errors.New("this restore was begun with --rehearsal, so the old cluster's clients would not follow it. " +
+				"Nothing has been changed. Give --rehearsal to go on with it, or make a real restore onto new nodes")
+		}
+	}
+	var begunWith []string
+	compare := func(flag string, has, asked any) {
+		if has != asked {
+			begunWith = append(begunWith, fmt.Sprintf("--%s %v", flag, has))
+		}
+	}
+	compare("ensembles", cluster.Ensembles, cmp.Or(req.Ensembles, b.Ensembles))
+	compare("peers", cluster.Peers, cmp.Or(req.Peers, b.Peers))
+	if cluster.Lease != 0 {
+		compare("lease", cluster.Lease, req.Lease)
+		compare("heal-after", cluster.HealAfter, req.HealAfter)
+		compare("resume-after", cluster.ResumeAfter, req.ResumeAfter)
+	}
+	if len(begunWith) > 0 {
+		return fmt.Errorf("this restore was begun with other settings, and nothing has been changed. Give %s to go on with it, or restore onto new nodes", strings.Join(begunWith, " "))
+	}
+	return nil
 }
 
 // createClosed creates a cluster that refuses clients from its first moment.

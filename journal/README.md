@@ -123,7 +123,6 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R11](r11-no-page-when-all-are-dead.md) | no alert paged when every node was dead |
 | [R12](r12-small-faults-of-the-runbook.md) | small faults of the runbook |
 | [R13](r13-huge-writes-at-a-gateway.md) | the largest writes timed out at an idle gateway |
-| [R20](r20-restore-over-a-slow-link.md) | over a slow link a restore never finished |
 | [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits is called off, and begun again (open) |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |

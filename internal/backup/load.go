@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,7 +16,7 @@ import (
 const (
 	batchBytes   = 256 << 10
 	pendingBytes = 8 << 20
-	// parallelBatches is how many batches are on their way at once, if the window allows.
+	// parallelBatches is how many batches are on their way at once.
 	parallelBatches = 32
 )
 
@@ -88,17 +87,12 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
 	batches, pending, left := map[int][]byte{}, 0, b.Total().Keys
-	window := newWindow()
 	send := func(ensemble int) {
 		batch := batches[ensemble]
 		delete(batches, ensemble)
 		pending -= len(batch)
 		progress(left)
-		window.enter(len(batch))
-		group.Go(func() error {
-			defer window.leave(len(batch), time.Now())
-			return target(ctx, ensemble, batch)
-		})
+		group.Go(func() error { return target(ctx, ensemble, batch) })
 	}
 	sendAll := func() {
 		for ensemble := range batches {

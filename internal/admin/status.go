@@ -25,9 +25,11 @@ type Status struct {
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
 	Confirmed bool          `json:"confirmed"`
 	Revision  meta.Revision `json:"revision,omitzero"`
-	Peers     int           `json:"peers"`
-	Lease     string        `json:"lease"`
-	HealAfter string        `json:"heal_after"`
+	// AskInstead is set if the answering node's disk has stalled, so that it takes in no metadata, and another node has newer.
+	AskInstead address.Address `json:"ask_instead,omitzero"`
+	Peers      int             `json:"peers"`
+	Lease      string          `json:"lease"`
+	HealAfter  string          `json:"heal_after"`
 	// ResumeAfter is a duration, or TurningOff. In that case ResumeUnheard names the nodes that are
 	// not known to have heard.
 	ResumeAfter   string   `json:"resume_after"`
@@ -36,7 +38,7 @@ type Status struct {
 	// besides, that every peer is caught up, no node is stuck or slow and no view is pending.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
-	// RootLeader is empty while the root is not serving.
+	// RootLeader is empty while no node has the root's lease.
 	RootLeader  string        `json:"root_leader"`
 	Ensembles   Totals        `json:"ensembles"`
 	Nodes       []*NodeStatus `json:"nodes"`
@@ -183,6 +185,20 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	return a
 }
 
+// betterInformed returns the sound node with the newest metadata, if self has stalled and is behind that.
+func (a *assessment) betterInformed(self quorum.NodeID) (at address.Address) {
+	if own := a.reports[self]; own == nil || !own.DiskStalled {
+		return at
+	}
+	newest := a.state.Revision
+	for _, n := range a.state.Nodes() {
+		if r := a.reports[n.ID]; r != nil && r.Confirmed && !r.DiskStalled && r.Revision > newest {
+			at, newest = address.Of(n), r.Revision
+		}
+	}
+	return at
+}
+
 // nodesBefore names the nodes that are not lost, and have not shown that their disks have a revision.
 func (a *assessment) nodesBefore(revision meta.Revision) (behind []string) {
 	for _, n := range a.state.Nodes() {
@@ -297,6 +313,7 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	// A leader takes no client's request under a founding view, and may not have heard of a later one.
 	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
 	detail.Leader = ""
+	stalledBy := a.stalledBy(e, l)
 	switch {
 	case !detail.Serving:
 		reason, waitingFor := a.diagnose(e)
@@ -305,6 +322,11 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 			reason, waitingFor = CutOff, cut
 		}
 		a.addOutage(id, reason, waitingFor)
+	case len(stalledBy) > 0:
+		// It keeps its leader, so that nobody takes a stalled root for one that must be founded again.
+		detail.Serving = false
+		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+		a.addOutage(id, Stalled, stalledBy)
 	case id != quorum.Root && a.reports[l.node].Restoring:
 		detail.Serving = false
 		a.addOutage(id, Restoring, nil)

@@ -401,7 +401,7 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 
 // The first of the operator's addresses has passed to another cluster.
 func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 3, Ensembles: 1})
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 1})
 	c.sell("seat")
 	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
 	addrs := c.Addrs()
@@ -422,7 +422,10 @@ func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
 	taken, err := net.Listen("tcp", given.HTTP())
 	must(t, err)
 	defer taken.Close()
-	go http.Serve(taken, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	door := http.NewServeMux()
+	door.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	door.Handle("/v1/views", http.NotFoundHandler()) // The check of views would take the stranger's for the removed node's.
+	go http.Serve(taken, door)
 	mixed := []string{leaver.Addr, addrs[0], addrs[1]}
 	var saved string
 	c.eventually(func() (err error) {

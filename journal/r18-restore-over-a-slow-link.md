@@ -1,11 +1,15 @@
 # R18: a restore over a slow link never finished
 
-**How it showed.** An independent tester restored 15 MiB over a link of 3 Mbit/s. It failed after about a minute, at the same place every time, and the cluster stayed closed.
+**How it showed.** An independent tester restored 15 MiB over a link of 3 Mbit/s, and 1 MB values over one of 10 Mbit/s. It failed after about a minute, at the same place every time, and the cluster stayed closed.
 
 **Cause.** A restore sends 32 batches at once, and cancels one that takes over 3 s, then 6 s, and so on, in case its leader is frozen. On a slow link they all took too long, and were all sent again together.
 
-**Fix.** Batches that have been cancelled are sent again one at a time. The error now also suggests a machine nearer the nodes, since a single batch must still get through in the time allowed.
+**Fix.** Batches that have stalled even for 24 s are sent again one at a time. Neither the stalls before a batch's turn nor the wait for it count against its patience. The error also suggests a machine nearer the nodes, since a single batch must still get through in the 30 s that a node allows.
 
-**Test.** `admin.TestUploadsThatHaveStalledAreSentAgainOneAtATime` fails without the fix.
+**What failed.** At first, batches took turns from their first stall. Another tester showed that this broke a restore that had worked, over a link that limits each connection. That one takes 20 s again.
+Sending only as many bytes at once as got through in a second finished every restore over a shared link, down to 1 Mbit/s. It was left out because it would send one batch at a time over a link that limits each connection.
 
-**Cost.** After a leader has frozen, up to 32 batches are sent again in turn, and not at once.
+**Test.** `admin.TestUploadsThatHaveStalledAreSentAgainOneAtATime` fails without the turns, and `admin.TestUploadsThatHaveStalledOnceAreSentAgainTogether` if they begin at the first stall. No test covers the patience.
+The case of 10 Mbit/s finished in under two minutes. That of 3 Mbit/s had not failed when it was stopped after 185 s, with its last batches on their way. **It has not been seen to finish.**
+
+**Cost.** On a slow shared link, each batch can waste 45 s of tries before its turn. Run such a restore from a machine nearer the nodes.

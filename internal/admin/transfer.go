@@ -21,6 +21,9 @@ const (
 	stallTimeout = 3 * time.Second
 	// transferPatience is how long an ensemble may go without a leader that answers.
 	transferPatience = time.Minute
+	// sharedStall is the longest try in which uploads share the link. A node gives a request 30 s,
+	// so a longer one would not help them. Until then, each may be slow for a reason of its own.
+	sharedStall = 8 * stallTimeout
 )
 
 // Transfer moves keys to and from ensembles' leaders, and follows them as they change. It is
@@ -81,7 +84,7 @@ func (t *Transfer) Clock(ctx context.Context) func() time.Time {
 
 // Export is a backup.Source.
 func (t *Transfer) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
-	return t.withLeader(ctx, ensemble, false, func(ctx context.Context, leader string, progress func()) error {
+	return t.withLeader(ctx, ensemble, 0, func(ctx context.Context, leader string, progress func()) error {
 		stream, err := t.caller.Open(ctx, leader, fmt.Sprint(exportPath, "?ensemble=", ensemble), nil)
 		if err != nil {
 			return err
@@ -104,14 +107,14 @@ func (r watchedReader) Read(b []byte) (int, error) {
 // Import is a backup.Target, for the backup that the cluster is restoring.
 func (t *Transfer) Import(ctx context.Context, ensemble int, entries []byte) error {
 	// An upload shows no progress, so many that share a slow link would all be cancelled, every time.
-	return t.withLeader(ctx, ensemble, true, func(ctx context.Context, leader string, _ func()) error {
+	return t.withLeader(ctx, ensemble, sharedStall, func(ctx context.Context, leader string, _ func()) error {
 		return t.caller.Call(ctx, leader, importPath, importRequest{t.Restoring, ensemble, entries}, nil)
 	})
 }
 
 // withLeader repeats a call until it succeeds. The call is cancelled if it reports no progress.
-// With takeTurns set, those that have been cancelled are repeated one at a time.
-func (t *Transfer) withLeader(ctx context.Context, ensemble int, takeTurns bool, call func(ctx context.Context, leader string, progress func()) error) error {
+// Unless turnsAfter is zero, those that have stalled for that long are repeated one at a time.
+func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time.Duration, call func(ctx context.Context, leader string, progress func()) error) error {
 	var (
 		known  *Leaders
 		giveUp time.Time
@@ -120,9 +123,11 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, takeTurns bool,
 	for ctx.Err() == nil {
 		err := errors.New("it has not been created yet")
 		known = t.newerThan(ctx, known)
-		inTurn := takeTurns && stall > stallTimeout
+		inTurn := turnsAfter != 0 && stall > turnsAfter
 		if inTurn {
+			queued := time.Now()
 			t.turn.Lock()
+			giveUp = giveUp.Add(time.Since(queued))
 			// Leaders may have changed during the wait.
 			known = t.newerThan(ctx, nil)
 		}
@@ -132,6 +137,11 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, takeTurns bool,
 			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP(), func() { watchdog.Reset(stall) })
 			if !watchdog.Stop() {
 				stall *= 2
+				if inTurn {
+					giveUp = time.Now().Add(-time.Second) // The other uploads were not to blame.
+				} else if turnsAfter != 0 {
+					giveUp = time.Now().Add(transferPatience) // It must last until its turn.
+				}
 			}
 			cancel()
 		}

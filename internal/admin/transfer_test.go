@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/rpc"
 )
 
 func TestUploadsThatHaveStalledAreSentAgainOneAtATime(t *testing.T) {
@@ -20,7 +22,7 @@ func TestUploadsThatHaveStalledAreSentAgainOneAtATime(t *testing.T) {
 	for range 8 {
 		uploads.Go(func() {
 			first := true
-			err := transfer.withLeader(t.Context(), 0, true, func(ctx context.Context, _ string, _ func()) error {
+			err := transfer.withLeader(t.Context(), 0, stallTimeout, func(ctx context.Context, _ string, _ func()) error {
 				if first {
 					first = false
 					<-ctx.Done()
@@ -37,6 +39,38 @@ func TestUploadsThatHaveStalledAreSentAgainOneAtATime(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+	uploads.Wait()
+}
+
+// On a link that limits each connection, uploads that take turns too soon only lose time.
+func TestUploadsThatHaveStalledOnceAreSentAgainTogether(t *testing.T) {
+	t.Parallel()
+	const batches = 8
+	var answer *map[string]any
+	at := fakeNode(t, &answer)
+	leaders := &Leaders{Leaders: []int{0}}
+	leaders.Nodes = append(leaders.Nodes, at)
+	transfer := &Transfer{Leaders: leaders, latest: leaders, client: clientOf(t, at), caller: rpc.NewCaller(nil)}
+	defer transfer.caller.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// Every try stalls, until all the uploads are in their second.
+	type triesKey struct{}
+	var again atomic.Int32
+	transfer.caller.Before = func(try context.Context, _ string) {
+		tries := try.Value(triesKey{}).(*int)
+		if *tries++; *tries == 2 && again.Add(1) == batches {
+			cancel()
+		}
+		if <-try.Done(); *tries == 2 && ctx.Err() == nil {
+			t.Error("an upload had its second try without the others")
+			cancel()
+		}
+	}
+	var uploads sync.WaitGroup
+	for range batches {
+		uploads.Go(func() { _ = transfer.Import(context.WithValue(ctx, triesKey{}, new(int)), 0, nil) })
 	}
 	uploads.Wait()
 }

@@ -87,6 +87,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
 | [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open if no member has reached them) |
+| [W24](w24-restore-ignored-its-flags.md) | a restore that was run again ignored its flags, even `--rehearsal` |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
 | [S3](s03-leader-that-cannot-repair.md) | a leader that could repair nobody stayed |
@@ -129,6 +130,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
 | [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
+| [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits is called off, and begun again (open) |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |

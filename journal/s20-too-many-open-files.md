@@ -11,4 +11,7 @@ in that, a start reads only as many ranges at once as the other half allows, and
 **The tests.** `store.TestCheckpointsAreCompactedBeforeTheyNeedTooManyFiles` had 201 tables open without the fix. `store.TestAStartOpensManyCheckpointsOnlyOnce` had over 500, and now has 190.
 Its first form passed without the fix: ranges that begin at the same moment share what they open.
 
+That test later failed once on two cores, with 257 tables open. The ranges were read one after another, but Pebble closes files in the background, so each range opened the checkpoints while many were still open from the last.
+A start with one reader now reads all keys in one pass. `store.TestAStartDoesNotOpenCheckpointsAgainWhileTheyAreBeingClosed` makes closing slow, and fails without that. The first test's limit and timing are unchanged.
+
 **The cost.** Under a limit of less than 3,200, compactions can come sooner. A store of more than 500 tables, which is some GiB, starts on fewer cores while it has many checkpoints: on two, at the worst.

@@ -16,6 +16,8 @@ type countingDisk struct {
 	vfs.FS
 	mu         sync.Mutex
 	open, most int
+	// closing is how long a table takes to close.
+	closing time.Duration
 }
 
 type countedFile struct {
@@ -41,6 +43,7 @@ func (d *countingDisk) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 }
 
 func (f countedFile) Close() error {
+	time.Sleep(f.disk.closing)
 	f.disk.add(-1)
 	return f.File.Close()
 }
@@ -77,10 +80,17 @@ func TestCheckpointsAreCompactedBeforeTheyNeedTooManyFiles(t *testing.T) {
 }
 
 // The checkpoints are from a run with a higher limit. One reader needs them all, but no more than one may.
-func TestAStartOpensManyCheckpointsOnlyOnce(t *testing.T) {
+func TestAStartOpensManyCheckpointsOnlyOnce(t *testing.T) { startAmongManyCheckpoints(t, 0) }
+
+// On a busy machine, Pebble's closing of files in the background falls behind.
+func TestAStartDoesNotOpenCheckpointsAgainWhileTheyAreBeingClosed(t *testing.T) {
+	startAmongManyCheckpoints(t, time.Millisecond)
+}
+
+func startAmongManyCheckpoints(t *testing.T, closing time.Duration) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(testRanges / 2))
 	const checkpoints = maxCheckpoints - 10
-	disk := &countingDisk{FS: vfs.NewMem()}
+	disk := &countingDisk{FS: vfs.NewMem(), closing: closing}
 	s := mustOpen(t, disk.FS)
 	s.started.Do(func() {})
 	for i := range checkpoints {

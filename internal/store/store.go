@@ -221,6 +221,11 @@ func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) erro
 	if err := errors.Join(replay(s.other.changes, logged), replay(s.current.changes, logged)); err != nil {
 		return s.unreadable(err)
 	}
+	readers := s.readers()
+	if readers == 1 {
+		// Pebble closes files in the background, so each range could open the checkpoints while they are still open from the last.
+		splits = nil
+	}
 	bounds := [][]byte{{dataPrefix}}
 	for _, split := range splits {
 		bounds = append(bounds, storedKey(split))
@@ -244,7 +249,7 @@ func (s *Store) Scan(visit func(key, value []byte) error, splits ...[]byte) erro
 		return err
 	}
 	var others errgroup.Group
-	others.SetLimit(s.readers())
+	others.SetLimit(readers)
 	for i := range splits {
 		others.Go(func() error { return scanRange(i + 1) })
 	}

@@ -17,6 +17,11 @@ The planted bugs `cramped-repair-goes-on` and `originals-in-one-batch` each take
 **What failed.** The first two points mended the case that had shown the bug, but the new test still stalled both nodes. The store's figures showed why: the repair had paused in time, and then
 the deletes came. A delete is a few bytes in a message, but the repair saves the whole old value, so one batch took 6.5 MiB of the 7.5 that were left.
 
+That test failed once more, in a run of all the tests on two cores: one node's disk filled to the last byte, and stayed stalled. With keys that take 56 to 62% of the disk, it failed in 5 runs of 12.
+As the repair's deletes freed room, the node stopped being overfull, and the bound on a batch of old values rose to 16 MiB. A disk of 64 MiB cannot hold that in its log, a checkpoint and a compaction at once.
+The bound is now also within what the store lets wait for a commit, which is a 16th of a small disk. None of 34 such runs failed after that. The test is unchanged, and `sim.TestARepairSavesOriginalsInBatchesThatSuitASmallDisk`
+fails without the fix, as does the planted bug `originals-outgrow-a-small-disk`. Nothing changes on disks of 256 MiB and more.
+
 An independent review found two repairs that the fix paused for ever, and that 47501fc had finished:
 
 - A draft was counted on top of the room reserved for the holds that it replaced. Confirms go to one of the two, never to both (`sim.TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces`). Reservations alone no longer stop a repair.

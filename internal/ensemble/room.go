@@ -207,11 +207,13 @@ func (p *Peer) originalSize(key []byte) int {
 
 // originalsLimit bounds the originals that a repair saves at a time. A delete is a few bytes in a
 // message, but its original may be a MiB, and a nearly full disk has no room for a large batch.
+// Nor has a small disk, at any level: a batch is in the log, a checkpoint and a compaction at once.
 func (p *Peer) originalsLimit() int {
+	least := 2 * repair.DefaultLimits.Bytes
 	if p.env.Health.Room >= room.Overfull {
-		return 2 * repair.DefaultLimits.Bytes
+		return least
 	}
-	return 2 * kv.MaxWriteBytes
+	return max(min(2*kv.MaxWriteBytes, int(p.env.Margin)), least)
 }
 
 // A draft is large once it keeps this part of the peer's size, or leastProofBytes, beside its keys.

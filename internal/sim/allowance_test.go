@@ -141,6 +141,24 @@ func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
 	})
 }
 
+// A small disk that has plenty of room, for its size, still has none for a batch of 16 MiB.
+func TestARepairSavesOriginalsInBatchesThatSuitASmallDisk(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		a, c := cast[0], cast[2]
+		const keys, valueBytes, backlog = 60, 100 << 10, 1 << 20
+		s.outcomeOf(bulk{count: keys, value: make([]byte, valueBytes)})
+		s.pass(s.lease)
+		c.crash()
+		s.outcomeOf(bulkDelete{count: keys})
+		c.backlogBytes = backlog
+		c.boot()
+		before := len(c.disk.synced)
+		s.await("C has caught up", func() bool { return c.peer(0).Mark == a.peer(0).Mark })
+		batches := len(c.disk.synced) - before
+		s.require(batches >= keys*valueBytes/(backlog+valueBytes), "the originals were saved in %d batches", batches)
+	})
+}
+
 // Both followers miss the same overwrites, so the ensemble waits for their repairs, and no room will ever come.
 func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
 	const little, valueBytes, perWrite = 8 << 20, 20 << 10, 50

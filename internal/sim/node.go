@@ -36,6 +36,8 @@ type node struct {
 	onSend func()
 	// diskLags is what its store says when asked whether it is falling behind.
 	diskLags bool
+	// backlogBytes is as in core.Config, from the next boot on.
+	backlogBytes int
 	// syncLag is added to every sync.
 	syncLag    time.Duration
 	limp       limp
@@ -159,7 +161,7 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit,
-		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, DiskLags: func() bool { return n.diskLags }}, image)
+		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)

@@ -75,6 +75,8 @@ var catalog = []mutant{
 		[]edit{{"ensemble", "return p.paceGrowth(changes)", "return kv.Done"}}},
 	{"draft-counted-beside-reserve", "a draft is counted on top of the room reserved for the holds that it replaces",
 		[]edit{{"core", "max(held, u.needed, draft.needed)", "max(u.needed+unshared, draft.needed)"}}},
+	{"originals-outgrow-a-small-disk", "a repair saves as many old values at a time on a small disk as on a large one",
+		[]edit{{"ensemble", "min(2*kv.MaxWriteBytes, int(p.env.Margin))", "2 * kv.MaxWriteBytes"}}},
 	{"originals-in-one-batch", "a step of a repair saves any amount of the values that it deletes",
 		[]edit{{"ensemble", "if originals >= p.originalsLimit() {", "if false {"}}},
 	{"overfull-follower-grows", "a follower takes growth however full it is",

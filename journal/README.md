@@ -129,7 +129,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R15](r15-shutdown-with-a-long-lease.md) | with a long lease, a node that was stopping hung up on a write |
 | [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
-| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
+| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished (partly open) |
 | [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits is called off, and begun again (open) |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |

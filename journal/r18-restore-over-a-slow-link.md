@@ -1,4 +1,4 @@
-# R18: a restore over a slow link never finished
+# R18: a restore over a slow link never finished (partly open)
 
 **How it showed.** An independent tester restored 15 MiB over a link of 3 Mbit/s, and 1 MB values over one of 10 Mbit/s. It failed after about a minute, at the same place every time, and the cluster stayed closed.
 
@@ -9,7 +9,10 @@
 **What failed.** At first, batches took turns from their first stall. Another tester showed that this broke a restore that had worked, over a link that limits each connection. That one takes 20 s again.
 Sending only as many bytes at once as got through in a second finished every restore over a shared link, down to 1 Mbit/s. It was left out because it would send one batch at a time over a link that limits each connection.
 
-**Test.** `admin.TestUploadsThatHaveStalledAreSentAgainOneAtATime` fails without the turns, and `admin.TestUploadsThatHaveStalledOnceAreSentAgainTogether` if they begin at the first stall. No test covers the patience.
-The case of 10 Mbit/s finished in under two minutes. That of 3 Mbit/s had not failed when it was stopped after 185 s, with its last batches on their way. **It has not been seen to finish.**
+**Test.** `admin.TestUploadsThatHaveStalledAreSentAgainOneAtATime` fails without the turns, and `admin.TestUploadsThatHaveStalledOnceAreSentAgainTogether` if they begin at the first stall. No test covers the patience, or that `Import` asks for turns.
+A third tester ran the first cases again: that of 10 Mbit/s finished in 114 s, and that of 3 Mbit/s in 193 s.
 
-**Cost.** On a slow shared link, each batch can waste 45 s of tries before its turn. Run such a restore from a machine nearer the nodes.
+**What remains.** At 1 Mbit/s the restore still failed, twice in two runs. The batch whose turn it is probably shares the link with the first tries of later ones, until the node's 30 s are up.
+`admin.TestKnownR18ARestoreOverAVerySlowLinkFails` models that, and is expected to fail. Having all batches take turns, once one has needed to, has not been tried.
+
+**Cost.** On a slow shared link, each batch can waste 45 s of tries before its turn. Over a link that limits each connection to 13 KB/s, a restore took 299 s instead of 74 s. Run such a restore from a machine nearer the nodes.

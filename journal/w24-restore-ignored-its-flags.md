@@ -10,4 +10,4 @@ the real one's clients would take for its successor, where they could sell a sea
 
 **Test.** `operate.TestARestoreThatIsRunAgainRefusesOtherFlags` fails without the fix.
 
-**Cost.** A second run must repeat the flags of the first. `/v1/leaders` has three more fields. Nodes of earlier releases leave them out, and those three settings are then not compared.
+**Cost.** A second run must repeat the flags of the first. `/v1/leaders` has three more fields. Nodes of earlier releases leave them out, and those three settings are then not compared. Nor is a missing `--rehearsal` refused there: a second tester showed that the nodes of 47501fc make every restore look like a rehearsal. That exception has no test.

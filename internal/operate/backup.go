@@ -95,7 +95,7 @@ func sameFlags(cluster *admin.Leaders, b *backup.Backup, req admin.InitRequest) 
 		case successor && req.Rehearsal:
 			return errors.New("this restore was begun without --rehearsal, so the old cluster's clients would take the result for its successor. " +
 				"Nothing has been changed. To rehearse, stop these nodes and restore onto new ones")
-		case !successor && !req.Rehearsal:
+		case !successor && !req.Rehearsal && cluster.Lease != 0: // The nodes of earlier releases may know no successors.
 			return errors.New("this restore was begun with --rehearsal, so the old cluster's clients would not follow it. " +
 				"Nothing has been changed. Give --rehearsal to go on with it, or make a real restore onto new nodes")
 		}
@@ -114,7 +114,7 @@ func sameFlags(cluster *admin.Leaders, b *backup.Backup, req admin.InitRequest) 
 		compare("resume-after", cluster.ResumeAfter, req.ResumeAfter)
 	}
 	if len(begunWith) > 0 {
-		return fmt.Errorf("this restore was begun with other settings, and nothing has been changed. Give %s to go on with it, or restore onto new nodes", strings.Join(begunWith, " "))
+		return fmt.Errorf("the cluster that is being restored has other settings, and nothing has been changed. Give %s to go on with it, or restore onto new nodes", strings.Join(begunWith, " "))
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ Sending only as many bytes at once as got through in a second finished every res
 **Test.** `admin.TestUploadsThatHaveStalledAreSentAgainOneAtATime` fails without the turns, and `admin.TestUploadsThatHaveStalledOnceAreSentAgainTogether` if they begin at the first stall. No test covers the patience, or that `Import` asks for turns.
 A third tester ran the first cases again: that of 10 Mbit/s finished in 114 s, and that of 3 Mbit/s in 193 s.
 
-**What remains.** At 1 Mbit/s the restore still failed, twice in two runs. The batch whose turn it is probably shares the link with the first tries of later ones, until the node's 30 s are up.
-`admin.TestKnownR18ARestoreOverAVerySlowLinkFails` models that, and is expected to fail. Having all batches take turns, once one has needed to, has not been tried.
+**What remains.** At 1 Mbit/s the restore still failed, twice in two runs. A node's 30 s for a request run out, and the restore takes that for a refusal. We guessed that the batch whose turn it is shares the link with the first tries of later ones,
+but a model of that finished, so the cause is not known. `operate.TestKnownR18ARestoreOverAVerySlowLinkFails` slows a real link, as root, and is expected to fail.
 
 **Cost.** On a slow shared link, each batch can waste 45 s of tries before its turn. Over a link that limits each connection to 13 KB/s, a restore took 299 s instead of 74 s. Run such a restore from a machine nearer the nodes.

@@ -53,7 +53,7 @@ Larger probes would cure only that one fault. Instead, a peer that has led and l
   Small steps take too long to add up to that, and the test still failed. Under heavier writes the member was proven after 28 s, but when it got no writes from anybody, the lead moved three times in a minute for nothing.
   A lower bound would take a member that is merely slower than the writes for a stranded one, so that was not kept.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that, and a further fix of W5 to 7. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
 ensemble concerned. If probes pass and no follower can repair the member, it costs up to two for each follower, and as many again after each pause. If only such a follower's link is then mended, the member waits for the pause to end, 24 minutes at most.
 Large writes, and all writes while a member is missing, cost one more lookup for each key.

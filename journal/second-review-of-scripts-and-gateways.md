@@ -7,10 +7,10 @@ Figures are from single runs of three nodes and a gateway on four cores of a mac
 
 | What | Before | After | Test |
 |---|---|---|---|
-| The compiler works out a constant expression again for each operator above it. A source under 1 KiB needed no permit, but could take 117 ms, and one of 20 KiB took 3.8 s | With 100 connections, p99 of a `GET` elsewhere 180 to 270 ms, and the node lost its lead | 7 ms. Such work is priced, needs a permit, and is bounded | `script.TestSourcesThatAreSlowToCompileAreRefused`, `TestAShortSourceThatIsSlowToCompileWaitsForAPermit` |
+| The compiler works out a constant expression again for each operator above it. A source under 1 KiB needed no permit, but could take 117 ms, and one of 20 KiB took 3.8 s | With 100 connections, p99 of a `GET` elsewhere 180 to 270 ms, and the node lost its lead | 7 ms. Such work is priced, needs a permit, and is bounded | now `script.TestHostileSourcesAreRefused` and `TestAShortSourceWaitsForAPermitOnlyIfItIsSlowToCompile` |
 | A table was paid for only when its constructor ended. `local function f() return {[32767] = 1, f()} end f()` never gets there | 639 MiB allocated, against a limit of 8 | 7 MiB | `script.TestHostileScriptsAreStoppedAndChangeNothing` |
 | Each compiled function kept the compiler's buffers | 76 MiB in the cache, counted as 16 | less than is counted | `script.TestACompiledScriptTakesNoMoreThanItsSize` |
-| Slow instructions that the meter did not expect: closures with many variables, the length of a sparse list, a long key through a chain of metatables | Runs of 200 to 640 ms, against a limit of 50. With closures, the node lost its lead | 50 to 105 ms | `script.TestTheClockIsReadOftenWhereInstructionsCanBeSlow` |
+| Slow instructions that the meter did not expect: closures with many variables, the length of a sparse list, a long key through a chain of metatables | Runs of 200 to 640 ms, against a limit of 50. With closures, the node lost its lead | 50 to 105 ms | Its test went with [that interpreter](lua.md). |
 | A write at a closed gate held up the Go client's one connection for writes. A read-only script was enough | p99 of a `SET` on another ensemble 37 ms, against 7 when quiet | 8 ms. Such a write gets `TRYAGAIN` | `resp.TestAClosedGateHoldsUpNoSharedConnection` |
 | One caller's pipeline of slow scripts filled the connection that all callers' large values, scans and slow scripts share | Every such command of other callers failed after 1.4 s | No errors. p99 7 ms for a large value, and 23 to 63 ms for another slow script | `gateway.TestSlowScriptsDoNotHoldUpLargeValues` |
 | `CAS.WAIT` read up to 32 MiB on the connection that all reads share, and its first MiB was outside the gateway's budget | With 100 such callers, three of four small `GET`s failed after 1.4 s | No errors, p99 14 ms | `gateway.TestWaitsForLargeValuesTakeTurns` |

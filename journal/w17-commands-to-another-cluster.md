@@ -5,7 +5,7 @@ while three of the real cluster's five nodes were dead. It is the trigger of [W3
 
 **Cause.** A command kept to one cluster once it had begun, but the first address that answered decided which.
 
-**Fix.** A command that has several addresses first asks them all who they are (`admin.Client.settle`). It goes on with the cluster that has most of them: those at which it answers, and the silent ones that are or were its nodes.
+**Fix.** A command that has several addresses first asks them all who they are (`admin.Client.settle`). It goes on with the cluster that has most of them: those at which it answers, and the silent ones that are its nodes or, under a rule given below, were.
 So one survivor of an outage is still enough. If no cluster has most, it says what it found at each address, and does nothing.
 
 A second tester broke the first version twice. If both clusters had once had the silent address, the first in the list won; such a command is now refused. And a silent address that was spelt otherwise than its node advertises counted for nobody, so commands

@@ -5,9 +5,9 @@ the real one's clients would take for its successor, where they could sell a sea
 
 **Cause.** The flags were used only to create the cluster, and a second run finds it created.
 
-**Fix.** A second run compares the cluster with what it is asked for, before it sends a key (`operate.sameFlags`). If they differ, it changes nothing and says what the restore was begun with. The first half of the cluster's id shows whether it is a rehearsal.
+**Fix.** A second run compares the cluster with what it is asked for, before it sends a key (`operate.sameFlags`). If they differ, it changes nothing and says which flags to give. The first half of the cluster's id shows whether it is a rehearsal.
 `--expect` is not compared, since it only says how long to wait for founders.
 
 **Test.** `operate.TestARestoreThatIsRunAgainRefusesOtherFlags` fails without the fix.
 
-**Cost.** A second run must repeat the flags of the first. `/v1/leaders` has three more fields. Nodes of earlier releases leave them out, and those three settings are then not compared. Nor is a missing `--rehearsal` refused there: a second tester showed that the nodes of 47501fc make every restore look like a rehearsal. That exception has no test.
+**Cost.** A second run must repeat the flags of the first. `/v1/leaders` has three more fields. Nodes of earlier releases leave them out, and those three settings are then not compared. Nor is a missing `--rehearsal` refused there: a second tester showed that the nodes of 47501fc make every restore look like a rehearsal. So on nodes of 115c14e, a rehearsal that is run again without the flag still ends as a rehearsal. That exception has no test.

@@ -14,5 +14,6 @@ A third tester ran the first cases again: that of 10 Mbit/s finished in 114 s, a
 
 **What remains.** At 1 Mbit/s the restore still failed, twice in two runs. A node's 30 s for a request run out, and the restore takes that for a refusal. We guessed that the batch whose turn it is shares the link with the first tries of later ones,
 but a model of that finished, so the cause is not known. `operate.TestKnownR18ARestoreOverAVerySlowLinkFails` slows a real link, as root, and is expected to fail.
+In its first run the restore failed in another way: it kept sending a batch to a node that did not serve it.
 
 **Cost.** On a slow shared link, each batch can waste 45 s of tries before its turn. Over a link that limits each connection to 13 KB/s, a restore took 299 s instead of 74 s. Run such a restore from a machine nearer the nodes.

@@ -96,7 +96,7 @@ func sameFlags(cluster *admin.Leaders, b *backup.Backup, req admin.InitRequest) 
 			return errors.New("this restore was begun without --rehearsal, so the old cluster's clients would take the result for its successor. " +
 				"Nothing has been changed. To rehearse, stop these nodes and restore onto new ones")
 		case !successor && !req.Rehearsal && cluster.Lease != 0: // The nodes of earlier releases may know no successors.
-			return errors.New("this restore was begun with --rehearsal, so the old cluster's clients would not follow it. " +
+			return errors.New("this restore was begun with --rehearsal, or by a release that had no such flag, so the old cluster's clients would not follow it. " +
 				"Nothing has been changed. Give --rehearsal to go on with it, or make a real restore onto new nodes")
 		}
 	}

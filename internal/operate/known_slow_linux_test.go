@@ -18,7 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/knownbug"
 )
 
-// The operator's link to the nodes carries 1 Mbit/s. This takes two minutes, so it has the build tag of the slow tests.
+// The operator's link to the nodes carries 1 Mbit/s. This takes three minutes, so it has the build tag of the slow tests.
 func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	if os.Getenv(inOwnNetwork) == "" {
 		repeatInOwnNetwork(t)
@@ -52,6 +52,8 @@ func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	restored, err := devcluster.Start(ctx, devcluster.Config{Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Port: firstPort, Backup: backup})
 	if err == nil {
 		devcluster.Kill(restored.Nodes()...)
+	} else if ctx.Err() == nil && !strings.Contains(err.Error(), "the restore was cut short") {
+		t.Fatal(err)
 	}
 	knownbug.Allow(t, "R18", err)
 }

@@ -17,7 +17,7 @@ The fixes of W5, W17, W21, W24 and R18 were each broken by a tester, and mended.
 
 ## The runs after the last fixes
 
-All were on one machine with 32 cores. After 4c92331, only the text of one error has changed. The simulator's runs are from a little earlier. Since then only the restore, the store's start and the batches of repairs on small disks have changed, which no seed reaches.
+All were on one machine with 32 cores. After 4c92331, only the text of one error has changed. The simulator's runs are from a little earlier. Since then only `restore`, `certs`, the store's start and the batches of repairs on small disks have changed, which no seed reaches.
 
 | Commit | What ran | Result |
 |---|---|---|
@@ -28,7 +28,7 @@ All were on one machine with 32 cores. After 4c92331, only the text of one error
 | 4c92331 | `tutti scenario freeze --trials 4 --watch 20s`: 40 nodes | No wrong answer in 29.7 million. Seats were writable again after 276 to 344 ms, where the target is 250. |
 | 4c92331 | `tutti scenario gossip --nodes 1000 --lease 5s --trials 3 --pause 10s --quiet 5s` | No wrong answer in 0.8 million. A change reached all nodes in 101 ms, and a burst in 1.0 s. |
 | 4c92331 | `tutti scenario rebalance`: 200 nodes gain 40, three times | No wrong answer, and done in 15 to 16 s. **The first run had 20 elections and 2 failed requests.** See below. |
-| 2aa706f | `go run ./cmd/tutti demo`, from a clean clone on two cores | no seat sold twice, and no hold lost |
+| 5a051a8 | `go run ./cmd/tutti demo`, from a clean clone on two cores | no seat sold twice, and no hold lost |
 | 96200cd | `go test -count=1 ./...`, six times side by side, each on two cores | Five passed. **One failed** `fulldisk.TestARepairLeavesRoomToDelete` ([S14](s14-a-repair-fills-the-disk.md), since fixed). |
 
 Ten runs in a row on two cores were never made, and none was made after that fix.

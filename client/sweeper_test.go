@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -33,5 +34,22 @@ func TestASweepThatBeganDuringDialUsesThePresentRoutes(t *testing.T) {
 	sweeping.Wait()
 	if len(c.sweeper.waiting) != 1 || len(stalled.queue) != 1 {
 		t.Error("a call was moved, although its leader has not changed")
+	}
+}
+
+func TestAWriteIsAwaitedOnASoundPathThatHasLostARace(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	expect(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	expect(t, err)
+	defer socket.Close()
+	const sent, answeredElsewhere = time.Second, 1230 * ms
+	n := new(node)
+	n.path.Store(new(path))
+	n.race.heard.Store(int64(answeredElsewhere))
+	old := &conn{client: &Client{options: Options{StartWithin: 200 * ms}}, node: n, path: new(path), socket: socket, heard: sent}
+	if until := old.awaitedUntil(); until <= answeredElsewhere {
+		t.Errorf("the write is given up at %v, though its node is talking and nothing was lost", until)
 	}
 }

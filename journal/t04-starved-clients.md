@@ -25,7 +25,7 @@ Only shedding load by the lateness of heartbeats could help, and we have not bui
 
 **The cost.** A write that was refused as late may take twice as long to be given up, if its leader then fails.
 
-**A rolling restart, which is fixed.** `fleet.TestARollingRestartFailsNoRequest` failed once in a full `.ci/run` at 2f87065, under the race detector and beside three other packages. Five writes ended as unknown, because "the leader went quiet".
+**A rolling restart, which is partly fixed.** `fleet.TestARollingRestartFailsNoRequest` failed once in a full `.ci/run` at 2f87065, under the race detector and beside three other packages. Five writes ended as unknown, because "the leader went quiet".
 The client did that to a write that was 200 ms old, on a connection that had been silent for 40 ms, as soon as it knew of another leader. But replies come in order, so a write can wait that long behind others at a node that is well,
 and has only handed its ensemble over. We traced the test on overloaded cores, where it failed again: of 6,568 writes that were given up, 6,218 were at a node that had answered on another connection in the last 200 ms.
 
@@ -40,3 +40,9 @@ Now the client waits for such a node, until the write's own connection has been 
 
 On two cores under the race detector, the test itself passed 14 runs of 14 both before and after, so that shows nothing. A node that is starved for 200 ms on end still looks frozen, and can still fail the test.
 The cost is that a write at a leader which talks but cannot commit may be reported unknown after up to 1 s, instead of 200 ms.
+
+**It failed again** in a full `.ci/run` at 0c61511, in the same way. Twenty copies at once under the race detector showed a second route. A busy node lost a race of paths by chance, so the client took a tunnel, and gave up the writes
+on the old connection after 229 ms. It now waits for those too, unless the kernel says that the connection is losing packets. `client.TestAWriteIsAwaitedOnASoundPathThatHasLostARace` fails without that.
+The failed run was not traced, so this is only its likely cause, and nobody else has yet tried to break this change. It came after [the final audit](final-audit.md).
+Two of those twenty copies failed for other reasons: one after stalls of over 2 s, and one with a connection that closed on five unanswered writes. So the test can still fail on an overloaded machine.
+The cost is up to 1 s, instead of 200 ms, until a write is reported unknown behind a proxy or tunnel that has gone silent, or behind a cut that began after the write had arrived.

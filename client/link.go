@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -73,6 +74,9 @@ func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Con
 func (l *link) greet(o *Options, n, via *node) error {
 	if via != nil {
 		if _, err := l.ask(o.User, o.Password, "TUTTI.TUNNEL", n.addr); err != nil {
+			if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" {
+				err = errors.New(refusal.Error()) // The calls that wait for this path must not take it for their own reply.
+			}
 			return fmt.Errorf("through %s: %w", via.addr, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -51,5 +52,19 @@ func TestAWriteIsAwaitedOnASoundPathThatHasLostARace(t *testing.T) {
 	old := &conn{client: &Client{options: Options{StartWithin: 200 * ms}}, node: n, path: new(path), socket: socket, heard: sent}
 	if until := old.awaitedUntil(); until <= answeredElsewhere {
 		t.Errorf("the write is given up at %v, though its node is talking and nothing was lost", until)
+	}
+}
+
+func TestATunnelsRefusalIsNotTakenForTheReplyToACall(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go func() {
+		theirs.Read(make([]byte, 1024))
+		theirs.Write([]byte("-ERR a tunnel can lead only to another member\r\n"))
+	}()
+	l := &link{raw: ours, socket: ours, replies: &replyReader{from: ours}}
+	err := l.greet(&Options{}, &node{addr: "n0:7379"}, &node{addr: "n1:7379"})
+	if _, isReply := errors.AsType[ServerError](err); err == nil || isReply {
+		t.Errorf("the tunnel's refusal gave %v, as a server's reply: %v", err, isReply)
 	}
 }

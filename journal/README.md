@@ -143,6 +143,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [T10](t10-a-disaster-during-a-move.md) | the simulator's operator misjudged a disaster during a move |
 | [T11](t11-a-confirm-that-was-sent-twice.md) | the audit took a repeated confirm for a lost hold |
 | [T12](t12-recorded-before-it-runs.md) | a test took a node that had been recorded for one that was running |
+| [T13](t13-a-tunnels-refusal.md) | a tunnel's refusal was taken for the reply to a write |
 | [U1](u01-views-ahead-of-a-new-root.md) | a root that was founded again gave one view version two lists |
 | [U2](u02-failed-sync-read-from-the-cache.md) | a commit whose sync had failed was read back from the cache |
 | [U3](u03-stalled-exports.md) | readers that stalled kept backups waiting |

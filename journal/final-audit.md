@@ -1,7 +1,7 @@
 # The final audit
 
 Independent testers attacked 115c14e on real processes, and between them read the whole change since 47501fc, but for the simulator and the test workloads. Others then tried to break each fix.
-After all but the last fix, the audit was run again. **It found no lost write and no wrong answer but the documented one of [W13](w13-late-holds.md), and it broke P64 once.** The open bugs still break 26 of the 103 promises,
+After all but the last two fixes, the audit was run again. **It found no lost write and no wrong answer but the documented one of [W13](w13-late-holds.md), and it broke P64 once.** The open bugs still break 26 of the 103 promises,
 nearly all by routes that the audit does not take. The README [lists them](../README.md#known-issues), and [the last table](#the-result-for-each-promise) says which promise each one breaks.
 
 ## What the testers found
@@ -17,7 +17,7 @@ The fixes of W5, W17, W21, W24 and R18 were each broken by a tester, and mended.
 
 ## The runs after the last fixes
 
-All were on one machine with 32 cores. After 4c92331 came the text of one error, and **a last change to the Go client ([T4](t04-starved-clients.md)), which none of these runs covers.** The simulator's runs are from a little earlier. Since then only the Go client, `restore`, `certs`, the store's start and the batches of repairs on small disks have changed, which no seed reaches.
+All were on one machine with 32 cores. After 4c92331 came the text of one error, and **two last changes to the Go client ([T4](t04-starved-clients.md), [T13](t13-a-tunnels-refusal.md)), which none of these runs covers.** The simulator's runs are from a little earlier. Since then only the Go client, `restore`, `certs`, the store's start and the batches of repairs on small disks have changed, which no seed reaches.
 
 | Commit | What ran | Result |
 |---|---|---|
@@ -38,6 +38,7 @@ Ten runs in a row on two cores were never made, and none was made after that fix
 - **The machine's own clock jumped** by 3 s and then by 42 s, under all nodes at once, which is beyond the [assumptions](../docs/guarantees.md). The nodes logged both jumps. In those two minutes, one run of the audit's `moves` reported ten promises as broken, and four tests failed:
   `e2e.TestFreezeTheLeaderWithRequestsWaiting`, and `fleet`'s `TestRestartsBesideDeadNodesNeedNoOperator`, `TestARollingRestartFailsNoRequest` and `TestALargeCopySurvivesInterruptions`. The 25 illegal histories that the audit wrote out were all about timers.
   Three more, which were its whole case for B2, were not written out, and so were never examined. With a watch on the clock, that seed and two others held.
+- `fleet.TestNodesLostByMistakeComeBackByFollowingStatus` failed once at e3f4b97 ([T13](t13-a-tunnels-refusal.md), since fixed).
 - `store.TestAStartOpensManyCheckpointsOnlyOnce` failed once at 115c14e ([S20](s20-too-many-open-files.md), since fixed).
 - `fleet.TestARollingRestartFailsNoRequest` failed while we overloaded it on purpose, and again in a full `.ci/run` at 0c61511 ([T4](t04-starved-clients.md), narrowed twice and still open).
 

@@ -43,6 +43,7 @@ The cost is that a write at a leader which talks but cannot commit may be report
 
 **It failed again** in a full `.ci/run` at 0c61511, in the same way. Twenty copies at once under the race detector showed a second route. A busy node lost a race of paths by chance, so the client took a tunnel, and gave up the writes
 on the old connection after 229 ms. It now waits for those too, unless the kernel says that the connection is losing packets. `client.TestAWriteIsAwaitedOnASoundPathThatHasLostARace` fails without that.
-The failed run was not traced, so this is only its likely cause, and nobody else has yet tried to break this change. It came after [the final audit](final-audit.md).
+The failed run was not traced, so this is only its likely cause, and an independent review has only read this change. It came after [the final audit](final-audit.md).
 Two of those twenty copies failed for other reasons: one after stalls of over 2 s, and one with a connection that closed on five unanswered writes. So the test can still fail on an overloaded machine.
 The cost is up to 1 s, instead of 200 ms, until a write is reported unknown behind a proxy or tunnel that has gone silent, or behind a cut that began after the write had arrived.
+By that review, `tutti scenario cutoff`, which cuts through such a proxy, should now take about 1 s where it took 280 ms, and so miss its target of 500 ms. We have not measured that. Off Linux, every silent cut can cost that second.

@@ -12,7 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 const audienceRole = "audience"

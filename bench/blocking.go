@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // blockingStore drives a client whose calls block. Goroutines are reused and a second's requests

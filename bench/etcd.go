@@ -15,8 +15,8 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // etcdRole, as the first argument, makes this program an etcd server of the version in go.mod.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // floorRole, as the first argument, makes this program the floor's server.

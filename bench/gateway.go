@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // startGateway runs Tutti with one gateway in front, and sends rueidis through it. The gateway shares

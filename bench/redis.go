@@ -14,8 +14,8 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // startRedis runs five masters with one replica each. Every write is synced on its master before

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // result is one measurement. Its JSON is that of tutti bench, with these fields added.

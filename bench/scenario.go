@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // scenario is a series of measurements on one freshly started system.

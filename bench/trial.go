@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 var systemNames = []string{"tutti", "tutti-rueidis", "tutti-gateway", "tutti-tls", "baseline", "etcd", "redis", "floor"}

@@ -14,9 +14,9 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 // buildTutti builds in Tutti's own module, so that etcd's dependencies do not change Tutti's.

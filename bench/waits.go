@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // The hall has 900,000 seats in ten sections, and each subscriber watches one section. Every write wins,

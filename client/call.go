@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/prefetch"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/base/slot"
 )
 
 // Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero

@@ -23,8 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/slot"
-	"github.com/brightgate/tutti/internal/tcp"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/tcp"
 )
 
 // Options configure a Client. Only Addrs is required.

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/redis/command"
 )
 
 // The client keeps its own list of commands, so as not to bring the server's packages into other programs.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/tcp/tcptest"
+	"github.com/brightgate/tutti/internal/network/tcp/tcptest"
 )
 
 // onLoopback serves a fake cluster's leader on a real socket, in real time, and returns a client

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"net"
 	"strings"
 
-	"github.com/brightgate/tutti/internal/direct"
+	"github.com/brightgate/tutti/internal/network/direct"
 )
 
 // link is an open socket to a node.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/wait"
 )
 
 // When a node falls silent, the client cannot tell whether the node or the way to it is at fault.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
-	"github.com/brightgate/tutti/internal/slot"
-	"github.com/brightgate/tutti/internal/wait"
 )
 
 // keepIdleWaitsFor is how long a connection for waits outlasts the last of them.

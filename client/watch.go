@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
-	"github.com/brightgate/tutti/internal/slot"
 )
 
 // maxPrefixBytes is the length of the longest key.

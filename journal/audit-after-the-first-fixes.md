@@ -2,7 +2,7 @@
 
 ## The audit
 
-`test/audit/run -seed N` checks the [frozen list](../test/audit/promises.md). [At 47501fc](audit-of-47501fc.md) it found 28 promises broken. All runs were on one machine, beside other work.
+`test/audit/run -seed N` checks the [frozen list](../lab/audit/promises.md). [At 47501fc](audit-of-47501fc.md) it found 28 promises broken. All runs were on one machine, beside other work.
 
 | Commit | Seed | Requests | Faults | Broken |
 |---|---|--:|--:|---|

@@ -1,7 +1,7 @@
 # The audit of 47501fc
 
-An independent audit checked the binary of 47501fc against the [frozen list](../test/audit/promises.md) of 103 promises, and found 28 broken.
-[test/audit](../test/audit/README.md) says how it works. To repeat it, build `./cmd/tutti` at that commit and run `TUTTI=that-binary test/audit/run -seed N`.
+An independent audit checked the binary of 47501fc against the [frozen list](../lab/audit/promises.md) of 103 promises, and found 28 broken.
+[test/audit](../lab/audit/README.md) says how it works. To repeat it, build `./cmd/tutti` at that commit and run `TUTTI=that-binary test/audit/run -seed N`.
 The audit's own Go client is that of the checkout, and was that of 47501fc here.
 
 ## The runs

@@ -1,6 +1,6 @@
 # The audit of the second fixes
 
-An independent audit checked the [frozen list](../test/audit/promises.md) before and after the second batch of fixes, and gained 23 stories in between.
+An independent audit checked the [frozen list](../lab/audit/promises.md) before and after the second batch of fixes, and gained 23 stories in between.
 All runs were on eight or ten cores of one machine, beside other work on the same disk. No failure was run again in order to pass.
 
 ## The runs

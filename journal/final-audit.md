@@ -66,7 +66,7 @@ The hold p99 and the rebalance look worse than at 47501fc. There are too few run
 
 ## The result for each promise
 
-The promises are those of the [frozen list](../test/audit/promises.md). "Held" means that none of the five runs broke it, and brackets say where only a part was checked. The last column names the open bugs, each of which has a test that shows it.
+The promises are those of the [frozen list](../lab/audit/promises.md). "Held" means that none of the five runs broke it, and brackets say where only a part was checked. The last column names the open bugs, each of which has a test that shows it.
 
 | | Promise | In the last audit | Broken by the testers, and since fixed | Still broken by |
 |---|---|---|---|---|

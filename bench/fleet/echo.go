@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // message starts with eight bytes of the sender's, and eight in which the answer has the time of day.

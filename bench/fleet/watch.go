@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/history"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/views"
 )
 
 // watch belongs on a machine that no fault touches, so that it remembers what the nodes showed before.
@@ -22,7 +22,7 @@ func watch(ctx context.Context, f *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	var log history.ViewLog
+	var log views.Log
 	var watchers sync.WaitGroup
 	last := make([]devcluster.Views, len(addrs))
 	client := &http.Client{Timeout: 5 * time.Second, Transport: new(http.Transport)}
@@ -35,7 +35,7 @@ func watch(ctx context.Context, f *flag.FlagSet) error {
 				}
 				var err error
 				if last[i], err = askViews(client, addr); err == nil {
-					log.Observe(addr, last[i].Shown())
+					log.Show(addr, last[i])
 				}
 			}
 		})

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 func certsCommand() *cobra.Command {

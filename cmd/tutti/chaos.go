@@ -1,3 +1,5 @@
+//go:build lab
+
 package main
 
 import (
@@ -16,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/chaos"
+	"github.com/brightgate/tutti/lab/chaos"
 )
 
 type chaosFlags struct {

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/operate"
+	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 const defaultAddr = "127.0.0.1:7379"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/gateway"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/server"
 )
 

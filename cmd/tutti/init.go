@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/operate"
+	"github.com/brightgate/tutti/internal/admin/operate"
 )
 
 func initCommand() *cobra.Command {

@@ -61,10 +61,9 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		certsCommand(),
 		demoCommand(),
 		devCommand(),
-		chaosCommand(),
-		scenarioCommand(),
 		versionCommand(),
 	)
+	cmd.AddCommand(labCommands()...)
 	return cmd
 }
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/operate"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/base/slot"
 )
 
 func preferCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/operate"
+	"github.com/brightgate/tutti/internal/admin/operate"
 )
 
 func rebalanceCommand() *cobra.Command {

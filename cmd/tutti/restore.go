@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/operate"
+	"github.com/brightgate/tutti/internal/admin/operate"
 )
 
 func restoreCommand() *cobra.Command {

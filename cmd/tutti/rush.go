@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/onsale/rush"
+	"github.com/brightgate/tutti/internal/demo/onsale/rush"
 )
 
 func benchRushCommand() *cobra.Command {

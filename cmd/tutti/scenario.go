@@ -1,3 +1,5 @@
+//go:build lab
+
 package main
 
 import (
@@ -8,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/onsale"
-	"github.com/brightgate/tutti/internal/scenario"
+	"github.com/brightgate/tutti/internal/demo/onsale"
+	"github.com/brightgate/tutti/lab/scenario"
 )
 
 func scenarioCommand() *cobra.Command {

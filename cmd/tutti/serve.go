@@ -8,9 +8,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/auth"
 	"github.com/brightgate/tutti/internal/base/memory"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/server"
 )
 
@@ -41,6 +41,9 @@ Exit status 78 means that starting it again will not help; the message says what
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.resolve(); err != nil {
 				return server.Refusal(err.Error())
+			}
+			if err := inheritFaults(&f.Config); err != nil {
+				return err
 			}
 			return server.Run(cmd.Context(), f.Config)
 		},

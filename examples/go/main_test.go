@@ -7,13 +7,13 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/client/seating"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-// test/clients tells the same story to the examples in Python and JavaScript.
+// lab/clients tells the same story to the examples in Python and JavaScript.
 func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
 	ctx := devtest.Context(t)

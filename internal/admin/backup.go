@@ -11,14 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/backup"
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 const (

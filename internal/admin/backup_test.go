@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 func TestReadersAtOtherAddressesKeepNoBackupWaiting(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 func TestEveryClusterGetsASecretOfItsOwn(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 const (

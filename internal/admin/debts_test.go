@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/ensemble"
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // At the first look 10 writes are committed, of which n4 holds 9 and n5 holds 3. By the next, n4 holds 19 of 20.

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/resp"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/redis/resp"
 )
 
 // fleet is a cluster in which every leader has served so many reads after so many seconds.

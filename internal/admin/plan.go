@@ -3,10 +3,10 @@ package admin
 import (
 	"net/http"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/root"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // Plan is what remains of the root's plan; see root.Summary. It comes from one node's metadata.

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/root"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // lostRequest names nodes whose disks are gone for good.

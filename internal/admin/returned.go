@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Returned describes the nodes that are recorded as lost and yet are running. That happens when a

@@ -14,14 +14,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/console"
-	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/admin/console"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
-	"github.com/brightgate/tutti/internal/resp"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/store"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/rpc"
 )
 
 // settleGrace is how long the other addresses have to answer once one has.

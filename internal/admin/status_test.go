@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
-	"github.com/brightgate/tutti/internal/quorum"
 )
 
 // scene is a cluster of five nodes and one ensemble. At first n1 leads it, and all is well.

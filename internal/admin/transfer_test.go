@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/network/rpc"
 )
 
 func TestUploadsThatHaveStalledAreSentAgainOneAtATime(t *testing.T) {

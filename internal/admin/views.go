@@ -3,9 +3,9 @@ package admin
 import (
 	"net/http"
 
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Views is one node's own metadata.

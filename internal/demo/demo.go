@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/onsale"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
 )
 
 // Config describes a demo.
@@ -91,8 +91,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	if !cfg.Keep {
-		s.say("Next: %s leaves the cluster up, %s runs your own, and %s tries much harder.\n",
-			s.paint(bold, "tutti demo --keep"), s.paint(bold, "tutti dev"), s.paint(bold, "tutti chaos"))
+		s.say("Next: %s leaves the cluster up, and %s runs your own.\n",
+			s.paint(bold, "tutti demo --keep"), s.paint(bold, "tutti dev"))
 		return nil
 	}
 	host, port, _ := strings.Cut(first.Addr, ":")

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 // A frame costs both its nodes a system call and a wake-up, however little is in it. So a busy

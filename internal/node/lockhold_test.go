@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/resp"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
 )
 
 // timedNode notes its longest call from a client. Each call holds one lock from start to end.

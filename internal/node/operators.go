@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 
-	"github.com/brightgate/tutti/internal/core"
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/root"
-	"github.com/brightgate/tutti/internal/transport"
+	"github.com/brightgate/tutti/internal/network/transport"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // Self returns the node's id.

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
-	"github.com/brightgate/tutti/internal/wait"
 )
 
 // deliveryGap is the least time between two deliveries, so that a busy node's commits seldom have to

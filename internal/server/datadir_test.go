@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/store"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestWrongDirectoriesAreRefused(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/address"
+	"github.com/brightgate/tutti/internal/network/address"
 )
 
 // forward passes connections on until its context ends. Then it ends them, and new ones are refused.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // clockReading is what a founder's system clock said, and when this node heard it.

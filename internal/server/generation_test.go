@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 func TestARestoreGoesByMostOfTheFoundersClocks(t *testing.T) {

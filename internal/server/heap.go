@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/memory"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/wait"
 )
 
 // By default Go lets the heap double between collections, because a collection usually costs in

@@ -15,12 +15,12 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
-	"github.com/brightgate/tutti/internal/knownbug"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func initArgs(addrs ...string) []string {

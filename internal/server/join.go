@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 const (

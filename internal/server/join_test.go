@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 // The wiped node is a peer of the root, which cannot be elected until that node is known to

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/direct"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
-	"github.com/brightgate/tutti/internal/transport"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/direct"
+	"github.com/brightgate/tutti/internal/network/transport"
 )
 
 // listeners are a node's three ports. The peer port carries both peers and calls.

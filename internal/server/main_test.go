@@ -11,9 +11,9 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

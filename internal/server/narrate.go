@@ -4,9 +4,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/brightgate/tutti/internal/core"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/wait"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // narrate logs, once a second, what has changed: a hundred elections make one line.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // The calls by which nodes find and form a cluster. They come before membership, so each
@@ -82,8 +82,8 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 		return greeting{}, errStopping
 	}
 	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Time: time.Now()}
-	if s.faults != nil {
-		g.Time = g.Time.Add(s.faults.WallOffset())
+	if s.Faults != nil {
+		g.Time = g.Time.Add(s.Faults.WallOffset())
 	}
 	if g.Cluster == 0 && h.Expect == s.Name && h.From != s.inviter {
 		s.inviter = h.From

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/brightgate/tutti/internal/core"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // openRuntimeDir locks the directory that holds the node's token (core.Token). Two nodes that wrote

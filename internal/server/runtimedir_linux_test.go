@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // A token on a disk could be rolled back with the data.

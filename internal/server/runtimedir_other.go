@@ -5,8 +5,8 @@ package server
 import (
 	"log/slog"
 
-	"github.com/brightgate/tutti/internal/core"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 func openToken(dir string, _ quorum.NodeID, log *slog.Logger) (*core.Token, error) {

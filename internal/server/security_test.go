@@ -21,16 +21,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
-	"github.com/brightgate/tutti/internal/fault"
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
-	"github.com/brightgate/tutti/internal/rpc"
-	"github.com/brightgate/tutti/internal/transport"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/network/transport"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/fault"
 )
 
 // secured is a running cluster with credentials.

@@ -13,16 +13,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/address"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/core"
-	"github.com/brightgate/tutti/internal/fault"
-	"github.com/brightgate/tutti/internal/meta"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
-	"github.com/brightgate/tutti/internal/resp"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/store"
 )
 
@@ -50,6 +51,17 @@ type Config struct {
 	Pprof       bool
 	Version     string
 	Log         *slog.Logger
+	// Faults is nil in a release.
+	Faults Faults
+}
+
+// Faults makes a node's disk, network and clock misbehave. Only a binary with the tag lab has any.
+type Faults interface {
+	node.Faults
+	// Disk is the store's filesystem.
+	Disk() vfs.FS
+	// Calling is rpc.Caller.Before.
+	Calling(ctx context.Context, hostPort string)
 }
 
 // Refusal is an error that starting again will not cure. It says what will.
@@ -84,7 +96,6 @@ type server struct {
 	self      meta.Node
 	store     *store.Store
 	token     *core.Token // nil without a runtime directory
-	faults    node.Faults // nil in production
 	listeners *listeners
 	shares    descriptors
 	// guesses is shared by the ports that take passwords.
@@ -156,11 +167,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, MaxOpenFiles: s.shares.store}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
-	if hooks, err := fault.Inherit(); err != nil {
-		return err
-	} else if hooks != nil {
+	if cfg.Faults != nil {
 		s.Log.Warn("the parent process may inject faults into this node")
-		disk.FS, s.faults, s.caller.Before = hooks.Disk(), hooks, hooks.Calling
+		disk.FS, s.caller.Before = cfg.Faults.Disk(), cfg.Faults.Calling
 	}
 	if s.store, err = store.Open(s.dir.storePath(), disk); err != nil {
 		return s.explain(err)
@@ -239,7 +248,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.faults, Token: s.token,
+		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token,
 	})
 	if err != nil {
 		return err

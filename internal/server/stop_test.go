@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestShutdownOutlastsAWriteUnderALongLease(t *testing.T) {

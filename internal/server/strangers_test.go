@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/address"
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
-	"github.com/brightgate/tutti/internal/rpc"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func TestTheSharesOfDescriptorsFitTheLimit(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/devcluster"
-	"github.com/brightgate/tutti/internal/devcluster/devtest"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 // showsView matches every form in which a node shows a view or a revision.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // One goroutine makes the checkpoints and the steps of compactions, one at a time.

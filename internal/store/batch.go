@@ -3,7 +3,7 @@ package store
 import (
 	"sync"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // Batch is a list of changes, which take effect in order and all together. Its methods

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // A compaction reclaims the space of what has been overwritten or removed. Pebble's own compactions

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Each step of a compaction spends ballast, and then frees as much. Another program takes that

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // Damage must not pass for a write that a crash cut short. Commits are numbered, and every whole

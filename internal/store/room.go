@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // A store needs free space even to delete: for the log, for the checkpoint, and for the

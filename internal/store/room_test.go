@@ -16,7 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/brightgate/tutti/internal/base/room"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // smallDisk is a disk in memory that fills.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // sorted is one change in a checkpoint's image. It holds no pointer, so sorting is cheap.

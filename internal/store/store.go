@@ -23,7 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 var (

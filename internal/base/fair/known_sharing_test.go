@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/brightgate/tutti/internal/knownbug"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Nothing tells apart programs that share an address and a password, except the sizes of their requests.

@@ -17,8 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightgate/tutti/internal/auth"
-	"github.com/brightgate/tutti/internal/tcp"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/tcp"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 const patience = 10 * time.Second

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/auth"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 // Conn is an accepted connection. It keeps its place until its own Close is called, so closing

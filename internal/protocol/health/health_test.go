@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // The simulator tests whole clusters (sim/lag_test.go). These are the cases that it has no load for.

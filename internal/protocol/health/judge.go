@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 const (

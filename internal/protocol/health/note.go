@@ -3,8 +3,8 @@ package health
 import (
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 // Note is what travels with each heartbeat.

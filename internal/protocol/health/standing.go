@@ -3,7 +3,7 @@ package health
 import (
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 const (

@@ -3,8 +3,8 @@ package repair
 import (
 	"math"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // Request asks a source which of some buckets differ.

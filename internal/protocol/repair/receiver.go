@@ -3,7 +3,7 @@ package repair
 import (
 	"math/bits"
 
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // splitBits says into how many pieces a bucket that differs is split: 2^splitBits at most.

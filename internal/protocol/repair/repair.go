@@ -14,7 +14,7 @@
 // is lost, repeated, late or wrong can cost time but cannot end a repair wrongly.
 package repair
 
-import "github.com/brightgate/tutti/internal/kv"
+import "github.com/brightgate/tutti/internal/protocol/kv"
 
 // Limits bounds one step of a repair, and so how long it holds a node, how much it adds to a batch
 // for the disk, and how long it occupies a link.

@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 func entry(n, valueBytes int, version kv.Seq) kv.Entry {

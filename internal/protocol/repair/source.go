@@ -1,6 +1,6 @@
 package repair
 
-import "github.com/brightgate/tutti/internal/kv"
+import "github.com/brightgate/tutti/internal/protocol/kv"
 
 // Source answers requests from a table, as it is at that moment.
 type Source struct {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/lease"
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Member is what one peer believes about a member of its ensemble, which may be itself.

@@ -3,7 +3,7 @@ package succession
 import (
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 // When thousands of ensembles lack a leader at once, a node that is short of CPU must not stand in all of

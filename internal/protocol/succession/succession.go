@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // maxDoublings bounds a rest, which doubles whenever a member loses the turn again soon after its last rest.

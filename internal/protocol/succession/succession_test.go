@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/lease"
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/lease"
 )
 
 const firstRest = time.Second

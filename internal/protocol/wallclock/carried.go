@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Clocks that the fleet has outvoted must not win just because the others have gone. So a node keeps

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/meta"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Roster is the nodes whose clocks count: all that are not removed.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // A node learns by asking, never by being told. An answer was made at some moment between the

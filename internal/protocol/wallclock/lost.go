@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/mono"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // A node that is recorded as lost may only have started once without its disk. It then comes back

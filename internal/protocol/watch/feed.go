@@ -17,8 +17,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/quorum"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Feed is the writes of one leadership, from when the first subscriber came. The leader calls its

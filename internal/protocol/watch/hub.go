@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/brightgate/tutti/internal/codec"
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 

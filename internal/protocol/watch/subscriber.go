@@ -4,10 +4,10 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/mono"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
-	"github.com/brightgate/tutti/internal/quorum"
 )
 
 const (

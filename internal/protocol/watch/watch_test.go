@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // leader stands in for one, and commits each write at once.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/lua"
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // machine is an interpreter with its libraries. It is reused, so nothing that one run can change

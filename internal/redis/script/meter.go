@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/lua"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // What one request may use. The scripts of one transaction share it.

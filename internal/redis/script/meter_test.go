@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 func noPause() *wire.Error { return nil }

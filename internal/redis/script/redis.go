@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/lua"
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 var redisLibrary = library{

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/redis/lua"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // MaxSource bounds the text of a script.

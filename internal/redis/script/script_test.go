@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/kv"
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/resp/wire"
-	"github.com/brightgate/tutti/internal/slot"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // store is one slot's keys, on which scripts run as the server runs them.

@@ -3,10 +3,10 @@ package script
 import (
 	"fmt"
 
-	"github.com/brightgate/tutti/internal/kv"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/lua"
-	"github.com/brightgate/tutti/internal/resp/command"
-	"github.com/brightgate/tutti/internal/resp/wire"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Session runs the scripts of one request, which share a transaction and one set of limits.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/brightgate/tutti/internal/codec"
+	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // MarkEvery is how often a node sends a Mark, while it has its leases.

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/durable"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+const (
+	manifestName = "manifest.json"
+	// claimName is the manifest's name while the backup is being made.
+	claimName = "unfinished"
+	format    = 1
+)
+
+// Manifest describes a backup. It is written last, so a directory without one is incomplete.
+type Manifest struct {
+	Format int `json:"format"`
+	// Cluster, Ensembles and Peers are those of the cluster that was copied.
+	Cluster   string `json:"cluster"`
+	Ensembles int    `json:"ensembles"`
+	Peers     int    `json:"peers"`
+	// Each ensemble was captured at some instant from Started to Finished, by the cluster's clocks.
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	// Files has one for each ensemble that had keys.
+	Files []File `json:"files"`
+	// SHA256 covers the rest of the manifest.
+	SHA256 string `json:"sha256"`
+}
+
+// File describes the keys of one ensemble.
+type File struct {
+	Ensemble int `json:"ensemble"`
+	Keys     int `json:"keys"`
+	// Bytes is the size of the keys and values, and Newest their highest version.
+	Bytes  int    `json:"bytes"`
+	Newest kv.Seq `json:"newest_version"`
+	SHA256 string `json:"sha256"`
+}
+
+func (f *File) path(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("%05d.keys", f.Ensemble))
+}
+
+func (f *File) add(keys, bytes int, newest kv.Seq) {
+	f.Keys += keys
+	f.Bytes += bytes
+	f.Newest = max(f.Newest, newest)
+}
+
+// Total adds up the files.
+func (m *Manifest) Total() (total File) {
+	for _, f := range m.Files {
+		total.add(f.Keys, f.Bytes, f.Newest)
+	}
+	return total
+}
+
+// ID tells backups apart. It is never zero.
+func (m *Manifest) ID() uint64 { return binary.BigEndian.Uint64(m.checksum()) | 1 }
+
+func (m *Manifest) checksum() []byte {
+	rest := *m
+	rest.SHA256 = ""
+	encoded, _ := json.Marshal(rest)
+	sum := sha256.Sum256(encoded)
+	return sum[:]
+}
+
+// write completes a backup whose files are all synced, given the file that claimed its directory.
+func (m *Manifest) write(dir string, f *os.File) error {
+	m.Format = format
+	m.SHA256 = hex.EncodeToString(m.checksum())
+	out := json.NewEncoder(f)
+	out.SetIndent("", " ")
+	if err := errors.Join(out.Encode(m), f.Sync(), durable.SyncDir(dir), stillOwn(f)); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), filepath.Join(dir, manifestName)); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(dir), syncParents(dir))
+}
+
+// syncDir is a variable so that a test can see what a power cut would spare.
+var syncDir = durable.SyncDir
+
+// syncParents makes the way to a directory durable. Whoever made the parents may not have synced them yet, and
+// mkdir -p never does. It passes over those that cannot be synced, as ones that are read-only or closed to this user.
+func syncParents(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	for err == nil && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+		err = syncDir(dir)
+		if errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			err = nil
+		}
+	}
+	return err
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: it is not a backup, or one that never finished", dir, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	switch err := json.Unmarshal(encoded, m); {
+	case err != nil:
+		return nil, damaged(manifestName, err)
+	case m.Format > format:
+		return nil, fmt.Errorf("the backup has format %d, which needs a newer tutti", m.Format)
+	case m.SHA256 != hex.EncodeToString(m.checksum()):
+		return nil, damaged(manifestName, errChecksum)
+	}
+	return m, nil
+}
+
+var errChecksum = errors.New("its checksum is wrong")
+
+func damaged(file string, cause error) error {
+	return fmt.Errorf("the backup is damaged, so use another copy: %s: %w", filepath.Base(file), cause)
+}

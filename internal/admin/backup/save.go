@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/base/durable"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// Parallel is how many ensembles are read at once.
+const Parallel = 8
+
+// Source gives keep the stream of an ensemble's keys. If that fails, it may call keep again
+// with a new stream, which replaces the last.
+type Source func(ctx context.Context, ensemble int, keep func(io.Reader) error) error
+
+// Save copies every ensemble of the cluster that m describes to a new or empty directory, and
+// completes m. It calls saved, on any goroutine, after each ensemble. A restore refuses to begin
+// before the time that now last gave, so that should be the cluster's.
+func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, source Source, saved func()) error {
+	manifest, err := claim(dir)
+	if err != nil {
+		return err
+	}
+	defer manifest.Close()
+	m.Started, m.Files = now().UTC(), make([]File, m.Ensembles)
+	group, copying := errgroup.WithContext(ctx)
+	group.SetLimit(Parallel)
+	for ensemble := range m.Files {
+		group.Go(func() error {
+			err := source(copying, ensemble, func(stream io.Reader) (err error) {
+				m.Files[ensemble], err = saveFile(dir, ensemble, stream)
+				return err
+			})
+			if err == nil {
+				saved()
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		m.Finished, m.Files = now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
+		err = m.write(dir, manifest)
+	}
+	if err == nil {
+		err = readBack(ctx, dir, m)
+	}
+	if err != nil {
+		return fmt.Errorf("the backup in %s is incomplete, and cannot be restored: %w", dir, err)
+	}
+	return nil
+}
+
+// claim makes an empty directory this backup's own, by creating the file that will become its manifest.
+func claim(dir string) (*os.File, error) {
+	if err := durable.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	taken := fmt.Errorf("%s is not empty: give each backup a directory of its own", dir)
+	f, err := createNew(filepath.Join(dir, claimName))
+	if errors.Is(err, os.ErrExist) {
+		return nil, taken
+	} else if err != nil {
+		return nil, err
+	}
+	all, err := os.ReadDir(dir)
+	if err == nil && len(all) > 1 {
+		err = taken
+	}
+	if err != nil {
+		return nil, errors.Join(err, discard(f))
+	}
+	return f, nil
+}
+
+// readBack checks that a directory holds the given backup. A claim does not keep out other programs.
+func readBack(ctx context.Context, dir string, m *Manifest) error {
+	b, err := Open(ctx, dir)
+	if err == nil && b.SHA256 != m.SHA256 {
+		return errors.New("another backup has taken its place")
+	}
+	return err
+}
+
+// createNew never opens a file that exists, which may be another backup's.
+func createNew(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// stillOwn fails if an open file's name has gone, or has passed to another backup's file, as when a
+// job begins by deleting the directory.
+func stillOwn(f *os.File) error {
+	own, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Lstat(f.Name())
+	if err == nil && !os.SameFile(own, named) {
+		return &os.PathError{Op: "write", Path: f.Name(), Err: errors.New("another program has replaced it")}
+	}
+	return err
+}
+
+// discard closes a file, and removes it unless it is no longer this backup's.
+func discard(f *os.File) error {
+	if err := errors.Join(stillOwn(f), f.Close()); err != nil {
+		return err
+	}
+	return os.Remove(f.Name())
+}
+
+// saveFile leaves no file if it fails, or if the ensemble has no keys.
+func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
+	file := File{Ensemble: ensemble}
+	f, err := createNew(file.path(dir))
+	if err != nil {
+		return file, err
+	}
+	err = file.describe(io.TeeReader(stream, f), func(kv.Entry) error { return nil })
+	if err != nil || file.Keys == 0 {
+		return file, errors.Join(err, discard(f))
+	}
+	return file, errors.Join(f.Sync(), f.Close())
+}
+
+// describe fills f in from a stream, and visits its entries.
+func (f *File) describe(stream io.Reader, visit func(kv.Entry) error) error {
+	sum := sha256.New()
+	err := read(io.TeeReader(stream, sum), func(e kv.Entry) error {
+		f.add(1, len(e.Key)+len(e.Value), e.Version)
+		return visit(e)
+	})
+	f.SHA256 = hex.EncodeToString(sum.Sum(nil))
+	return err
+}
+
+// Local reports whether an error is the fault of the backup's own disk.
+func Local(err error) bool {
+	_, ok := errors.AsType[*os.PathError](err)
+	return ok
+}

@@ -1,0 +1,124 @@
+// Package backup copies a live cluster's keys to a directory, and from there into a new
+// cluster. journal/backup.md gives the reasons.
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// An ensemble's keys are one stream, on the wire and in its file: chunks of entries, each after
+// its length; an empty chunk; and a checksum of the entries, which also shows that the stream was not
+// cut short. The leader ends a stream only if its entries match the digest that it had for them, so the
+// whole way from its memory is checked. That digest cannot be the checksum, since it needs the
+// cluster's secret, which stays out of backups.
+const (
+	lengthBytes   = 4
+	digestBytes   = 8
+	chunkBytes    = 64 << 10
+	maxChunkBytes = chunkBytes + 2*kv.MaxValueBytes
+)
+
+var errMismatch = errors.New("its keys do not match their digest")
+
+func checksum(e kv.Entry) kv.Digest { return kv.Hasher{}.Digest(e) }
+
+// Write sends the keys that are present in a snapshot to w, a chunk at a time.
+func Write(w io.Writer, s kv.Snapshot) error {
+	chunk := make([]byte, lengthBytes)
+	flush := func() error {
+		binary.LittleEndian.PutUint32(chunk, uint32(len(chunk)-lengthBytes))
+		_, err := w.Write(chunk)
+		chunk = chunk[:lengthBytes]
+		return err
+	}
+	var digest, sum kv.Digest
+	for e := range s.All() {
+		digest += s.Hasher().Digest(e)
+		if !s.Present(e) {
+			continue
+		}
+		sum += checksum(e)
+		if len(chunk) >= chunkBytes {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+		chunk = e.Append(chunk)
+	}
+	if digest != s.Digest() {
+		return errMismatch
+	}
+	if len(chunk) > lengthBytes {
+		if err := flush(); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(codec.AppendFixed(make([]byte, lengthBytes), sum))
+	return err
+}
+
+// read visits the entries of a stream, which are valid during the visit. They can be trusted
+// only once it has returned nil.
+func read(r io.Reader, visit func(kv.Entry) error) error {
+	var (
+		buffer []byte
+		sum    kv.Digest
+	)
+	next := func(n int) error {
+		buffer = slices.Grow(buffer[:0], n)[:n]
+		_, err := io.ReadFull(r, buffer)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("it ends too soon: %w", err)
+		}
+		return err
+	}
+	for {
+		if err := next(lengthBytes); err != nil {
+			return err
+		}
+		length := binary.LittleEndian.Uint32(buffer)
+		if length == 0 {
+			break
+		} else if length > maxChunkBytes {
+			return codec.ErrMalformed
+		}
+		if err := next(int(length)); err != nil {
+			return err
+		}
+		if err := Entries(buffer, func(e kv.Entry) error { sum += checksum(e); return visit(e) }); err != nil {
+			return err
+		}
+	}
+	if err := next(digestBytes); err != nil {
+		return err
+	}
+	digest := kv.Digest(binary.LittleEndian.Uint64(buffer))
+	if next(1) == nil {
+		return errors.New("it goes on after its end")
+	}
+	if digest != sum {
+		return errMismatch
+	}
+	return nil
+}
+
+// Entries visits a run of encoded entries, which alias it.
+func Entries(encoded []byte, visit func(kv.Entry) error) error {
+	for r := codec.NewReader(encoded); r.More(); {
+		e := kv.ReadEntry(&r)
+		if r.Require(!e.Deletes() && len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes); r.Err() != nil {
+			return r.Err()
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}

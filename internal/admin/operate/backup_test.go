@@ -1,0 +1,496 @@
+package operate_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
+	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/fault"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// launch starts nodes that wait for a restore.
+func launch(t *testing.T, cfg devcluster.Config) cluster { return cluster{devtest.Launch(t, cfg), t} }
+
+func (c cluster) backup() string {
+	c.t.Helper()
+	dir := filepath.Join(c.t.TempDir(), "backup")
+	c.succeeds("backup "+dir, "Saved")
+	return dir
+}
+
+func (c cluster) get(key string) client.Item {
+	c.t.Helper()
+	item, err := c.dial().Get(devtest.Context(c.t), key)
+	must(c.t, err)
+	return item
+}
+
+const rowSeats = 200
+
+// row returns keys of one slot, which are only ever written together.
+func row(r int) (keys []string) {
+	for seat := range rowSeats {
+		keys = append(keys, fmt.Sprintf("{row%d}:%d", r, seat))
+	}
+	return keys
+}
+
+func setRow(ctx context.Context, cl *client.Client, r int, value string) error {
+	args := []string{"MSET"}
+	for _, key := range row(r) {
+		args = append(args, key, value)
+	}
+	_, err := cl.Do(ctx, args...)
+	return err
+}
+
+func TestABackupIsConsistentThroughWritesAndFailovers(t *testing.T) {
+	old := start(t, devcluster.Config{Ensembles: 256})
+	var (
+		cl           = old.dial()
+		acknowledged [8]atomic.Int64
+		before       [len(acknowledged)]int64
+		writers      sync.WaitGroup
+	)
+	writing, stop := context.WithCancel(t.Context())
+	defer stop()
+	for r := range acknowledged {
+		writers.Go(func() {
+			for n := int64(1); writing.Err() == nil; n++ {
+				if setRow(writing, cl, r, fmt.Sprint(n)) == nil {
+					acknowledged[r].Store(n)
+				}
+			}
+		})
+		old.eventually(func() error {
+			if before[r] = acknowledged[r].Load(); before[r] == 0 {
+				return errors.New("no write yet")
+			}
+			return nil
+		})
+	}
+	// One leader in five freezes, and another dies, once the backup has begun.
+	dir := t.TempDir()
+	writers.Go(func() {
+		for files := []os.DirEntry(nil); len(files) == 0 && writing.Err() == nil; files, _ = os.ReadDir(dir) {
+		}
+		old.Node("n1").Freeze()
+		old.Node("n2").Kill()
+	})
+	old.succeeds("backup "+dir, "Saved 1,600 keys")
+	stop()
+	writers.Wait()
+	old.Kill()
+
+	cl = cluster{devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 7, Backup: dir}), t}.dial()
+	for r := range acknowledged {
+		items, err := cl.MGet(devtest.Context(t), row(r)...)
+		must(t, err)
+		for _, item := range items {
+			if n, _ := strconv.ParseInt(string(item.Value), 10, 64); n < before[r] || string(item.Value) != string(items[0].Value) {
+				t.Fatalf("%s is %q and its neighbour %q; %d was acknowledged before the backup", item.Key, item.Value, items[0].Value, before[r])
+			}
+		}
+	}
+}
+
+func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3})
+	c.sell("seat")
+	ends := time.Now().Add(time.Hour)
+	for key, at := range map[string]time.Time{"hold": ends, "lapsed": time.Now().Add(time.Second)} {
+		_, err := c.dial().Do(devtest.Context(t), "SET", key, "ann", "PXAT", fmt.Sprint(at.UnixMilli()))
+		must(t, err)
+	}
+	dir := c.backup()
+	// After the backup, the old cluster gives up data and so begins a new generation.
+	c.load()
+	devcluster.Kill(c.Nodes()...)
+	must(t, errors.Join(c.Node("n0").Wipe(), c.Node("n1").Wipe(), devcluster.StartAll(devtest.Context(t), c.Nodes()...)))
+	c.fails("status", "the disks of n0, n1 are lost")
+	c.succeeds("recover --accept-data-loss --yes", "Restarted")
+	used := c.sell("{seat}later")
+	c.fails("restore "+dir, "already belong")
+
+	for _, nodes := range []int{1, 6} {
+		c.Kill()
+		c = launch(t, devcluster.Config{Nodes: nodes})
+		c.succeeds("restore "+dir, "32 ensembles")
+		if seat := c.get("seat"); len(seat.Value) == 0 || seat.Version <= used || seat.Version >= 1<<53 {
+			t.Errorf("the seat is %q at version %d; %d has been used", seat.Value, seat.Version, used)
+		}
+		used = c.sell("{seat}later")
+		// The time left would depend on the node's time of day, which may be a little off just after a start.
+		at, err := c.dial().Do(devtest.Context(t), "PEXPIRETIME", "hold")
+		if must(t, err); at.(int64) != ends.UnixMilli() {
+			t.Errorf("the hold ends at %d, want %d", at, ends.UnixMilli())
+		}
+		const clockError = wallclock.MaxError + time.Millisecond
+		most := (time.Until(ends) + clockError).Milliseconds()
+		ttl, err := c.dial().Do(devtest.Context(t), "PTTL", "hold")
+		if must(t, err); ttl.(int64) > most || ttl.(int64) < (time.Until(ends)-clockError).Milliseconds() {
+			t.Errorf("the hold has %d ms left, want %v", ttl, time.Until(ends))
+		}
+	}
+	if c.get("lapsed").Version != 0 {
+		t.Error("a hold that has ended is back")
+	}
+}
+
+func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1})
+	other, cl := old.backup(), old.dial()
+	const rows = 100
+	value := strings.Repeat("x", 1000)
+	for r := range rows {
+		must(t, setRow(devtest.Context(t), cl, r, value))
+	}
+	dir := old.backup()
+	old.fails("backup "+dir, "not empty")
+
+	// A disk with no room stops the restore, as an interruption would.
+	reserve := "1EiB"
+	c := launch(t, devcluster.Config{Nodes: 3, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		cmd.Args = append(cmd.Args, "--disk-reserve", reserve)
+		return nil
+	}})
+	damaged := t.TempDir()
+	must(t, os.CopyFS(damaged, os.DirFS(dir)))
+	files, _ := filepath.Glob(filepath.Join(damaged, "*.keys"))
+	must(t, os.Truncate(files[len(files)-1], 1000))
+	c.fails("restore "+damaged, "the backup is damaged")
+	c.fails("status", "not in a cluster yet")
+
+	c.fails("restore "+dir, "out of memory or disk space")
+	wantClosed := func() {
+		c.fails("status", "closed to clients")
+		c.fails("backup "+t.TempDir(), "being restored")
+		c.fails("restore "+other, "another backup")
+		for _, addr := range c.Addrs() {
+			for _, command := range []string{"GET {row0}:0", "SET {row0}:0 mine", "MGET {row0}:0"} {
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				if reply, err := c.dial().DoAt(ctx, addr, strings.Fields(command)...); err == nil {
+					t.Errorf("%s was answered %v during a restore", command, reply)
+				}
+				cancel()
+			}
+		}
+	}
+	wantClosed()
+	devcluster.Kill(c.Nodes()...)
+	reserve = "0"
+	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
+	wantClosed()
+
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	late, err := operator.Transfer(devtest.Context(t))
+	must(t, err)
+	c.succeeds("restore "+dir, "Every ensemble is serving")
+	if err := late.Import(devtest.Context(t), 0, kv.Entry{Version: 1}.Append(nil)); !rpc.Refused(err) {
+		t.Errorf("a batch that arrived after the restore was not refused: %v", err)
+	}
+	c.succeeds("status", "20,000 in")
+	if got := c.get(row(rows - 1)[0]); string(got.Value) != value {
+		t.Errorf("%s is %.10q", got.Key, got.Value)
+	}
+}
+
+// The operator cannot tell this from a restore whose last reply was lost, and is told to run that again.
+func TestARestoreThatIsRunAgainDoesNotAdviseWipingItsCluster(t *testing.T) {
+	dir := start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).backup()
+	c := launch(t, devcluster.Config{Nodes: 1})
+	c.succeeds("restore "+dir, "Restored.")
+	sold := c.sell("seat")
+	_, err := c.Admin(devtest.Context(t), "restore", dir)
+	if said := fmt.Sprint(err); !strings.Contains(said, "it had finished") || strings.Contains(said, "empty") {
+		t.Errorf("the second run says: %s", said)
+	}
+	c.wantSold("seat", sold)
+}
+
+// All the nodes, old and new, agree on the time. Only the machine that runs the commands is an hour ahead of them.
+func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+		behind := new(fault.Switch)
+		behind.Change(func(s *fault.State) { s.WallOffset = -time.Hour })
+		return behind.Attach(cmd)
+	}}
+	dir := start(t, cfg).backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	must(t, err)
+}
+
+// 47501fc stamped a backup by the operator's clock, as this does. So does a backup of a fleet that does not know the time.
+func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 1}
+	operator, err := admin.NewClient(start(t, cfg).Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	from, err := operator.Transfer(devtest.Context(t))
+	must(t, err)
+	dir, ahead := filepath.Join(t.TempDir(), "backup"), func() time.Time { return time.Now().Add(time.Hour) }
+	m := &backup.Manifest{Cluster: from.Cluster.String(), Ensembles: from.Ensembles, Peers: from.Peers}
+	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Export, func() {}))
+	_, err = launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "a clock was ahead when the backup was made") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "S21", err)
+}
+
+// A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.
+func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
+	line := func(c cluster) (line any) {
+		cl := c.dial()
+		c.eventually(func() error {
+			reply, err := cl.DoAt(devtest.Context(t), c.Addrs()[0], "TUTTI.CLUSTER")
+			if err == nil {
+				line = reply.([]any)[1]
+			}
+			return err
+		})
+		return line
+	}
+	old := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	rehearsal := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Backup: old.backup(), Rehearsal: true}), t}
+	if line(old) == line(rehearsal) {
+		t.Error("the rehearsal passes for a successor")
+	}
+}
+
+// startWithStalledReaders starts a node, and asks it for more of an export than the sockets hold.
+func startWithStalledReaders(t *testing.T, readers int) cluster {
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	cl, value := c.dial(), strings.Repeat("x", 512<<10)
+	for i := range 24 {
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
+	}
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	status, err := operator.Status(devtest.Context(t), false)
+	must(t, err)
+	at := strings.TrimPrefix(c.Node("n0").URL, "http://")
+	for range readers {
+		conn, err := net.Dial("tcp", at)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\n\r\n", at, status.Cluster)
+		must(t, err)
+	}
+	return c
+}
+
+// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
+func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
+	startWithStalledReaders(t, 32).backup()
+}
+
+func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
+	c := startWithStalledReaders(t, 100)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
+	knownbug.Allow(t, "U3", err)
+}
+
+// These readers have the backup's own address.
+func TestReadersThatStallDoNotDelayABackupWithTheAdminPassword(t *testing.T) {
+	dir := t.TempDir()
+	must(t, auth.Generate(dir, nil, time.Hour))
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: dir})
+	writer, err := auth.LoadClient(auth.ClientFiles(dir, auth.Write))
+	must(t, err)
+	cl, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), TLS: writer.TLS, Password: writer.Password})
+	must(t, err)
+	defer cl.Close()
+	value := strings.Repeat("x", 512<<10)
+	for i := range 24 {
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
+	}
+	reader, err := auth.LoadClient(auth.ClientFiles(dir, auth.Read))
+	must(t, err)
+	operator, err := admin.NewClient(c.Addrs(), reader)
+	must(t, err)
+	defer operator.Close()
+	status, err := operator.Status(devtest.Context(t), false)
+	must(t, err)
+	at := strings.TrimPrefix(c.Node("n0").URL, "https://")
+	for range 200 {
+		conn, err := tls.Dial("tcp", at, reader.TLS)
+		must(t, err)
+		defer conn.NetConn().Close()
+		fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\nAuthorization: Bearer %s\r\n\r\n", at, status.Cluster, reader.Password)
+	}
+	// Behind all of them, it would wait for over 40 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
+	must(t, err)
+}
+
+// To another cluster, the last step of a restore would be a repeat of one that has succeeded.
+func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	other := devtest.Start(t, devcluster.Config{Nodes: 1})
+	// The operator's one address passes from the first cluster to the other.
+	var behind atomic.Pointer[devcluster.Cluster]
+	behind.Store(c.Cluster)
+	door := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		at, _ := address.Parse(behind.Load().Addrs()[0])
+		r.SetURL(&url.URL{Scheme: "http", Host: at.HTTP()})
+	}})
+	defer door.Close()
+	addr := fmt.Sprint("127.0.0.1:1/2/", door.Listener.Addr().(*net.TCPAddr).Port)
+	var operators []*admin.Client
+	for _, begin := range []func(context.Context, *admin.Client) error{
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Transfer(ctx); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Status(ctx, false); return err },
+		func(ctx context.Context, o *admin.Client) error { _, err := o.Plan(ctx); return err },
+	} {
+		operator, err := admin.NewClient([]string{addr}, auth.Client{})
+		must(t, err)
+		defer operator.Close()
+		c.eventually(func() error { return begin(devtest.Context(t), operator) })
+		operators = append(operators, operator)
+	}
+	// So does the node's own address, which some commands have learned.
+	behind.Store(other)
+	devcluster.Kill(c.Nodes()...)
+	own, _ := address.Parse(c.Node("n0").Addr)
+	taken, err := net.Listen("tcp", own.HTTP())
+	must(t, err)
+	defer taken.Close()
+	go http.Serve(taken, door.Config.Handler)
+	for i, operator := range operators {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if _, err := operator.Do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: 1}); err == nil {
+			t.Errorf("command %d was finished by another cluster", i)
+		}
+		cancel()
+	}
+}
+
+// The first of the operator's addresses has passed to another cluster.
+func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 1})
+	c.sell("seat")
+	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
+	addrs := c.Addrs()
+	run := func(addrs []string, args ...string) (string, error) {
+		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
+	}
+	// A cluster that never had the third address may as well be the stranger, which has taken the other two.
+	c.eventually(func() error {
+		_, err := run([]string{stranger, addrs[0], addrs[1]}, "backup", filepath.Join(t.TempDir(), "backup"))
+		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+			return fmt.Errorf("a list that no cluster has had gave %v", err)
+		}
+		return nil
+	})
+
+	leaver := c.grow()[0]
+	c.succeeds("remove "+leaver.Name, "")
+	devcluster.Kill(leaver)
+	given, _ := address.Parse(leaver.Addr)
+	behind, _ := address.Parse(stranger)
+	taken, err := net.Listen("tcp", given.HTTP())
+	must(t, err)
+	defer taken.Close()
+	door := http.NewServeMux()
+	door.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
+	door.Handle("/v1/views", http.NotFoundHandler()) // The check of views would take the stranger's for the removed node's.
+	go http.Serve(taken, door)
+	mixed := []string{leaver.Addr, addrs[0], addrs[1]}
+	var saved string
+	c.eventually(func() (err error) {
+		saved, err = run(mixed, "backup", filepath.Join(t.TempDir(), "backup"))
+		return err
+	})
+	if !strings.Contains(saved, "Saved 1 key") {
+		t.Errorf("the backup is not of the cluster that has the seat: %s", saved)
+	}
+
+	// One node is enough if it knows the silent addresses, as in any outage.
+	devcluster.Kill(c.Nodes()[:2]...)
+	c.eventually(func() error {
+		if _, err := run(addrs, "status"); !strings.Contains(fmt.Sprint(err), "n0") {
+			return fmt.Errorf("status does not name the nodes that are down: %v", err)
+		}
+		return nil
+	})
+	if out, err := run(mixed, "status", "--healthy"); err == nil {
+		t.Errorf("status passes for the stranger, while the cluster is down:\n%s", out)
+	}
+}
+
+func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
+	dir := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), t}.backup()
+	t.Setenv("TUTTI_CA", "the/real/ca.crt")
+	t.Setenv("TUTTI_ADVERTISE", "127.0.0.1:1")
+	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
+	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
+}
+
+// The operator's cluster is silent at two addresses, one of which the stranger had before it.
+func TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt(t *testing.T) {
+	stranger := start(t, devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1})
+	stays, leaver := stranger.Addrs()[0], stranger.grow()[0]
+	stranger.succeeds("remove "+leaver.Name, "")
+	devcluster.Kill(leaver)
+	stranger.eventually(func() error {
+		out, err := stranger.Exec(devtest.Context(t), "status", "--addr", stays+","+leaver.Addr+",127.0.0.1:1")
+		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
+			return fmt.Errorf("status ends with %v, and says:\n%s", err, out)
+		}
+		return nil
+	})
+}
+
+// Growth is refused a moment after the limit is passed, and how far each of the two clusters gets by then is chance.
+func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testing.T) {
+	cfg := devcluster.Config{Nodes: 1, Ensembles: 16, ServeArgs: []string{"--memory-limit", "16MiB"}}
+	c := start(t, cfg)
+	cl, keys, value := c.dial(), 0, strings.Repeat("x", 256<<10)
+	c.eventually(func() error {
+		var err error
+		for ; err == nil && keys < 1000; keys++ {
+			_, err = cl.Do(devtest.Context(t), "SET", fmt.Sprint(keys), value)
+		}
+		return wantFull(err)
+	})
+	dir := c.backup()
+	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	if err != nil && !strings.Contains(err.Error(), "raise --memory-limit") {
+		t.Fatal(err)
+	}
+	knownbug.Allow(t, "R12", err)
+}

@@ -1,0 +1,398 @@
+// Package operate is the operator's side of the command line: it makes a request, follows it
+// to its end, and says what happened.
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+const (
+	// patience is how long a request may find no node, or no root, before it fails.
+	patience = 20 * time.Second
+	// foundingTimeout is how long init waits for the new ensembles to serve.
+	foundingTimeout = 2 * time.Minute
+	// recoveryTimeout is how long recover waits to be able to report that it helped.
+	recoveryTimeout = 10 * time.Second
+	// probationTimeout is long enough for a node that was set aside once, and is well again, to return.
+	probationTimeout = 30 * time.Second
+	// hearingTimeout is long enough for gossip to reach every node that is running.
+	hearingTimeout = 10 * time.Second
+	// lastHeartbeats is long enough for the neighbours of a dead node to miss it.
+	lastHeartbeats = 3 * time.Second
+)
+
+// Operator runs commands against one cluster.
+type Operator struct {
+	Client *admin.Client
+	Out    io.Writer
+}
+
+func (o Operator) say(format string, args ...any) { fmt.Fprintf(o.Out, format+"\n", args...) }
+
+func (o Operator) do(ctx context.Context, c admin.Command) (*admin.Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return o.Client.Do(ctx, c)
+}
+
+// Init creates a cluster, and returns when it is serving.
+func (o Operator) Init(ctx context.Context, req admin.InitRequest) error {
+	if err := o.create(ctx, req); err != nil {
+		return err
+	}
+	return o.awaitFounding(ctx)
+}
+
+func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
+	result, err := o.Client.Init(ctx, req)
+	if err != nil {
+		return err
+	}
+	o.say("Created cluster %s: %s, %s of %s.", result.Cluster, count(result.Nodes, "node"),
+		count(req.Ensembles, "ensemble"), count(min(req.Peers, result.Nodes), "peer"))
+	for _, at := range result.Absent {
+		o.say("Left out %s, which did not answer. It can join later; then run `tutti rebalance`.", at)
+	}
+	return nil
+}
+
+func (o Operator) awaitFounding(ctx context.Context) error {
+	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout})
+	if err != nil {
+		if status != nil {
+			o.printOutages(status)
+		}
+		return fmt.Errorf("the cluster exists, so do not create it again, but: %w", err)
+	}
+	o.say("Every ensemble is serving.")
+	return nil
+}
+
+// Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.
+func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bool) error {
+	var away []string
+	if follow && !dryRun {
+		away = o.silentNodes(ctx)
+	}
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: maxMoves, DryRun: dryRun})
+	if err != nil {
+		return err
+	}
+	if plan.Done && plan.Handovers == 0 {
+		if err := heldBack(plan); err != nil {
+			return err
+		}
+		o.say("The cluster is already even.")
+		return nil
+	}
+	o.printPlan(plan)
+	switch {
+	case dryRun:
+		o.say("This was a dry run: nothing has changed.")
+	case !follow:
+		o.say("Started. To follow it: tutti rebalance --wait")
+	default:
+		return o.followRebalance(ctx, plan, away)
+	}
+	return nil
+}
+
+// CancelMoves abandons a rebalance.
+func (o Operator) CancelMoves(ctx context.Context, follow bool) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.CancelMoves})
+	if err != nil {
+		return err
+	}
+	o.say("Cancelled. Finished moves stay; those that a drain or a lost node needs go on.")
+	if !follow {
+		return nil
+	}
+	return o.finish(ctx, plan)
+}
+
+func (o Operator) finish(ctx context.Context, plan *admin.Plan) error {
+	plan, err := o.follow(ctx, plan, "moves", 0, movesLeft)
+	if err == nil {
+		_, err = o.followHandovers(ctx, plan)
+	}
+	if err == nil {
+		o.say("Done.")
+	}
+	return err
+}
+
+func movesLeft(p *admin.Plan) (int, error) {
+	if p.Done {
+		return 0, nil
+	}
+	return max(p.Moves, 1), nil
+}
+
+// followHandovers gives up when they stop, since a preferred leader may be down.
+func (o Operator) followHandovers(ctx context.Context, plan *admin.Plan) (*admin.Plan, error) {
+	left := func(p *admin.Plan) (int, error) { return p.Handovers, nil }
+	// A node that returns during the first wait is not handed its leaderships at once.
+	wasAside := plan.Handovers > 0 && o.mentionNodesSetAside(ctx)
+	plan, err := o.follow(ctx, plan, "handovers", 10*time.Second, left)
+	if err == nil && plan.Handovers > 0 && (wasAside || o.mentionNodesSetAside(ctx)) {
+		plan, err = o.follow(ctx, plan, "handovers", probationTimeout, left)
+	}
+	if err == nil && plan.Handovers > 0 {
+		o.say("%s will follow when the new leaders are up and caught up.", count(plan.Handovers, "handover"))
+	}
+	return plan, err
+}
+
+// mentionNodesSetAside names them, and reports whether there are any.
+func (o Operator) mentionNodesSetAside(ctx context.Context) (found bool) {
+	status, err := o.Client.Status(ctx, false)
+	if err != nil {
+		return false
+	}
+	for _, n := range status.Nodes {
+		if n.SetAside {
+			o.say("%s is set aside, and leads nothing until it has been well for a while; tutti status says why.", n.Name)
+			found = true
+		}
+	}
+	return found
+}
+
+// Drain returns when a node holds nothing.
+func (o Operator) Drain(ctx context.Context, node string) error {
+	if err := o.empty(ctx, admin.Drain, node); err != nil {
+		return err
+	}
+	o.say("%s is drained. Keep it running, since its clock still counts. To take it out for good: tutti remove %[1]s. To use it again: tutti drain --undo %[1]s", node)
+	return nil
+}
+
+// Remove returns when a node is out of the cluster.
+func (o Operator) Remove(ctx context.Context, node string) error {
+	if err := o.empty(ctx, admin.Remove, node); err != nil {
+		return err
+	}
+	o.say("%s is removed. Its process stops by itself, and its data directory can be deleted.", node)
+	return nil
+}
+
+func (o Operator) empty(ctx context.Context, verb admin.Verb, node string) error {
+	plan, err := o.do(ctx, admin.Command{Verb: verb, Node: node})
+	if err != nil {
+		return err
+	}
+	d := departure{verb: verb, name: node, seen: map[string]bool{}}
+	_, err = o.follow(ctx, plan, "peers moved off "+node, 0, d.remaining)
+	return err
+}
+
+// departure follows a drain or a removal. The name may stand for several nodes meanwhile, because
+// a machine that is wiped comes back as a new node while its lost former self still has peers.
+type departure struct {
+	verb admin.Verb
+	name string
+	// seen has the ids of the nodes that have been seen departing.
+	seen map[string]bool
+}
+
+func (d departure) remaining(p *admin.Plan) (int, error) {
+	left := 0
+	var active *admin.Load
+	for _, load := range p.Nodes {
+		if load.Name != d.name {
+			continue
+		}
+		if load.State == meta.Active.String() {
+			active = &load
+			continue
+		}
+		d.seen[load.ID] = true
+		if load.InRoot || d.verb == admin.Remove {
+			left += max(load.Peers, 1)
+		} else {
+			left += load.Peers
+		}
+	}
+	if active == nil {
+		return left, nil
+	}
+	// Once a removal is complete, a new machine may join under the name.
+	if d.verb == admin.Remove && left == 0 && !d.seen[active.ID] {
+		return 0, nil
+	}
+	return 0, fmt.Errorf("%s is active again: the %s has been called off", d.name, d.verb)
+}
+
+// Undrain lets a node be given peers again.
+func (o Operator) Undrain(ctx context.Context, node string) error {
+	_, err := o.do(ctx, admin.Command{Verb: admin.Undrain, Node: node})
+	if err == nil {
+		o.say("%s is active. To give it peers: tutti rebalance", node)
+	}
+	return err
+}
+
+// Prefer gathers leaders on a node.
+func (o Operator) Prefer(ctx context.Context, node string, leaders int) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Prefer, Node: node, Count: leaders})
+	if err == nil {
+		plan, err = o.followHandovers(ctx, plan)
+	}
+	if err == nil && plan.Load(node) != nil {
+		o.say("%s leads %s. To even them out again: tutti rebalance", node, count(plan.Load(node).Leaders, "ensemble"))
+	}
+	return err
+}
+
+// SetHealAfter sets how long a node may be down before its peers are replaced.
+func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
+	_, err := o.do(ctx, admin.Command{Verb: admin.SetHealAfter, HealAfter: d})
+	if err == nil {
+		o.say("Healing: %s.", healing(d.String()))
+	}
+	return err
+}
+
+// SetResumeAfter sets how long a restarted ensemble waits for its last peer.
+func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
+	if err == nil && d == 0 {
+		err = o.confirmResumeOff(ctx, plan.Revision)
+	}
+	if err == nil {
+		o.say("After a power cut, an ensemble %s.", resuming(d.String()))
+	}
+	return err
+}
+
+// confirmResumeOff waits until every node has heard that --resume-after is off, and has the root record that.
+// It believes no status from before the given revision, whose node may never have heard that it was on.
+func (o Operator) confirmResumeOff(ctx context.Context, since meta.Revision) error {
+	deadline := time.Now().Add(hearingTimeout)
+	for {
+		status, err := o.Client.Status(ctx, false)
+		if err != nil {
+			return fmt.Errorf("--resume-after may not be off yet, so run this again: %w", err)
+		}
+		current := status.Confirmed && status.Revision >= since
+		if current && status.ResumeAfter == time.Duration(0).String() {
+			return nil
+		}
+		if current && status.ResumeAfter == admin.TurningOff && len(status.ResumeUnheard) == 0 {
+			_, err = o.do(ctx, admin.Command{Verb: admin.ConfirmResumeOff, Seen: status.Revision})
+		}
+		if err != nil || time.Now().After(deadline) || !wait.For(ctx, pollEvery) {
+			return errors.Join(errors.New(notOffYet(status.ResumeUnheard)), err)
+		}
+	}
+}
+
+// notOffYet says what is left to do while --resume-after is being turned off.
+func notOffYet(unheard []string) string {
+	const again = "tutti set --resume-after 0"
+	if len(unheard) == 0 {
+		return "--resume-after is NOT OFF YET; to finish: " + again
+	}
+	return fmt.Sprintf("--resume-after is NOT OFF YET, because %s may not have heard; start them or, if they are destroyed, declare them lost, and then: %s",
+		strings.Join(unheard, ", "), again)
+}
+
+func resuming(after string) string {
+	switch after {
+	case time.Duration(0).String():
+		return "waits for all its peers"
+	case admin.TurningOff:
+		return "may still go on without one missing peer"
+	}
+	return "goes on without one missing peer after " + after
+}
+
+// MarkLost goes on without the named nodes, and says whether that was enough. Sure says that the
+// operator has seen to it that their machines are off.
+func (o Operator) MarkLost(ctx context.Context, nodes []string, sure bool) error {
+	marking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := o.Client.MarkLost(marking, nodes, sure); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		o.say("%s is lost. Its data directory must not be used again.", node)
+	}
+	o.reportRecovery(ctx)
+	return nil
+}
+
+func (o Operator) reportRecovery(ctx context.Context) {
+	if status, err := o.await(ctx, StatusOptions{Wait: recoveryTimeout}); err == nil {
+		o.say("Every ensemble is serving.")
+	} else if status != nil {
+		o.printOutages(status)
+	}
+}
+
+// undividedStatus fails if some node runs out of sight of the others, where it may be serving what
+// they take for lost. It waits a little, because a node that has just died is heard for a lease more.
+func (o Operator) undividedStatus(ctx context.Context) (*admin.Status, error) {
+	for deadline := time.Now().Add(lastHeartbeats); ; {
+		status, err := o.Client.Status(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		cut := slices.IndexFunc(status.Nodes, func(n *admin.NodeStatus) bool { return n.CutOff })
+		if cut < 0 || status.Available {
+			return status, nil
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, pollEvery) {
+			return nil, fmt.Errorf("nothing has changed, because %s is running but cut off from other nodes, and giving up data now could sell seats twice: mend the network first", status.Nodes[cut].Name)
+		}
+	}
+}
+
+// AcceptLoss says what restarting the ensembles that have lost most of their disks may cost,
+// and restarts them if that is confirmed.
+func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
+	status, err := o.undividedStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var ids []quorum.EnsembleID
+	var generation uint32
+	for _, outage := range status.Unavailable {
+		if outage.Reason == admin.DataLost {
+			ids = append(ids, outage.Ensembles...)
+			generation = max(generation, outage.Generation)
+		}
+	}
+	if len(ids) == 0 {
+		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
+	}
+	o.printAtRisk(status, ids)
+	if !confirmed {
+		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
+	}
+	if slices.Contains(ids, quorum.Root) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := o.Client.RefoundRoot(ctx); err != nil {
+			return err
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id quorum.EnsembleID) bool { return id == quorum.Root })
+	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids, Generation: generation, Spared: status.Spared()}); err != nil {
+		return err
+	}
+	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))
+	o.reportRecovery(ctx)
+	return nil
+}

@@ -1,0 +1,269 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// screenful is the most rows that a table has before it keeps only those worth a look.
+const screenful = 40
+
+// StatusOptions are the flags of tutti status.
+type StatusOptions struct {
+	JSON, Details, Healthy bool
+	Wait                   time.Duration
+}
+
+// Status prints the state of the cluster, and fails unless that is good enough.
+func (o Operator) Status(ctx context.Context, options StatusOptions) error {
+	status, err := o.await(ctx, options)
+	switch {
+	case status == nil:
+	case options.JSON:
+		out := json.NewEncoder(o.Out)
+		out.SetIndent("", "  ")
+		return cmp.Or(out.Encode(status), err)
+	default:
+		o.printSummary(status)
+		o.printNodes(status, options.Details)
+		o.printEnsembles(status)
+		o.printOutages(status)
+	}
+	return err
+}
+
+// await returns the last status that it got, if any, and why that is not good enough.
+func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Status, error) {
+	for deadline := time.Now().Add(options.Wait); ; {
+		asked := time.Now()
+		status, err := o.Client.Status(ctx, options.Details)
+		switch {
+		case err != nil:
+			status = nil
+		case !status.Available:
+			err = errors.New("not every ensemble is serving")
+		case options.Healthy && !status.Healthy:
+			err = errors.New("every ensemble is serving, but a peer is not caught up, a node is set aside or a view is pending")
+		}
+		// Asking takes every node's time, so a large cluster is asked less often.
+		if err == nil || rpc.Refused(err) || time.Now().After(deadline) || !wait.For(ctx, max(pollEvery, time.Since(asked))) {
+			return status, err
+		}
+	}
+}
+
+func (o Operator) printSummary(s *admin.Status) {
+	verdict := "healthy"
+	if !s.Available {
+		verdict = "NOT FULLY AVAILABLE"
+	} else if !s.Healthy {
+		verdict = "serving, but not yet healthy"
+	}
+	up, idle := 0, 0
+	for _, n := range s.Nodes {
+		if n.Up {
+			up++
+		}
+		if n.Up && n.Peers == 0 && n.State == meta.Active.String() {
+			idle++
+		}
+	}
+	e := s.Ensembles
+	o.say("Cluster %s is %s.", s.Cluster, verdict)
+	o.say("  ensembles  %d of %d serving, %d degraded, %d moving, %d queued", e.Serving, e.Total, e.Degraded, e.Moving, e.Queued)
+	o.say("  nodes      %d of %d up", up, len(s.Nodes))
+	if idle > 0 && e.Moving+e.Queued == 0 && e.Total*s.Peers >= len(s.Nodes) && s.Available {
+		o.say("             %d without peers; to use them: tutti rebalance", idle)
+	}
+	if s.Confirmed {
+		o.say("  root       led by %s, revision %d", cmp.Or(s.RootLeader, "nobody"), s.Revision)
+	} else {
+		o.say("  root       led by %s", cmp.Or(s.RootLeader, "nobody"))
+		o.say("  views      not shown: the node that answered has restarted, and the root has not confirmed that its")
+		o.say("             disk is current. Its idea of which nodes hold which peers may be out of date.")
+	}
+	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
+	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
+	o.say("             after a power cut, an ensemble %s", resuming(s.ResumeAfter))
+	if s.ResumeAfter == admin.TurningOff {
+		o.say("             %s", notOffYet(s.ResumeUnheard))
+	}
+}
+
+func (o Operator) printNodes(s *admin.Status, all bool) {
+	var rows []string
+	for _, n := range s.Nodes {
+		notes := n.Warnings
+		if n.CutOff {
+			notes = append([]string{"NOT ANSWERING, but running: check the network"}, notes...)
+		} else if !n.Up {
+			notes = append([]string{"NOT ANSWERING"}, notes...)
+		} else if n.State == meta.Lost.String() {
+			notes = append(notes, "still running; see below")
+		} else if n.Behind > 0 {
+			notes = append(notes, count(n.Behind, "peer")+" catching up")
+		}
+		if all || len(s.Nodes) <= screenful || len(notes) > 0 || n.State != meta.Active.String() {
+			rows = append(rows, row(n.Name, n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Peers, n.Leads, n.Keys, strings.Join(notes, "; ")))
+		}
+	}
+	o.table(row("NODE", "ADDRESS", "ZONE", "STATE", "PEERS", "LEADS", "KEYS", ""), rows)
+	if hidden := len(s.Nodes) - len(rows); hidden > 0 {
+		o.say("%s with nothing to report; --details lists them.", count(hidden, "node"))
+	}
+}
+
+func (o Operator) printEnsembles(s *admin.Status) {
+	var rows []string
+	for _, e := range s.Details {
+		var lists []string
+		for _, list := range e.Lists {
+			lists = append(lists, strings.Join(list, ","))
+		}
+		version, peers := fmt.Sprint(e.Version), strings.Join(lists, " -> ")
+		if len(e.Next) > 0 {
+			peers += " (next: " + strings.Join(e.Next, ",") + ")"
+		}
+		if !s.Confirmed {
+			version, peers = "?", "?"
+		}
+		rows = append(rows, row(ensembleName(e.ID), slots(e.View), version, peers,
+			cmp.Or(e.Leader, "-"), e.Epoch, e.Keys, strings.Join(e.Behind, ",")))
+	}
+	o.table(row("ENSEMBLE", "SLOTS", "VIEW", "PEERS", "LEADER", "EPOCH", "KEYS", "BEHIND"), rows)
+}
+
+func (o Operator) printOutages(s *admin.Status) {
+	const examples = 8
+	if s.Returned != nil {
+		o.say("\nLost, but running: %s\n  %s\n  %s", count(len(s.Returned.Nodes), "node"), s.Returned.Why, s.Returned.Remedy)
+	}
+	for _, outage := range s.Unavailable[:min(len(s.Unavailable), screenful)] {
+		var some []string
+		for _, id := range outage.Ensembles[:min(len(outage.Ensembles), examples)] {
+			some = append(some, ensembleName(id))
+		}
+		if len(outage.Ensembles) > examples {
+			some = append(some, "...")
+		}
+		o.say("\nUnavailable: %s (%s)\n  %s\n  %s", count(len(outage.Ensembles), "ensemble"), strings.Join(some, ", "), outage.Why, outage.Remedy)
+	}
+	if more := len(s.Unavailable) - screenful; more > 0 {
+		o.say("\n%s more; `tutti status --json` lists them all.", count(more, "group"))
+	}
+}
+
+func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
+	var ranges []string
+	ensembles, run := 0, admin.View{}
+	for _, e := range s.Details {
+		if e.ID == quorum.Root || !slices.Contains(ids, e.ID) {
+			continue
+		}
+		if ensembles++; run.Slots != nil && run.Slots[1]+1 == e.Slots[0] {
+			run.Slots[1], ranges = e.Slots[1], ranges[:len(ranges)-1]
+		} else {
+			run.Slots = slices.Clone(e.Slots)
+		}
+		ranges = append(ranges, slots(run))
+	}
+	o.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
+if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
+and a released one as held. Versions handed out before are never used again.
+If the lost disks still exist, do not go on: start their nodes on them instead, which loses nothing.
+
+Slots: %s
+`, count(ensembles, "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
+	if slices.Contains(ids, quorum.Root) {
+		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
+hold. That is safe only if the lost nodes never run again from their old data directories.
+An ensemble that was moving may lose its last writes too, if most of its new peers are lost.
+`)
+	}
+	var gone []string
+	for _, outage := range s.Unavailable {
+		if outage.Reason == admin.DataLost {
+			gone = append(gone, outage.WaitingFor...)
+		}
+	}
+	slices.Sort(gone)
+	o.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
+One that is only paused, or out of reach, may still be selling the same seats.
+`, strings.Join(slices.Compact(gone), ", "))
+}
+
+func (o Operator) printPlan(p *admin.Plan) {
+	o.say("The plan moves %s in %s.", count(p.Moves, "peer"), count(p.Ensembles, "ensemble"))
+	var rows []string
+	for _, l := range p.Nodes {
+		if l.Peers != l.PlannedPeers || l.Leaders != l.PlannedLeaders {
+			rows = append(rows, row(l.Name, fmt.Sprint(l.Peers, " -> ", l.PlannedPeers), fmt.Sprint(l.Leaders, " -> ", l.PlannedLeaders)))
+		}
+	}
+	o.table(row("NODE", "PEERS", "LEADS"), rows[:min(len(rows), screenful)])
+	if more := len(rows) - screenful; more > 0 {
+		o.say("and %s more", count(more, "node"))
+	}
+	o.say("")
+}
+
+func (o Operator) table(header string, rows []string) {
+	if len(rows) == 0 {
+		return
+	}
+	w := tabwriter.NewWriter(o.Out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "\n%s\n%s\n", header, strings.Join(rows, "\n"))
+	w.Flush()
+}
+
+func row(cells ...any) string {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = fmt.Sprint(cell)
+	}
+	return strings.Join(texts, "\t")
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return humanize.Comma(int64(n)) + " " + noun + "s"
+}
+
+func healing(after string) string {
+	if after == time.Duration(0).String() {
+		return "off"
+	}
+	return "after " + after
+}
+
+func ensembleName(id quorum.EnsembleID) string {
+	if id == quorum.Root {
+		return "root"
+	}
+	return strconv.Itoa(int(id))
+}
+
+func slots(v admin.View) string {
+	if len(v.Slots) != 2 {
+		return "-"
+	}
+	return fmt.Sprintf("%d-%d", v.Slots[0], v.Slots[1])
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/brightgate/tutti/internal/network/direct"
+	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// greetingTimeout is how long an accepted connection may take to say what it is.
+const greetingTimeout = 10 * time.Second
+
+var errNoAddress = errors.New("it is not a member, as far as this node knows")
+
+// dial connects the link, unless the peer does so first.
+func (l *link) dial(ctx context.Context) error {
+	t := l.t
+	node := t.cfg.Meta().Node(l.peer)
+	if node == nil || node.State == meta.Removed {
+		return errNoAddress
+	}
+	t.dials.Add(1)
+	patience := t.patience()
+	dialling, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	stream, err := tcp.Dial(dialling, node.PeerAddr, redialAfter)
+	if err != nil {
+		return err
+	}
+	tune(stream, patience)
+	if stream = direct.Conn(stream); t.cfg.TLS != nil {
+		stream = tls.Client(stream, forHost(t.cfg.TLS, node.PeerAddr))
+	}
+	err = greet(ctx, stream, 2*patience, func() error {
+		if _, err := stream.Write(hello{t.cfg.Cluster, t.cfg.Self, l.peer, l.lane}.encode()); err != nil {
+			return err
+		}
+		return readVerdict(stream)
+	})
+	if err != nil {
+		return err
+	}
+	if c := newConn(l, stream, true); !l.adopt(c) || !t.spawn(c.read) {
+		c.close()
+	}
+	return nil
+}
+
+func forHost(cfg *tls.Config, addr string) *tls.Config {
+	if cfg.ServerName == "" {
+		cfg = cfg.Clone()
+		cfg.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return cfg
+}
+
+// answer serves an accepted connection to its end.
+func (t *Transport) answer(stream net.Conn) {
+	tune(stream, t.patience())
+	var h hello
+	err := greet(t.ctx, stream, greetingTimeout, func() (err error) {
+		v := welcome
+		if h, err = readHello(stream); err == nil {
+			v = t.judge(h)
+		} else if !errors.As(err, &v) {
+			return err
+		}
+		if _, err := stream.Write(v.encode()); err != nil || v == welcome {
+			return err
+		}
+		t.logRefusal(stream.RemoteAddr(), v)
+		return v
+	})
+	if err == nil {
+		newConn(t.link(route{h.from, h.lane}), stream, false).read()
+	}
+}
+
+// judge welcomes nodes that it has not heard of: news of a join may come from the newcomer.
+func (t *Transport) judge(h hello) verdict {
+	switch {
+	case h.cluster != t.cfg.Cluster:
+		return wrongCluster
+	case t.isRemoved(h.from):
+		return removed
+	case h.to != t.cfg.Self:
+		return wrongNode
+	}
+	return welcome
+}
+
+// logRefusal logs at most once a minute, since those who are refused keep trying.
+func (t *Transport) logRefusal(from net.Addr, v verdict) {
+	now, last := time.Now().Unix(), t.lastRefusal.Load()
+	if now-last >= 60 && t.lastRefusal.CompareAndSwap(last, now) {
+		t.cfg.Log.Warn("refused a connection", "from", from, "told", v)
+	}
+}
+
+// greet runs one side of a handshake, and closes the stream unless it succeeds in time.
+func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { hangUp(stream) })
+	err := exchange()
+	if !stop() {
+		return tcp.ErrNoAnswer
+	}
+	if err != nil {
+		hangUp(stream)
+	}
+	return err
+}
+
+// tune turns off keep-alive probes, because idle connections are closed instead.
+func tune(stream net.Conn, patience time.Duration) {
+	if c, ok := socket(stream).(*net.TCPConn); ok {
+		_ = c.SetKeepAlive(false)
+		tcp.FailWhenStuck(c, patience)
+	}
+}

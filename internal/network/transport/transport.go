@@ -1,0 +1,260 @@
+// Package transport carries payloads between the nodes of a cluster, over TCP.
+//
+// Payloads may be lost, but arrive whole, at most once, and in order while a connection
+// lasts. Nothing is sent again here: the protocol above knows what is still worth sending.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Lane picks one of the connections between two nodes.
+type Lane uint8
+
+const (
+	// Control is for heartbeats and other small messages that must not wait behind data.
+	Control Lane = iota
+	// Data is for the rest.
+	Data
+)
+
+func (l Lane) String() string { return [...]string{"control", "data"}[l] }
+
+// Config ties a Transport to its node. The functions are called on many goroutines, never
+// from Send or Flush, and must not call Close.
+type Config struct {
+	Self    quorum.NodeID
+	Cluster meta.ClusterID
+	// Meta gives addresses, and says who has been removed. It is called for every frame.
+	Meta func() *meta.State
+	// Receive is given one or more payloads, joined. They are valid during the call.
+	Receive func(from quorum.NodeID, payload []byte)
+	// Refused is called, once, if a node of this cluster says that this one has been removed.
+	Refused func(error)
+	// TLS is for dialling; nil means plain TCP.
+	TLS *tls.Config
+	Log *slog.Logger
+}
+
+// Stats counts what has happened since New.
+type Stats struct {
+	// Bytes include the frames' headers.
+	SentBytes, ReceivedBytes   uint64
+	SentFrames, ReceivedFrames uint64
+	// Dropped counts payloads that found a full queue, no connection or a failing one.
+	Dropped uint64
+	// Dials counts attempts to connect, and Damaged the frames that failed their checksum.
+	Dials, Damaged uint64
+	// Connections is how many are open now.
+	Connections int
+}
+
+// Transport is one node's end of all its connections. It is safe for concurrent use.
+type Transport struct {
+	cfg Config
+	// idleAfter is how often a connection is checked, and closed if it has carried nothing.
+	idleAfter time.Duration
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	closing sync.RWMutex // orders the start of workers before Close
+	workers sync.WaitGroup
+
+	mu        sync.Mutex
+	links     map[route]*link
+	unflushed *link // a list, through link.next
+	gap       time.Duration
+	// gapOver calls Flush for the links that it has had to leave.
+	gapOver *time.Timer
+
+	refused     sync.Once
+	lastRefusal atomic.Int64 // when one was last logged, in Unix seconds
+
+	sentBytes, receivedBytes, sentFrames, receivedFrames atomic.Uint64
+	dropped, dials, damaged                              atomic.Uint64
+	connections                                          atomic.Int64
+}
+
+type route struct {
+	peer quorum.NodeID
+	lane Lane
+}
+
+// New returns a Transport that dials when it first has something to send.
+func New(cfg Config) *Transport {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{cfg: cfg, idleAfter: time.Minute, links: make(map[route]*link)}
+	t.gapOver = time.AfterFunc(0, t.Flush)
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Send queues a copy of payload until the next Flush, or drops it if too much is queued.
+// It makes no system call.
+func (t *Transport) Send(to quorum.NodeID, lane Lane, payload []byte) {
+	l := t.link(route{to, lane})
+	if l.enqueue(payload) {
+		t.mu.Lock()
+		l.next, t.unflushed = t.unflushed, l
+		t.mu.Unlock()
+	}
+}
+
+// SetGap sets the least time between two frames of data for one node. What is sent meanwhile joins
+// the next frame. That holds up neither a link that has been idle, nor a large frame, nor the control lane.
+func (t *Transport) SetGap(gap time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.gap = gap
+}
+
+// Flush starts what is queued on its way, or has that done when its gap is over. It does not wait.
+func (t *Transport) Flush() {
+	for l := t.takeDue(); l != nil; {
+		next := l.next // once it drains, l may be listed again
+		l.flush()
+		l = next
+	}
+}
+
+// takeDue takes the links that may send now off the list, and sets the timer for the rest.
+func (t *Transport) takeDue() (due *link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	listed := t.unflushed
+	t.unflushed = nil
+	if t.gap == 0 {
+		return listed
+	}
+	now, soonest := time.Now(), t.gap
+	for listed != nil {
+		l := listed
+		listed = l.next
+		if left := t.gap - now.Sub(l.flushedAt); l.lane == Data && left > 0 && l.queuedBytes() < worthAFrame {
+			soonest = min(soonest, left)
+			l.next, t.unflushed = t.unflushed, l
+		} else {
+			l.flushedAt = now
+			l.next, due = due, l
+		}
+	}
+	if t.unflushed != nil {
+		t.gapOver.Reset(soonest)
+	}
+	return due
+}
+
+// Serve accepts connections until l or the Transport is closed.
+func (t *Transport) Serve(l net.Listener) {
+	defer context.AfterFunc(t.ctx, func() { l.Close() })()
+	acceptAll(l, func(c net.Conn) {
+		if !t.spawn(func() { t.answer(c) }) {
+			c.Close()
+		}
+	})
+}
+
+// Loss returns what share of the packets for a node, since the last call, had to be sent again.
+func (t *Transport) Loss(to quorum.NodeID) float64 {
+	var allSent, allRepeated uint32
+	for _, lane := range []Lane{Control, Data} {
+		l := t.link(route{to, lane})
+		l.mu.Lock()
+		c := l.conn
+		l.mu.Unlock()
+		if c == nil {
+			continue
+		}
+		s, ok := socket(c.stream).(*net.TCPConn)
+		if !ok {
+			continue
+		}
+		if sent, repeated := tcp.Packets(s); sent != 0 {
+			allSent += sent - c.sent.Swap(sent)
+			allRepeated += repeated - c.repeated.Swap(repeated)
+		}
+	}
+	return min(float64(allRepeated)/float64(max(allSent, 1)), 1)
+}
+
+// Stats returns the counters.
+func (t *Transport) Stats() Stats {
+	return Stats{
+		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(),
+		SentFrames: t.sentFrames.Load(), ReceivedFrames: t.receivedFrames.Load(),
+		Dropped: t.dropped.Load(), Dials: t.dials.Load(), Damaged: t.damaged.Load(),
+		Connections: int(t.connections.Load()),
+	}
+}
+
+// Close drops what is queued and ends every connection. When it returns, so has every call
+// of Receive.
+func (t *Transport) Close() {
+	t.closing.Lock()
+	t.cancel()
+	t.closing.Unlock()
+	t.workers.Wait()
+}
+
+// spawn runs work on a goroutine that Close waits for, unless it is too late.
+func (t *Transport) spawn(work func()) bool {
+	t.closing.RLock()
+	defer t.closing.RUnlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.workers.Go(work)
+	return true
+}
+
+func (t *Transport) link(r route) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[r]
+	if l == nil {
+		l = &link{t: t, route: r}
+		t.links[r] = l
+	}
+	return l
+}
+
+// patience is how long the network may swallow packets before a connection is given up.
+// A cluster on a slow network has a long lease.
+func (t *Transport) patience() time.Duration {
+	if c := t.cfg.Meta().Cluster; c != nil {
+		return max(time.Second, 2*c.Lease)
+	}
+	return time.Second
+}
+
+func (t *Transport) isRemoved(id quorum.NodeID) bool {
+	n := t.cfg.Meta().Node(id)
+	return n != nil && n.State == meta.Removed
+}
+
+// acceptAll outlasts errors such as running out of file descriptors.
+func acceptAll(l net.Listener, handle func(net.Conn)) {
+	for {
+		switch c, err := l.Accept(); {
+		case err == nil:
+			handle(c)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(redialAfter)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// A connection opens with the dialler's hello and the other side's verdict. Then both send
+// frames. Numbers are little-endian, and checksums are CRC-32C.
+//
+//	hello:   magic, version (1), cluster (8), from (8), to (8), lane (1), checksum (4)
+//	verdict: magic, verdict (1), checksum (4)
+//	frame:   checksum of the rest (4), length (4), payloads
+//
+// No HTTP request or TLS record begins as the magic does.
+const (
+	magic   = "\xf7tutti"
+	version = 7
+
+	checksumBytes = 4
+	helloBytes    = len(magic) + 1 + 3*8 + 1 + checksumBytes
+	verdictBytes  = len(magic) + 1 + checksumBytes
+	headerBytes   = checksumBytes + 4
+)
+
+// MaxPayload is the most that one Send can carry.
+const MaxPayload = 64 << 20
+
+var (
+	errStranger = errors.New("the other side does not speak Tutti's peer protocol; check its address, and that both or neither use TLS")
+	errDamaged  = errors.New("received damaged data")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+type hello struct {
+	cluster  meta.ClusterID
+	from, to quorum.NodeID
+	lane     Lane
+}
+
+func (h hello) encode() []byte {
+	b := codec.AppendFixed(append([]byte(magic), version), h.cluster)
+	b = append(codec.AppendFixed(codec.AppendFixed(b, h.from), h.to), byte(h.lane))
+	return binary.LittleEndian.AppendUint32(b, checksum(b))
+}
+
+// readHello fails with wrongVersion as soon as it sees one, whatever the length of the rest.
+func readHello(in io.Reader) (hello, error) {
+	b := make([]byte, helloBytes)
+	const start = len(magic) + 1
+	if err := readGreeting(in, b[:start]); err != nil {
+		return hello{}, err
+	}
+	if b[len(magic)] != version {
+		return hello{}, wrongVersion
+	}
+	if _, err := io.ReadFull(in, b[start:]); err != nil {
+		return hello{}, err
+	}
+	r := codec.NewReader(b[start:])
+	h := hello{meta.ClusterID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), Lane(r.Byte())}
+	if !intact(b) || h.from == 0 || h.lane > Data {
+		return hello{}, errDamaged
+	}
+	return h, nil
+}
+
+func readGreeting(in io.Reader, b []byte) error {
+	if _, err := io.ReadFull(in, b); err != nil {
+		return err
+	}
+	if string(b[:len(magic)]) != magic {
+		return errStranger
+	}
+	return nil
+}
+
+func intact(greeting []byte) bool {
+	end := len(greeting) - checksumBytes
+	return binary.LittleEndian.Uint32(greeting[end:]) == checksum(greeting[:end])
+}
+
+// A verdict answers a hello. Any but welcome is an error, worded for the dialler.
+type verdict uint8
+
+const (
+	welcome verdict = iota
+	wrongVersion
+	wrongCluster
+	wrongNode
+	removed
+)
+
+func (v verdict) Error() string {
+	switch v {
+	case wrongVersion:
+		return "the nodes speak different versions of the peer protocol; run the same release on both"
+	case wrongCluster:
+		return "the address belongs to a node of another cluster"
+	case wrongNode:
+		return "the address now belongs to a different node of this cluster"
+	case removed:
+		return "the dialling node has been removed from the cluster; to use it again, empty its data directory and join afresh"
+	}
+	return fmt.Sprintf("refused for a reason that this release does not know (%d)", uint8(v))
+}
+
+func (v verdict) encode() []byte {
+	b := append([]byte(magic), byte(v))
+	return binary.LittleEndian.AppendUint32(b, checksum(b))
+}
+
+// readVerdict returns nil for a welcome.
+func readVerdict(in io.Reader) error {
+	b := make([]byte, verdictBytes)
+	if err := readGreeting(in, b); err != nil {
+		return err
+	}
+	if !intact(b) {
+		return errDamaged
+	}
+	if v := verdict(b[len(magic)]); v != welcome {
+		return v
+	}
+	return nil
+}
+
+// A frame is room for a header, then payloads. Frames are pooled, so a quiet link holds none.
+type frame struct {
+	bytes    []byte
+	payloads int
+	sent     int // bytes
+}
+
+var frames = sync.Pool{New: func() any { return &frame{bytes: make([]byte, headerBytes, 512)} }}
+
+func newFrame() *frame { return frames.Get().(*frame) }
+
+func (f *frame) release() {
+	const worthKeeping = 4 << 20
+	if cap(f.bytes) <= worthKeeping {
+		*f = frame{bytes: f.bytes[:headerBytes]}
+		frames.Put(f)
+	}
+}
+
+func (f *frame) add(payload []byte) {
+	f.bytes = append(f.bytes, payload...)
+	f.payloads++
+}
+
+func (f *frame) seal() []byte {
+	binary.LittleEndian.PutUint32(f.bytes[checksumBytes:], uint32(len(f.bytes)-headerBytes))
+	binary.LittleEndian.PutUint32(f.bytes, checksum(f.bytes[checksumBytes:]))
+	return f.bytes
+}
+
+const (
+	// quietReadBytes is all the buffer that a quiet connection holds.
+	quietReadBytes = 4 << 10
+	// busyReadBytes is borrowed for as long as reads fill the buffer, or a frame needs it.
+	busyReadBytes = 128 << 10
+)
+
+var busyBuffers = sync.Pool{New: func() any { return new([busyReadBytes]byte) }}
+
+// readFrames delivers the contents of frames until the stream fails or deliver says no.
+//
+// Frames that have arrived together are delivered together. Each delivery is one turn at the node's
+// lock, so otherwise a follower would get one frame done while its leader's clients made many.
+func readFrames(in io.Reader, deliver func(payload []byte, frames int) bool) error {
+	quiet := make([]byte, 0, quietReadBytes)
+	var borrowed *[busyReadBytes]byte
+	for buffer := quiet; ; {
+		n, readErr := in.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+n]
+		payload, frames, rest, err := joinFrames(buffer)
+		if frames > 0 && !deliver(payload, frames) {
+			return nil
+		}
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+		switch filled := len(buffer) == cap(buffer); {
+		case filled && borrowed == nil:
+			borrowed = busyBuffers.Get().(*[busyReadBytes]byte)
+			buffer = append(borrowed[:0], rest...)
+		case filled && frames == 0:
+			// A frame's length is not believed: memory grows only as bytes arrive.
+			buffer = slices.Grow(buffer, len(buffer))
+		case !filled && len(rest) == 0 && borrowed != nil:
+			busyBuffers.Put(borrowed)
+			buffer, borrowed = quiet, nil
+		case frames > 0:
+			buffer = append(buffer[:0], rest...)
+		}
+	}
+}
+
+// joinFrames checks the whole frames at the start of b, and closes up the headers between them.
+func joinFrames(b []byte) (payload []byte, frames int, rest []byte, err error) {
+	for rest = b; len(rest) >= headerBytes; frames++ {
+		length := binary.LittleEndian.Uint32(rest[checksumBytes:])
+		if length > MaxPayload {
+			return payload, frames, nil, errDamaged
+		}
+		size := headerBytes + int(length)
+		if size > len(rest) {
+			break
+		}
+		if binary.LittleEndian.Uint32(rest) != checksum(rest[checksumBytes:size]) {
+			return payload, frames, nil, errDamaged
+		}
+		if frames == 0 {
+			payload = rest[headerBytes:size]
+		} else {
+			payload = append(payload, rest[headerBytes:size]...)
+		}
+		rest = rest[size:]
+	}
+	return slices.Clip(payload), frames, rest, nil
+}

@@ -1,0 +1,199 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// This file is the one place where "sync before reply" lives. Saves collect in the open batch.
+// The driver cuts it, syncs it, and says so; meanwhile the next one fills. Whatever reports on
+// saved state waits here for the batch that holds the latest save.
+
+// Disk collects the open batch. Its methods copy their arguments and do no I/O.
+type Disk interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(from, to []byte)
+}
+
+// Traffic is a class of messages.
+type Traffic uint8
+
+const (
+	// LeaseTraffic must not queue behind the other classes.
+	LeaseTraffic Traffic = iota
+	// DataTraffic should arrive in order, or it costs repairs.
+	DataTraffic
+	GossipTraffic
+	// PingTraffic must wait wherever DataTraffic would, since it is there to time that.
+	PingTraffic
+)
+
+// Net sends payloads, which it copies. It may lose, repeat, reorder or join them.
+type Net interface {
+	Send(to quorum.NodeID, class Traffic, payload []byte)
+	// Loss returns what share of the packets for a node, since the last call, had to be sent again.
+	Loss(to quorum.NodeID) float64
+}
+
+// maxBacklogBytes is how much may wait for the disk before the node ignores its leaders.
+const maxBacklogBytes = 64 << 20
+
+// batch is what waits for one sync.
+type batch struct {
+	saved   int // bytes
+	answers mail
+	then    []func()
+}
+
+// mail is a queue of payloads, packed so that a busy node does not allocate for them.
+type mail struct {
+	bytes   []byte
+	letters []letter
+}
+
+type letter struct {
+	to  quorum.NodeID
+	end int
+}
+
+func (m *mail) add(to quorum.NodeID, payload []byte) {
+	m.bytes = append(m.bytes, payload...)
+	m.letters = append(m.letters, letter{to, len(m.bytes)})
+}
+
+// drain delivers the letters and empties the queue.
+func (m *mail) drain(deliver func(quorum.NodeID, []byte)) {
+	start := 0
+	for _, l := range m.letters {
+		deliver(l.to, m.bytes[start:l.end])
+		start = l.end
+	}
+	m.bytes, m.letters = recycle(m.bytes), m.letters[:0]
+}
+
+// recycle empties a buffer for reuse, unless one large message has bloated it.
+func recycle(b []byte) []byte {
+	if cap(b) > 1<<20 {
+		return nil
+	}
+	return b[:0]
+}
+
+type outbox struct {
+	open, syncing batch
+	cutAt         mono.Time // zero unless a sync is under way
+	dirtyMarks    []*hosted
+	stamp         uint64 // of the batch last cut; see Token
+
+	// loopback is this node's messages to itself, handled at the end of each event.
+	loopback []byte
+	// Scratch space for encoding and decoding.
+	key, buf []byte
+	inbox    inbox
+}
+
+// NeedsSync reports whether the driver should call Cut.
+func (c *Core) NeedsSync() bool { return c.open.saved > 0 && c.cutAt == 0 }
+
+// Cut closes the open batch. The driver must take everything given to the Disk so far, make
+// it durable in one atomic step, and then call Synced.
+func (c *Core) Cut() {
+	for _, h := range c.dirtyMarks {
+		prefetch.Value(&h.Durable)
+	}
+	for _, h := range c.dirtyMarks {
+		c.writeMark(h)
+	}
+	c.dirtyMarks = c.dirtyMarks[:0]
+	c.stampBatch()
+	c.open, c.syncing, c.cutAt = c.syncing, c.open, c.cfg.Clock.Now()
+}
+
+// Synced says that the batch last cut is on disk.
+func (c *Core) Synced() {
+	c.begin()
+	c.monitor.judge.Synced(c.env.Now.Sub(c.cutAt))
+	b := &c.syncing
+	then := b.then
+	b.saved, b.then, c.cutAt = 0, nil, 0
+	c.stats.Syncs++
+	// A disk without this batch is an old one as soon as the first answer has left.
+	c.cfg.Token.synced.Store(c.stamp)
+	b.answers.drain(func(to quorum.NodeID, payload []byte) { c.transmit(to, DataTraffic, payload) })
+	for _, f := range then {
+		f()
+	}
+	c.end()
+}
+
+// unsynced returns the batch that holds the latest save, or nil if that is on disk.
+func (c *Core) unsynced() *batch {
+	switch {
+	case c.open.saved > 0:
+		return &c.open
+	case c.cutAt != 0:
+		return &c.syncing
+	}
+	return nil
+}
+
+// answer sends a payload once everything saved so far is on disk.
+func (c *Core) answer(to quorum.NodeID, payload []byte) {
+	if b := c.unsynced(); b != nil {
+		b.answers.add(to, payload)
+	} else {
+		c.transmit(to, DataTraffic, payload)
+	}
+}
+
+// afterSync calls f once everything saved so far is on disk.
+func (c *Core) afterSync(f func()) {
+	if b := c.unsynced(); b != nil {
+		b.then = append(b.then, f)
+	} else {
+		f()
+	}
+}
+
+func (c *Core) backlogged() bool {
+	limit := cmp.Or(c.cfg.BacklogBytes, maxBacklogBytes)
+	// What has been saved must be written before anything can be deleted, so it must fit on the disk.
+	if c.diskRoom > room.Plenty {
+		limit /= 4
+	}
+	return c.open.saved+len(c.open.answers.bytes)+len(c.syncing.answers.bytes) > limit
+}
+
+func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
+	if to == c.cfg.Self {
+		c.loopback = append(c.loopback, payload...)
+		return
+	}
+	switch n := uint64(len(payload)); class {
+	case LeaseTraffic, PingTraffic:
+		c.stats.LeaseSentBytes += n
+	case DataTraffic:
+		c.stats.DataSentBytes += n
+	case GossipTraffic:
+		c.stats.GossipSentBytes += n
+	}
+	c.cfg.Net.Send(to, class, payload)
+}
+
+// end finishes an event.
+func (c *Core) end() {
+	for done := 0; done < len(c.loopback); {
+		payload := c.loopback[done:]
+		rest, err := c.dispatch(c.cfg.Self, payload)
+		if err != nil {
+			panic("core: cannot read its own message: " + err.Error())
+		}
+		done += len(payload) - len(rest)
+	}
+	c.loopback = recycle(c.loopback)
+}

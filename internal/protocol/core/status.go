@@ -1,0 +1,132 @@
+package core
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
+)
+
+// Status is what a node can tell an operator.
+type Status struct {
+	Leaving, DiskStalled, Full bool
+	Clock                      wallclock.Status
+	// Aside says why the node is set aside, and is empty if it is not.
+	Aside string
+	// Probation is set if it seems well again, and only has to stay so.
+	Probation bool
+	// AsideNeighbours lists the neighbours that say that they are set aside.
+	AsideNeighbours quorum.List
+	// Heard lists the neighbours that it can hear, Silent the rest, and Lost the nodes gone for good.
+	Heard, Silent, Lost quorum.List
+	// Peers has one entry for each ensemble that it is a member of.
+	Peers []ensemble.Status
+	// Ahead has the views that its peers have had from others, and gossip has not yet brought.
+	Ahead []*meta.Ensemble
+	// Elections lists the last few that it won, oldest first.
+	Elections []Election
+}
+
+// Election is one leadership that a node gained.
+type Election struct {
+	Ensemble quorum.EnsembleID
+	Epoch    quorum.Epoch
+	At       kv.Wall
+	// Handover is set if the last leader chose this one.
+	Handover bool
+}
+
+// Stats is a node's counters since it started, and its gauges.
+type Stats struct {
+	// Elections does not include Handovers.
+	Elections, Handovers                           uint64
+	GossipSentBytes, LeaseSentBytes, DataSentBytes uint64
+	RepairBytes, Syncs                             uint64
+	// SetAside counts the times that the node has been set aside.
+	SetAside uint64
+
+	// Waiting is the number of clients' requests that the node holds.
+	Waiting int
+	// Hosted counts the ensembles that it is a member of, and Leading those that it leads.
+	Hosted, Leading int
+	Neighbours      int
+	Keys            int
+	// KeyBytes is what the memory limit applies to.
+	KeyBytes int64
+}
+
+const recentElections = 128
+
+// Status describes the node.
+func (c *Core) Status() Status {
+	env := &c.env
+	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Health.Room > room.Plenty,
+		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
+	s.Aside = c.monitor.reason()
+	s.Probation = s.Aside != "" && !c.monitor.ailing
+	s.AsideNeighbours = c.monitor.asideNeighbours()
+	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
+	c.begin()
+	for _, h := range c.hosted {
+		if rec := c.Meta().Ensemble(h.id); rec != nil && rec.View.Version < h.View.Version {
+			s.Ahead = append(s.Ahead, &meta.Ensemble{ID: h.id, View: h.View})
+		}
+		if h.Members() != nil {
+			h.mu.Lock()
+			s.Peers = append(s.Peers, h.Status())
+			h.mu.Unlock()
+		}
+	}
+	return s
+}
+
+// Stats returns the node's counters and gauges.
+func (c *Core) Stats() Stats {
+	s := c.stats
+	s.RepairBytes, s.Waiting, s.KeyBytes = c.env.RepairedBytes, c.env.Waiting, c.needs.memory.needed
+	up, silent := c.env.Leases.Neighbours(c.env.Now)
+	s.Neighbours = len(up) + len(silent)
+	for _, h := range c.hosted {
+		if h.Members() != nil {
+			s.Hosted++
+			s.Keys += h.Keys.ClientKeys()
+		}
+		if !h.Committed().IsZero() {
+			s.Leading++
+		}
+	}
+	return s
+}
+
+// Peer returns this node's peer of an ensemble, or nil, for checkers to look at.
+func (c *Core) Peer(id quorum.EnsembleID) *ensemble.Peer {
+	if h := c.peer(id); h != nil {
+		return &h.Peer
+	}
+	return nil
+}
+
+// Leases returns this node's heartbeats, for checkers to look at.
+func (c *Core) Leases() *lease.Table { return c.env.Leases }
+
+func (c *Core) countElection(h *hosted, handover bool) {
+	if handover {
+		c.stats.Handovers++
+	} else {
+		c.stats.Elections++
+	}
+	if rec := c.Meta().Ensemble(h.id); rec != nil && c.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
+		c.cfg.Log.Debug("elected", "ensemble", h.id, "handover", handover, "after_lease", c.env.Leases.Unsupported(rec.Leader.Node, c.env.Now))
+	}
+	if len(c.elections) == 2*recentElections {
+		c.elections = slices.Delete(c.elections, 0, recentElections)
+	}
+	c.elections = append(c.elections, Election{h.id, h.Committed().Epoch, c.roughTime(), handover})
+}

@@ -1,0 +1,126 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
+)
+
+// This file ties package wallclock to the rest of the node.
+
+// ErrTimeUnknown means that the node does not know the time of day, for now.
+var ErrTimeUnknown = errors.New("this node does not know the time: half of the fleet must be running, with clocks that agree")
+
+// unknownPatience is how long a node may be without the time before its log says so.
+const unknownPatience = 3 * time.Second
+
+// wallNews is what the peers and the log have been told about the time of day.
+type wallNews struct {
+	// told is set if there was a time at the last tick, and lapsed if some event since had none.
+	told, lapsed bool
+	// unknownSince is zero while the time is known.
+	unknownSince               mono.Time
+	warnedUnknown, warnedWrong bool
+}
+
+// TimeOfDay returns the fleet's time, or zero if it is not known. Any goroutine may call it.
+func (c *Core) TimeOfDay() kv.Wall { return c.wall.At(c.cfg.Clock.Now()) }
+
+// Timekeepers returns the nodes, other than lost ones, by whose clocks this one goes, for checkers to look at.
+func (c *Core) Timekeepers() quorum.List { return c.wall.Members() }
+
+// UnixSecond returns TimeOfDay in the unit of generations, or ErrTimeUnknown.
+func (c *Core) UnixSecond() (uint32, error) {
+	wall := c.TimeOfDay()
+	if wall == 0 {
+		return 0, ErrTimeUnknown
+	}
+	return uint32(wall / 1e6), nil
+}
+
+// roughTime is the time of day for display, where a guess is better than nothing.
+func (c *Core) roughTime() kv.Wall { return cmp.Or(c.env.Wall, c.cfg.Clock.Read().System) }
+
+// tickWall brings Env.Wall up to date, and reports whether the peers must tick because of it.
+func (c *Core) tickWall() bool {
+	news := &c.wallNews
+	c.wall.Tick(c.cfg.Clock.Read())
+	c.env.Wall = c.wall.At(c.env.Now)
+	c.env.KnowsTime = c.wall.Status().Known
+	told := c.env.Wall != 0
+	changed := told != news.told || (told && news.lapsed)
+	if news.told && !told {
+		// This cannot be left to their ticks, since a round that is broken off may outlast the pause.
+		for _, h := range c.hosted {
+			h.mu.Lock()
+			h.LoseTime()
+			h.mu.Unlock()
+		}
+	}
+	news.told = told
+	news.lapsed = false
+	c.logWall()
+	return changed
+}
+
+func (c *Core) logWall() {
+	news, status, log := &c.wallNews, c.wall.Status(), c.cfg.Log
+	if !status.Known {
+		news.unknownSince = cmp.Or(news.unknownSince, c.env.Now)
+		if !news.warnedUnknown && c.env.Now.Sub(news.unknownSince) >= unknownPatience {
+			news.warnedUnknown = true
+			log.Warn("this node does not know the time, so it can neither start nor end a hold: half of the fleet must be in reach, with clocks that agree")
+		}
+		return
+	}
+	if news.warnedUnknown {
+		log.Info("this node knows the time now")
+	}
+	news.unknownSince = 0
+	news.warnedUnknown = false
+
+	wrong := status.SystemError != 0
+	if wrong && !news.warnedWrong {
+		log.Warn("the system clock is wrong, so this node goes by the fleet's time: check NTP", "ahead_by", status.SystemError.Round(time.Millisecond))
+	}
+	if !wrong && news.warnedWrong {
+		log.Info("the system clock agrees with the fleet's time again")
+	}
+	news.warnedWrong = wrong
+}
+
+// updateRoster must be called before the metadata that changed the roster can count as confirmed.
+func (c *Core) updateRoster() {
+	c.wall.SetRoster(wallclock.RosterOf(c.Meta(), c.env.Lost), c.Confirmed())
+	c.env.Wall = c.wall.At(c.env.Now)
+}
+
+func (c *Core) heardRoster(from quorum.NodeID, version uint64) {
+	c.wall.Heard(c.env.Now, from)
+	c.wall.HeardRoster(c.env.Now, version, c.Confirmed())
+	c.env.Wall = c.wall.At(c.env.Now)
+}
+
+func isNode(rec meta.Record) bool {
+	_, ok := rec.(*meta.Node)
+	return ok
+}
+
+// Questions and answers travel with the heartbeats, since any wait behind data would blur them.
+func (c *Core) askTime(to quorum.NodeID, q wallclock.Question) {
+	c.buf = q.Append(c.start(tagTimeQuestion))
+	c.transmit(to, LeaseTraffic, c.buf)
+}
+
+func (c *Core) answerTime(to quorum.NodeID, q wallclock.Question) {
+	if a := c.wall.Answer(c.cfg.Clock.Read(), q); a != nil {
+		c.buf = a.Append(c.start(tagTimeAnswer))
+		c.transmit(to, LeaseTraffic, c.buf)
+	}
+}

@@ -1,0 +1,220 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/gossip"
+	"github.com/brightgate/tutti/internal/protocol/health"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
+)
+
+// A payload is any number of messages, each a tag and a body that delimits itself. The
+// transport's handshake carries the version of all this.
+const (
+	tagBeat byte = iota + 1 // a lease.Beat, the version of the sender's wallclock.Roster, and a health.Note
+	tagEnsemble
+	tagGossip
+	tagReport    // a meta.Report, and the sender's boot if it wants its metadata confirmed
+	tagConfirm   // that boot, and the revision that it must reach
+	tagStalls    // the size of a probe, and some of the sender's stuck leaders
+	tagObjection // one of the receiver's stalls, in which the sender would do better
+	tagCheckRoot // asks the root's leader to check its links
+	tagTimeQuestion
+	tagTimeAnswer
+	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
+	tagPing          // a health.Stamp
+	tagListen        // the nodes that the root's leader watches, and does not hear
+	tagHeard         // those of them that a member of the root hears
+)
+
+// Receive handles a payload from another node. It stops at the first malformed message.
+func (c *Core) Receive(from quorum.NodeID, payload []byte) (err error) {
+	for len(payload) > 0 && err == nil {
+		payload, err = c.ReceiveSome(from, payload)
+	}
+	return err
+}
+
+// ReceiveSome is Receive, except that it stops after a few milliseconds' work and returns the rest
+// of the payload, so that the driver can let other events in. One payload may join many megabytes of
+// writes, or steps of many repairs.
+func (c *Core) ReceiveSome(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+	if from == c.cfg.Self {
+		return nil, fmt.Errorf("a message claims to be from this node, %v", from)
+	}
+	c.begin()
+	rest, err = c.dispatch(from, payload)
+	// Not deferred: after a panic it would wait for ever for the lock of the peer that panicked.
+	c.end()
+	return rest, err
+}
+
+// turnBytes is how much of a payload is handled in one turn, give or take a few messages.
+const turnBytes = 64 << 10
+
+// dispatch handles one turn's worth of a payload, and returns the rest.
+func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+	r := codec.NewReader(payload)
+	repaired := false
+	for r.More() && !repaired && len(payload)-r.Len() < turnBytes {
+		switch tag := r.Byte(); tag {
+		case tagEnsemble:
+			messages, hints := c.inbox.read(&r, c.hasher)
+			c.Prefetch(hints)
+			for i := range messages {
+				c.onEnsemble(from, &messages[i])
+				repaired = messages[i].IsRepairStep()
+			}
+			c.inbox.forget(len(messages))
+		case tagBeat:
+			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
+				c.heardRoster(from, roster)
+				c.env.Leases.Receive(c.env.Now, from, b)
+				c.env.NoteHeadroom(from, note.Short, note.Headroom, note.Sharers)
+				c.monitor.onNote(from, note)
+			}
+		case tagTimeQuestion:
+			if q := wallclock.ReadQuestion(&r); r.Err() == nil {
+				c.answerTime(from, q)
+			}
+		case tagTimeAnswer:
+			if a := wallclock.ReadAnswer(&r); r.Err() == nil {
+				c.wall.Receive(c.cfg.Clock.Read(), a)
+			}
+		case tagGossip:
+			if m := gossip.ReadMessage(&r); r.Err() == nil {
+				c.gossip.Receive(from, m)
+			}
+		case tagReport:
+			if report, boot := meta.ReadReport(&r), quorum.Boot(r.Fixed()); r.Err() == nil {
+				c.onReport(from, report, boot)
+			}
+		case tagConfirm:
+			if boot, revision := quorum.Boot(r.Fixed()), meta.Revision(r.Uint()); r.Err() == nil {
+				c.onConfirm(from, boot, revision)
+			}
+		case tagStalls:
+			c.monitor.onStalls(from, &r)
+		case tagObjection:
+			if stall := readStall(&r); r.Err() == nil {
+				c.monitor.onObjection(from, stall)
+			}
+		case tagRelayedReport:
+			// It goes no further, or two peers that each take the other for the leader would loop.
+			if report := meta.ReadReport(&r); r.Err() == nil && c.term != nil {
+				c.onReport(from, report, 0)
+			}
+		case tagPing:
+			if stamp := health.ReadStamp(&r); r.Err() == nil {
+				c.monitor.judge.ReceivePing(c.env.Now, from, stamp)
+			}
+		case tagListen:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onListen(from, nodes)
+			}
+		case tagHeard:
+			if nodes := quorum.ReadList(&r, meta.MaxNodes); r.Err() == nil {
+				c.onHeard(from, nodes)
+			}
+		case tagCheckRoot:
+			c.onCheckRoot()
+		default:
+			r.Require(false)
+		}
+	}
+	if err := r.Err(); err != nil {
+		return nil, fmt.Errorf("message from node %v: %w", from, err)
+	}
+	return r.Rest(), nil
+}
+
+// inbox is room to decode several of the ensembles' messages before handling any.
+type inbox struct {
+	messages [lookahead]ensemble.Message
+	hints    []kv.Hint
+}
+
+// lookahead is about how many loads a processor can wait for at once.
+const lookahead = 16
+
+// read decodes the message whose tag has just been read, and some that follow it.
+func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []kv.Hint) {
+	hints, n := in.hints[:0], 0
+	available := r.Len()
+	for {
+		m := &in.messages[n]
+		if m.Read(r); r.Err() != nil {
+			break
+		}
+		n++
+		if len(m.Changes) == 0 {
+			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Write: true})
+		}
+		for _, change := range m.Changes[:min(len(m.Changes), kv.HintsPerRequest)] {
+			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: hasher.Hash(change.Key), Write: true})
+		}
+		enough := n == lookahead || m.IsRepairStep() || available-r.Len() >= turnBytes
+		if enough || !r.Skip(tagEnsemble) {
+			break
+		}
+	}
+	in.hints = hints
+	return in.messages[:n], hints
+}
+
+// forget lets go of the payload, and of the room that a large message took.
+func (in *inbox) forget(used int) {
+	for i := range used {
+		m := &in.messages[i]
+		if clear(m.Changes); cap(m.Changes) > lookahead {
+			m.Changes = nil
+		}
+		m.Request.Questions = nil
+		m.Reply.Differences = nil
+	}
+}
+
+func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
+	bringsKeys := m.Kind == ensemble.Write || m.Kind == ensemble.Seal || m.Kind == ensemble.State
+	if bringsKeys && from != c.cfg.Self && c.backlogged() {
+		return
+	}
+	h := c.peer(m.Ensemble)
+	if h == nil {
+		if !m.HasLists() || int(m.Ensemble)+1 >= len(c.peers) {
+			return
+		}
+		h = c.hostEmpty(m.Ensemble)
+	}
+	h.mu.Lock()
+	c.release(h, h.Receive(from, m))
+}
+
+// start begins a payload in the scratch buffer.
+func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
+
+func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
+	c.buf = codec.AppendUint(b.Append(c.start(tagBeat)), c.wall.RosterVersion())
+	note := c.monitor.judge.Note(c.env.Now, to)
+	note.Short, note.Headroom = c.env.Headroom < health.ShortBelow, c.env.Headroom
+	c.buf = note.Append(c.buf)
+	c.buf = append(c.buf, c.monitor.stalls...)
+	c.transmit(to, LeaseTraffic, c.buf)
+}
+
+// Peek decodes the ensemble's message that a payload starts with, if it does, for checkers and
+// traces to look at.
+func Peek(payload []byte, m *ensemble.Message) bool {
+	r := codec.NewReader(payload)
+	if r.Byte() != tagEnsemble {
+		return false
+	}
+	m.Read(&r)
+	return r.Err() == nil
+}

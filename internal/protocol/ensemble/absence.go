@@ -1,0 +1,67 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// absence is how long an ensemble has waited for a leader, and for the last of its members. An
+// operator may limit the second wait (Env.ResumeAfter). Its length has no part in safety, which
+// rests on quorum.Rule.Elects: it only makes it rare that the ensemble needs so much of its disks.
+type absence struct {
+	// leaderlessSince is zero while this peer is proven and has a leader.
+	leaderlessSince mono.Time
+	// heard is set if a leader has sent this peer anything since it last had none. A leader that has stopped,
+	// and whose release was lost, seems to lead whenever its node is supported. That must not end the wait.
+	heard bool
+	// The wait for the last member runs while there is no leader and at most one member is down. That
+	// member's heartbeats do not end it, because it may send them and never vote. The wait has been
+	// running since waitRunsSince, which is zero if it is not, and had run for waitedBefore until then.
+	waitRunsSince mono.Time
+	waitedBefore  time.Duration
+}
+
+func (p *Peer) tickAbsence() {
+	env := p.env
+	hasLeader := !p.Committed().IsZero() || p.led()
+	p.heard = p.heard && hasLeader
+	if p.retired() || p.proven && hasLeader && (p.heard || p.lead != nil || p.leaderlessSince == 0) {
+		p.absence = absence{}
+		return
+	}
+	if p.leaderlessSince == 0 {
+		p.leaderlessSince = env.Now
+	}
+	p.waitedBefore = p.waited()
+	p.waitRunsSince = 0
+	if hasLeader {
+		p.waitedBefore = 0
+	} else if p.rule.Absent(p.membersUp()) <= 1 {
+		p.waitRunsSince = env.Now
+	}
+}
+
+// waited returns how long the last member has been waited for.
+func (p *Peer) waited() time.Duration {
+	if p.waitRunsSince == 0 {
+		return p.waitedBefore
+	}
+	return p.waitedBefore + p.env.Now.Sub(p.waitRunsSince)
+}
+
+// excuses reports whether this node's copy of the settings lets an election do without one member.
+func (e *Env) excuses() bool { return e.ResumeAfter > 0 }
+
+// resumesIn returns how much longer the last member must be waited for, if there is a limit.
+func (p *Peer) resumesIn() (wait time.Duration, limited bool) {
+	if !p.env.excuses() || p.waitRunsSince == 0 {
+		return 0, false
+	}
+	return max(0, p.env.ResumeAfter-p.waited()), true
+}
+
+func (p *Peer) membersUp() quorum.Set {
+	return p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Up })
+}

@@ -1,0 +1,415 @@
+package ensemble
+
+import (
+	"maps"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+)
+
+type phase uint8
+
+const (
+	polling phase = iota
+	preparing
+	confirming
+	fetching
+)
+
+// campaign is an attempt to be elected, up to the moment at which sealing starts.
+type campaign struct {
+	peer *Peer
+
+	phase     phase
+	epoch     quorum.Epoch // zero while polling
+	inherited bool
+	ballots   map[quorum.NodeID]ballot
+
+	// round counts the rounds of confirming. Each covers the promises that had arrived when it began (F1).
+	// closed is the one that chose the source.
+	round, closed uint64
+
+	// source is the promiser with the highest mark, once fetching. While polling, it is any member
+	// from which this peer copies in order to be proven.
+	source quorum.NodeID
+	// silent is the first source that has sent nothing for a whole lease, or zero.
+	silent     quorum.NodeID
+	progressAt mono.Time
+	askAt      mono.Time
+	asked      int // times in this phase
+}
+
+// ballot is one peer's answer to the poll or, later, its promise.
+type ballot struct {
+	at      mono.Time
+	boot    quorum.Boot
+	proven  bool
+	excuses bool
+	mark    Mark
+	summary repair.Summary
+	// firstRound is the first round of confirming that can count this promise, and confirmed the
+	// last that the peer has answered.
+	firstRound, confirmed uint64
+}
+
+// hopeless reports whether polls have failed for so long that clients should not wait.
+func (c *campaign) hopeless() bool { return c != nil && c.phase == polling && c.asked > 7 }
+
+// isFresh reports whether an answer to the poll is recent enough to count.
+func (c *campaign) isFresh(b ballot) bool {
+	env := c.peer.env
+	return env.Now < b.at.Add(env.Leases.Period())
+}
+
+func (c *campaign) tick() mono.Time {
+	p, env := c.peer, c.peer.env
+	hasCause := p.quorumInReach() || c.phase == polling && p.hasCauseToPoll()
+	if env.Health.Stalled || !hasCause || c.phase != polling && env.Now >= c.progressAt.Add(p.electionPatience()) {
+		c.concede()
+		return env.Now
+	}
+	if c.phase == fetching && c.silent == 0 && env.Now >= c.progressAt.Add(env.Leases.Period()) {
+		c.silent = c.source
+		c.askAt = env.Now
+	}
+	if env.Now >= c.askAt {
+		if p.missingFounder() != 0 {
+			env.Notify(p.id, FounderMissing)
+		}
+		c.ask()
+	}
+	return c.askAt
+}
+
+// electionPatience is how long an election may go without progress. An answer waits for the sync that
+// is under way and then for its own, and a step of a fetch may do so on this peer's disk as well.
+func (p *Peer) electionPatience() time.Duration {
+	env := p.env
+	return env.stall() + p.slowestDiskWait() + env.diskWait(env.SyncTime(env.Self))
+}
+
+// slowestDiskWait is how long an answer may wait for the disk of any other member that is up.
+func (p *Peer) slowestDiskWait() time.Duration {
+	env := p.env
+	var slowest time.Duration
+	for _, id := range p.members {
+		if id != env.Self && env.neighbour(id).Up {
+			slowest = max(slowest, env.SyncTime(id))
+		}
+	}
+	return env.diskWait(slowest)
+}
+
+// concede ends a campaign. This peer has had its turn, so it stands again only after all the others.
+func (c *campaign) concede() {
+	p := c.peer
+	if c.phase != polling {
+		p.giveTurn(p.env.Self, 0)
+		c.noteHoldUp()
+	}
+	p.campaign = nil
+	// Those that have promised go on waiting for it.
+	p.orphanedAt = p.env.Now.Add(p.env.Leases.Period())
+}
+
+// ask sends the current phase's request to those who have not answered it.
+func (c *campaign) ask() {
+	p, env := c.peer, c.peer.env
+	// Peers stop supporting a silent leader at almost the same moment, so the first retries
+	// come quickly.
+	c.askAt = env.Now.Add(env.Leases.Period() / 64 << min(c.asked, 5))
+	c.asked++
+	if c.phase == polling && !p.mayPromise(env.Self) {
+		return
+	}
+	if c.phase >= confirming && c.hasUncoveredPromise() {
+		c.round++
+	}
+	awaitsDisks := env.Now < c.progressAt.Add(p.slowestDiskWait())
+	for _, id := range p.members {
+		b, answered := c.ballots[id]
+		switch {
+		case !env.neighbour(id).Up:
+		case c.phase == polling:
+			p.send(id, &Message{Kind: Poll, Proven: p.proven, Released: p.released, Heir: p.heir})
+		case !answered:
+			p.send(id, &Message{Kind: Prepare, Epoch: c.epoch, Released: p.released})
+		case c.phase == confirming && (b.confirmed < c.round || awaitsDisks), c.phase == fetching:
+			// During a long fetch, or while a promise may still be waiting for its disk, this keeps the others from standing.
+			p.send(id, &Message{Kind: Confirm, Epoch: c.epoch, Round: c.round, Vouch: b.boot})
+		}
+	}
+}
+
+// hasUncoveredPromise reports whether a promise has arrived since the last round of confirming began.
+// If that round is slow, as when one of its peers has exited, the next can use the newcomer instead.
+func (c *campaign) hasUncoveredPromise() bool {
+	for _, b := range c.ballots {
+		if b.firstRound > c.round {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *campaign) enter(next phase) {
+	c.phase, c.progressAt, c.asked = next, c.peer.env.Now, 2
+	c.ask()
+}
+
+func (c *campaign) prepare() {
+	p := c.peer
+	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
+	// Even if its own promise is never given, this boot must not use the number again.
+	p.highest = c.epoch.Number
+	c.ballots = nil
+	c.enter(preparing)
+}
+
+// underNewView carries on under a new view. Promises stay good, but those that have been
+// confirmed may no longer be a quorum.
+func (c *campaign) underNewView() {
+	if c.phase > preparing {
+		c.prepare()
+	}
+}
+
+func (p *Peer) onVote(from quorum.NodeID, m *Message) {
+	c, env := p.campaign, p.env
+	p.highest = max(p.highest, m.Promised.Number)
+	if !m.Leader.IsZero() && !m.Leader.Less(p.rumour) {
+		p.rumour, p.rumourUntil = m.Leader, env.Now.Add(env.Leases.Period())
+	}
+	if c == nil || m.Epoch != c.epoch {
+		return
+	}
+	b, promised := c.ballots[from]
+	switch {
+	case m.Kind == Unwilling && c.phase == polling:
+		delete(c.ballots, from)
+	case m.Kind == Willing && c.phase == polling, m.Kind == Promise && c.phase == preparing,
+		m.Kind == Promise && c.phase >= confirming && !promised:
+		if c.ballots == nil {
+			c.ballots = map[quorum.NodeID]ballot{}
+		}
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
+			mark: m.Mark, summary: m.Summary, firstRound: c.round + 1}
+	case m.Kind == Confirmed && c.phase >= confirming && promised && m.Boot == b.boot:
+		// Only the boot that promised can say that the promise was not forgotten (F1).
+		b.confirmed = max(b.confirmed, m.Round)
+		c.ballots[from] = b
+	case m.Kind == State && c.phase == fetching && from == c.source:
+		c.onState(m)
+		return
+	case m.Kind == State && c.phase == polling && from == c.source:
+		c.copyProof(m)
+		return
+	default:
+		return
+	}
+	switch c.phase {
+	case polling:
+		if c.elects(c.ballots, c.isFresh) {
+			c.standOrGiveWay()
+		} else {
+			c.seekProof(from)
+		}
+	case preparing:
+		if c.elects(c.ballots, func(ballot) bool { return true }) {
+			c.enter(confirming)
+		}
+	case confirming, fetching:
+		if m.Kind == Confirmed {
+			c.closeRound(m.Round)
+		} else if c.phase == fetching {
+			c.ask() // This promise may complete a quorum without the source.
+		}
+	}
+}
+
+// closeRound chooses the source if a quorum have answered the given round, or a later one. A member
+// that cannot send its state may well have the highest mark, by a write that nobody else received.
+// Any quorum has every committed write, so a suspect source is left as soon as there is one without it.
+func (c *campaign) closeRound(round uint64) {
+	ballots := maps.Clone(c.ballots)
+	if c.phase == fetching {
+		if !c.suspects(c.source) {
+			return
+		}
+		maps.DeleteFunc(ballots, func(id quorum.NodeID, _ ballot) bool { return c.suspects(id) })
+	}
+	if !c.elects(ballots, func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
+		return
+	}
+	c.ballots = ballots
+	c.closed = round
+	c.dropLatePromises()
+	c.takeHighest()
+}
+
+// suspects reports whether a member may be unable to send its state. Once it is known who fails to,
+// a member that is merely set aside is the better choice.
+func (c *campaign) suspects(id quorum.NodeID) bool {
+	env := c.peer.env
+	return id == c.silent || c.silent == 0 && id != env.Self && env.neighbour(id).Aside
+}
+
+// dropLatePromises forgets those that arrived after the closed round began. It says nothing of them,
+// so no seal may prove their boots.
+func (c *campaign) dropLatePromises() {
+	maps.DeleteFunc(c.ballots, func(_ quorum.NodeID, b ballot) bool { return b.firstRound > c.closed })
+}
+
+// standOrGiveWay follows a successful poll. Nobody is served while a candidate fetches, and marks
+// cannot say how much that would be. So unless the ensemble is small, a candidate that is behind
+// lets the peer with the highest mark stand instead, and is repaired afterwards. It does so only
+// once, because that peer may be unable to win.
+func (c *campaign) standOrGiveWay() {
+	p, env := c.peer, c.peer.env
+	bestID := env.Self
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		if c.ballots[bestID].mark.Less(c.ballots[id].mark) && !env.neighbour(id).Aside {
+			bestID = id
+		}
+	}
+	best := c.ballots[bestID].summary
+	hasBestState := bestID == env.Self || best.Digest == p.Keys.Digest()
+	fetchIsQuick := env.RepairLimits.Quick(best) && env.RepairLimits.Quick(p.summary())
+	if hasBestState || fetchIsQuick || p.gaveWay {
+		c.prepare()
+		return
+	}
+	c.giveWay()
+	p.send(bestID, &Message{Kind: Stand})
+}
+
+// giveWay ends a campaign in favour of a peer that would have less to copy.
+func (c *campaign) giveWay() {
+	p := c.peer
+	p.gaveWay = true
+	p.giveTurn(p.env.Self, 0)
+	c.concede()
+}
+
+// onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.
+func (p *Peer) onStand() {
+	leaderless := p.lead == nil && !p.led()
+	if leaderless && p.campaign == nil && !p.retired() {
+		p.campaign = &campaign{peer: p}
+		p.campaign.ask()
+	}
+}
+
+// elects reports whether the ballots that count are enough to elect this peer, and include its own.
+func (c *campaign) elects(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) bool {
+	p := c.peer
+	votes := c.votes(ballots, counts)
+	// After a loss any member may have the last copy of a write, so the choice of a state awaits them all.
+	// No founding view is installed without them anyway, except the root's.
+	if p.View.Founding() && p.id != quorum.Root && p.rule.Absent(votes.Given) > 0 {
+		return false
+	}
+	return votes.Given.Has(p.index(p.env.Self)) && p.rule.Elects(votes)
+}
+
+func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) (v quorum.Votes) {
+	p, env := c.peer, c.peer.env
+	wait, limited := p.resumesIn()
+	waitIsOver := limited && wait == 0
+	for i, id := range p.members {
+		if env.Lost.Has(id) {
+			v.Lost = v.Lost.With(i)
+		}
+		b, ok := ballots[id]
+		if !ok || !counts(b) {
+			continue
+		}
+		v.Given = v.Given.With(i)
+		if b.proven {
+			v.Proven = v.Proven.With(i)
+		}
+		if !b.mark.IsZero() {
+			v.Marked = v.Marked.With(i)
+		}
+		if b.excuses && waitIsOver {
+			v.Excusing = v.Excusing.With(i)
+		}
+	}
+	return v
+}
+
+// takeHighest starts on the state of the promiser with the highest mark.
+func (c *campaign) takeHighest() {
+	p := c.peer
+	c.source = p.env.Self
+	for _, id := range p.members {
+		if c.ballots[c.source].mark.Less(c.ballots[id].mark) {
+			c.source = id
+		}
+	}
+	best := c.ballots[c.source]
+	if best.mark.IsZero() {
+		p.clearKeys()
+	}
+	if c.source == p.env.Self || best.summary.Digest == p.Keys.Digest() {
+		c.win(best.mark.Seq)
+		return
+	}
+	if p.declinesFetch(best.summary) {
+		c.giveWay()
+		return
+	}
+	c.enter(fetching)
+	c.onState(&Message{Kind: State, Epoch: c.epoch, Mark: best.mark, Summary: best.summary})
+}
+
+func (c *campaign) onState(m *Message) {
+	p := c.peer
+	if m.Mark != c.ballots[c.source].mark {
+		c.concede()
+		return
+	}
+	c.progressAt = p.env.Now
+	if p.catchUp(c.source, m) {
+		c.dropLatePromises()
+		c.win(m.Mark.Seq)
+	} else if p.lacksRoomToCopy(m.Summary, true) {
+		c.giveWay()
+	}
+}
+
+// win seals this peer, whose keys are now the chosen state, and starts on the rest.
+func (c *campaign) win(seq kv.Seq) {
+	p := c.peer
+	if p.paidToken {
+		p.env.campaigns.Refund()
+	}
+	p.paidToken = false
+	p.follow(c.epoch)
+	p.campaign = nil
+	p.endRepair()
+	p.setMark(Mark{c.epoch, max(seq, kv.FirstSeq(p.View.Generation))})
+	p.lead = newLeadership(p, c)
+	p.lead.underNewView()
+}
+
+// onOutbid handles word that a peer has promised more than this one's epoch.
+func (p *Peer) onOutbid(m *Message) {
+	p.highest = max(p.highest, m.Promised.Number)
+	switch {
+	case !p.holds(m.Epoch) || !m.Epoch.Less(m.Promised):
+	case p.campaign != nil:
+		// A poll shows whether that candidate is still at work.
+		p.campaign = &campaign{peer: p}
+		p.giveTurn(p.env.Self, 0)
+	case p.lead.leased(p.env.Now):
+		// That candidate failed, but the peer is no use to this epoch any more.
+		p.lead.outbid = true
+	default:
+		p.stop(0)
+	}
+}

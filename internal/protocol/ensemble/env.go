@@ -1,0 +1,210 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/succession"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
+
+// Effects is everything that a peer does to the world. No method keeps its arguments or
+// calls back into the peer. Saves made during one call of the peer reach the disk together
+// or not at all.
+type Effects interface {
+	// Send sends a message at once, even to this node.
+	Send(to quorum.NodeID, m *Message)
+	// Answer sends a message once everything saved so far is on disk.
+	Answer(to quorum.NodeID, m *Message)
+
+	// SaveStanding saves a peer's Promised and View.
+	SaveStanding(id quorum.EnsembleID, d *Durable)
+	// SaveMark notes that a peer's Mark has changed.
+	SaveMark(id quorum.EnsembleID)
+	SaveKey(id quorum.EnsembleID, change kv.Entry)
+	DropKeys(id quorum.EnsembleID)
+	// SaveOriginal saves what a key is under the peer's mark, while SaveKey has saved something else for
+	// its Draft. An entry that deletes says that the key is absent. DropOriginal takes that back for one
+	// key, and DropOriginals for all.
+	SaveOriginal(id quorum.EnsembleID, marked kv.Entry)
+	DropOriginal(id quorum.EnsembleID, key []byte)
+	DropOriginals(id quorum.EnsembleID)
+
+	// Notify tells the node of something that it may have to act on or count.
+	Notify(id quorum.EnsembleID, event Event)
+}
+
+// Event is a change in a peer that matters beyond it.
+type Event uint8
+
+const (
+	// ViewAdopted means that the peer's neighbours may have changed.
+	ViewAdopted Event = iota
+	// RouteChanged means that Route has a new result.
+	RouteChanged
+	// Elected and Inherited mean that the peer leads, by an election of its own accord or
+	// by a handover.
+	Elected
+	Inherited
+	// Installed means that the root may take the change of view to its next stage.
+	Installed
+	// Stuck means that Peer.Stuck has become true.
+	Stuck
+	// ProofChanged means that Peer.Proven has a new result, and what that rests on has been saved.
+	ProofChanged
+	// Withdrawn means that the peer has stopped leading, and has taken back its uncommitted writes.
+	Withdrawn
+	// FounderMissing means that Peer.Lead has a report, although the peer does not lead.
+	FounderMissing
+)
+
+// Env is what all the peers of one node share. The node keeps it current.
+type Env struct {
+	Effects
+	Self   quorum.NodeID
+	Boot   quorum.Boot
+	Leases *lease.Table
+	// Cluster is the id of the cluster.
+	Cluster uint64
+
+	// Now is when the current event began. Wall is the time of day then, or zero if the
+	// clock is not trusted.
+	Now  mono.Time
+	Wall kv.Wall
+	// KnowsTime is set if Wall is zero only for a moment, while the time is being corrected.
+	KnowsTime bool
+	// Clock reads the time afresh.
+	Clock func() mono.Time
+
+	Health lease.Health
+	// MayStandIn is set if this node is fit to lead, or is unfit only because it is draining or just full.
+	// It would then serve as well as any, and may lead while it repairs a stranded member.
+	MayStandIn bool
+	// AnyFull is set if this node or a neighbour has no room to grow.
+	AnyFull bool
+	// Headroom is how much the keys may grow before this node is full, and RepairRoom how much more
+	// repairs may keep before it is cramped. Both can be negative. Margin is how much growth it can
+	// take beyond being full, and FullSince is when it last became so.
+	Headroom, RepairRoom, Margin int64
+	FullSince                    mono.Time
+	// Needed is how much room this node's keys need.
+	Needed int64
+	// Lost lists the nodes whose disks are gone for good.
+	Lost quorum.List
+	// ResumeAfter is meta.Cluster.ResumeAfter.
+	ResumeAfter time.Duration
+	// WokeUntil is the end of the moments after a pause of this node, during which what it
+	// reads from its sockets may be old, and its neighbours' silence means nothing.
+	WokeUntil mono.Time
+
+	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
+	Waiting, WaitingBytes int
+	// StalledBytes is what requests have written since the disk stalled, and zero while it works.
+	StalledBytes int
+	// Repairs paces the bytes that peers pull.
+	Repairs Throttle
+	// Chores paces what a node may have to do in all its ensembles at once: handing them over, and
+	// sealing a follower that has come back. Unpaced, those would hold up its clients.
+	Chores Throttle
+	// Probes paces the bytes of probes.
+	Probes Throttle
+	// Reaches paces the requests to probe a stranded member.
+	Reaches Throttle
+	// RepairLimits bounds each step of a repair, and RepairedBytes counts what peers have pulled.
+	RepairLimits  repair.Limits
+	RepairedBytes uint64
+	// DiskLags, unless it is nil, reports whether the store is taking in more than it can keep up.
+	DiskLags func() bool
+	// SyncTime returns how long the syncs of this node or a neighbour have lately taken.
+	SyncTime func(quorum.NodeID) time.Duration
+
+	// Hub takes the news of ensembles that are watched.
+	Hub *watch.Hub
+
+	// sweptWork is how much the peers have swept in the round of ticks that began at sweptAt.
+	sweptAt   mono.Time
+	sweptWork int
+
+	// repairTurn is the last peer that was allowed a repair while the node was overfull.
+	repairTurn *Peer
+	// revertTurn is the last peer to have taken a step in giving up its draft.
+	revertTurn *Peer
+	// largeRepair is the last peer with a large draft to take a step, which it did at largeRepairAt.
+	largeRepair   *Peer
+	largeRepairAt mono.Time
+	// growing is the most by which the writes that are waiting can grow the keys.
+	growing int64
+	// shortages has the last word of each neighbour that is short of room.
+	shortages map[quorum.NodeID]shortage
+
+	// tailBytes is what the leaders keep in order to withdraw writes.
+	tailBytes int
+
+	campaigns succession.Pace
+	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.
+	probedAt, probesPausedUntil mono.Time
+
+	// copiedAt is when any peer last took in a sizeable step of a repair.
+	copiedAt  mono.Time
+	repairees map[quorum.NodeID]*repairee
+
+	// Scratch space, so that a write allocates nothing.
+	txn        kv.Txn
+	write, ack Message
+}
+
+// Every timeout scales with the lease, the one setting that says how slow the fleet may be.
+
+// retry is how long to wait for an answer before asking again.
+func (e *Env) retry() time.Duration { return e.Leases.Period() / 4 }
+
+// turn is how long each peer in the succession has before the next one stands. Peers can disagree
+// about who is first, so a term and one turn together must still make a quick failover.
+func (e *Env) turn() time.Duration { return e.Leases.Period() / 5 }
+
+// tokenWait is how long a peer that got no token for a campaign waits before it asks again.
+func (e *Env) tokenWait(first bool) time.Duration {
+	if first {
+		return succession.TokenEvery
+	}
+	return e.retry()
+}
+
+// stall is how long an election may go without progress, where the disks are quick.
+func (e *Env) stall() time.Duration { return 2 * e.Leases.Period() }
+
+// diskWait is how long an answer may wait for a disk with the given time for a sync. Nobody waits for
+// a disk that is slower still, since its node counts as down.
+func (e *Env) diskWait(sync time.Duration) time.Duration { return 2 * min(max(sync, 0), e.stall()) }
+
+// patience is how long a request may wait: long enough to sit out a failover.
+func (e *Env) patience() time.Duration {
+	return max(1200*time.Millisecond, 2*e.Leases.Period()+200*time.Millisecond)
+}
+
+// repairPatience is how long each side of a repair carries on without hearing from the other.
+func (e *Env) repairPatience() time.Duration { return 16 * e.Leases.Period() }
+
+// settling is how long a node must have been fit before it is handed back its leaderships.
+func (e *Env) settling() time.Duration { return min(4*e.Leases.Period(), 5*time.Second) }
+
+// firstRest is how long a member that has lost the turn is passed over, the first time.
+func (e *Env) firstRest() time.Duration { return 2 * e.settling() }
+
+// lastResort is how long an ensemble must be without a leader before it elects a node that is set aside.
+func (e *Env) lastResort() time.Duration { return 8 * e.Leases.Period() }
+
+// neighbour is Leases.Neighbour, extended to this node.
+func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
+	if id == e.Self {
+		return lease.Neighbour{Up: !e.Health.Stalled, Fit: e.Health.Fit, Aside: e.Health.Aside, Room: e.Health.Room, Boot: e.Boot}
+	}
+	return e.Leases.Neighbour(id)
+}
+
+// LastWork returns the bytes of values that the last transaction to run has set, copied or searched.
+func (e *Env) LastWork() int { return e.txn.Work() }

@@ -1,0 +1,199 @@
+package ensemble
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// Keys end when a write advances the ensemble's horizon (kv.Horizon). A request that meets a key
+// whose time is up makes that write there and then (kv.Txn.Get).
+//
+// A sweep is a write that advances the horizon and deletes keys that have ended. Where nobody asks
+// for such keys it only frees memory, so it waits and works in bulk. But a read that advances the
+// horizon must wait for a commit, and so must every reply behind it. So once that has happened, keys
+// are swept as they expire, which costs no more writes than the reads would have made.
+const (
+	promptFor = time.Minute
+
+	// The work of sweeping is counted in keys deleted. One call of kv.Table.Expired costs searchWork.
+	searchWork = 8
+	// tickWork is how much sweeping a node does in one round of ticks, in all its ensembles
+	// together. It bounds how long the node's lock is held.
+	tickWork = 1024
+	// Writers could set timers faster than ticks sweep them. So while a sweep is due, each timer
+	// that is set adds workPerTimer to a debt, which is paid off whenever it reaches debtLimit.
+	workPerTimer = 2
+	debtLimit    = 256
+	// sweepsInFlight is how many sweeps may be uncommitted before ticks start no more.
+	sweepsInFlight = 8
+)
+
+// expiring is a leader's part in ending keys.
+type expiring struct {
+	lead *leadership
+
+	// stamped is the last seq whose timer another clock may have stamped.
+	stamped kv.Seq
+	// steadySince is when this leadership began, or was last without the time of day.
+	steadySince mono.Time
+	// horizon is the one in the peer's keys, and committedHorizon the last that is committed.
+	// uncommittedHorizons lists all that come after the latter, oldest first.
+	horizon, committedHorizon *kv.Horizon
+	uncommittedHorizons       []*kv.Horizon
+
+	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
+	nextExpiry kv.Wall
+	// cursor is how far that pass has come, and sparedSome whether it has met a key whose time is
+	// up but for the skew allowance.
+	cursor     int
+	sparedSome bool
+	// promptUntil is how long expired keys are swept without delay.
+	promptUntil mono.Time
+	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
+	passingAdvanceAt mono.Time
+	debt             int
+	// lastSweeps holds the seqs of the latest sweeps, oldest first.
+	lastSweeps [sweepsInFlight]kv.Seq
+}
+
+// newExpiring takes over a state. Its horizon counts as committed, as its keys do: nothing is
+// served before a quorum holds them.
+func newExpiring(l *leadership) expiring {
+	p := l.peer
+	horizon := p.Keys.Horizon()
+	return expiring{lead: l, stamped: p.Mark.Seq, steadySince: p.env.Now,
+		horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
+}
+
+// LoseTime must be called when the time of day is withdrawn, before another is told. That one may be
+// later, so a leader has to treat the timers that it has set as another clock's.
+func (p *Peer) LoseTime() {
+	if l := p.lead; l != nil {
+		l.expiry.stamped, l.expiry.steadySince = p.Mark.Seq, p.env.Now
+	}
+}
+
+// noteChange follows every change that the leader makes, other than a delete.
+func (x *expiring) noteChange(change kv.Entry) {
+	if change.Expiry != 0 {
+		x.nextExpiry = min(x.nextExpiry, change.Expiry)
+		x.debt = min(x.debt+workPerTimer, tickWork+debtLimit)
+	} else if kv.IsHorizon(change.Key) {
+		x.horizon = kv.ReadHorizon(change)
+		x.uncommittedHorizons = append(x.uncommittedHorizons, x.horizon)
+	}
+}
+
+func (x *expiring) noteCommit(committed kv.Seq) {
+	done := 0
+	for done < len(x.uncommittedHorizons) && x.uncommittedHorizons[done].Seq <= committed {
+		x.committedHorizon = x.uncommittedHorizons[done]
+		done++
+	}
+	x.uncommittedHorizons = slices.Delete(x.uncommittedHorizons, 0, done)
+}
+
+// sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
+// rush of holds they would all sweep in the same moment, again and again.
+func (x *expiring) sweepDelay() kv.Wall {
+	l := x.lead
+	p := l.peer
+	if p.env.Now < x.promptUntil || l.feed.Wanted() {
+		return 0
+	}
+	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
+}
+
+// nextSweep returns when a sweep is due.
+func (x *expiring) nextSweep() mono.Time {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	if env.Wall == 0 || l.handover.heir != 0 || x.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
+		return mono.Never
+	}
+	// A sweep is a delete like any other, and the last of the room is kept for elections.
+	if env.AnyFull && !p.quorumBelow(room.None) {
+		return mono.Never
+	}
+	const minute = 60_000_000
+	wait := x.nextExpiry - (env.Wall - x.sweepDelay())
+	return env.Now.Add(time.Duration(min(max(wait, 0), minute)) * time.Microsecond)
+}
+
+func (x *expiring) tick() mono.Time {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	if due := x.nextSweep(); due > env.Now {
+		return due
+	}
+	if env.sweptAt != env.Now {
+		env.sweptAt = env.Now
+		env.sweptWork = 0
+	}
+	congested := x.lastSweeps[0] > l.committed || p.Mark.Seq-l.committed >= maxUncommitted/2
+	if !congested && env.sweptWork < tickWork {
+		env.sweptWork += x.sweep(tickWork - env.sweptWork)
+	}
+	return env.Now
+}
+
+// payDebt follows a client's write.
+func (x *expiring) payDebt() {
+	if x.debt < debtLimit {
+		return
+	}
+	if x.nextSweep() <= x.lead.peer.env.Now {
+		x.sweep(x.debt)
+	}
+	x.debt = 0
+}
+
+// sweep carries on the pass over the table until it has done about the given work, and returns
+// how much it did.
+func (x *expiring) sweep(allowed int) (work int) {
+	l := x.lead
+	p, env := l.peer, l.peer.env
+	basis := l.basis(env.Wall)
+	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
+	var ending, ended []kv.Entry
+	collect := func(e kv.Entry) (deleted bool) {
+		switch {
+		case x.committedHorizon.Ends(e):
+			ended = append(ended, kv.Entry{Key: e.Key})
+		case x.horizon.Ends(e) || basis.Due(e):
+			ending = append(ending, kv.Entry{Key: e.Key})
+		default:
+			x.sparedSome = true
+			return false
+		}
+		work++
+		return true
+	}
+	for complete := false; !complete && work < allowed; complete = x.cursor == 0 {
+		x.cursor = p.Keys.Expired(env.Wall, x.cursor, collect)
+		work += searchWork
+	}
+	if len(ending)+len(ended) > 0 {
+		// Deleting some of a hold's keys must end the rest of them too.
+		if len(ending) > 0 || x.advancesInPassing() {
+			ending = append(ending, basis.Advance())
+		}
+		l.undo.record(&p.Keys, basis.Next, ending, mono.Never, nil)
+		l.replicate(append(ended, ending...))
+		copy(x.lastSweeps[:], x.lastSweeps[1:])
+		x.lastSweeps[sweepsInFlight-1] = p.Mark.Seq
+	}
+	if x.cursor == 0 {
+		x.nextExpiry = p.Keys.NextExpiry()
+		if x.sparedSome {
+			// The next pass looks at all of those again, so it must not come at the next tick.
+			x.nextExpiry = max(x.nextExpiry, env.Wall) + kv.Wall(x.sparedFor().Microseconds())
+		}
+		x.sparedSome = false
+	}
+	return work
+}

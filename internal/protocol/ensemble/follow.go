@@ -1,0 +1,375 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/succession"
+)
+
+// following is what a peer knows of the ensemble's leader.
+type following struct {
+	// leader is the epoch that this peer last acknowledged. The peer is bound to it while
+	// this node supports the leader's, unless it equals released.
+	leader, released quorum.Epoch
+	// boundBy is the generation of support that this peer's last acknowledgement named.
+	boundBy uint64
+	// heir is the peer that the released leader named.
+	heir  quorum.NodeID
+	turns succession.Turns
+
+	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
+	// can hear that leader has vouched for it.
+	rumour      quorum.Epoch
+	rumourUntil mono.Time
+
+	// orphanedAt is when the succession started counting turns; zero while there is a leader.
+	orphanedAt mono.Time
+	queriedAt  mono.Time
+	// highest is the highest epoch number heard of, which a campaign must beat.
+	highest uint64
+	// gaveWay is set if this peer has let another stand in its place since it was last sealed, or had a leader with a quorum.
+	gaveWay bool
+	// reachedUnder is the last view in which a probe of this peer's has reached a member that is being added.
+	reachedUnder quorum.Version
+	// paidToken is set if a campaign has cost a token, which a win gives back.
+	paidToken bool
+}
+
+// onRequest handles whatever a candidate or leader asks of a peer.
+func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
+	if m.Kind == Poll || m.Kind == Prepare {
+		p.onRelease(m.Released, m.Heir)
+	}
+	switch {
+	case m.Kind == Poll:
+		p.onPoll(from)
+		if p.awaited(from, m.Proven) {
+			p.passOn(from, polled)
+		}
+	case m.Kind == Fetch && m.Epoch.IsZero():
+		p.onFetch(from, m)
+	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
+		// Not the sender's to use, or a leftover of this peer's own campaign.
+	case p.retired() || m.Epoch.Less(p.Promised):
+		p.reply(from, m, &Message{Kind: Refuse, Promised: p.Promised})
+	case m.Kind == Prepare:
+		p.onPrepare(from, m)
+	case m.Kind == Confirm && m.Epoch == p.Promised:
+		p.onConfirm(from, m)
+	case m.Kind == Fetch:
+		p.onFetch(from, m)
+	case m.Kind == Seal:
+		p.onSeal(from, m)
+	case m.Kind == Write:
+		p.onWrite(from, m)
+	}
+}
+
+func (p *Peer) onFetch(from quorum.NodeID, m *Message) {
+	p.reply(from, m, &Message{Kind: State, Mark: p.Mark, Summary: p.summary(), Reply: p.answer(&m.Request)})
+}
+
+// onPoll answers at once, since the answer promises nothing. Polls exist so that a peer that
+// has merely lost touch cannot depose a working leader by raising epochs.
+func (p *Peer) onPoll(from quorum.NodeID) {
+	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
+		Summary: p.summary(), Excuses: p.env.excuses()}
+	holder, _ := p.candidate()
+	othersTurn := holder != 0 && holder != from
+	if p.retired() || p.env.Health.Stalled || othersTurn || p.field().PassesOver(p.env.neighbour(from)) || !p.mayPromise(from) {
+		answer.Kind = Unwilling
+		if p.led() || p.lead != nil {
+			answer.Leader = p.leader
+		}
+	}
+	p.send(from, answer)
+}
+
+// candidate returns the heir or candidate that must be left to finish, and for how long, or zero.
+// One that is set aside is disturbed only while its polls would be refused too. Otherwise members
+// that are all set aside would outbid each other for ever.
+func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
+	id, until := p.turns.Holder()
+	if n := p.env.neighbour(id); p.env.Now >= until || !n.Responsive() || n.Aside && p.field().PassesOver(n) {
+		return 0, 0
+	}
+	return id, until
+}
+
+// field returns what the succession knows of the members.
+func (p *Peer) field() succession.Field {
+	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate()}
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		field.Members = append(field.Members, succession.Member{ID: id, Neighbour: p.env.neighbour(id), Stays: p.stays(id)})
+	}
+	return field
+}
+
+// desperate reports whether the ensemble has lacked a leader for so long that a poor one is better than none.
+func (p *Peer) desperate() bool {
+	return p.leaderlessSince != 0 && p.env.Now >= p.leaderlessSince.Add(p.env.lastResort())
+}
+
+// giveTurn notes who is trying to lead. Others wait for it for the given time.
+func (p *Peer) giveTurn(id quorum.NodeID, undisturbed time.Duration) {
+	p.turns.Give(id, p.env.Now, p.env.Now.Add(undisturbed), p.env.firstRest())
+}
+
+func (p *Peer) onPrepare(from quorum.NodeID, m *Message) {
+	if !p.mayPromise(from) {
+		return // The candidate asks again.
+	}
+	p.promise(m.Epoch)
+	p.court()
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
+}
+
+// onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
+func (p *Peer) onConfirm(from quorum.NodeID, m *Message) {
+	p.court()
+	promisedByThisBoot := m.Vouch == p.env.Boot
+	if promisedByThisBoot {
+		p.send(from, &Message{Kind: Confirmed, Epoch: m.Epoch, Round: m.Round, Boot: p.env.Boot})
+	}
+}
+
+// mayPromise reports whether no lease can rest on this peer, other than the candidate's own.
+// If one may, it asks that leader, whose release might have been lost (F9).
+func (p *Peer) mayPromise(candidate quorum.NodeID) bool {
+	env := p.env
+	if env.Now < env.Leases.QuietUntil() || p.lead != nil && p.lead.leased(env.Now) {
+		return false
+	}
+	bound := p.leader.Node != candidate && p.Bound(env.Now)
+	if bound && env.Now >= p.queriedAt.Add(env.retry()) {
+		p.queriedAt = env.Now
+		p.send(p.leader.Node, &Message{Kind: Query, Epoch: p.leader, Promised: p.Promised})
+	}
+	return !bound
+}
+
+// Bound reports whether the lease of the leader that this peer last acknowledged may rest on it.
+func (p *Peer) Bound(now mono.Time) bool {
+	env := p.env
+	// No lease rests on a generation that has ended, but a leader that is back may keep its followers.
+	relied := env.Leases.Count(p.leader.Node) == p.boundBy || p.led()
+	return p.leader != p.released && relied && env.Leases.Supports(p.leader.Node, now)
+}
+
+// court gives the candidate that this peer has promised time to finish.
+func (p *Peer) court() {
+	p.giveTurn(p.Promised.Node, p.env.Leases.Period())
+	if p.campaign != nil && p.campaign.phase == polling {
+		p.campaign = nil
+	}
+}
+
+func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
+	p.promise(m.Epoch)
+	p.follow(m.Epoch)
+	// A leader whose seals every other member sits out will never serve, so giving way to it was in vain.
+	p.gaveWay = p.gaveWay && m.Urgent
+	// Within an epoch a peer never goes backwards: it may have acknowledged what it holds.
+	if p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq {
+		if p.sitsOutSeal(m) {
+			p.suspendRepair(m.Epoch)
+			p.yieldDraft()
+			p.seekVouch(from, m)
+			return
+		}
+		if !p.catchUp(from, m) {
+			if p.repair.askedAt == 0 && p.env.neighbour(from).Up {
+				// The repair waits for this node's throttle or disk, which another leader could not help.
+				p.reply(from, m, &Message{Kind: Gap})
+			}
+			return
+		}
+		p.setMark(Mark{m.Epoch, m.Seq})
+	} else {
+		p.endLeftoverRepair()
+	}
+	p.urgedSince, p.gaveWay = 0, false
+	if m.Vouch == p.env.Boot {
+		p.setProven(true)
+	}
+	p.acknowledge(from, m)
+}
+
+func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
+	sitsOut := p.sitsOutWrite(m)
+	if sitsOut {
+		p.suspendRepair(m.Epoch)
+	}
+	if sitsOut || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+		if p.repairsFrom(m.Epoch) {
+			p.draftWrite(m)
+		} else {
+			p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+		}
+		return
+	}
+	p.follow(m.Epoch)
+	if m.Seq == p.Mark.Seq+1 {
+		for _, change := range m.Changes {
+			p.change(change)
+		}
+		p.setMark(Mark{m.Epoch, m.Seq})
+	}
+	if p.repair != nil {
+		// The write came after the seal that described it, and no other seal may follow.
+		p.endLeftoverRepair()
+	}
+	p.acknowledge(from, m)
+}
+
+// endLeftoverRepair ends any repair, if this peer has all that it has heard of from its leader.
+func (p *Peer) endLeftoverRepair() {
+	if !p.repairsFrom(p.Mark.Epoch) || p.repair.seq <= p.Mark.Seq {
+		p.endRepair()
+	}
+}
+
+// acknowledge says that this peer holds all that the leader had written when it sent m, and
+// is bound to it for as long as the named generation of support lasts.
+func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
+	p.boundBy = p.env.Leases.Count(to)
+	p.env.ack = Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.boundBy}
+	p.reply(to, m, &p.env.ack)
+}
+
+func (p *Peer) follow(e quorum.Epoch) {
+	p.heard = true
+	if p.leader != e {
+		p.leader = e
+		p.heir = 0
+		p.orphanedAt = 0
+		p.campaign = nil
+		p.giveTurn(e.Node, 0)
+	}
+}
+
+func (p *Peer) onQuery(from quorum.NodeID, m *Message) {
+	if p.holds(m.Epoch) {
+		p.onOutbid(m)
+	} else if m.Epoch.Node == p.env.Self {
+		p.send(from, &Message{Kind: Release, Released: m.Epoch})
+	}
+}
+
+func (p *Peer) onRelease(e quorum.Epoch, heir quorum.NodeID) {
+	if e != p.leader || p.holds(e) {
+		return
+	}
+	p.released = e
+	if heir == 0 || p.heir != 0 || p.Promised != e {
+		return
+	}
+	p.heir = heir
+	p.giveTurn(heir, p.env.turn())
+	if heir == p.env.Self && !p.retired() {
+		p.campaign = &campaign{peer: p, inherited: true}
+		p.campaign.prepare()
+	}
+}
+
+// led reports whether another node is believed to be leading this peer.
+func (p *Peer) led() bool {
+	if p.leader != p.Promised || p.leader == p.released || !p.members.Has(p.leader.Node) {
+		return false
+	}
+	n := p.env.Leases.Neighbour(p.leader.Node)
+	return n.Supported && n.Boot == p.leader.Boot
+}
+
+// tickFollow starts a campaign when there is no leader and this peer's turn has come.
+func (p *Peer) tickFollow() mono.Time {
+	env := p.env
+	if p.led() {
+		p.campaign, p.orphanedAt = nil, 0
+		return mono.Never
+	}
+	if p.campaign != nil {
+		return p.campaign.tick()
+	}
+	if env.Health.Stalled || !p.hasCauseToPoll() {
+		p.orphanedAt = 0
+		return mono.Never
+	}
+	if p.orphanedAt == 0 {
+		p.orphanedAt = env.Now
+	}
+	if holder, until := p.candidate(); holder != 0 {
+		// The others take their turns from when this one ends, or its holder falls silent.
+		p.orphanedAt = 0
+		return until
+	}
+	rank := p.turns.Order(p.field(), env.Now).Rank(env.Self)
+	start := max(p.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
+	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
+		return turn
+	}
+	granted := env.campaigns.Take(env.Now, rank == 0)
+	if !granted {
+		return env.Now.Add(env.tokenWait(rank == 0))
+	}
+	p.campaign = &campaign{peer: p}
+	p.paidToken = true
+	return p.campaign.tick()
+}
+
+func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }
+
+// hasCauseToPoll reports whether this peer could be elected, or is being added. Then its polls tell the
+// members that it does reach that it cannot hear the leader (stranded.go).
+func (p *Peer) hasCauseToPoll() bool {
+	return p.quorumInReach() || !p.View.Founding() && !p.View.Old.Has(p.env.Self)
+}
+
+// stays reports whether a member is one however the current change of view ends.
+func (p *Peer) stays(id quorum.NodeID) bool {
+	v := p.View
+	return (v.Founding() || v.Old.Has(id)) && (!v.Changing() || v.New.Has(id))
+}
+
+// Route returns where this peer sends clients. The node is zero if it cannot say.
+func (p *Peer) Route() meta.Route { return p.route }
+
+// reroute works out where clients should go, and deals with those that are waiting here.
+func (p *Peer) reroute() {
+	if route := p.findRoute(); route != p.route {
+		p.route = route
+		p.env.Notify(p.id, RouteChanged)
+	}
+	p.unpark()
+}
+
+func (p *Peer) findRoute() meta.Route {
+	env := p.env
+	route := meta.Route{Epoch: max(p.leader.Number, p.rumour.Number)}
+	rumoured := env.neighbour(p.rumour.Node)
+	candidate, _ := p.candidate()
+	// The polls of a node that is set aside may fail for its own fault alone.
+	electable := !p.campaign.hopeless() || env.Health.Aside
+	switch {
+	case p.retired():
+		// It hears of no later handover, so the heir is news only until a later leader is known.
+		if !p.leader.Less(p.rumour) && p.members.Has(p.heir) {
+			route.Node = p.heir
+		}
+	case p.lead != nil:
+		route = meta.Route{Node: env.Self, Epoch: p.leader.Number}
+	case p.led():
+		route = meta.Route{Node: p.leader.Node, Epoch: p.leader.Number}
+	case candidate != 0:
+		route.Node = candidate
+	case p.rumour.Node != env.Self && p.rumour != p.released && !rumoured.Aside &&
+		(env.Now < p.rumourUntil || p.leader.Less(p.rumour) && rumoured.Responsive() && rumoured.Boot == p.rumour.Boot):
+		route.Node = p.rumour.Node
+	case p.quorumInReach() && electable:
+		route.Node = p.turns.Order(p.field(), env.Now).First()
+	}
+	return route
+}

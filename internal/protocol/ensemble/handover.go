@@ -1,0 +1,194 @@
+package ensemble
+
+import (
+	"cmp"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// handover is a leader's attempt to stop without failing a request: it holds new writes
+// back, lets those in flight commit, and only then releases its followers and names an heir.
+type handover struct {
+	lead *leadership
+
+	heir quorum.NodeID // zero unless writes are being held back
+	// until is when to stop although they have not committed.
+	until mono.Time
+}
+
+// pace is how well a follower keeps up with the quorum. It is measured against the commit, not
+// against the write, so when everybody is slow nobody is.
+type pace struct {
+	// lacks is a seq that was committed without this follower, at lacksSince; zero if there is none.
+	lacks      kv.Seq
+	lacksSince mono.Time
+	// slowUntil is how long the follower is passed over as an heir.
+	slowUntil mono.Time
+}
+
+// timeFollowers notes who trails the commit by so much that it would be slow to take over.
+func (h *handover) timeFollowers() {
+	l := h.lead
+	env := l.peer.env
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.lacks != 0 && env.Now.Sub(f.lacksSince) > env.retry() {
+			f.slowUntil = max(f.slowUntil, env.Now.Add(env.settling()))
+		}
+		if f.acked.seq >= f.lacks {
+			f.lacks = 0
+		}
+		// A follower that is being repaired is not slow, and is no heir until it is in step anyway.
+		if f.lacks == 0 && f.acked.seq < l.committed && f.streaming && f.proven {
+			f.lacks = l.committed
+			f.lacksSince = env.Now
+		}
+	}
+}
+
+func (h *handover) tick() mono.Time {
+	l := h.lead
+	p, env := l.peer, l.peer.env
+	if h.heir != 0 {
+		// Writes commit in order, so those that are held back could not have done better.
+		if env.Now >= h.until {
+			p.stop(h.heir)
+		}
+		return h.until
+	}
+	heir, due := h.chooseHeir()
+	if heir == 0 {
+		return due
+	}
+	if !env.Chores.take(env.Now, h.cost(heir)) {
+		return env.Now
+	}
+	h.heir = heir
+	h.until = env.Now.Add(env.patience())
+	h.finish()
+	return h.until
+}
+
+// leisurelyCost slows the handovers that only even out the leaders. Many nodes make those at once,
+// all to the one that has just returned or joined, and at full speed its clients would queue
+// behind the elections.
+const leisurelyCost = 10
+
+// cost returns what a handover costs the throttle.
+func (h *handover) cost(heir quorum.NodeID) int {
+	if h.mustLeave() || heir == h.lead.peer.env.Self {
+		return 1
+	}
+	return leisurelyCost
+}
+
+// mustLeave reports whether any heir is better than this leader.
+func (h *handover) mustLeave() bool {
+	p := h.lead.peer
+	return p.outgoing() || !p.env.Health.Fit
+}
+
+// ready reports whether a member is in step, and willing to lead.
+func (h *handover) ready(id quorum.NodeID) bool {
+	l := h.lead
+	f := l.follower(id)
+	return f != nil && f.streaming && f.proven && l.peer.env.neighbour(id).Fit
+}
+
+// doubtedUntil returns how long a member is passed over as an heir, which is until now if it is not.
+func (h *handover) doubtedUntil(id quorum.NodeID) mono.Time {
+	l := h.lead
+	p := l.peer
+	return max(l.follower(id).slowUntil, p.turns.RestsUntil(id, p.env.Now))
+}
+
+// chooseHeir returns the peer that should lead instead, or else when to think again.
+func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
+	l := h.lead
+	p, env := l.peer, l.peer.env
+	keepUntil := max(l.keepUntil, l.standsInUntil())
+	if h.mustLeave() && env.Now >= keepUntil {
+		if heir := h.bestHeir(); heir != 0 {
+			return heir, 0
+		}
+	}
+	// A higher epoch can have led despite this lease only before the ensemble was founded again.
+	// Until it is beaten, the metadata would go on naming it.
+	if l.outbid || l.epoch.Less(p.rumour) {
+		return env.Self, 0
+	}
+	if env.Now < keepUntil {
+		return 0, keepUntil
+	}
+	if heir := h.rescuer(); heir != 0 {
+		return heir, 0
+	}
+	if p.preferred == env.Self || !h.ready(p.preferred) || !p.stays(p.preferred) {
+		return 0, mono.Never
+	}
+	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), h.doubtedUntil(p.preferred))
+	if env.Now < settled {
+		return 0, settled
+	}
+	return p.preferred, 0
+}
+
+// bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is
+// least in doubt, and of those the first in the succession. A member that the change of view is
+// adding comes into question only if this peer is on its way out, and no other will do.
+func (h *handover) bestHeir() quorum.NodeID {
+	p := h.lead.peer
+	var best, incoming quorum.NodeID
+	leastDoubt := mono.Never
+	for id := range meta.Succession(p.id, p.members, p.preferred) {
+		if !h.ready(id) {
+			continue
+		}
+		doubt := h.doubtedUntil(id)
+		if p.stays(id) && doubt < leastDoubt {
+			best = id
+			leastDoubt = doubt
+		}
+		if p.outgoing() && p.View.New.Has(id) {
+			incoming = id
+		}
+	}
+	return cmp.Or(best, incoming)
+}
+
+func (h *handover) finish() {
+	l := h.lead
+	p := l.peer
+	if h.heir != 0 && l.committed == p.Mark.Seq {
+		p.stop(h.heir)
+		p.reroute()
+	}
+}
+
+// outgoing reports whether finishing the change of view would retire this peer.
+func (p *Peer) outgoing() bool { return p.View.Changing() && !p.View.New.Has(p.env.Self) }
+
+// Lead returns what this peer would report to the root, if it leads or a founder is missing. A leader that
+// the change of view would retire keeps quiet about the install while it has an heir to hand over to.
+func (p *Peer) Lead() (meta.Lead, bool) {
+	l := p.lead
+	lead := meta.Lead{Ensemble: p.id, Founder: p.missingFounder()}
+	if lead.Founder != 0 {
+		lead.Stalled = p.View.Version
+	}
+	if l == nil || !l.established {
+		return lead, lead.Founder != 0
+	}
+	lead.Epoch = l.epoch
+	if l.installed {
+		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
+			lead.Installed = p.View.Version
+		}
+	} else if l.moveStandsStill() {
+		lead.Stalled = p.View.Version
+	}
+	return lead, true
+}

@@ -1,0 +1,503 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
+
+// leadership is one epoch of this peer's, from its own seal until it stops. The peer's keys
+// run ahead of what is committed: writes are applied when they get their seq.
+type leadership struct {
+	peer *Peer
+
+	epoch     quorum.Epoch
+	inherited bool
+	// established is set once a quorum is sealed. Nothing is committed before.
+	established bool
+	committed   kv.Seq
+	installed   bool
+
+	// round rises whenever the leader needs acknowledgements of something sent from now on.
+	// Those of rounds before viewRound were sent under another view, and never count (F3).
+	round, viewRound uint64
+	viewSince        mono.Time
+	followers        []follower // one for each member, this peer included, in order
+	seals            uint64     // sent so far
+
+	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
+	// end never falls, so only a change of view can make it wrong.
+	leasedUntil mono.Time
+	// worriedAt is when the leader found itself without a lease or, while sealing, last made
+	// progress; zero while it has a lease.
+	worriedAt mono.Time
+	// advancedAt is when a write was last committed, or a follower's repair last got further.
+	advancedAt mono.Time
+	// stirred is set when a follower has changed in a way that Tick should look at soon.
+	stirred bool
+	outbid  bool
+	// keepUntil is how long a leader of last resort hands over to nobody.
+	keepUntil mono.Time
+	// standInSince is when it began, if it was handed the lead although its node was not fit (stranded.go).
+	standInSince mono.Time
+	handover     handover
+
+	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
+	// this leader ran it or an earlier one.
+	lastArrival mono.Time
+
+	waiters  []waiter
+	answered kv.Seq // no waiter is at or below this
+	undo     undo
+	tail     tail
+	erasures *kv.Erasures
+	expiry   expiring
+	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
+	feed *watch.Feed
+}
+
+// follower is what the leader knows of one member.
+type follower struct {
+	id quorum.NodeID
+
+	// acked is the furthest that it has acknowledged under this view, and counted is
+	// the same for acknowledgements that it gave while proven. Only those make quorums.
+	acked, counted progress
+	grant          *lease.Grant
+	// proven and boot are as of its last acknowledgement.
+	proven bool
+	boot   quorum.Boot
+
+	// vouch is the boot that seals will prove. Before that, trial is an unproven boot, and
+	// trialRound a round begun after the leader saw it.
+	vouch, trial quorum.Boot
+	trialRound   uint64
+	trialPassed  bool
+
+	// streaming is set while it is thought to be in step, and is sent each write.
+	streaming bool
+	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
+	// all of those after pulledSeq. Its last pull came at pulledAt.
+	pulling     bool
+	pulledSeq   kv.Seq
+	pulledAt    mono.Time
+	requestID   uint64 // of its last pull
+	sealedSeq   kv.Seq // of the last seal sent
+	served      uint64 // the serial of the last seal that answered a pull
+	servedBytes int    // of the reply in that seal
+	servedKeys  int    // likewise
+	restarts    int    // of its repair, since it last acknowledged
+	askedAt     mono.Time
+	asked       int // times since it last answered
+
+	pace
+	stranding stranding
+}
+
+type progress struct {
+	round uint64
+	seq   kv.Seq
+}
+
+func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
+
+func newLeadership(p *Peer, c *campaign) *leadership {
+	l := &leadership{peer: p, epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), worriedAt: p.env.Now}
+	l.handover = handover{lead: l}
+	l.expiry = newExpiring(l)
+	if p.env.Health.Aside && p.desperate() {
+		// All the others have just failed, so a handover would only begin the outage again.
+		l.keepUntil = p.env.Now.Add(p.env.lastResort())
+	}
+	if c.inherited && !p.env.Health.Fit {
+		l.standInSince = p.env.Now
+	}
+	l.lastArrival = p.env.Now
+	for i := range l.erasures {
+		l.erasures[i] = p.Mark.Seq
+	}
+	// A boot that promised before the confirmations cannot have helped a later epoch and
+	// forgotten it, so the seal may prove it.
+	for _, id := range p.members {
+		l.followers = append(l.followers, follower{id: id, vouch: c.ballots[id].boot, streaming: true})
+	}
+	return l
+}
+
+// underNewView forgets every acknowledgement, and starts a round under the current view.
+func (l *leadership) underNewView() {
+	p := l.peer
+	followers := make([]follower, len(p.members))
+	for i, id := range p.members {
+		followers[i].id = id
+		if old := l.follower(id); old != nil {
+			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
+			followers[i].slowUntil = old.slowUntil
+			followers[i].pulling = old.pulling
+			followers[i].pulledSeq = old.pulledSeq
+			followers[i].pulledAt = old.pulledAt
+		}
+	}
+	l.followers = followers
+	l.installed, l.tail.wanted = false, true
+	l.handover = handover{lead: l}
+	l.leasedUntil = 0
+	l.viewRound, l.viewSince = l.round+1, p.env.Now
+	l.startRound()
+}
+
+// calm reports whether there is only the ordinary work of committing writes.
+func (l *leadership) calm() bool { return l.worriedAt == 0 && !l.stirred }
+
+func (l *leadership) follower(id quorum.NodeID) *follower {
+	for i := range l.followers {
+		if l.followers[i].id == id {
+			return &l.followers[i]
+		}
+	}
+	return nil
+}
+
+func (l *leadership) where(test func(*follower) bool) (s quorum.Set) {
+	for i := range l.followers {
+		if test(&l.followers[i]) {
+			s = s.With(i)
+		}
+	}
+	return s
+}
+
+func (l *leadership) startRound() {
+	p := l.peer
+	l.round++
+	for i := range l.followers {
+		if f := &l.followers[i]; f.id == p.env.Self || p.env.neighbour(f.id).Up {
+			l.seal(f)
+		} else {
+			f.streaming = false
+		}
+	}
+}
+
+// needsMoreFollowers reports whether the followers that are in step are too few to commit.
+func (l *leadership) needsMoreFollowers() bool {
+	return !l.established || !l.peer.rule.Met(l.where(func(f *follower) bool { return f.streaming && f.proven }))
+}
+
+// seal sends a follower a description of the leader's state.
+func (l *leadership) seal(f *follower) { l.sealWith(f, repair.Reply{}) }
+
+// sealWith is seal with the reply to a pull.
+func (l *leadership) sealWith(f *follower, reply repair.Reply) {
+	p := l.peer
+	urgent := l.needsMoreFollowers()
+	f.sealedSeq, f.askedAt = p.Mark.Seq, p.env.Now
+	f.asked++
+	l.seals++
+	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals,
+		Summary: p.summary(), Reply: reply, Urgent: urgent})
+}
+
+// write replicates a write that reads may pass until the given time, or until its sender, if it
+// has one, hangs up.
+func (l *leadership) write(changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+	p := l.peer
+	l.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable, sender)
+	l.replicate(changes)
+}
+
+// replicate applies a write here, gives it the next seq and sends it out. The leader's own disk
+// works alongside its followers', and counts like any of them.
+func (l *leadership) replicate(changes []kv.Entry) {
+	p, env := l.peer, l.peer.env
+	m := &env.write
+	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
+		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
+	bytes := sizeOf(changes)
+	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
+	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
+	if watched {
+		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
+	}
+	for _, change := range changes {
+		l.remember(m.Seq, bytes, change.Key)
+		p.change(change)
+		if change.Deletes() {
+			*l.erasures.Of(change.Key) = m.Seq
+		} else {
+			l.expiry.noteChange(change)
+		}
+	}
+	if watched {
+		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon)
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.acked.seq == p.Mark.Seq && f.streaming {
+			f.askedAt = env.Now
+		}
+		wantsWrites := f.streaming || f.pulling
+		if wantsWrites && f.id != env.Self {
+			env.Send(f.id, m)
+		}
+	}
+	p.setMark(Mark{l.epoch, m.Seq})
+	p.acknowledge(env.Self, m)
+	m.Changes = nil
+	p.writes++
+}
+
+func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
+	l := p.lead
+	if l == nil || m.Epoch != l.epoch || m.Round > l.round || m.Seq > p.Mark.Seq {
+		return
+	}
+	f := l.follower(from)
+	if f == nil {
+		return
+	}
+	switch m.Kind {
+	case Ack:
+		l.onAck(f, m)
+	case SitsOut:
+		l.tryBoot(f, m)
+		l.advance()
+	case Reached:
+		l.onReached(from, m)
+	case Gap:
+		if m.Seq == 0 {
+			f.stranding = stranding{}
+			p.effort(f.id).progress(p.env.Now)
+		}
+		wasSentWrites := f.streaming || f.pulling
+		if wasSentWrites && m.Seq > f.sealedSeq {
+			f.streaming, f.pulling = false, false
+			l.seal(f)
+		}
+	case Pull:
+		// A request that is repeated shows that the reply did not arrive, which is no progress.
+		if !l.established && m.Request.ID != f.requestID {
+			l.worriedAt = p.env.Now
+		}
+		l.notePull(f, m.Request.ID)
+		f.requestID = m.Request.ID
+		// Seals arrive in order, so the last reply is lost only if a later seal has been seen.
+		// Otherwise it is still on its way, and a second copy would slow the network further.
+		if m.Serial < f.served {
+			return
+		}
+		if !f.pulling {
+			f.pulledSeq = p.Mark.Seq
+		}
+		f.pulledAt = p.env.Now
+		f.streaming, f.pulling = false, true
+		f.asked = 0
+		reply := p.answer(&m.Request)
+		f.servedKeys, f.servedBytes = reply.Size()
+		p.effort(f.id).note(p.env.Now, f.servedBytes, p.summary())
+		l.sealWith(f, reply)
+		f.served = l.seals
+	}
+}
+
+func (l *leadership) onAck(f *follower, m *Message) {
+	p, env := l.peer, l.peer.env
+	if m.Round < l.viewRound {
+		return
+	}
+	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
+	if f.pulling {
+		// That shows nothing of the last reply, whose keys may have been overwritten since.
+		l.advancedAt, f.servedBytes = env.Now, 0
+	}
+	f.acked.advance(m)
+	f.boot = m.Boot
+	// A boot that is vouched for, and still unproven, has not had the seal, however many writes it gets.
+	if m.Proven || m.Boot != f.vouch {
+		f.stranding, f.restarts = stranding{}, 0
+	}
+	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
+	if m.Proven {
+		f.counted.advance(m)
+		f.grant = env.Leases.Grant(f.id, lease.Generation{Boot: m.Boot, Count: m.Count})
+	}
+	restIsOnItsWay := f.pulling && m.Seq >= f.pulledSeq
+	if m.Seq == p.Mark.Seq || restIsOnItsWay {
+		f.streaming, f.pulling = true, false
+	}
+	if !l.tryBoot(f, m) && !f.streaming && m.Seq >= f.sealedSeq {
+		l.seal(f)
+	}
+	l.advance()
+}
+
+// tryBoot takes the trial of the boot that sent an answer a step further, and reports whether that began a round.
+func (l *leadership) tryBoot(f *follower, m *Message) bool {
+	if m.Boot == f.trial && m.Round >= f.trialRound {
+		f.trialPassed = true
+	}
+	if !m.Proven && m.Boot != f.trial && m.Boot != f.vouch {
+		f.trial, f.trialRound, f.trialPassed = m.Boot, l.round+1, false
+		l.startRound()
+		return true
+	}
+	return false
+}
+
+// advance draws every conclusion that the acknowledgements so far allow.
+func (l *leadership) advance() {
+	p := l.peer
+	counted := l.where(func(f *follower) bool { return f.counted.round != 0 })
+	if !p.rule.Met(counted) {
+		return
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		seq := f.counted.seq
+		if seq > l.committed && p.rule.Met(counted&l.where(func(o *follower) bool { return o.counted.seq >= seq })) {
+			l.committed, l.advancedAt = seq, p.env.Now
+			p.Watchdog.noteProgress()
+		}
+		// The round shows that this epoch was still the latest after that boot began, so
+		// the boot now holds everything that its disk may have forgotten.
+		if f.trialPassed && p.rule.Met(l.where(func(o *follower) bool { return o.counted.round >= f.trialRound })) {
+			f.vouch, f.trial, f.trialPassed = f.trial, 0, false
+			l.seal(f)
+		}
+	}
+	if !l.established {
+		l.established, l.worriedAt = true, 0
+		p.Watchdog.waitingSince = 0
+		if l.inherited {
+			p.env.Notify(p.id, Inherited)
+		} else {
+			p.env.Notify(p.id, Elected)
+		}
+	}
+	if !l.installed && p.rule.Installed(counted) {
+		l.installed = true
+		p.env.Notify(p.id, Installed)
+	}
+	l.handover.timeFollowers()
+	l.undo.forget(l.committed)
+	l.forgetTail(l.committed)
+	l.expiry.noteCommit(l.committed)
+	l.publish()
+	l.finishCommitted()
+	l.handover.finish()
+	p.unpark()
+}
+
+// leased reports whether no other peer can have been elected by now.
+func (l *leadership) leased(now mono.Time) bool {
+	p := l.peer
+	if now < l.leasedUntil {
+		return true
+	}
+	until := mono.Never
+	supporters := l.where(func(f *follower) bool {
+		if end := f.grant.End(); now < end {
+			until = min(until, end)
+			return true
+		}
+		return f.id == p.env.Self && f.counted.round != 0
+	})
+	if !l.established || !p.rule.Met(supporters) {
+		return false
+	}
+	l.leasedUntil = until
+	return true
+}
+
+// CountsOn reports whether this peer leads, and would count a member towards its lease. It is for checkers.
+func (p *Peer) CountsOn(id quorum.NodeID, now mono.Time) bool {
+	if p.lead == nil {
+		return false
+	}
+	f := p.lead.follower(id)
+	return f != nil && now < f.grant.End()
+}
+
+func (l *leadership) tick() mono.Time {
+	p, env := l.peer, l.peer.env
+	due := mono.Never
+	l.stirred = false
+	if _, _, stuck := p.Watchdog.Stuck(); stuck && env.Health.Resigning {
+		// If its releases get through, its followers need not wait for the term to end.
+		p.stop(0)
+		return env.Now
+	}
+	if env.Wall == 0 {
+		p.LoseTime()
+	}
+	if l.leased(env.Now) {
+		l.worriedAt = 0
+		due = l.handover.tick()
+		if p.lead != l {
+			return env.Now
+		}
+		due = min(due, l.expiry.tick())
+	} else {
+		// A lease often comes back: after a change of view, or a hiccup that nobody acted on.
+		if l.worriedAt == 0 {
+			l.worriedAt = env.Now
+		}
+		if due = l.worriedAt.Add(env.Leases.Period()); !l.established {
+			due = l.worriedAt.Add(p.electionPatience())
+		}
+		if env.Now >= due {
+			p.stop(0)
+			return env.Now
+		}
+	}
+	l.tail.wanted = l.where(func(f *follower) bool { return !l.countsOn(f) }) != 0
+	giveUp := l.givesUpAt()
+	if env.Now >= giveUp {
+		p.stop(env.Self)
+		return env.Now
+	}
+	due = min(due, giveUp)
+	for i := range l.followers {
+		due = min(due, l.chase(&l.followers[i]))
+	}
+	return due
+}
+
+// steadySeals is how many seals go unanswered before the pauses between them grow. A few in a row
+// are easily lost on a bad network; more suggest a follower that is too busy to answer.
+const steadySeals = 6
+
+// chase seals a follower again if it owes an answer. It is the only retransmission there is.
+func (l *leadership) chase(f *follower) mono.Time {
+	p, env := l.peer, l.peer.env
+	n := env.neighbour(f.id)
+	if !n.Up {
+		f.streaming, f.askedAt, f.asked = false, 0, 0
+		f.restarts = 0
+		l.checkStranded(f)
+		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
+		// it missed meanwhile would cost another pass, so they are sent for a while longer.
+		giveUp := f.pulledAt.Add(env.repairPatience())
+		if f.pulling && env.Now < giveUp {
+			return giveUp
+		}
+		f.pulling = false
+		return mono.Never
+	}
+	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
+		return mono.Never
+	}
+	// A node that is back is due a seal in every ensemble. All at once, they would hold up its other work.
+	returned := !f.streaming && !f.pulling && f.askedAt == 0
+	if returned && !l.needsMoreFollowers() && !env.Chores.take(env.Now, 1) {
+		return env.Now
+	}
+	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
+	if env.Now >= again() {
+		l.seal(f)
+	}
+	return min(again(), l.checkStranded(f))
+}

@@ -1,0 +1,323 @@
+// Package ensemble is the replication protocol: one peer of one ensemble, as a state
+// machine. Messages, requests and ticks go in; Effects come out. docs/protocol.md gives
+// the rules and what breaks without each.
+//
+// Every peer is a follower (follow.go). It may also be standing for election (campaign.go)
+// or leading (lead.go), in which case it serves requests (serve.go). A peer that is behind
+// is repaired from another's state (repair.go): there is no log.
+//
+// A Peer does no locking. Its caller must not let two calls overlap, and must not let any
+// but Read and Inspect overlap with a call on another peer of the same Env.
+package ensemble
+
+import (
+	"math"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Durable is what a peer keeps on disk. In memory it runs ahead of the disk; Effects.Answer
+// holds back whatever reports on it.
+type Durable struct {
+	Promised quorum.Epoch
+	View     quorum.View
+	Mark     Mark
+	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
+	Keys kv.Table
+	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
+	Draft *kv.Table
+}
+
+// Peer is one node's part in one ensemble.
+type Peer struct {
+	Durable
+	env *Env
+	id  quorum.EnsembleID
+
+	members   quorum.List // of View
+	rule      quorum.Rule // of View
+	preferred quorum.NodeID
+	// adoptedAt is when this boot first had View.
+	adoptedAt mono.Time
+	// efforts has what this peer has spent on the members that View adds, in all its times as leader.
+	efforts map[quorum.NodeID]*copyEffort
+	// failures has the members that this peer, as leader under View, has left stranded.
+	failures map[quorum.NodeID]failure
+	// heldUp says which founder, if any, has been holding up this peer's campaigns under View.
+	heldUp holdUp
+
+	// proven is false after a start, since the disk may be an old copy, unless the node can show
+	// that it is not (core.Token).
+	proven bool
+	// vouchedAt is the state in which a leader first vouched for this boot, if the peer had no room to
+	// copy it and is still unproven. Otherwise it is zero.
+	vouchedAt Mark
+
+	following
+	sparing
+	Watchdog Watchdog
+	absence
+	campaign *campaign   // nil unless standing
+	lead     *leadership // nil unless sealing or leading; never both
+	repair   *repairing  // nil unless catching up, or giving up a Draft
+
+	parked []waiter // requests that have not run yet, in order of arrival
+	// backlogged is set while requests are parked only because there was no time to run them.
+	backlogged    bool
+	route         meta.Route
+	reads, writes uint64
+}
+
+// Start sets a peer up with what its disk held, which may be nothing. It starts proven only if it was
+// so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
+func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
+	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), adoptedAt: env.Now, proven: proven}
+	p.Watchdog.peer = p
+	if p.Draft != nil {
+		for e := range p.Draft.All() {
+			marked, _ := p.Keys.Get(e.Key)
+			p.drafted += draftedSize(e, marked)
+		}
+	}
+}
+
+// Proven reports whether the peer counts towards quorums.
+func (p *Peer) Proven() bool { return p.proven }
+
+func (p *Peer) setProven(proven bool) {
+	p.vouchedAt = Mark{}
+	if p.proven != proven {
+		p.proven = proven
+		p.env.Notify(p.id, ProofChanged)
+	}
+}
+
+// Requests counts the reads and writes that the peer has served.
+func (p *Peer) Requests() uint64 { return p.reads + p.writes }
+
+// Members returns the nodes of the peer's view, or nil if it is retired.
+func (p *Peer) Members() quorum.List {
+	if p.retired() {
+		return nil
+	}
+	return p.members
+}
+
+// Learn takes in the ensemble's record from the metadata.
+func (p *Peer) Learn(rec *meta.Ensemble) {
+	if rec.Preferred != p.preferred {
+		// An operator or the planner has just made this choice, and is waiting for it.
+		p.turns.Forgive()
+	}
+	p.preferred, p.highest = rec.Preferred, max(p.highest, rec.Leader.Number)
+	p.adopt(rec.View)
+	if p.rumour.Less(rec.Leader) {
+		p.rumour, p.rumourUntil = rec.Leader, 0
+	}
+}
+
+// Receive handles a message, and returns by when Tick must be called.
+func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
+	if m.isProbe() {
+		p.Watchdog.onProbe(from, m)
+		return mono.Never
+	}
+	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
+	steady := m.View.Version <= p.View.Version && m.Epoch == p.leader &&
+		(m.Kind == Write || m.Kind == Ack && p.lead != nil && p.lead.established)
+	if m.View.Version > p.View.Version {
+		if !m.HasLists() {
+			// Acting on it before adopting its view would be F4. A Gap makes the leader seal.
+			if m.Kind == Write {
+				p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
+			}
+			return mono.Never
+		}
+		p.adopt(m.View)
+	}
+	switch m.Kind {
+	case Poll, Prepare, Confirm, Fetch, Seal, Write:
+		p.onRequest(from, m)
+	case Willing, Unwilling, Promise, Confirmed, State:
+		p.onVote(from, m)
+	case Ack, Gap, Pull, Reached, SitsOut:
+		p.onFollower(from, m)
+	case Refuse:
+		p.onOutbid(m)
+	case Query:
+		p.onQuery(from, m)
+	case Release:
+		p.onRelease(m.Released, m.Heir)
+	case Stand:
+		p.onStand()
+	case Reach:
+		p.onReach(m)
+	}
+	switch {
+	case steady && m.Kind == Write && p.Draft == nil && (p.leaderlessSince == 0 || !p.proven):
+		return mono.Never
+	case steady && p.lead != nil && p.lead.calm() && !p.backlogged:
+		return min(p.env.Now.Add(p.env.retry()), p.nextWatchedSweep())
+	}
+	p.reroute()
+	return p.env.Now
+}
+
+// Tick does whatever time or a change among the neighbours calls for. It returns when it
+// must next be called, which is never for an idle ensemble. It must also be called after
+// Learn, and whenever the Env's health or neighbours change.
+func (p *Peer) Tick() mono.Time {
+	due := mono.Never
+	p.tickAbsence()
+	if p.lead != nil {
+		due = p.lead.tick()
+	}
+	if p.lead == nil && !p.retired() {
+		due = p.tickFollow()
+	}
+	due = min(due, p.tickRepair())
+	p.reroute()
+	if p.backlogged {
+		due = p.env.Now
+	}
+	return min(due, p.expireRequests(), p.Watchdog.tick())
+}
+
+func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
+
+func (p *Peer) adopt(v quorum.View) {
+	if v.Version <= p.View.Version {
+		return
+	}
+	refounded := v.Generation != p.View.Generation
+	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
+	outdated := !v.Founding() && v.Origin() != p.View.Origin()
+	p.View, p.members, p.rule = v, v.Members(), v.Rule()
+	p.adoptedAt, p.efforts, p.failures = p.env.Now, nil, nil
+	p.heldUp = holdUp{}
+	p.env.SaveStanding(p.id, &p.Durable)
+	p.env.Notify(p.id, ViewAdopted)
+	if p.retired() || refounded || outdated {
+		p.stop(0)
+	}
+	if v.Founding() {
+		p.vouchedAt = Mark{}
+	}
+	switch {
+	case p.retired() || outdated:
+		// Promised and View stay (F8), and so does the binding to the last leader.
+		p.clearKeys()
+		p.setMark(Mark{})
+		p.setProven(false)
+	case p.lead != nil:
+		p.lead.underNewView()
+	case p.campaign != nil:
+		p.campaign.underNewView()
+	}
+}
+
+// promise raises Promised, which ends any lower epoch of this peer's own.
+func (p *Peer) promise(e quorum.Epoch) {
+	if !p.Promised.Less(e) {
+		return
+	}
+	p.Promised = e
+	p.env.SaveStanding(p.id, &p.Durable)
+	if !p.holds(e) {
+		p.stop(0)
+	}
+}
+
+// holds reports whether this peer leads in e, or may yet.
+func (p *Peer) holds(e quorum.Epoch) bool {
+	return p.lead != nil && p.lead.epoch == e || p.campaign != nil && p.campaign.epoch == e
+}
+
+// stop ends this peer's campaign or leadership, if any. A leader stops serving before it
+// releases its followers, which is what lets an heir stand without waiting out the lease.
+func (p *Peer) stop(heir quorum.NodeID) {
+	l := p.lead
+	withdraws := l != nil && l.mustWithdraw()
+	p.campaign, p.lead = nil, nil
+	if l == nil {
+		return
+	}
+	if withdraws {
+		l.withdraw()
+		p.env.Notify(p.id, Withdrawn)
+	}
+	l.pauseEfforts()
+	l.noteFailures()
+	l.forgetTail(math.MaxUint64)
+	l.closeFeed()
+	for _, f := range l.followers {
+		if f.id != p.env.Self {
+			p.send(f.id, &Message{Kind: Release, Released: l.epoch, Heir: heir})
+		}
+	}
+	p.onRelease(l.epoch, heir)
+	for _, w := range l.waiters {
+		p.abandon(w)
+	}
+}
+
+func (p *Peer) setMark(m Mark) {
+	p.Mark = m
+	p.env.SaveMark(p.id)
+}
+
+// change applies a change to Keys, and to any Draft too, since they share the key's record on disk.
+func (p *Peer) change(e kv.Entry) {
+	if p.Draft != nil {
+		marked, _ := p.Keys.Get(e.Key)
+		drafted, _ := p.Draft.Get(e.Key)
+		p.drafted -= draftedSize(drafted, marked)
+	}
+	p.Keys.Apply(e)
+	p.env.SaveKey(p.id, e)
+	if p.Draft != nil {
+		p.Draft.Apply(e)
+		p.env.DropOriginal(p.id, e.Key)
+	}
+}
+
+func (p *Peer) clearKeys() {
+	if p.Keys.Len() > 0 || p.Draft != nil {
+		p.env.DropKeys(p.id)
+	}
+	p.dropDraft()
+	p.repair = nil
+	p.Keys = kv.NewTable(p.Keys.Hasher())
+}
+
+// send sends a message with this peer's whole view.
+func (p *Peer) send(to quorum.NodeID, m *Message) {
+	m.Ensemble, m.View = p.id, p.View
+	p.env.Send(to, m)
+}
+
+// reply answers a request once what the answer reports is on disk.
+func (p *Peer) reply(to quorum.NodeID, request, m *Message) {
+	m.Ensemble, m.Epoch, m.View = p.id, request.Epoch, p.View
+	if request.View.Version >= p.View.Version {
+		m.View = quorum.View{Version: p.View.Version}
+	}
+	m.Boot, m.Proven = p.env.Boot, p.proven
+	p.env.Answer(to, m)
+}
+
+// membersWhere returns the members for which test holds.
+func (p *Peer) membersWhere(test func(i int, id quorum.NodeID) bool) (s quorum.Set) {
+	for i, id := range p.members {
+		if test(i, id) {
+			s = s.With(i)
+		}
+	}
+	return s
+}
+
+func (p *Peer) index(id quorum.NodeID) int { return slices.Index(p.members, id) }

@@ -1,0 +1,319 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+)
+
+// Package repair works out what to copy. This file says from whom, how fast, and where the copy
+// goes. The same exchange serves a follower that is being sealed (Pull, Seal) and a candidate that
+// takes a state (Fetch, State). A leader also sends its writes to a follower that is being repaired.
+//
+// A peer with a mark may have acknowledged what it holds, and an election may yet need that. So its
+// Keys stay as they are while a repair changes a fork of them, the Draft. When the Draft has the
+// digest that the source announced, it replaces Keys in the step that sets the mark. A peer without
+// a mark has nothing to protect, and repairs Keys directly. Either way the work so far is on disk,
+// and outlasts a restart or a change of leader.
+//
+// If Keys turn out to be the right state after all, the Draft must be taken off the disk again, in
+// small steps too. That is one more repair, whose source is the peer's own Keys.
+
+// repairing is a repair under way.
+type repairing struct {
+	repair.Receiver
+
+	// source is this node while the Draft is being given up. Of the fields below, only copiedAt is then used.
+	source quorum.NodeID
+	ask    Kind // Pull or Fetch
+	epoch  quorum.Epoch
+	// summary, urgent and serial are from the source's last message, which came at heardAt.
+	summary repair.Summary
+	urgent  bool
+	serial  uint64
+	heardAt mono.Time
+	// seq is the last of the leader's writes in epoch that this peer has heard of.
+	seq kv.Seq
+	// misses counts the seals in epoch that told of writes which had not arrived.
+	misses int
+
+	// copiedAt is when the last reply was taken in.
+	copiedAt mono.Time
+
+	askedAt mono.Time // zero unless an answer is outstanding
+	// charged is what the throttle has been paid in advance for the reply that is awaited.
+	charged int
+	// unsyncedKeys and unsyncedBytes count what replies have brought since a request last waited for the disk.
+	unsyncedKeys, unsyncedBytes int
+	// unsyncedOriginals is the size of the originals that have been saved in that time.
+	unsyncedOriginals int
+}
+
+// The throttle counts bytes. A key costs it at least keyCost, since small keys take time out of
+// proportion to their size, and a step at least stepCost.
+const (
+	keyCost  = 128
+	stepCost = 4 << 10
+)
+
+func costOf(keys, bytes int) int { return max(bytes, keys*keyCost, stepCost) }
+
+func (p *Peer) summary() repair.Summary { return repair.Summarize(&p.Keys) }
+
+func (p *Peer) answer(request *repair.Request) repair.Reply {
+	return repair.Source{Keys: &p.Keys, Limits: p.env.RepairLimits}.Answer(request)
+}
+
+// repaired returns the table that a repair has made so far.
+func (p *Peer) repaired() *kv.Table {
+	if p.Draft != nil {
+		return p.Draft
+	}
+	return &p.Keys
+}
+
+func (p *Peer) repairsFrom(leader quorum.Epoch) bool {
+	return p.repair != nil && p.repair.ask == Pull && p.repair.epoch == leader
+}
+
+// copying reports whether this peer is in the middle of a repair of several steps, and getting on.
+func (p *Peer) copying() bool {
+	r := p.repair
+	// A repair misses some writes as it begins. One that goes on missing them may never end.
+	const missesAtStart = 3
+	if r == nil || r.misses > missesAtStart {
+		return false
+	}
+	return r.source != p.env.Self && r.copiedAt != 0 && p.env.Now < r.copiedAt.Add(p.env.Leases.Period())
+}
+
+func (p *Peer) newRepair(source quorum.NodeID) *repairing {
+	// Numbering requests from the time keeps a late reply to an earlier repair out of this one.
+	return &repairing{Receiver: repair.NewReceiver(p.env.RepairLimits, uint64(p.env.Now)), source: source}
+}
+
+// catchUp takes in a Seal or a State, and reports whether this peer's keys now equal the state
+// that it describes. If so the caller must set the mark; if not, the rest has been asked for.
+func (p *Peer) catchUp(source quorum.NodeID, m *Message) bool {
+	if m.Summary.Digest == p.Keys.Digest() {
+		p.endRepair()
+		return true
+	}
+	r := p.repairFrom(source, m)
+	if r.Awaits(&m.Reply) {
+		p.takeReply(&m.Reply)
+	}
+	if m.Summary.Digest != p.repaired().Digest() {
+		p.tickRepair()
+		return false
+	}
+	p.Keys = *p.repaired()
+	p.dropDraft()
+	p.repair = nil
+	return true
+}
+
+// repairFrom points the repair at a source. One that had another source goes on where it was.
+func (p *Peer) repairFrom(source quorum.NodeID, m *Message) *repairing {
+	if p.repair == nil {
+		p.repair = p.newRepair(source)
+	}
+	r := p.repair
+	if r.epoch != m.Epoch || r.source != source {
+		r.seq = 0
+		r.misses = 0
+		r.askedAt = 0
+	}
+	r.source = source
+	r.epoch = m.Epoch
+	r.summary = m.Summary
+	r.heardAt = p.env.Now
+	if m.Kind == State {
+		r.ask = Fetch
+		r.urgent = true
+		return r
+	}
+	r.ask = Pull
+	r.urgent = m.Urgent
+	r.serial = m.Serial
+	if m.Seq > r.seq {
+		r.seq = m.Seq
+		r.misses++
+	}
+	// Every seal is answered, in case the last pull or its reply was lost. The leader can tell.
+	r.askedAt = 0
+	return r
+}
+
+func (p *Peer) takeReply(reply *repair.Reply) {
+	r, env := p.repair, p.env
+	if p.hasLargeDraft() {
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	}
+	changes := r.Take(p.repaired(), reply)
+	originals := 0
+	for i, change := range changes {
+		if originals >= p.originalsLimit() {
+			changes = changes[:i] // A later pass finds the rest.
+			break
+		}
+		originals += p.originalSize(change.Key)
+		p.draft(change)
+	}
+	r.unsyncedOriginals += originals
+	_, bytes := reply.Size()
+	cost := costOf(len(changes), bytes)
+	env.RepairedBytes += uint64(bytes)
+	env.Repairs.charge(cost - r.charged)
+	r.copiedAt = env.Now
+	if bytes >= stepCost {
+		env.copiedAt = env.Now
+	}
+	r.unsyncedKeys += len(changes)
+	r.unsyncedBytes += bytes
+	r.charged = 0
+	r.askedAt = 0
+}
+
+// draftWrite takes in a write of the leader that is repairing this peer, so that what has been
+// copied stays current. It acknowledges nothing.
+func (p *Peer) draftWrite(m *Message) {
+	if m.Seq <= p.repair.seq {
+		return
+	}
+	originals := 0
+	for _, change := range m.Changes {
+		originals += p.originalSize(change.Key)
+	}
+	if originals > 0 && p.repair.unsyncedOriginals+originals > p.originalsLimit() {
+		return // as if the write had been lost
+	}
+	p.repair.unsyncedOriginals += originals
+	p.repair.seq = m.Seq
+	for _, change := range m.Changes {
+		p.draft(change)
+	}
+}
+
+// draft makes one change of a repair. On disk, every key on which Draft and Keys differ has its
+// original saved, and every saved original agrees with Keys.
+func (p *Peer) draft(change kv.Entry) {
+	if p.Mark.IsZero() {
+		p.change(change)
+		return
+	}
+	if p.Draft == nil {
+		p.Draft = p.Keys.Fork()
+	}
+	marked, _ := p.Keys.Get(change.Key)
+	drafted, _ := p.Draft.Get(change.Key)
+	if marked.Equal(drafted) {
+		marked.Key = change.Key
+		p.env.SaveOriginal(p.id, marked)
+	} else if change.Equal(marked) {
+		p.env.DropOriginal(p.id, change.Key) // or giving a draft up would keep the key twice
+	}
+	p.drafted += draftedSize(change, marked) - draftedSize(drafted, marked)
+	p.Draft.Apply(change)
+	p.env.SaveKey(p.id, change)
+}
+
+// dropDraft forgets any Draft. The keys' records on disk must by now be those of Keys.
+func (p *Peer) dropDraft() {
+	if p.Draft != nil {
+		p.Draft, p.drafted = nil, 0
+		p.env.DropOriginals(p.id)
+	}
+}
+
+// endRepair says that Keys are the state that this peer needs, and starts giving up any Draft.
+func (p *Peer) endRepair() {
+	switch {
+	case p.Draft == nil:
+		p.repair = nil
+	case p.repair == nil || p.repair.source != p.env.Self:
+		p.repair = p.newRepair(p.env.Self)
+	}
+}
+
+// tickRepair asks for the next step, when the last has come or is overdue and the throttle allows.
+func (p *Peer) tickRepair() mono.Time {
+	r, env := p.repair, p.env
+	if r == nil {
+		return mono.Never
+	}
+	if r.source == env.Self {
+		return p.revertDraft()
+	}
+	// The repair keeps its place, and goes on when a source next speaks.
+	outbid := !r.epoch.IsZero() && r.epoch != p.Promised
+	sourceIsGone := outbid || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(env.repairPatience())
+	campaignIsOver := r.ask == Fetch && !p.holds(r.epoch)
+	if sourceIsGone || campaignIsOver {
+		return mono.Never
+	}
+	overdue := r.askedAt.Add(env.Leases.Period())
+	if r.askedAt != 0 && env.Now < overdue {
+		return overdue
+	}
+	if p.yieldsToDisk() {
+		return env.Now
+	}
+	if !r.urgent && r.charged == 0 {
+		cost := costOf(min(r.summary.Keys, env.RepairLimits.Keys), min(r.summary.Size(), env.RepairLimits.Bytes))
+		if !env.Repairs.take(env.Now, cost) {
+			return env.Now
+		}
+		r.charged = cost
+	}
+	p.askSource()
+	return env.Now.Add(env.Leases.Period())
+}
+
+// yieldsToDisk reports whether the next step should wait. A store that is pushed too far makes every
+// ensemble's commits wait, so while it lags a repair slows to a trickle. It does not stop, because
+// the lag may not be its doing, and a leader that hears nothing gives up.
+func (p *Peer) yieldsToDisk() bool {
+	env := p.env
+	return env.Now < p.repair.copiedAt.Add(env.retry()) && env.DiskLags != nil && env.DiskLags()
+}
+
+func (p *Peer) askSource() {
+	r, env := p.repair, p.env
+	r.askedAt = env.Now
+	m := &Message{Kind: r.ask, Ensemble: p.id, View: p.View, Epoch: r.epoch, Serial: r.serial,
+		Request: r.Ask(p.repaired(), r.summary)}
+	if r.unsyncedKeys < env.RepairLimits.Keys && max(r.unsyncedBytes, r.unsyncedOriginals) < env.RepairLimits.Bytes {
+		env.Send(r.source, m)
+		return
+	}
+	// Waiting for the disk now and then keeps a repair from outrunning it, and so keeps batches small.
+	r.unsyncedKeys, r.unsyncedBytes, r.unsyncedOriginals = 0, 0, 0
+	env.Answer(r.source, m)
+}
+
+// revertDraft takes one step towards making the Draft equal to Keys again.
+func (p *Peer) revertDraft() mono.Time {
+	r, env := p.repair, p.env
+	if p.Draft.Digest() == p.Keys.Digest() {
+		p.dropDraft()
+		p.repair = nil
+		return mono.Never
+	}
+	if env.Health.Stalled {
+		return mono.Never
+	}
+	if p.takeRevertTurn() && !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
+		r.copiedAt = env.Now
+		request := r.Ask(p.Draft, p.summary())
+		reply := p.answer(&request)
+		changes := r.Take(p.Draft, &reply)
+		for _, change := range changes {
+			p.draft(change)
+		}
+		_, bytes := reply.Size()
+		env.Repairs.charge(costOf(len(changes), bytes))
+	}
+	return env.Now
+}

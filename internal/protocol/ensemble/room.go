@@ -1,0 +1,384 @@
+package ensemble
+
+import (
+	"math"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// hasRoomFor reports whether a quorum has room for a write.
+func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
+	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
+}
+
+// findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that
+// is a way to delete them, but it reserves nothing for their confirms.
+func (p *Peer) findsRoomFor(changes []kv.Entry) bool {
+	if p.hasRoomFor(changes) {
+		return true
+	}
+	for i := range changes {
+		if old, _ := p.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
+			changes[i].ForgoConfirmAllowance()
+		}
+	}
+	return p.hasRoomFor(changes)
+}
+
+// mostGrowth returns what a write would add to the room that the keys need, if they were all new.
+func mostGrowth(changes []kv.Entry) (bytes int64) {
+	for _, change := range changes {
+		bytes += int64(countedSize(change) + change.ConfirmAllowance())
+	}
+	return bytes
+}
+
+// paceGrowth returns why a write must not start although the levels allow it, or Done. Those come by
+// heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
+// also goes by its own node, and by what a quorum has probably got left, and leaves most of that room to other
+// leaders. Once its own node has been full for a lease, the others have had time to say that they are too.
+func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
+	env := p.env
+	headroom := p.quorumHeadroom()
+	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
+	if !settled {
+		headroom = min(headroom, env.Headroom)
+	}
+	most, share := mostGrowth(changes), env.Margin/4
+	fits := headroom > -share && env.growing+most <= max(headroom, 0)/4+share
+	switch {
+	case fits || p.refusedAt(changes) != room.Full:
+		return kv.Done
+	case env.growing > 0 || headroom <= -share:
+		return kv.Overloaded
+	case most > headroom+env.Margin:
+		return kv.Full
+	}
+	return kv.Done
+}
+
+// ampleRoom stands for room without a limit.
+const ampleRoom = math.MaxInt64 / 4
+
+// shortage is how much a neighbour may grow before it is full, how many nodes may make it grow, and
+// what Env.Needed was when it said so.
+type shortage struct{ headroom, sharers, needed int64 }
+
+// NoteHeadroom takes in what a neighbour's heartbeat says of its room.
+func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers int) {
+	if !short {
+		delete(e.shortages, id)
+		return
+	}
+	if e.shortages == nil {
+		e.shortages = map[quorum.NodeID]shortage{}
+	}
+	e.shortages[id] = shortage{headroom, int64(max(sharers, 1)), e.Needed}
+}
+
+// quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
+// neighbours to have made it grow as much, since its last heartbeat, as this node has grown.
+func (p *Peer) quorumHeadroom() int64 {
+	env := p.env
+	if len(env.shortages) == 0 {
+		return ampleRoom
+	}
+	var each [2 * quorum.MaxPeers]int64
+	for i, id := range p.members {
+		said, short := env.shortages[id]
+		switch {
+		case id == env.Self:
+			each[i] = env.Headroom
+		case !env.neighbour(id).Up:
+			each[i] = -ampleRoom
+		case short:
+			each[i] = said.headroom - said.sharers*max(env.Needed-said.needed, 0)
+		default:
+			each[i] = ampleRoom
+		}
+	}
+	best := int64(-ampleRoom)
+	for _, least := range each[:len(p.members)] {
+		if least > best && p.rule.Met(p.membersWhere(func(i int, _ quorum.NodeID) bool { return each[i] >= least })) {
+			best = least
+		}
+	}
+	if best == -ampleRoom {
+		return ampleRoom // No quorum is up, which is no matter of room.
+	}
+	return best
+}
+
+// quorumBelow reports whether the members that are up, and have more room than a level, make a quorum.
+func (p *Peer) quorumBelow(level room.Level) bool { return p.rule.Met(p.membersBelow(level)) }
+
+func (p *Peer) membersBelow(level room.Level) quorum.Set {
+	return p.membersWhere(func(_ int, id quorum.NodeID) bool {
+		n := p.env.neighbour(id)
+		return n.Up && n.Room < level
+	})
+}
+
+// refusedAt returns the first level that has no room for a write. The keys have been counted with their
+// allowances, so a write that stays within those is no growth.
+func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
+	if len(changes) == 1 && kv.IsHorizon(changes[0].Key) {
+		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
+	}
+	growth, reserves := 0, 0
+	overwrites := false
+	for _, change := range changes {
+		if kv.IsHorizon(change.Key) {
+			continue // Holds must end even when there is no room.
+		}
+		old, _ := p.Keys.Get(change.Key)
+		longer := countedSize(change) - countedSize(old)
+		confirms := !change.Deletes() && old.Expiry != 0 && change.Expiry == 0 && longer <= old.ConfirmAllowance()
+		if confirms {
+			growth += min(longer, 0)
+			continue
+		}
+		growth += longer
+		reserves += change.ConfirmAllowance() - old.ConfirmAllowance()
+		overwrites = overwrites || !change.Deletes()
+	}
+	switch {
+	case growth+max(reserves, 0) > 0:
+		return room.Full
+	case overwrites:
+		return room.Exhausted
+	}
+	return room.None
+}
+
+// keyOverhead is more than a key takes beyond its name and value, or a full cluster would let one
+// large value be exchanged for many small ones that need more room.
+const keyOverhead = 64
+
+// countedSize is an entry's size as if its value were not short, or zero if it is absent.
+func countedSize(e kv.Entry) int {
+	if e.Deletes() {
+		return 0
+	}
+	return len(e.Key) + len(e.Value) + e.ShortAllowance() + keyOverhead
+}
+
+// A follower that took every write while the others had room would run out of memory, or of the
+// disk space that it needs even to delete. So an overfull one sits growth out, as if the messages
+// were lost, for as long as the ensemble can do without it. It catches up when it has room again,
+// or when the ensemble has shrunk to what it holds.
+
+// sparing is what a peer remembers in order to spare an overfull node.
+type sparing struct {
+	// urgedSince is when the seals that it sits out became urgent, or zero.
+	urgedSince mono.Time
+	// drafted is the size of the entries that the Draft has and Keys have not.
+	drafted int
+	// keepsDraftUntil is when it may next give its Draft up for another's sake.
+	keepsDraftUntil mono.Time
+	// waitsUntil is how long it leaves the room to other drafts, after its own has been found not to fit.
+	waitsUntil mono.Time
+	// outgrownUntil is how long it gets no more of the Margin, after its draft has been found to need more than that.
+	outgrownUntil mono.Time
+}
+
+// Drafted returns how many bytes a repair keeps beside Keys.
+func (p *Peer) Drafted() int { return p.drafted }
+
+func draftedSize(drafted, marked kv.Entry) int {
+	if drafted.Deletes() || drafted.Equal(marked) {
+		return 0
+	}
+	return size(drafted)
+}
+
+// originalSize returns what drafting a change of a key would save besides the change.
+func (p *Peer) originalSize(key []byte) int {
+	marked, found := p.Keys.Get(key)
+	if drafted, _ := p.repaired().Get(key); !found || p.Mark.IsZero() || !drafted.Equal(marked) {
+		return 0
+	}
+	return size(marked)
+}
+
+// originalsLimit bounds the originals that a repair saves at a time. A delete is a few bytes in a
+// message, but its original may be a MiB, and a nearly full disk has no room for a large batch.
+// Nor has a small disk, at any level: a batch is in the log, a checkpoint and a compaction at once.
+func (p *Peer) originalsLimit() int {
+	least := 2 * repair.DefaultLimits.Bytes
+	if p.env.Health.Room >= room.Overfull {
+		return least
+	}
+	return max(min(2*kv.MaxWriteBytes, int(p.env.Margin)), least)
+}
+
+// A draft is large once it keeps this part of the peer's size, or leastProofBytes, beside its keys.
+const largeDraftDivisor = 64
+
+func (p *Peer) hasLargeDraft() bool {
+	return p.drafted > max(p.Keys.Bytes()/largeDraftDivisor, leastProofBytes)
+}
+
+// lacksRoomToCopy reports whether a repair must pause, even one that the ensemble is waiting for.
+// On a cramped node it would take the room that is needed to delete, and stall every other ensemble
+// for good. It goes on when there is room, or when the source has shrunk to what has been copied.
+//
+// Unfinished drafts must not share all the room among them, or none could end and give its own back.
+// So a repair goes on freely only while it could end even if every key differed. That holds of
+// whichever took the last step. One that might not fit is tried when no other is at work.
+//
+// A stall can leave a majority a few writes behind, and on cramped nodes nothing would then free any
+// room. So if the ensemble waits for this peer, that one repair may still keep half of the Margin.
+func (p *Peer) lacksRoomToCopy(source repair.Summary, awaited bool) bool {
+	env := p.env
+	cramped := env.RepairRoom < 0
+	switch rest := int64(source.Bytes + source.Keys*entryOverhead - p.drafted); {
+	case p.id == quorum.Root:
+		return false
+	case p.Mark.IsZero():
+		return cramped && source.Bytes > p.slightlyGrown()
+	case !p.hasLargeDraft() || rest <= max(env.RepairRoom, 0):
+		return false
+	}
+	other := env.largeRepair
+	slight := awaited && int64(p.drafted) < env.Margin/2 && env.Now >= p.outgrownUntil
+	return cramped && !slight || other != nil && other != p && other.hasLargeDraft() && env.Now < env.largeRepairAt.Add(env.repairPatience())
+}
+
+// yieldDraft follows a seal that this peer sits out. The room can shrink under repairs that fitted, and
+// then they hold what each other need. So on a cramped node all large drafts but one are given up.
+// If that one then still cannot go on, it does not fit even alone, and another has its turn.
+func (p *Peer) yieldDraft() {
+	env := p.env
+	if env.RepairRoom >= 0 || !p.hasLargeDraft() {
+		return
+	}
+	if int64(p.drafted) >= env.Margin/2 {
+		p.outgrownUntil = env.Now.Add(misfitPatience * env.repairPatience())
+	}
+	switch keeper := env.largeRepair; {
+	case keeper == nil || !keeper.hasLargeDraft():
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	case keeper == p:
+		p.waitsUntil = env.Now.Add(misfitPatience * env.repairPatience())
+	case env.Now >= env.largeRepairAt.Add(2*env.repairPatience()) && env.Now >= p.waitsUntil:
+		env.largeRepair, env.largeRepairAt = p, env.Now
+	}
+	if env.largeRepair != p && env.Now >= p.keepsDraftUntil {
+		// If the node stays cramped, this peer would otherwise draft a step and give it up without a pause.
+		p.keepsDraftUntil = env.Now.Add(env.repairPatience())
+		p.endRepair()
+	}
+}
+
+// misfitPatience is for how many times repairPatience a draft that did not fit displaces no other: six minutes.
+// Otherwise two that can never fit would be copied and given up in turn without a pause.
+const misfitPatience = 64
+
+// takeRevertTurn lets an overfull node give up one draft at a time, which keeps its batches small.
+func (p *Peer) takeRevertTurn() bool {
+	env := p.env
+	holder := env.revertTurn
+	if env.Health.Room >= room.Overfull && holder != nil && holder != p && holder.repair != nil && holder.repair.source == env.Self {
+		return false
+	}
+	env.revertTurn = p
+	return true
+}
+
+// declinesFetch reports whether a candidate should leave the election to a peer that need copy
+// nothing. If it comes to that again, the others have had their turn and failed.
+func (p *Peer) declinesFetch(source repair.Summary) bool {
+	return p.lacksRoomToFetch(source) || p.env.Health.Room >= room.Overfull && p.id != quorum.Root && !p.gaveWay
+}
+
+// lacksRoomToFetch is lacksRoomToCopy for a peer that an election waits for. At the last level it never
+// takes on much more than it has, which would stall the disk, and every other ensemble with it.
+func (p *Peer) lacksRoomToFetch(source repair.Summary) bool {
+	tooLarge := p.env.Health.Room >= room.None && source.Bytes > p.slightlyGrown()
+	return p.lacksRoomToCopy(source, true) || tooLarge && p.id != quorum.Root
+}
+
+func (p *Peer) sitsOutWrite(m *Message) bool {
+	own := p.env.Health.Room
+	repeated := p.Mark.Epoch == m.Epoch && m.Seq <= p.Mark.Seq
+	if own < room.Overfull || p.id == quorum.Root || repeated {
+		return false
+	}
+	level := p.refusedAt(m.Changes)
+	return own >= level && p.quorumBelow(level)
+}
+
+func (p *Peer) sitsOutSeal(m *Message) bool {
+	env := p.env
+	if p.lacksRoomToCopy(m.Summary, m.Urgent) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+		return true
+	}
+	// The root's few keys say where all the others are, so it is never sat out.
+	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
+		return false
+	}
+	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.
+	// A founding view needs every member.
+	urgent := m.Urgent || p.View.Founding()
+	if !urgent {
+		p.urgedSince = 0
+	} else if p.urgedSince == 0 {
+		p.urgedSince = env.Now
+	}
+	needed := urgent && env.Now >= p.urgedSince.Add(env.stall())
+	// At the last level a repair would stall the disk, and every other ensemble with it.
+	if needed && env.Health.Room < room.None {
+		return false
+	}
+	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())
+	if p.mustBeProven() {
+		affordable = max(affordable, p.slightlyGrown())
+	}
+	if env.Health.Room >= room.Exhausted {
+		// Only a repair that frees much is worth the little room that is left.
+		affordable = p.Keys.Bytes() / 2
+	}
+	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
+}
+
+// A peer may grow by this part of its size, or by leastProofBytes, in order to be proven. That is a third
+// of what an overfull disk has left. One that is further behind would fill the disk, and then could not even delete.
+const proofDivisor, leastProofBytes = 16, 1 << 10
+
+// slightlyGrown returns the size to which that lets the keys grow.
+func (p *Peer) slightlyGrown() int {
+	return p.Keys.Bytes() + max(p.Keys.Bytes()/proofDivisor, leastProofBytes)
+}
+
+// mustBeProven reports whether this peer is unproven, and cannot wait until a quorum needs it: it takes
+// a quorum to prove it. That is so once the members with room have none to spare, unless there are
+// none at all, when a copy would only use up what the cluster has left.
+func (p *Peer) mustBeProven() bool {
+	withRoom := p.membersBelow(room.Overfull)
+	noneToSpare := withRoom != 0 && !p.rule.Spares(withRoom) && p.View.Votes(p.env.Self)
+	return !p.proven && noneToSpare
+}
+
+// takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps
+// both the old and the new value of each key, and there is no room for that in all of them at once.
+func (p *Peer) takeRepairTurn() bool {
+	env := p.env
+	holder := env.repairTurn
+	taken := holder != nil && holder != p && holder.repair != nil && env.Now < holder.repair.heardAt.Add(env.stall())
+	if !taken {
+		env.repairTurn = p
+	}
+	return !taken
+}
+
+// suspendRepair stops copying from a leader, and so stops drafting its writes. What has been copied stays.
+func (p *Peer) suspendRepair(leader quorum.Epoch) {
+	if p.repairsFrom(leader) {
+		p.repair = nil
+	}
+}

@@ -1,0 +1,302 @@
+package ensemble
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Beyond these, a node refuses requests rather than let them wait.
+const (
+	maxWaiting      = 16 << 10
+	maxWaitingBytes = 32 << 20
+	// maxUncommitted also covers writes whose requests have timed out.
+	maxUncommitted = 8 << 10
+)
+
+// waiter is a request that is parked, or has run and waits for seq to commit.
+type waiter struct {
+	*kv.Request
+	expires mono.Time
+	// stale is set if the request may have sat in a socket while this node was paused.
+	stale bool
+	seq   kv.Seq
+	// wrote is the size of its write, and zero if it only read.
+	wrote int
+	// grew is the mostGrowth of that write.
+	grew int64
+}
+
+// deadline returns the earliest time at which the client can learn that the request timed out.
+func (w waiter) deadline() mono.Time {
+	if w.StartBy != 0 {
+		return min(w.StartBy, w.expires)
+	}
+	return w.expires
+}
+
+// Read runs an op and reports whether that settled it: this peer has a lease, and the op
+// changed nothing and saw only committed writes. The times must have been read after the
+// caller excluded other calls, so that reading the keys and checking the lease are one instant.
+func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
+	if len(p.parked) > 0 || !p.serving(now) {
+		return false
+	}
+	basis := p.lead.basis(wall)
+	if tx.MayPass && !basis.Settled {
+		basis.Replaced = p.lead.undo.passable(now, p.lead.committed)
+	}
+	tx.Begin(basis)
+	op.Run(tx)
+	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
+		return false
+	}
+	if !p.lead.undo.sendersWait(now, tx) {
+		return false
+	}
+	p.lead.lastArrival = now
+	p.reads++
+	return true
+}
+
+// Inspect returns the leader's state, if this peer is serving. The same rule for times holds
+// as for Read.
+func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (kv.Basis, bool) {
+	if !p.serving(now) {
+		return kv.Basis{}, false
+	}
+	return p.lead.basis(wall), true
+}
+
+// Submit takes on a request, and returns by when Tick must be called. Requests run in the order
+// of submission.
+func (p *Peer) Submit(req *kv.Request) mono.Time {
+	env := p.env
+	if env.Waiting >= maxWaiting && p.id != quorum.Root {
+		req.Finish(kv.Overloaded, 0)
+		return mono.Never
+	}
+	env.Waiting++
+	w := waiter{Request: req, expires: env.Now.Add(env.patience() - req.Waited), stale: env.Now < env.WokeUntil && req.StartBy == 0}
+	if len(p.parked) > 0 || !p.start(w) {
+		p.parked = append(p.parked, w)
+		if p.backlogged {
+			// Each newcomer starts two, so the backlog shrinks however fast requests arrive.
+			p.unparkUpTo(2)
+		}
+		return env.Now
+	}
+	return min(env.Now.Add(env.retry()), p.nextWatchedSweep())
+}
+
+// serving reports whether this peer may answer clients. Only the root works under its
+// founding view, since it is the root that ends it.
+func (p *Peer) serving(now mono.Time) bool {
+	return p.lead != nil && p.lead.leased(now) && (!p.View.Founding() || p.id == quorum.Root)
+}
+
+func (l *leadership) basis(wall kv.Wall) kv.Basis {
+	p := l.peer
+	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Cluster: p.env.Cluster, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
+		Next: p.Mark.Seq + 1, Now: wall, SteadySince: l.expiry.steadySince, Inherited: l.expiry.stamped,
+		Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
+}
+
+// start runs or refuses a request, or reports that it must stay parked.
+func (p *Peer) start(w waiter) bool {
+	l, env := p.lead, p.env
+	if env.Now >= w.expires {
+		p.abandon(w)
+		return true
+	}
+	if l == nil {
+		if p.findRoute().Node == env.Self {
+			return false
+		}
+		p.abandon(w)
+		return true
+	}
+	if !p.serving(env.Now) {
+		return false
+	}
+	tx := &env.txn
+	tx.Begin(l.basis(env.Wall))
+	w.Op.Run(tx)
+	changes := tx.Changes()
+	if !tx.Valid() && !env.KnowsTime {
+		// That can last, and every later request would be parked behind this one.
+		p.finish(w, kv.Electing, 0)
+		return true
+	}
+	if !tx.Valid() || len(changes) > 0 && l.handover.heir != 0 {
+		return false
+	}
+	if w.seq = tx.Depends(); len(changes) == 0 {
+		p.reads++
+	} else if refusal := l.admit(w, changes); refusal != kv.Done {
+		p.finish(w, refusal, 0)
+		return true
+	} else {
+		if tx.Advances() {
+			l.expiry.promptUntil = env.Now.Add(promptFor)
+		}
+		l.write(changes, w.deadline(), w.Sender)
+		w.seq, w.wrote = p.Mark.Seq, sizeOf(changes)
+		env.WaitingBytes += w.wrote
+		w.grew = mostGrowth(changes)
+		env.growing += w.grew
+		if env.Health.Stalled {
+			env.StalledBytes += w.wrote
+		}
+		l.expiry.payDebt()
+	}
+	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
+	if w.seq <= l.committed {
+		p.finish(w, kv.Done, 0)
+	} else {
+		l.waiters = append(l.waiters, w)
+	}
+	return true
+}
+
+// admit returns why a write must not start, or Done.
+func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
+	p, env := l.peer, l.peer.env
+	switch {
+	case p.id == quorum.Root:
+		return kv.Done
+	case w.stale, w.StartBy != 0 && env.Clock() >= w.StartBy:
+		// The clock is read afresh, with readers excluded. So a read that follows the
+		// client's timeout either waits for this write or comes after its refusal.
+		return kv.Late
+	case w.StartBy != 0 && w.Incarnation != env.Boot:
+		return kv.Late
+	case w.Sender != nil && !l.senderWaits(w.Sender):
+		return kv.HungUp
+	case sizeOf(changes) > kv.MaxWriteBytes:
+		return kv.TooLarge
+	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-l.committed >= maxUncommitted:
+		return kv.Overloaded
+	case env.StalledBytes >= maxWaitingBytes:
+		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
+		return kv.Overloaded
+	case !p.findsRoomFor(changes):
+		return kv.Full
+	}
+	return p.paceGrowth(changes)
+}
+
+// senderTrust is how long a sender that was seen connected is taken to be so, if nothing has
+// happened that would make a mistake visible.
+const senderTrust = time.Millisecond
+
+// senderWaits reports whether a write may start as far as its sender is concerned. If the sender
+// was connected after every request that has run had arrived, then none of those followed its
+// hang-up, and any that does will see this write. That is the usual case, since connections are
+// asked just before they submit. Otherwise the connection is asked again, with readers excluded.
+func (l *leadership) senderWaits(sender *kv.Sender) bool {
+	p := l.peer
+	since := max(l.lastArrival, p.env.Now.Add(-senderTrust))
+	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
+}
+
+const entryOverhead = 16
+
+// size is roughly what an entry takes in a message. It is never zero.
+func size(e kv.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }
+
+func sizeOf(entries []kv.Entry) (n int) {
+	for _, e := range entries {
+		n += size(e)
+	}
+	return n
+}
+
+// unparkTime is about how long one call may spend on parked requests. An election or a handover can
+// leave thousands, and running them all at once would hold the node's lock against its heartbeats.
+const unparkTime = time.Millisecond
+
+func (p *Peer) unpark() { p.unparkUpTo(len(p.parked)) }
+
+// unparkUpTo starts parked requests in order, until one must wait, or the time or the count is used up.
+func (p *Peer) unparkUpTo(count int) {
+	p.backlogged = false
+	if len(p.parked) == 0 {
+		return
+	}
+	until := p.env.Clock().Add(unparkTime)
+	for started := 0; len(p.parked) > 0; started++ {
+		outOfTime := started > 0 && p.env.Clock() >= until
+		if started == count || outOfTime {
+			p.backlogged = true
+			return
+		}
+		if !p.start(p.parked[0]) {
+			return
+		}
+		p.parked[0] = waiter{}
+		p.parked = p.parked[1:]
+	}
+	p.parked = nil
+}
+
+func (l *leadership) finishCommitted() {
+	if len(l.waiters) == 0 || l.answered == l.committed {
+		return
+	}
+	l.answered = l.committed
+	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
+		if w.seq <= l.committed {
+			l.peer.finish(w, kv.Done, 0)
+		}
+		return w.seq <= l.committed
+	})
+}
+
+// expireRequests answers those that have waited too long. The leader keeps trying to commit
+// their writes, and reads of those keys keep waiting, which is what makes a timeout final.
+func (p *Peer) expireRequests() mono.Time {
+	due := mono.Never
+	expired := func(w waiter) bool {
+		end := w.expires
+		if w.seq == 0 { // it has not started
+			end = w.deadline()
+		}
+		if p.env.Now < end {
+			due = min(due, end)
+			return false
+		}
+		p.abandon(w)
+		return true
+	}
+	p.parked = slices.DeleteFunc(p.parked, expired)
+	if p.lead != nil {
+		p.lead.waiters = slices.DeleteFunc(p.lead.waiters, expired)
+	}
+	return due
+}
+
+// abandon answers a request that this peer cannot complete.
+func (p *Peer) abandon(w waiter) {
+	switch to := p.findRoute().Node; {
+	case w.wrote > 0:
+		p.finish(w, kv.Unknown, 0)
+	case to == 0 && !p.retired():
+		p.finish(w, kv.NoQuorum, 0)
+	case to == 0 || to == p.env.Self:
+		p.finish(w, kv.Electing, 0)
+	default:
+		p.finish(w, kv.Moved, to)
+	}
+}
+
+func (p *Peer) finish(w waiter, outcome kv.Outcome, leader quorum.NodeID) {
+	p.env.Waiting--
+	p.env.WaitingBytes -= w.wrote
+	p.env.growing -= w.grew
+	w.Finish(outcome, leader)
+}

@@ -1,0 +1,167 @@
+package ensemble
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// Heartbeats keep a lease alive, but they are small and have a connection of their own, so they
+// say nothing of whether the leader can commit. A leader that has got nowhere for a whole lease
+// is stuck. It cannot tell whether the fault is its own or everybody's, so it only says that it
+// is stuck, beside its heartbeats. Each follower then probes the others (probe.go). One that
+// reaches a quorum without the leader, long before the leader does, objects, and the leader's
+// node sets itself aside (core/monitor.go). When everybody is slow the probes are too, and
+// nothing moves.
+//
+// None of this bears on safety: it only decides when a leader stops.
+
+// Stall names one stretch of time in which a leader has got nowhere.
+type Stall struct {
+	Ensemble quorum.EnsembleID
+	// Since is on the leader's clock.
+	Since mono.Time
+	// NeedsRoom is set if the leader refuses growth because it cannot reach enough members with room.
+	NeedsRoom bool
+	// Withdraws is set if the leader's writes do not get through, and it will withdraw them as it stops
+	// (withdraw.go). It can then vote, and the election proves the members that are not proven yet.
+	Withdraws bool
+	// Still is set while nothing has got on for longer than the members' disks can explain.
+	// It may change in the course of one stall.
+	Still bool
+}
+
+// Is reports whether two reports are of the same stall.
+func (s Stall) Is(other Stall) bool {
+	other.Still = s.Still
+	return s == other
+}
+
+// Watchdog is a peer's part in noticing stuck leaders, itself included.
+type Watchdog struct {
+	peer *Peer
+
+	// waitingSince is when this peer, as leader, began to wait for a quorum, or zero. It outlasts
+	// a leadership, or a peer could win and fail again and again without ever being stuck.
+	waitingSince mono.Time
+	// largestWrite is the size of the largest write since this peer last waited for nothing.
+	largestWrite int
+	// roundAskedAt is when the last round was started at a follower's request.
+	roundAskedAt mono.Time
+
+	challenge challenge
+	selfTest  probe
+}
+
+// challenge is a follower's attempt to do better than its stuck leader.
+type challenge struct {
+	leader quorum.Epoch
+	stall  Stall
+	probe
+}
+
+// waiting reports whether this peer's followers may be waiting for it in vain. That includes a
+// peer that has stopped leading and has heard of no successor, since its release may be lost.
+func (w *Watchdog) waiting() bool {
+	p := w.peer
+	l := p.lead
+	if l == nil {
+		return p.leader.Node == p.env.Self
+	}
+	roundAnswered := p.rule.Met(l.where(func(f *follower) bool { return f.counted.round == l.round }))
+	return l.committed < p.Mark.Seq || !roundAnswered || l.worriedAt != 0 || p.cutOffFromRoom()
+}
+
+// cutOffFromRoom reports whether this peer, as leader, would have to refuse growth only because it
+// cannot hear some members. Another peer may hear them.
+func (p *Peer) cutOffFromRoom() bool {
+	if !p.env.AnyFull || p.id == quorum.Root || p.quorumBelow(room.Full) {
+		return false
+	}
+	// A member that is not up counts as having room.
+	return p.rule.Met(p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Room < room.Full }))
+}
+
+// noteProgress ends a stall after a commit, unless that is of no use to any write that waits, as
+// when a thin link trickles out writes that have long timed out, or unless it shows nothing about growth.
+func (w *Watchdog) noteProgress() {
+	l := w.peer.lead
+	oldest := slices.IndexFunc(l.waiters, func(request waiter) bool { return request.wrote > 0 })
+	useful := oldest < 0 || l.waiters[oldest].seq <= l.committed
+	if useful && !w.peer.cutOffFromRoom() {
+		w.waitingSince = 0
+	}
+}
+
+// tick tells the node when this peer is stuck.
+func (w *Watchdog) tick() mono.Time {
+	p, env := w.peer, w.peer.env
+	if !w.waiting() {
+		w.waitingSince, w.largestWrite = 0, 0
+		return mono.Never
+	}
+	// A pause of this node says nothing about its links.
+	if w.waitingSince == 0 || env.Now < env.WokeUntil {
+		w.waitingSince = env.Now
+	}
+	if stuckAt := w.waitingSince.Add(env.Leases.Period()); env.Now < stuckAt {
+		return stuckAt
+	}
+	env.Notify(p.id, Stuck)
+	return mono.Never
+}
+
+// Stuck reports whether this peer is stuck, and the size of its largest write that may be the cause.
+func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
+	p := w.peer
+	period, waited := p.env.Leases.Period(), p.env.Now.Sub(w.waitingSince)
+	// A retired peer never hears of a successor, so it gives its followers ample time and no more.
+	forgotten := p.retired() && waited > 16*period
+	if w.waitingSince == 0 || waited < period || forgotten {
+		return Stall{}, 0, false
+	}
+	stall = Stall{Ensemble: p.id, Since: w.waitingSince, NeedsRoom: p.cutOffFromRoom()}
+	stall.Withdraws = p.lead != nil && p.lead.holdsUpElections() && !p.lead.getsThrough()
+	stall.Still = p.lead != nil && p.lead.established && p.env.Now.Sub(p.lead.advancedAt) >= period+p.slowestDiskWait()
+	return stall, w.largestWrite, true
+}
+
+// Challenge takes in a leader's word that it is stuck on writes of the given size, which comes
+// with each of its heartbeats. It reports whether this peer has shown that it could do better.
+func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
+	p := w.peer
+	env, c := p.env, &w.challenge
+	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
+	if !following || p.retired() {
+		return false
+	}
+	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
+		return false
+	}
+	if c.leader != p.leader || !c.stall.Is(stall) {
+		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from, asksUnproven: stall.Withdraws}}
+	}
+	w.sendProbe(&c.probe, bytes)
+	if c.passedAt == 0 {
+		return false
+	}
+	// The probe left after the leader's write, and waited for the same disks. If the leader is
+	// still stuck well after it has passed, they did not merely both come to the end of a hiccup.
+	took := c.passedAt.Sub(c.timedFrom)
+	if stall.Still {
+		// The disks have just synced whatever the leader had sent them, so their part need not be waited for again.
+		took -= p.slowestDiskWait()
+	}
+	return env.Now >= c.passedAt.Add(max(env.Leases.Period(), 2*took))
+}
+
+// CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.
+func (w *Watchdog) CheckLinks() {
+	p, env := w.peer, w.peer.env
+	if p.lead != nil && !w.waiting() && env.Now >= w.roundAskedAt.Add(env.stall()) {
+		w.roundAskedAt = env.Now
+		p.lead.startRound()
+	}
+}

@@ -1,0 +1,89 @@
+package ensemble
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// undo remembers what a leader's uncommitted writes replaced, so that a read can be answered from
+// the committed state instead of waiting for them. Replies leave a connection in order, so one read
+// that waits holds up all behind it, and on a popular row that would be most of the time.
+//
+// A read may pass a write only while the write's client cannot have been told of a timeout. From
+// then on it must wait, or it could show a timed-out write absent that a later read shows present.
+// A client that has hung up has timed out by its own clock, so the same holds for its writes.
+type undo struct {
+	replaced []kv.Entry // oldest first; a key that was absent has version zero
+	writes   []undoWrite
+	// skipped is the last write that was not recorded, for lack of room.
+	skipped kv.Seq
+}
+
+type undoWrite struct {
+	seq      kv.Seq
+	keys     int
+	passable mono.Time  // until
+	sender   *kv.Sender // or nil
+}
+
+// maxUndoKeys keeps the search short. Beyond it, reads wait.
+const maxUndoKeys = 64
+
+// record must come before the write is applied to keys.
+func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+	if len(u.replaced)+len(changes) > maxUndoKeys {
+		u.skipped = seq
+		return
+	}
+	u.writes = append(u.writes, undoWrite{seq, len(changes), passable, sender})
+	for _, change := range changes {
+		old, ok := keys.Get(change.Key)
+		if !ok {
+			// The key is the request's, and is not read after the request has timed out.
+			old = kv.Entry{Key: change.Key}
+		}
+		u.replaced = append(u.replaced, old)
+	}
+}
+
+func (u *undo) forget(committed kv.Seq) {
+	writes, keys := 0, 0
+	for ; writes < len(u.writes) && u.writes[writes].seq <= committed; writes++ {
+		keys += u.writes[writes].keys
+	}
+	u.writes, u.replaced = slices.Delete(u.writes, 0, writes), slices.Delete(u.replaced, 0, keys)
+}
+
+// passable returns what every uncommitted write replaced, or nil if a read may not pass them all.
+func (u *undo) passable(now mono.Time, committed kv.Seq) []kv.Entry {
+	if u.skipped > committed || slices.ContainsFunc(u.writes, func(w undoWrite) bool { return now >= w.passable }) {
+		return nil
+	}
+	return u.replaced
+}
+
+// maxSendersAsked bounds the system calls that one read makes to pass writes. Beyond it, the read waits.
+const maxSendersAsked = 4
+
+// sendersWait reports whether the senders of the writes that a read has passed were all still
+// connected after the read had arrived. The reads of one pipeline arrive together, and so share
+// one question to each sender.
+func (u *undo) sendersWait(now mono.Time, read *kv.Txn) bool {
+	arrived, passed := cmp.Or(read.Arrived, now), read.Passed()
+	asked := 0
+	for i := len(u.writes) - 1; passed > 0; i-- {
+		w := &u.writes[i]
+		passed -= w.keys
+		if w.sender == nil || w.sender.SeenAfter(arrived) {
+			continue
+		}
+		if asked == maxSendersAsked || !w.sender.Connected(now) {
+			return false
+		}
+		asked++
+	}
+	return true
+}

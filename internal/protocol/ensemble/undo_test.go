@@ -1,0 +1,58 @@
+package ensemble
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+func TestReadsPassOnlyWritesThatAreAllRecordedAndInTime(t *testing.T) {
+	var keys kv.Table
+	var u undo
+	write := func(seq kv.Seq, count int, passable mono.Time) {
+		var changes []kv.Entry
+		for i := range count {
+			changes = append(changes, kv.Entry{Key: fmt.Append(nil, i), Version: seq})
+		}
+		u.record(&keys, seq, changes, passable, nil)
+		for _, change := range changes {
+			keys.Apply(change)
+		}
+	}
+	// see returns the version of the first key, and the seq that must commit before it is shown.
+	see := func(now mono.Time, committed kv.Seq) [2]kv.Seq {
+		var tx kv.Txn
+		u.forget(committed)
+		tx.Begin(kv.Basis{Keys: &keys, Erasures: new(kv.Erasures), Replaced: u.passable(now, committed)})
+		e, _ := tx.Get([]byte("0"))
+		return [2]kv.Seq{e.Version, tx.Depends()}
+	}
+	expect := func(when string, got [2]kv.Seq, version kv.Seq) {
+		t.Helper()
+		if got != [2]kv.Seq{version, version} {
+			t.Errorf("%s: version and dependency are %v, want %d", when, got, version)
+		}
+	}
+	write(1, 1, 100)
+	write(2, 1, 200)
+	expect("nothing committed", see(99, 0), 0)
+	expect("the first may have timed out", see(100, 0), 2)
+	expect("the first is committed", see(100, 1), 1)
+	write(3, maxUndoKeys+1, 300)
+	expect("a write was too large to record", see(100, 1), 3)
+	write(4, 1, 300)
+	expect("that one is committed", see(250, 3), 3)
+}
+
+// A watch that was stamped with an uncommitted delete would miss that very delete.
+func TestAStampWaitsForTheDeleteThatItNames(t *testing.T) {
+	key, erasures := []byte("seat"), new(kv.Erasures)
+	*erasures.Of(key) = 7
+	var tx kv.Txn
+	tx.Begin(kv.Basis{Keys: new(kv.Table), Erasures: erasures, Replaced: []kv.Entry{{Key: key}, {Key: key, Version: 6}}})
+	if tx.Stamp(key); tx.Depends() != 7 {
+		t.Errorf("the stamp depends on %d", tx.Depends())
+	}
+}

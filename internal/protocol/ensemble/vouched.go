@@ -1,0 +1,80 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// Proving has two parts. A quorum shows that the leader was still current after the peer's boot began, and
+// the peer comes to hold that leader's state. Only the first needs a quorum, and only the second needs room.
+// A peer that waited for room before it began might by then find no quorum, and no way to elect one.
+//
+// So a peer that sits a seal out says so, and is vouched for like any other. It stays unproven, and counts
+// for nothing. But if an election later waits for it, it copies the state of a proven member whose mark is
+// at least that of the seal, and takes that mark too. It is then just where it would be if that member's
+// seals and writes had reached it as well, late, and all its answers had been lost. So it is proven.
+
+// seekVouch follows a seal that this peer sits out.
+func (p *Peer) seekVouch(leader quorum.NodeID, m *Message) {
+	switch {
+	case p.proven || !p.vouchedAt.IsZero() || p.View.Founding():
+	case m.Vouch == p.env.Boot:
+		p.vouchedAt = Mark{m.Epoch, m.Seq}
+	default:
+		p.reply(leader, m, &Message{Kind: SitsOut, Round: m.Round})
+	}
+}
+
+// seekProof follows a member's Willing. An overfull peer copies nothing unless the polls have long failed
+// although a majority is willing. It keeps to one source for as long as that answers.
+func (c *campaign) seekProof(from quorum.NodeID) {
+	p, env := c.peer, c.peer.env
+	b := c.ballots[from]
+	willing := c.votes(c.ballots, func(ballot) bool { return true }).Given
+	if !c.hopeless() || !p.rule.Met(willing) || !p.wouldBeProvenBy(b) {
+		return
+	}
+	if c.source == 0 || c.source != from && env.Now.Sub(c.progressAt) >= p.electionPatience() {
+		c.source, c.progressAt = from, env.Now
+	}
+	if c.source == from {
+		c.copyProof(&Message{Kind: State, Mark: b.mark, Summary: b.summary})
+	}
+}
+
+func (p *Peer) wouldBeProvenBy(source ballot) bool {
+	return !p.vouchedAt.IsZero() && source.proven && !source.mark.Less(p.vouchedAt)
+}
+
+// copyProof takes in the state of the source that seekProof has chosen.
+func (c *campaign) copyProof(m *Message) {
+	p, env := c.peer, c.peer.env
+	if b := c.ballots[c.source]; m.Mark != b.mark || !p.wouldBeProvenBy(b) {
+		return
+	}
+	// A mark never goes backwards. One that is as high already needs no copy.
+	if p.Mark.Less(m.Mark) {
+		noRoom := p.lacksRoomToFetch(m.Summary) || env.Health.Room >= room.Overfull && !p.takeRepairTurn()
+		if noRoom && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+			p.suspendFetch()
+			return
+		}
+		if m.Reply.Answered > 0 {
+			c.progressAt = env.Now
+		}
+		if !p.catchUp(c.source, m) {
+			return
+		}
+		p.promise(m.Mark.Epoch)
+		p.setMark(m.Mark)
+	}
+	p.setProven(true)
+}
+
+// suspendFetch stops a copy for which there is no room at present. What has been copied stays.
+func (p *Peer) suspendFetch() {
+	if p.repair != nil && p.repair.source != p.env.Self {
+		p.repair = nil
+	}
+	p.yieldDraft()
+}

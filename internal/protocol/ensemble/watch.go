@@ -1,0 +1,94 @@
+package ensemble
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
+
+// watchedLateness is how long a watched ensemble may put off looking for keys whose time is up.
+const watchedLateness = 25 * time.Millisecond
+
+// Watch starts a query or refuses it, and returns by when Tick must be called. It takes a lease, so
+// that the state at which a query starts is no older than any that its client has seen.
+func (p *Peer) Watch(q *watch.Query) mono.Time {
+	if !p.serving(p.env.Clock()) {
+		q.Refuse()
+		return mono.Never
+	}
+	if !p.lead.feed.Wanted() {
+		p.lead.feed = p.env.Hub.NewFeed(p.id)
+	}
+	p.lead.admitQuery(q)
+	return p.nextWatchedSweep()
+}
+
+// Join starts a query if the ensemble is served and watched already, and reports whether it did. That
+// changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
+func (p *Peer) Join(now mono.Time, q *watch.Query) bool {
+	joins := p.serving(now) && p.lead.feed.Wanted()
+	if joins {
+		p.lead.admitQuery(q)
+	}
+	return joins
+}
+
+func (l *leadership) admitQuery(q *watch.Query) {
+	p := l.peer
+	l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq)
+	l.publish()
+}
+
+// Leased reports whether feed is that of a leader with a lease. The same rule for times holds as for Read.
+func (p *Peer) Leased(now mono.Time, feed *watch.Feed) bool {
+	return p.serving(now) && p.lead.feed == feed
+}
+
+// publish follows every commit.
+func (l *leadership) publish() {
+	if l.feed != nil && !l.feed.Commit(l.committed) {
+		l.closeFeed()
+	}
+}
+
+func (l *leadership) closeFeed() {
+	if l.feed != nil {
+		l.feed.Close()
+		l.feed = nil
+	}
+}
+
+// nextWatchedSweep is nextSweep if somebody is waiting to hear of expiries.
+func (p *Peer) nextWatchedSweep() mono.Time {
+	if p.lead == nil || !p.lead.feed.Wanted() {
+		return mono.Never
+	}
+	return p.lead.expiry.nextSweep()
+}
+
+// sparedFor is the pause after a pass that met keys which only the skew allowance keeps alive.
+func (x *expiring) sparedFor() time.Duration {
+	l := x.lead
+	p := l.peer
+	if l.feed.Wanted() {
+		return min(p.env.retry(), watchedLateness)
+	}
+	return p.env.retry()
+}
+
+// advancesInPassing reports whether a sweep that has found only keys that ended earlier should advance
+// the horizon all the same. That ends keys which the pass has yet to reach. But each advance of a
+// watched ensemble has the hub search all that is not swept yet, so there it is done sparingly.
+func (x *expiring) advancesInPassing() bool {
+	l := x.lead
+	p := l.peer
+	if !l.feed.Wanted() {
+		return true
+	}
+	if p.env.Now < x.passingAdvanceAt.Add(2*watchedLateness) {
+		return false
+	}
+	x.passingAdvanceAt = p.env.Now
+	return true
+}

@@ -1,0 +1,123 @@
+package kv
+
+import (
+	"iter"
+	"unsafe"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+)
+
+// Ending is the keys that one advance of the horizon ended, still to be worked out. There may be any
+// number of them, so they are not looked for under a lock. A nil Ending has no keys.
+type Ending struct {
+	before *Horizon
+	// doubtful has the pages that may hold such keys, and the horizon after the advance.
+	doubtful Snapshot
+}
+
+// Ending returns the stored keys that have ended under one horizon, and had not under an earlier
+// one. Like Snapshot, it counts as a change of the table.
+func (t *Table) Ending(before, after *Horizon) *Ending {
+	latest := after.latest()
+	if t.NextExpiry() > latest {
+		return nil
+	}
+	ending := &Ending{before: before, doubtful: Snapshot{horizon: after}}
+	for i := range t.pages {
+		if p := &t.pages[i]; p.soonest <= latest {
+			p.shared = true
+			ending.doubtful.pages = append(ending.doubtful.pages, *p)
+		}
+	}
+	return ending
+}
+
+// Size is about how much memory e takes, beyond what it shares with its table.
+func (e *Ending) Size() int {
+	if e == nil {
+		return 0
+	}
+	return len(e.doubtful.pages) * int(unsafe.Sizeof(page{}))
+}
+
+// Searched is what the search of one Ending leaves for that of the same table's next. When a million
+// keys end at once they stay stored for seconds, and each later advance would read them all again.
+// The zero Searched knows nothing.
+type Searched struct {
+	// soonest is the first timer in each page that had not ended. A page that is shared copies its slots
+	// before it changes, so their address stands for its contents.
+	soonest map[*slot]Wall
+}
+
+// fewPages is how many pages are quicker to search again than to remember.
+const fewPages = 4
+
+// Visit may be called on any goroutine, without a lock. It visits each key once.
+func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
+	if e == nil {
+		return
+	}
+	known := searched.soonest
+	searched.soonest = nil
+	if len(e.doubtful.pages) > fewPages {
+		searched.soonest = make(map[*slot]Wall, len(e.doubtful.pages))
+	}
+	latest := e.doubtful.horizon.latest()
+	for i := range e.doubtful.pages {
+		p := &e.doubtful.pages[i]
+		if len(p.slots) == 0 {
+			continue
+		}
+		soonest := known[&p.slots[0]]
+		if soonest <= latest {
+			soonest = e.search(p, visit)
+		}
+		if searched.soonest != nil {
+			searched.soonest[&p.slots[0]] = soonest
+		}
+	}
+}
+
+// search returns the first timer in the page that has still not ended.
+func (e *Ending) search(p *page, visit func(key []byte)) Wall {
+	soonest := NoExpiry
+	for _, slot := range p.slots {
+		entry := p.entry(slot)
+		switch {
+		case entry.Expiry == 0:
+		case !e.doubtful.horizon.Ends(entry):
+			soonest = min(soonest, entry.Expiry)
+		case !e.before.Ends(entry):
+			visit(entry.Key)
+		}
+	}
+	return soonest
+}
+
+// WithPrefix yields the keys that were present, and whose names start with prefix.
+func (s Snapshot) WithPrefix(prefix string) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for i := range s.pages {
+			p := &s.pages[i]
+			for _, slot := range p.slots {
+				key := p.key(slot)
+				if len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
+					continue
+				}
+				e := p.entry(slot)
+				if s.Present(e) && !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// key is cheaper than entry.
+func (p *page) key(s slot) []byte {
+	if s.at < 0 {
+		return p.large[^s.at].Key
+	}
+	r := codec.NewReader(p.record(s)[lengthBytes:])
+	return r.Bytes()
+}

@@ -1,0 +1,63 @@
+// Package kv holds an ensemble's keys in memory, and the transactions that run on them.
+package kv
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+)
+
+// Limits on what a client may store.
+const (
+	MaxKeyBytes   = 1 << 10
+	MaxValueBytes = 1 << 20
+	// MaxWriteBytes bounds the keys and values of one atomic write.
+	MaxWriteBytes = 8 << 20
+	// MaxWorkBytes bounds the bytes of values that one transaction copies or searches.
+	MaxWorkBytes = 16 << 20
+)
+
+// Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.
+type Seq uint64
+
+// FirstSeq returns the seq just before the first write of a generation, which is zero or the
+// Unix second in which it began. No ensemble makes 2^21 writes a second, so a new generation's
+// seqs are above all that any cluster has used, even one of which nothing is left; and they
+// stay below 2^53.
+func FirstSeq(generation uint32) Seq { return Seq(generation) << 21 }
+
+// Wall is a time of day, in microseconds since 1970. It decides when holds end, and
+// nothing else.
+type Wall int64
+
+// NoExpiry is later than every expiry.
+const NoExpiry Wall = math.MaxInt64
+
+// Entry is one key as it is stored. Its slices are never modified.
+type Entry struct {
+	Key, Value []byte
+	Version    Seq
+	// Expiry is when the key ends, or zero if it does not.
+	Expiry Wall
+}
+
+// Append encodes e.
+func (e Entry) Append(b []byte) []byte {
+	b = codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value)
+	return codec.AppendInt(codec.AppendUint(b, e.Version), e.Expiry)
+}
+
+// ReadEntry decodes what Entry.Append wrote. The result aliases the input.
+func ReadEntry(r *codec.Reader) Entry {
+	return Entry{Key: r.Bytes(), Value: r.Bytes(), Version: Seq(r.Uint()), Expiry: Wall(r.Int())}
+}
+
+// Equal reports whether two entries are the same in every field.
+func (e Entry) Equal(o Entry) bool {
+	return e.Version == o.Version && e.Expiry == o.Expiry && bytes.Equal(e.Key, o.Key) && bytes.Equal(e.Value, o.Value)
+}
+
+// Deletes reports whether e, as one change of a write, removes its key: version zero means
+// absent.
+func (e Entry) Deletes() bool { return e.Version == 0 }

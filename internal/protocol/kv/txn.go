@@ -1,0 +1,309 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// Basis is what a leader lends to a transaction.
+type Basis struct {
+	// Keys includes writes that are not committed yet.
+	Keys *Table
+	// Erasures dates the absence of keys.
+	Erasures *Erasures
+	// Cluster is the id of the cluster.
+	Cluster uint64
+	// Epoch is the number of the leader's epoch.
+	Epoch uint64
+	// Settled is set if every write so far is committed.
+	Settled bool
+	// Replaced, unless empty, is what every uncommitted write replaced, oldest first. The
+	// transaction then sees the committed state, and its changes must not be applied.
+	Replaced []Entry
+	// Next is the seq that the transaction's write will get.
+	Next Seq
+	// Now is the time of day, or zero if this node's clock cannot be trusted.
+	Now Wall
+	// SteadySince is when this leader's time of day last began or was corrected.
+	SteadySince mono.Time
+	// Inherited is the last seq whose timer another clock may have stamped.
+	Inherited Seq
+	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
+	Horizon, CommittedHorizon *Horizon
+
+	// passed counts the elements of Replaced from the oldest that has been read to the end.
+	passed int
+}
+
+func (b *Basis) get(key []byte) (Entry, bool) {
+	for i, old := range b.Replaced {
+		if bytes.Equal(old.Key, key) {
+			b.passed = max(b.passed, len(b.Replaced)-i)
+			return old, !old.Deletes()
+		}
+	}
+	return b.Keys.Get(key)
+}
+
+// Erasures remembers the seq of the last delete in each of a few classes of keys. With no
+// tombstones, this is how a leader knows that a key's absence is not committed yet.
+type Erasures [64]Seq
+
+// Of returns the seq at or after the last delete of key. The classes need no secret: there
+// are so few that keys share one all the time.
+func (e *Erasures) Of(key []byte) *Seq { return &e[xxh3.Hash(key)%uint64(len(e))] }
+
+// Txn collects what an Op reads and writes. It changes nothing itself: the leader applies
+// its changes as one write, and shows its result once everything it read is committed.
+// A Txn is reused through Begin.
+type Txn struct {
+	// MayPass lets the op take effect before writes that are under way. It is for a caller who
+	// has no request outstanding on the same keys, and Begin leaves it alone.
+	MayPass bool
+	// Arrived, unless zero, is a time by which the op's request had reached this node. Begin
+	// leaves it alone too.
+	Arrived mono.Time
+
+	basis      Basis
+	changes    []Entry
+	index      map[string]int // of changes, once there are too many to search
+	depends    Seq
+	needsClock bool
+	advances   bool
+	bytesSet   int
+	work       int
+	forgone    int
+	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
+	workWithheld int
+	// draft is nil unless this is the Txn of a Draft.
+	draft *Draft
+}
+
+const searchLimit = 16
+
+// Begin empties tx and points it at a leader's state.
+func (tx *Txn) Begin(b Basis) {
+	clear(tx.changes)
+	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, basis: b, changes: tx.changes[:0]}
+}
+
+// Get returns a key's entry, as this transaction has left it so far. A key whose time is up is
+// absent. The entry's slices stay valid for ever.
+func (tx *Txn) Get(key []byte) (Entry, bool) {
+	if i := tx.find(key); i >= 0 {
+		tx.noteVersion()
+		return tx.changes[i], !tx.changes[i].Deletes()
+	}
+	if tx.draft != nil {
+		return tx.draft.fetch(key)
+	}
+	e, ok := tx.basis.get(key)
+	if !ok {
+		if !tx.basis.Settled && len(tx.basis.Replaced) == 0 {
+			tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
+		}
+		return Entry{}, false
+	}
+	tx.depends = max(tx.depends, e.Version)
+	if e.Expiry != 0 && tx.ended(e) {
+		return Entry{}, false
+	}
+	return e, true
+}
+
+// ended reports whether the timer of a stored key has run out. Nobody may see that before a
+// horizon that says so is committed, or the next leader could show the key again.
+func (tx *Txn) ended(e Entry) bool {
+	b := &tx.basis
+	switch {
+	case b.CommittedHorizon.Ends(e):
+	case b.Horizon.Ends(e):
+		tx.depends = max(tx.depends, b.Horizon.Seq)
+	case tx.Now() != 0 && b.Due(e):
+		tx.advance()
+	default:
+		return false
+	}
+	return true
+}
+
+// advance makes the transaction's write end every key whose time is up.
+func (tx *Txn) advance() {
+	if !tx.advances {
+		tx.advances = true
+		tx.change(tx.basis.Advance())
+	}
+}
+
+// Scan is Table.Scan over the keys that are present, without this transaction's own changes. Keys
+// that have ended count towards the limit; left is what remains of it. The result waits for every
+// write so far.
+func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+	tx.depends = tx.basis.Next - 1
+	left = limit
+	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
+		left--
+		present := e.Expiry == 0 || !tx.ended(e)
+		if present && !IsHorizon(e.Key) {
+			visit(e)
+		}
+	})
+	return next, left
+}
+
+// Stamp returns a number that differs between two transactions if the key was written
+// between them, even if it is absent in both. For an absent key it may also differ needlessly.
+// It differs between clusters too, since a gateway keeps it, and a new cluster's versions start afresh.
+func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key) ^ Seq(tx.basis.Cluster) }
+
+func (tx *Txn) stamp(key []byte) Seq {
+	if e, ok := tx.Get(key); ok {
+		return e.Version
+	}
+	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
+	if _, stored := tx.basis.get(key); stored && tx.find(key) < 0 {
+		tx.change(Entry{Key: key})
+	}
+	const absent = 1 << 63
+	if tx.find(key) >= 0 {
+		return absent | tx.basis.Next
+	}
+	erased := *tx.basis.Erasures.Of(key)
+	tx.depends = max(tx.depends, erased)
+	return absent | erased
+}
+
+// Set writes a key. The slices must stay unchanged until the request finishes. The expiry is
+// rounded up to a multiple of four microseconds.
+func (tx *Txn) Set(key, value []byte, expiry Wall) {
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: (expiry + flagBits) &^ flagBits})
+}
+
+// Replace is Set with the timer of old, which is what Get returned for the key.
+func (tx *Txn) Replace(key, value []byte, old Entry) {
+	if old.Expiry != 0 && isForeign(old, tx.basis.Inherited) {
+		old.Expiry |= foreignClockBit
+	}
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: old.Expiry})
+}
+
+// Epoch returns the number of the epoch in which the op is running.
+func (tx *Txn) Epoch() uint64 { return tx.basis.Epoch }
+
+// Restore writes a key from a backup, unless it is present. Another clock stamped its timer.
+func (tx *Txn) Restore(e Entry) {
+	if _, present := tx.Get(e.Key); present || IsHorizon(e.Key) {
+		return
+	}
+	if e.Expiry != 0 {
+		e.Expiry |= foreignClockBit
+	}
+	// The other keys of its hold may have come in an earlier batch, and have ended since.
+	if tx.basis.Horizon.Ends(Entry{Expiry: e.Expiry}) {
+		tx.depends = max(tx.depends, tx.basis.Horizon.Seq)
+		return
+	}
+	e.Version = tx.basis.Next
+	tx.change(e)
+}
+
+// Delete removes a key, and reports whether it was there.
+func (tx *Txn) Delete(key []byte) bool {
+	_, ok := tx.Get(key)
+	if ok {
+		tx.change(Entry{Key: key})
+	}
+	return ok
+}
+
+// Spend counts bytes that are about to be copied or searched, and reports whether the transaction is
+// still within its limit, which is at most MaxWorkBytes.
+func (tx *Txn) Spend(bytes int) bool {
+	tx.work += bytes
+	return !tx.Overspent()
+}
+
+// LimitWork lowers the limit of Spend until the next Begin.
+func (tx *Txn) LimitWork(bytes int) { tx.workWithheld = max(MaxWorkBytes-bytes, 0) }
+
+// Forgo counts the bytes of a stored value that would have been set, had a condition held. The next run
+// of the same op may find that it does, so this one must not make the op look cheap.
+func (tx *Txn) Forgo(bytes int) { tx.forgone += bytes }
+
+// Work returns the bytes of values that have been set or forgone, or paid for with Spend.
+func (tx *Txn) Work() int { return tx.work + tx.bytesSet + tx.forgone }
+
+// Overspent reports whether Spend has refused.
+func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes-tx.workWithheld }
+
+// Discard drops the transaction's write. Its result must then show nothing that it read.
+func (tx *Txn) Discard() {
+	clear(tx.changes)
+	tx.changes = tx.changes[:0]
+	tx.index = nil
+	tx.advances = false
+}
+
+// Version returns the version that the keys set by this transaction will have.
+func (tx *Txn) Version() Seq {
+	tx.noteVersion()
+	return tx.basis.Next
+}
+
+// Now returns the time of day. Call it only when the result matters: on a node whose clock
+// is not trusted it returns zero, and the run is thrown away.
+func (tx *Txn) Now() Wall {
+	tx.needsClock = true
+	return tx.basis.Now
+}
+
+// Changes returns the transaction's write, at most one change for each key.
+func (tx *Txn) Changes() []Entry { return tx.changes }
+
+// Depends returns the seq that must be committed before the result may be shown.
+func (tx *Txn) Depends() Seq { return tx.depends }
+
+// Advances reports whether the transaction's write advances the horizon.
+func (tx *Txn) Advances() bool { return tx.advances }
+
+// Passed returns how many of the last changes in Basis.Replaced the transaction must be ordered
+// before: the oldest that it looked behind, and all that follow it.
+func (tx *Txn) Passed() int { return tx.basis.passed }
+
+// Valid reports whether the run had everything that it asked for.
+func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }
+
+func (tx *Txn) find(key []byte) int {
+	if tx.index != nil {
+		if i, ok := tx.index[string(key)]; ok {
+			return i
+		}
+		return -1
+	}
+	for i := range tx.changes {
+		if bytes.Equal(tx.changes[i].Key, key) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (tx *Txn) change(e Entry) {
+	tx.bytesSet += len(e.Value)
+	if i := tx.find(e.Key); i >= 0 {
+		tx.changes[i] = e
+		return
+	}
+	tx.changes = append(tx.changes, e)
+	if tx.index == nil && len(tx.changes) > searchLimit {
+		tx.index = make(map[string]int)
+	}
+	if tx.index != nil {
+		for i := len(tx.index); i < len(tx.changes); i++ {
+			tx.index[string(tx.changes[i].Key)] = i
+		}
+	}
+}

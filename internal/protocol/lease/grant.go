@@ -1,0 +1,64 @@
+package lease
+
+import (
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Generation names one unbroken stretch of a follower's support for a leader's node. The
+// count rises whenever support starts or resumes (F5); zero means no support yet.
+type Generation struct {
+	Boot  quorum.Boot
+	Count uint64
+}
+
+// Grant is a leader's side of one generation of support. Every ensemble that the follower
+// acknowledged under that generation points to the same Grant, so a heartbeat renews them
+// all with one store, and a reader on any goroutine checks it with one load.
+type Grant struct {
+	generation Generation
+	until      atomic.Int64
+}
+
+// Generation returns the stretch of support that g stands for.
+func (g *Grant) Generation() Generation { return g.generation }
+
+// End returns the time until which the follower is certainly supporting. It never falls, and is
+// zero for a nil Grant.
+func (g *Grant) End() mono.Time {
+	if g == nil {
+		return 0
+	}
+	return mono.Time(g.until.Load())
+}
+
+// grants is the last few generations heard of from one neighbour. There is more than one
+// because acknowledgements and heartbeats overtake each other. Forgetting one is safe: it
+// is just never renewed.
+type grants [3]*Grant
+
+func (gs *grants) of(generation Generation) *Grant {
+	oldest := 0
+	for i, g := range gs {
+		if g != nil && g.generation == generation {
+			return g
+		}
+		if gs[oldest] != nil && (g == nil || g.End() < gs[oldest].End()) {
+			oldest = i
+		}
+	}
+	gs[oldest] = &Grant{generation: generation}
+	return gs[oldest]
+}
+
+// current returns the grant that holds longest, or nil if none holds.
+func (gs *grants) current(now mono.Time) (best *Grant) {
+	for _, g := range gs {
+		if now < g.End() && g.End() > best.End() {
+			best = g
+		}
+	}
+	return best
+}

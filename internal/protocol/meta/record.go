@@ -1,0 +1,285 @@
+// Package meta is the cluster's metadata: the records that the root decides and gossip
+// spreads, and the rule by which they merge.
+package meta
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Revision is the seq of the root commit that last changed a record. The records that
+// init hands out, before there is a root, have revision zero.
+type Revision uint64
+
+// ClusterID tells clusters apart. It is random, and zero means none yet.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Line is the first half of an id. A restored cluster takes it over from the one that was backed up, so
+// that the clients of that one can tell its successor from a stranger.
+func (id ClusterID) Line() string { return id.String()[:8] }
+
+// InLineOf returns a random id with its first half replaced by that of another, unless that is zero.
+func (id ClusterID) InLineOf(earlier ClusterID) ClusterID {
+	const secondHalf = 1<<32 - 1
+	if earlier == 0 {
+		return id
+	}
+	return earlier&^secondHalf | id&secondHalf | 1
+}
+
+// Secret keys the hashes of the cluster's keys and values (kv.Hasher). It is random, is made at init,
+// and never changes. It is no credential, but only the nodes may learn it.
+type Secret [32]byte
+
+// String keeps the secret out of logs.
+func (Secret) String() string { return "(secret)" }
+
+// ReadSecret decodes a secret that codec.AppendBytes wrote.
+func ReadSecret(r *codec.Reader) (s Secret) {
+	b := r.Bytes()
+	r.Require(len(b) == len(s))
+	copy(s[:], b)
+	return s
+}
+
+// Record is a *Cluster, a *Node or an *Ensemble. Records are never deleted, and never
+// modified once they are in a State: to change one, copy it.
+type Record interface {
+	// Key names the record, among the root's keys and on disk.
+	Key() []byte
+	revision() *Revision
+	appendBody(b []byte) []byte
+	readBody(r *codec.Reader)
+}
+
+// Cluster is the one record of settings.
+type Cluster struct {
+	Revision Revision
+	ID       ClusterID
+	Secret   Secret
+	// Ensembles, Peers and Lease are fixed at init. With fewer nodes than Peers, every node
+	// is a peer of every ensemble.
+	Ensembles, Peers int
+	Lease            time.Duration
+	// Generation is the one in which ensembles are founded: above zero after a restore.
+	Generation uint32
+	// Restoring names the backup that is being loaded, and is zero once that is complete.
+	// Until then clients are refused.
+	Restoring uint64
+	// HealAfter is how long a node may be down before its peers are replaced; zero is for ever.
+	HealAfter time.Duration
+	// ResumeAfter is how long an ensemble whose peers have restarted waits for the last of them,
+	// before it elects without that one; zero is for ever.
+	ResumeAfter time.Duration
+	// ResumeTurningOff is set from when ResumeAfter becomes zero until every node is known to have that
+	// on its disk. Until then, the nodes that have not heard could still resume together with old disks.
+	ResumeTurningOff bool
+	// MaxMoves is how many ensembles may be changing their views at once; zero picks a default.
+	MaxMoves int
+}
+
+// NodeState is where a node is in its life.
+type NodeState uint8
+
+const (
+	// Active nodes may be given peers.
+	Active NodeState = iota
+	// Draining nodes are having their peers moved away, and stay in the cluster.
+	Draining
+	// Leaving nodes are draining, and are removed when they hold nothing.
+	Leaving
+	// Lost nodes are leaving, and their disks are gone: elections count them as empty.
+	Lost
+	// Removed nodes are refused for ever.
+	Removed
+)
+
+func (s NodeState) String() string {
+	return [...]string{"active", "draining", "leaving", "lost", "removed"}[s]
+}
+
+// Node is the record of one node.
+type Node struct {
+	Revision   Revision
+	ID         quorum.NodeID
+	Name, Zone string
+	// The advertised HOST:PORT for clients, for other nodes, and for operators.
+	ClientAddr, PeerAddr, HTTPAddr string
+	State                          NodeState
+	// ReplacementState is Draining or Leaving if the node was lost in that state. A node that
+	// then joins under its name starts so, because the operator's command was about the machine.
+	ReplacementState NodeState
+	// Down is set while neither the node's neighbours nor the root can hear it. It guides
+	// routing and placement, never safety.
+	Down bool
+	// Overfull is set while the node says that it has no room for another peer's keys.
+	Overfull bool
+	// Shunned is set while no move is planned onto the node, because one has lately stood still there.
+	Shunned bool
+	// Awaited is set while a rebalance is to go on when the node is back, since moves onto it were called off.
+	Awaited bool
+	// Aside is set while the node says that it is set aside as slow.
+	Aside bool
+}
+
+// Ensemble is the record of one ensemble, or of the root.
+type Ensemble struct {
+	Revision Revision
+	ID       quorum.EnsembleID
+	View     quorum.View
+	// Leader is the highest epoch that has been reported to lead.
+	Leader quorum.Epoch
+	// Preferred is the peer that should lead whenever it is fit to.
+	Preferred quorum.NodeID
+	// Target is the list that the root is moving the ensemble to, or empty if there is no plan.
+	Target quorum.List
+}
+
+const (
+	clusterTag  = 'c'
+	nodeTag     = 'n'
+	ensembleTag = 'e'
+)
+
+// Key implements Record.
+func (c *Cluster) Key() []byte { return []byte{clusterTag} }
+
+// Key implements Record.
+func (n *Node) Key() []byte { return binary.BigEndian.AppendUint64([]byte{nodeTag}, uint64(n.ID)) }
+
+// Key implements Record.
+func (e *Ensemble) Key() []byte {
+	return binary.BigEndian.AppendUint32([]byte{ensembleTag}, uint32(e.ID))
+}
+
+func (c *Cluster) revision() *Revision  { return &c.Revision }
+func (n *Node) revision() *Revision     { return &n.Revision }
+func (e *Ensemble) revision() *Revision { return &e.Revision }
+
+// RevisionOf returns the revision of a record.
+func RevisionOf(rec Record) Revision { return *rec.revision() }
+
+// AppendRecord encodes a record as of the given revision.
+func AppendRecord(b []byte, rec Record, at Revision) []byte {
+	return codec.AppendUint(rec.appendBody(b), at)
+}
+
+// ReadRecord decodes what AppendRecord wrote. The result is meaningless if r has failed.
+func ReadRecord(r *codec.Reader) Record {
+	var rec Record
+	switch tag := r.Byte(); tag {
+	case nodeTag:
+		rec = new(Node)
+	case ensembleTag:
+		rec = new(Ensemble)
+	default:
+		r.Require(tag == clusterTag)
+		rec = new(Cluster)
+	}
+	rec.readBody(r)
+	*rec.revision() = Revision(r.Uint())
+	return rec
+}
+
+func (c *Cluster) appendBody(b []byte) []byte {
+	b = codec.AppendFixed(append(b, clusterTag), c.ID)
+	b = codec.AppendBytes(b, c.Secret[:])
+	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
+	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
+	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
+	resumeAfter := c.ResumeAfter
+	if c.ResumeTurningOff {
+		resumeAfter = turningOff
+	}
+	return codec.AppendInt(codec.AppendUint(b, c.Restoring), resumeAfter)
+}
+
+// turningOff takes the place of ResumeAfter in an encoded record that has ResumeTurningOff.
+const turningOff time.Duration = -1
+
+func (c *Cluster) readBody(r *codec.Reader) {
+	c.ID = ClusterID(r.Fixed())
+	c.Secret = ReadSecret(r)
+	c.Ensembles, c.Peers = r.UintUpTo(slot.Count), r.UintUpTo(quorum.MaxPeers)
+	c.Lease, c.Generation = time.Duration(r.Int()), quorum.ReadGeneration(r)
+	c.HealAfter, c.MaxMoves, c.Restoring = time.Duration(r.Int()), r.UintUpTo(slot.Count), r.Uint()
+	c.ResumeAfter = time.Duration(r.Int())
+	if c.ResumeAfter == turningOff {
+		c.ResumeAfter = 0
+		c.ResumeTurningOff = true
+	}
+	r.Require(c.ID != 0 && c.Ensembles > 0 && c.Peers > 0 && c.Lease > 0 && c.HealAfter >= 0 && c.ResumeAfter >= 0)
+}
+
+// These are the bits of a node's conditions in its encoded record.
+const (
+	downBit = 1 << iota
+	overfullBit
+	shunnedBit
+	awaitedBit
+	asideBit
+)
+
+func (n *Node) appendBody(b []byte) []byte {
+	b = codec.AppendFixed(append(b, nodeTag), n.ID)
+	for _, s := range []string{n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr} {
+		b = codec.AppendBytes(b, s)
+	}
+	b = codec.AppendUint(b, n.ReplacementState)
+	conditions := 0
+	if n.Down {
+		conditions |= downBit
+	}
+	if n.Overfull {
+		conditions |= overfullBit
+	}
+	if n.Shunned {
+		conditions |= shunnedBit
+	}
+	if n.Awaited {
+		conditions |= awaitedBit
+	}
+	if n.Aside {
+		conditions |= asideBit
+	}
+	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
+}
+
+func (n *Node) readBody(r *codec.Reader) {
+	n.ID = quorum.NodeID(r.Fixed())
+	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
+	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
+	n.State = NodeState(r.UintUpTo(int(Removed)))
+	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit | asideBit)
+	n.Down = conditions&downBit != 0
+	n.Overfull = conditions&overfullBit != 0
+	n.Shunned = conditions&shunnedBit != 0
+	n.Awaited = conditions&awaitedBit != 0
+	n.Aside = conditions&asideBit != 0
+	r.Require(n.ID != 0)
+}
+
+func (e *Ensemble) appendBody(b []byte) []byte {
+	b = e.View.Append(codec.AppendInt(append(b, ensembleTag), e.ID))
+	return e.Target.Append(codec.AppendFixed(e.Leader.Append(b), e.Preferred))
+}
+
+func (e *Ensemble) readBody(r *codec.Reader) {
+	e.ID, e.View = ReadEnsembleID(r), quorum.ReadView(r)
+	e.Leader, e.Preferred = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())
+	e.Target = quorum.ReadList(r, quorum.MaxPeers)
+}
+
+// ReadEnsembleID decodes an id that codec.AppendInt wrote.
+func ReadEnsembleID(r *codec.Reader) quorum.EnsembleID {
+	id := r.Int()
+	r.Require(id >= int64(quorum.Root) && id < slot.Count)
+	return quorum.EnsembleID(id)
+}

@@ -1,0 +1,65 @@
+package meta
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// MaxNodes bounds the lists of nodes in messages.
+const MaxNodes = 1 << 14
+
+// Report is what a node tells the root. Reports may be lost, repeated or late: a node
+// keeps sending one until its metadata shows the effect, and sends none when all is well.
+type Report struct {
+	// Leads lists the ensembles that the node leads and whose records are out of date.
+	Leads []Lead
+	// Silent lists the neighbours that it cannot hear and that are not yet recorded as down.
+	Silent quorum.List
+	// Lost lists the nodes that it knows to be gone for good and that are not yet recorded so.
+	Lost quorum.List
+	// RoomChanged says that the node's own record is wrong about Overfull.
+	RoomChanged, Overfull bool
+	// AsideChanged says the same of Aside.
+	AsideChanged, Aside bool
+}
+
+// Lead is a leader's report on one ensemble.
+type Lead struct {
+	Ensemble quorum.EnsembleID
+	Epoch    quorum.Epoch
+	// Installed is the version of the learning or joint view that is installed, or zero.
+	Installed quorum.Version
+	// Stalled is the version of one whose added peer has long got nowhere, or zero.
+	Stalled quorum.Version
+	// Founder is that peer, if the view is a founding one. Any member may report it, with no Epoch,
+	// since such a view has no leader until all have voted.
+	Founder quorum.NodeID
+}
+
+// Empty reports whether there is nothing to tell.
+func (r Report) Empty() bool {
+	return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged
+}
+
+// Append encodes r.
+func (r Report) Append(b []byte) []byte {
+	b = codec.AppendBool(codec.AppendBool(b, r.RoomChanged), r.Overfull)
+	b = codec.AppendBool(codec.AppendBool(b, r.AsideChanged), r.Aside)
+	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
+	for _, l := range r.Leads {
+		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
+		b = codec.AppendFixed(codec.AppendUint(b, l.Stalled), l.Founder)
+	}
+	return b
+}
+
+// ReadReport decodes what Report.Append wrote.
+func ReadReport(r *codec.Reader) Report {
+	const smallestLead = 20
+	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), AsideChanged: r.Bool(), Aside: r.Bool(),
+		Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
+	for range r.Count(smallestLead) {
+		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint()), quorum.NodeID(r.Fixed())})
+	}
+	return rep
+}

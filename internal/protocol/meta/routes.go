@@ -1,0 +1,50 @@
+package meta
+
+import (
+	"iter"
+
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Succession yields an ensemble's members in the order in which they stand for election:
+// the preferred one, then the rest. Every node computes the same order, so candidates do not
+// duel and clients can be sent to the next leader before it has won. The rest are rotated
+// differently in each ensemble, which scatters a failed node's leaderships.
+func Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.NodeID) iter.Seq[quorum.NodeID] {
+	return func(yield func(quorum.NodeID) bool) {
+		var rest [2 * quorum.MaxPeers]quorum.NodeID
+		n := 0
+		for _, m := range members {
+			if m != preferred {
+				rest[n] = m
+				n++
+			} else if !yield(m) {
+				return
+			}
+		}
+		// A node's ensembles have evenly spaced ids, which one multiplication does not scatter.
+		mixed := uint32(id) * 0x9e3779b1
+		turn := int((mixed ^ mixed>>15) * 0x85ebca6b >> 16)
+		for i := range n {
+			if !yield(rest[(turn+i)%n]) {
+				return
+			}
+		}
+	}
+}
+
+// Routes is where one node would send clients, at one moment. It is immutable.
+type Routes struct {
+	State *State
+	// Leaders has an entry for each ensemble, and none is zero. It is empty until the
+	// ensembles exist.
+	Leaders []Route
+}
+
+// Route names the node that leads an ensemble or, failing that, is next in succession.
+type Route struct {
+	Node quorum.NodeID
+	// Epoch is the number of the latest epoch known to have led, so that clients can tell
+	// the newer of two maps.
+	Epoch uint64
+}

@@ -1,0 +1,110 @@
+// Package placement decides which nodes hold each ensemble, and which of them should lead.
+//
+// Ensembles that have the same members form a copyset. A node is in only a few, so it has
+// few neighbours: heartbeats are cheap, batches are full, and three failures at once seldom
+// take a majority of anything. The planner moves whole seats of copysets where it can, and
+// otherwise splits the copyset that adds the fewest neighbours.
+//
+// Every function is deterministic and leaves its arguments unchanged.
+package placement
+
+import "github.com/brightgate/tutti/internal/protocol/quorum"
+
+// Role is what a plan may do with a node.
+type Role uint8
+
+const (
+	// Open nodes give and take peers.
+	Open Role = iota
+	// Fixed nodes keep what they have and are given nothing.
+	Fixed
+	// Leaving nodes have their peers replaced, wherever there is a node to replace them with.
+	Leaving
+	// Gone nodes are like Leaving ones, but come first when replacements are scarce.
+	Gone
+)
+
+// Node is a node as the planner sees it.
+type Node struct {
+	ID   quorum.NodeID
+	Zone string
+	Role Role
+	// Slow makes an open node the last resort of Repair and Spread. Plans that must end even ignore it.
+	Slow bool
+}
+
+// Fleet is the nodes to plan for. It must include every member of the lists given to it.
+type Fleet struct {
+	Nodes []Node
+	// Peers is the length that lists should have, if there are enough nodes.
+	Peers int
+}
+
+// Found returns the lists of count new ensembles. They are empty if no node is open.
+func (f Fleet) Found(count int) []quorum.List {
+	lists := make([]quorum.List, count)
+	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.found()
+	p.even()
+	return p.lists(lists)
+}
+
+// Repair replaces the members that are leaving and fills short lists, and moves nothing
+// else. It never makes a list shorter. Lists that need no change are returned as they are.
+func (f Fleet) Repair(lists []quorum.List) []quorum.List {
+	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.sparesSlow = true
+	p.vacateLeavers()
+	p.fill()
+	return p.lists(lists)
+}
+
+// Rebalance is Repair, and also takes majorities out of zones and evens out the open nodes.
+func (f Fleet) Rebalance(lists []quorum.List) []quorum.List {
+	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.vacateLeavers()
+	p.vacateCrowdedZones()
+	p.fill()
+	p.even()
+	return p.lists(lists)
+}
+
+// Spread repairs one list, which may be empty, and spreads it over as many zones as it can.
+func (f Fleet) Spread(list quorum.List) quorum.List {
+	lists := []quorum.List{list}
+	p := newPlanner(f, lists, f.zoneLimit(true))
+	p.sparesSlow = true
+	p.vacateLeavers()
+	p.vacateCrowdedZones()
+	p.fill()
+	return p.lists(lists)[0]
+}
+
+// zoneLimit returns how many members of a list one zone may hold: a minority or, if
+// tight, one; or else the least that the sizes of the zones allow. With fewer than three
+// zones some zone holds a majority whatever is done, so there is no limit.
+func (f Fleet) zoneLimit(tight bool) int {
+	sizes := map[string]int{}
+	for _, n := range f.Nodes {
+		if n.Role < Leaving {
+			sizes[n.Zone]++
+		}
+	}
+	if len(sizes) < 3 {
+		return f.Peers
+	}
+	limit := max(1, (f.Peers-1)/2)
+	if tight {
+		limit = 1
+	}
+	for ; limit < f.Peers; limit++ {
+		seats := 0
+		for _, size := range sizes {
+			seats += min(size, limit)
+		}
+		if seats >= f.Peers {
+			break
+		}
+	}
+	return limit
+}

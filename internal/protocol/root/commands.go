@@ -1,0 +1,395 @@
+package root
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+var (
+	// ErrRetired refuses a node whose id has been removed or declared lost.
+	ErrRetired = errors.New("it can never return; to use the machine again, start it with an empty data directory")
+	// ErrNoSuchNode refuses a command that names a node which the cluster has never had.
+	ErrNoSuchNode = errors.New("no such node; tutti status lists them")
+
+	errAnonymous = errors.New("a node needs an id and a name")
+	errFounding  = fmt.Errorf("the ensembles are still being founded: %w", ErrBusy)
+)
+
+// named returns the latest holder of a name, or nil. At most one is neither lost nor removed.
+func named(s *meta.State, name string) *meta.Node {
+	var found *meta.Node
+	for _, n := range s.Nodes() {
+		if n.Name == name && (found == nil || n.State < found.State) {
+			found = n
+		}
+	}
+	return found
+}
+
+// onNode makes a command of a decision about the node with the given name.
+func onNode(name string, decide func(*meta.State, *meta.Node) ([]meta.Record, error)) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		n := named(s, name)
+		if n == nil {
+			return nil, fmt.Errorf("%s: %w", name, ErrNoSuchNode)
+		}
+		return decide(s, n)
+	}
+}
+
+func retired(n *meta.Node) error {
+	return fmt.Errorf("node %s (id %s) is %s: %w", n.Name, n.ID, n.State, ErrRetired)
+}
+
+// Join adds a node, or updates the zone and the client and HTTP addresses of a known one.
+// A new id under a known name is that machine back with an empty disk: the old id is lost,
+// and the new one inherits its peers or, if it was being drained or removed, that state.
+func Join(joiner meta.Node) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		n := withState(&joiner, meta.Active)
+		n.Down = false
+		n.Overfull = false
+		n.Shunned = false
+		n.Awaited = false
+		n.Aside = false
+		n.ReplacementState = meta.Active
+		known := s.Node(n.ID)
+		switch {
+		case n.ID == 0 || n.Name == "":
+			return nil, errAnonymous
+		case known != nil:
+			return rejoin(known, n)
+		case len(s.Nodes()) >= meta.MaxNodes:
+			return nil, fmt.Errorf("the cluster has had %d nodes, which is the most it can record", meta.MaxNodes)
+		}
+		return append(takeName(s, n), n), nil
+	}
+}
+
+// takeName gives a new node the state that the former holders of its name have left to it, and
+// returns the changes to their records.
+func takeName(s *meta.State, n *meta.Node) []meta.Record {
+	var records []meta.Record
+	for _, before := range s.Nodes() {
+		if before.Name != n.Name {
+			continue
+		}
+		former := before
+		if former.State < meta.Lost {
+			former = withState(former, meta.Lost)
+		}
+		n.State = max(n.State, former.ReplacementState)
+		// The new node carries a drain from here on. It cannot carry a removal, since it holds
+		// nothing and is removed at once; that stays with the lost node until its peers have moved.
+		if former.ReplacementState == meta.Draining {
+			former = withReplacementState(former, meta.Active)
+		}
+		if former != before {
+			records = append(records, former)
+		}
+	}
+	return records
+}
+
+func rejoin(known, n *meta.Node) ([]meta.Record, error) {
+	if known.State >= meta.Lost {
+		return nil, retired(known)
+	}
+	if known.Name != n.Name || known.PeerAddr != n.PeerAddr {
+		return nil, fmt.Errorf("this data directory belongs to node %s at %s, and a copy of it must not run; start with an empty one", known.Name, known.PeerAddr)
+	}
+	n.Revision = known.Revision
+	n.State = known.State
+	n.Down = known.Down
+	n.Overfull = known.Overfull
+	n.Shunned = known.Shunned
+	n.Awaited = known.Awaited
+	n.Aside = known.Aside
+	if *n == *known {
+		return nil, nil
+	}
+	return []meta.Record{n}, nil
+}
+
+// Drain moves every peer off a node, which stays in the cluster.
+func Drain(name string) Command { return retire(name, meta.Draining) }
+
+// Remove drains a node and then takes it out of the cluster for good.
+func Remove(name string) Command { return retire(name, meta.Leaving) }
+
+func retire(name string, state meta.NodeState) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		current, changed := n.State, withState(n, state)
+		if n.State == meta.Lost {
+			// Its peers are moving already, but a replacement must not take them back.
+			current, changed = n.ReplacementState, withReplacementState(n, state)
+		}
+		if current >= state {
+			return nil, nil
+		}
+		others, needed := 0, 0
+		for _, other := range s.Nodes() {
+			others += rank(other.State == meta.Active && other != n)
+		}
+		for e := range s.Ensembles() {
+			needed = max(needed, len(destination(e)))
+		}
+		if others < needed {
+			return nil, fmt.Errorf("without %s there would be %d active nodes, and each ensemble has %d peers; join another node first", name, others, needed)
+		}
+		return []meta.Record{changed}, nil
+	})
+}
+
+// Undrain calls off a drain or a removal. The node keeps the peers that it still has, and
+// the next rebalance gives it more.
+func Undrain(name string) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		var records []meta.Record
+		for _, former := range s.Nodes() {
+			if former.Name == name && former.ReplacementState != meta.Active {
+				records = append(records, withReplacementState(former, meta.Active))
+			}
+		}
+		if n.State >= meta.Lost && len(records) == 0 {
+			return nil, retired(n)
+		}
+		if n.State >= meta.Lost || n.State == meta.Active {
+			return records, nil
+		}
+		leaves := func(e *meta.Ensemble) bool { return e.View.Old.Has(n.ID) && !e.Target.Has(n.ID) }
+		records = append(records, dropTargets(s, leaves)...)
+		return append(records, withState(n, meta.Active)), nil
+	})
+}
+
+// CancelMoves abandons a rebalance where it stands. Moves that a drain, a loss or healing
+// calls for are planned again.
+func CancelMoves() Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		return dropTargets(s, func(*meta.Ensemble) bool { return true }), nil
+	}
+}
+
+func dropTargets(s *meta.State, of func(*meta.Ensemble) bool) []meta.Record {
+	var records []meta.Record
+	for e := range s.Ensembles() {
+		if len(e.Target) > 0 && of(e) {
+			records = append(records, withTarget(e, nil))
+		}
+	}
+	return records
+}
+
+// Rebalance evens out peers and leaders, with at most maxMoves ensembles changing their
+// views at once; zero picks the default. It starts from where the present plan will end, so
+// repeating it changes nothing but the throttle.
+func Rebalance(maxMoves int) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if maxMoves < 0 || maxMoves > slot.Count {
+			return nil, fmt.Errorf("the number of moves at once must be from 1 to %d, or 0 for the default", slot.Count)
+		}
+		if s.Ensemble(0) == nil {
+			return nil, errFounding
+		}
+		moving := false
+		for e := range s.Ensembles() {
+			if e.View.Founding() {
+				return nil, errFounding
+			}
+			moving = moving || !settled(e)
+		}
+		f := fleet(s, nil)
+		records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), f.Rebalance(destinations(s)))
+		if !moving && len(records) == 0 {
+			records = evenLeaders(s)
+		}
+		if s.Cluster.MaxMoves != maxMoves {
+			c := clone(s.Cluster)
+			c.MaxMoves, records = maxMoves, append(records, c)
+		}
+		return records, nil
+	}
+}
+
+// Prefer makes a node the preferred leader of count ensembles, or of all that it is a
+// member of if that is fewer. The next rebalance or change of members evens leaders out again.
+func Prefer(name string, count int) Command {
+	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
+		if n.State != meta.Active {
+			return nil, fmt.Errorf("node %s is %s, and only an active node can be given leaders", name, n.State)
+		}
+		var others []*meta.Ensemble
+		wanted := count
+		for e := range s.Ensembles() {
+			switch {
+			case !settled(e):
+				return nil, fmt.Errorf("ensembles are moving: %w", ErrBusy)
+			case e.ID == quorum.Root:
+			case e.Preferred == n.ID:
+				wanted--
+			case e.View.Has(n.ID):
+				others = append(others, e)
+			}
+		}
+		var records []meta.Record
+		for _, e := range others[:max(0, min(wanted, len(others)))] {
+			e = clone(e)
+			e.Preferred, records = n.ID, append(records, e)
+		}
+		return records, nil
+	})
+}
+
+// SetHealAfter sets how long a node may be down before its peers are replaced; zero is for ever.
+func SetHealAfter(d time.Duration) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if d < 0 {
+			return nil, errors.New("the time before healing cannot be negative; 0 turns healing off")
+		}
+		if s.Cluster.HealAfter == d {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.HealAfter = d
+		return []meta.Record{c}, nil
+	}
+}
+
+// SetResumeAfter sets how long a restarted ensemble waits for its last peer. Zero is for ever,
+// and is only in force after ConfirmResumeOff.
+func SetResumeAfter(d time.Duration) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		nodes := 0
+		for _, n := range s.Nodes() {
+			if n.State < meta.Lost {
+				nodes++
+			}
+		}
+		if err := checkResumeAfter(d, min(s.Cluster.Peers, nodes)); err != nil {
+			return nil, err
+		}
+		if s.Cluster.ResumeAfter == d {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.ResumeAfter = d
+		c.ResumeTurningOff = d == 0
+		return []meta.Record{c}, nil
+	}
+}
+
+// ConfirmResumeOff clears ResumeTurningOff. The caller has seen that every node that is not lost
+// has the cluster's record as it was at the given revision.
+func ConfirmResumeOff(seen meta.Revision) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if !s.Cluster.ResumeTurningOff || s.Cluster.Revision > seen {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.ResumeTurningOff = false
+		return []meta.Record{c}, nil
+	}
+}
+
+// checkResumeAfter refuses a setting that could have no effect. Safety does not rest on it, since
+// elections look at the length of each list.
+func checkResumeAfter(d time.Duration, peers int) error {
+	if d < 0 {
+		return errors.New("the time before resuming cannot be negative; 0 waits for ever")
+	}
+	if d > 0 && peers < quorum.MinToExcuse {
+		return fmt.Errorf("--resume-after needs %d peers in each ensemble, and this cluster has %d: without one of them, a single old disk could lose writes",
+			quorum.MinToExcuse, peers)
+	}
+	return nil
+}
+
+// FinishRestore lets clients in, now that a backup has been loaded in full.
+func FinishRestore(backup uint64) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		switch s.Cluster.Restoring {
+		case 0:
+			return nil, nil
+		case backup:
+			c := clone(s.Cluster)
+			c.Restoring = 0
+			return []meta.Record{c}, nil
+		}
+		return nil, errors.New("the cluster is restoring another backup")
+	}
+}
+
+// BeyondRepair reports whether an ensemble has lost so many disks that it will never elect
+// a leader, and only AcceptLoss can bring it back.
+func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
+	return !e.View.Founding() && 2*len(survivors(s, e.View.Old)) <= len(e.View.Old)
+}
+
+// Salvaging reports whether an ensemble is being founded again after AcceptLoss. Any of its members
+// may then hold the last copy of a write.
+func Salvaging(s *meta.State, e *meta.Ensemble) bool {
+	return e.ID != quorum.Root && e.View.Founding() && e.View.Generation != s.Cluster.Generation
+}
+
+func survivors(s *meta.State, list quorum.List) quorum.List {
+	return slices.DeleteFunc(slices.Clone(list), func(id quorum.NodeID) bool { return s.Node(id).State >= meta.Lost })
+}
+
+// AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
+// their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
+// The generation is the present Unix second. The spared nodes count as survivors even if they are
+// recorded as lost. An ensemble that is being salvaged already goes on without its other lost members.
+func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.NodeID) Command {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	return func(s *meta.State) ([]meta.Record, error) {
+		var lost []*meta.Ensemble
+		var lists []quorum.List
+		fix := newFixer(s, new(health))
+		// An incoming peer may have the newest copy of all.
+		copies := func(e *meta.Ensemble) quorum.List {
+			return slices.DeleteFunc(slices.Clone(e.View.Members()), func(id quorum.NodeID) bool {
+				return s.Node(id).State >= meta.Lost && !slices.Contains(spared, id)
+			})
+		}
+		if s.Cluster.Restoring != 0 && len(ids) > 0 {
+			// The restore would go on, and finish without the keys that it had already sent.
+			return nil, errors.New("the cluster is being restored, and the backup has all its data: start the nodes with empty data directories, and restore again")
+		}
+		for _, id := range ids {
+			switch e := s.Ensemble(id); {
+			case e == nil:
+				return nil, fmt.Errorf("there is no ensemble %d", id)
+			case id == quorum.Root:
+				return nil, errors.New("the root's data cannot be given up; restore a backup into a new cluster")
+			case Salvaging(s, e) && len(copies(e)) < len(e.View.New):
+				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.New)))
+			case e.View.Founding():
+			case !BeyondRepair(s, e):
+				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
+			case generation <= e.View.Generation:
+				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss of ensemble %d: %w", id, ErrBusy)
+			default:
+				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.Old)))
+			}
+		}
+		var records []meta.Record
+		for i, list := range fleet(s, new(health)).Repair(lists) {
+			if list = keepCopies(copies(lost[i]), list); len(list) == 0 {
+				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
+			}
+			if lost[i].View.Founding() {
+				records = append(records, refound(lost[i], list, lost[i].View.Generation))
+			} else {
+				records = append(records, refound(lost[i], list, generation))
+			}
+		}
+		return records, nil
+	}
+}

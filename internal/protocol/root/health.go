@@ -1,0 +1,291 @@
+package root
+
+import (
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// These waits are in leases.
+const (
+	// listenEvery is how often the root checks on the nodes that it watches.
+	listenEvery = 0.25
+	// downAfter is how long the root must fail to hear a node that its neighbours cannot.
+	downAfter = 2
+	// replanAfter is how long a plan waits for a down node: long enough for a restart.
+	replanAfter = 20
+	// heirWait is how long a lost node's peers are kept for an heir. A node that comes back
+	// empty has its old id declared lost first, because the root may need that to admit it.
+	heirWait = 6
+	// healEvery is the least time between starting to heal one node and the next.
+	healEvery = 10
+	// shunFor is how long no move is planned onto a node after one has stood still there.
+	shunFor = 96
+	// shunFounderFor is the same for a founder. Founders are named one at a time, 96 leases apart,
+	// and the first must not be back in the list before the last has left it.
+	shunFounderFor = 4 * 96
+)
+
+// verdict is how far the root has gone in doing without a node.
+type verdict uint8
+
+const (
+	suspected verdict = iota // reported silent
+	down                     // recorded as down
+	absent                   // down for so long that plans no longer count on it
+	healed                   // down for so long that its peers are being replaced
+)
+
+type watch struct {
+	verdict verdict
+	// since is when it was reported silent or, once down, when this term first knew that.
+	since mono.Time
+}
+
+// health is the root's own watch on the nodes that may be down.
+type health struct {
+	watching quorum.List // shared with callers, so replaced rather than modified
+	watches  map[quorum.NodeID]watch
+	resumed  bool
+	nextHeal mono.Time
+	// bequests has the nodes lost just now, and until when their peers wait for an heir.
+	bequests map[quorum.NodeID]mono.Time
+	// shunned has the nodes on which a move has lately stood still, and until when they get no more.
+	// stalled has the ensembles whose moves the next plan must call off for that reason.
+	shunned map[quorum.NodeID]mono.Time
+	stalled map[quorum.EnsembleID]bool
+}
+
+// suspect starts to watch a node, and reports whether that is new.
+func (h *health) suspect(now mono.Time, id quorum.NodeID) bool {
+	if _, ok := h.watches[id]; ok || len(h.watches) >= meta.MaxNodes {
+		return false
+	}
+	h.watches[id] = watch{since: now}
+	return true
+}
+
+func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdict }
+
+// resume starts again the waits that the last leader may have been in the middle of.
+func (h *health) resume(now mono.Time, s *meta.State) {
+	h.resumed = true
+	shun := leases(s, shunFor)
+	for e := range s.Ensembles() {
+		if e.View.Founding() {
+			shun = leases(s, shunFounderFor)
+		}
+	}
+	for _, n := range s.Nodes() {
+		if n.Shunned {
+			h.shunned[n.ID] = now.Add(shun)
+		}
+		if n.Down {
+			h.suspect(now, n.ID)
+		}
+		if n.State == meta.Lost {
+			h.bequests[n.ID] = now.Add(leases(s, heirWait))
+		}
+	}
+}
+
+// checkHealth sets and clears Down, and gives up on nodes that stay down.
+func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
+	h := &r.health
+	var changed []meta.Record
+	for _, id := range sortedKeys(h.watches) {
+		n := d.Node(id)
+		if n == nil || n.State == meta.Removed {
+			delete(h.watches, id)
+		} else if isDown := r.judge(d.State, n, hears(id)); isDown != n.Down {
+			n = clone(n)
+			n.Down = isDown
+			changed, r.mustPlan = append(changed, n), true
+		}
+	}
+	d.put(changed...)
+	if h.watching = sortedKeys(h.watches); len(h.watching) > 0 {
+		r.heal(d.State)
+		r.due = min(r.due, r.now.Add(leases(d.State, listenEvery)))
+	}
+}
+
+// recordLost records the nodes reported lost, and ends the waits for heirs that are over.
+func (r *Root) recordLost(d *draft) {
+	for _, id := range sortedKeys(r.lost) {
+		if n := d.Node(id); n != nil && n.State < meta.Lost {
+			d.put(withState(n, meta.Lost))
+			r.health.bequests[id], r.mustPlan = r.now.Add(leases(d.State, heirWait)), true
+		}
+	}
+	clear(r.lost)
+	for id, until := range r.health.bequests {
+		if r.now < until {
+			r.due = min(r.due, until)
+		} else {
+			delete(r.health.bequests, id)
+			r.removeEmptyNodes(d)
+			r.mustPlan = true
+		}
+	}
+}
+
+// shunAdded has a move called off that stands still, and planned round the node that it adds. The root hears
+// that node, or the move would have been aborted. But it may lose large packets, or not hear the ensemble.
+// A founding view adds all its members, so there it is only the founder that has been reported.
+func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble, founder quorum.NodeID) {
+	for _, id := range e.View.New.Without(e.View.Old...) {
+		until := r.now.Add(leases(s, shunFor))
+		if e.View.Founding() {
+			until = r.now.Add(leases(s, shunFounderFor))
+		}
+		if !e.View.Founding() || id == founder {
+			r.health.shunned[id] = max(r.health.shunned[id], until)
+		}
+	}
+	r.health.stalled[e.ID], r.mustPlan = true, true
+}
+
+// endShunning lets plans try nodes again, since there may be no other place for a peer that must move.
+func (r *Root) endShunning() {
+	for id, until := range r.health.shunned {
+		if r.now < until {
+			r.due = min(r.due, until)
+		} else {
+			delete(r.health.shunned, id)
+			r.mustPlan = true
+		}
+	}
+}
+
+// recordRoom records which nodes are overfull. Such a node would never finish a copy.
+func (r *Root) recordRoom(d *draft) {
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.overfull) {
+		if n := d.Node(id); n != nil && n.Overfull != r.overfull[id] {
+			n = clone(n)
+			n.Overfull = r.overfull[id]
+			changed = append(changed, n)
+			r.mustPlan = true
+		}
+	}
+	clear(r.overfull)
+	d.put(changed...)
+}
+
+// recordAside records which nodes are set aside. That guides later plans, and calls off no move:
+// overload sets sound nodes aside too.
+func (r *Root) recordAside(d *draft) {
+	var changed []meta.Record
+	for _, id := range sortedKeys(r.aside) {
+		if n := d.Node(id); n != nil && n.Aside != r.aside[id] {
+			n = clone(n)
+			n.Aside = r.aside[id]
+			changed = append(changed, n)
+		}
+	}
+	clear(r.aside)
+	d.put(changed...)
+}
+
+// judge updates the watch on a node, and reports whether the node is down.
+func (r *Root) judge(s *meta.State, n *meta.Node, heard bool) bool {
+	if heard {
+		delete(r.health.watches, n.ID)
+		return false
+	}
+	w := r.health.watches[n.ID]
+	switch silence := r.now.Sub(w.since); {
+	case w.verdict == suspected && (n.Down || silence >= leases(s, downAfter)):
+		w = watch{down, r.now}
+	case w.verdict == down && silence >= leases(s, replanAfter):
+		w.verdict, r.mustPlan = absent, true
+	}
+	r.health.watches[n.ID] = w
+	return w.verdict >= down
+}
+
+// heal picks the next node whose peers are to be replaced, if it is time for one.
+func (r *Root) heal(s *meta.State) {
+	h := &r.health
+	if s.Cluster.HealAfter == 0 || r.now < h.nextHeal {
+		return
+	}
+	var overdue quorum.List
+	for _, id := range h.watching {
+		w := h.watches[id]
+		if (w.verdict == down || w.verdict == absent) && r.now.Sub(w.since) >= s.Cluster.HealAfter {
+			overdue = append(overdue, id)
+		}
+	}
+	if len(overdue) == 0 {
+		return
+	}
+	h.nextHeal = r.now.Add(leases(s, healEvery))
+	holders := holders(s)
+	if outage(s, holders) {
+		return
+	}
+	for _, id := range overdue {
+		h.watches[id], r.mustPlan = watch{healed, h.watches[id].since}, true
+		if holders[id] {
+			return
+		}
+	}
+}
+
+// outage reports whether so much of the fleet is down that the cause is more likely a
+// network or a power feed than the machines. Copying all their data would only add load,
+// and they will probably be back. Nodes that hold nothing any more do not count.
+func outage(s *meta.State, holders map[quorum.NodeID]bool) bool {
+	dead, all := 0, 0
+	for _, n := range s.Nodes() {
+		if alive(n) {
+			all++
+		} else if n.State < meta.Lost && holders[n.ID] {
+			dead++
+			all++
+		}
+	}
+	return dead > 2 && 5*dead >= all
+}
+
+// holders returns the nodes that are in some view or target.
+func holders(s *meta.State) map[quorum.NodeID]bool {
+	found := make(map[quorum.NodeID]bool, len(s.Nodes()))
+	for e := range s.Ensembles() {
+		for _, list := range [...]quorum.List{e.View.Old, e.View.New, e.Target} {
+			for _, id := range list {
+				found[id] = true
+			}
+		}
+	}
+	return found
+}
+
+// removeEmptyNodes removes the leaving and lost nodes that hold nothing. It looks at
+// committed views only: a node is refused once it is removed, and until the view that
+// retires it is committed, the root itself may need it.
+func (r *Root) removeEmptyNodes(d *draft) {
+	var removed []meta.Record
+	for _, n := range d.Nodes() {
+		// A wiped node reports its loss just before it joins. Ending its removal in between would
+		// let it join as a new, active node.
+		awaitsReplacement := n.ReplacementState == meta.Leaving && r.health.bequests[n.ID] != 0
+		if departing(n) && !awaitsReplacement && !holdsAny(d.State, n.ID) {
+			removed = append(removed, withState(n, meta.Removed))
+		}
+	}
+	d.put(removed...)
+}
+
+func departing(n *meta.Node) bool { return n.State == meta.Leaving || n.State == meta.Lost }
+
+func holdsAny(s *meta.State, id quorum.NodeID) bool {
+	for e := range s.Ensembles() {
+		if e.View.Has(id) || e.Target.Has(id) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,367 @@
+package root
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/placement"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Genesis returns the records that init hands to every founding node: the settings, the
+// nodes, and the root's first view. The order of the nodes does not matter.
+func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
+	switch {
+	case c.ID == 0:
+		return meta.Delta{}, errors.New("the cluster needs an id")
+	case c.Ensembles < 1 || c.Ensembles > slot.Count:
+		return meta.Delta{}, fmt.Errorf("the number of ensembles must be from 1 to %d", slot.Count)
+	case c.Peers < 1 || c.Peers > quorum.MaxPeers:
+		return meta.Delta{}, fmt.Errorf("the number of peers must be from 1 to %d", quorum.MaxPeers)
+	case c.Lease <= 0 || c.HealAfter < 0:
+		return meta.Delta{}, errors.New("the lease must be positive, and the time before healing not negative")
+	case len(nodes) < 1 || len(nodes) > meta.MaxNodes:
+		return meta.Delta{}, fmt.Errorf("a cluster needs from 1 to %d nodes", meta.MaxNodes)
+	}
+	if err := checkResumeAfter(c.ResumeAfter, min(c.Peers, len(nodes))); err != nil {
+		return meta.Delta{}, err
+	}
+	c.Revision = 0
+	records := []meta.Record{&c}
+	names, ids := map[string]bool{}, map[quorum.NodeID]bool{}
+	for _, n := range nodes {
+		if n.ID == 0 || n.Name == "" {
+			return meta.Delta{}, errAnonymous
+		}
+		if names[n.Name] || ids[n.ID] {
+			return meta.Delta{}, fmt.Errorf("two nodes have the name or the id of %s; give each its own name and data directory", n.Name)
+		}
+		names[n.Name], ids[n.ID] = true, true
+		n = withState(n, meta.Active)
+		n.Revision, n.Down = 0, false
+		records = append(records, n)
+	}
+	s, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	first := fleet(s, nil).Spread(nil)
+	s, _ = s.Merge(meta.Delta{Records: []meta.Record{founded(quorum.Root, first, first[0], 0)}})
+	return s.Since(0), nil
+}
+
+func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, generation uint32) *meta.Ensemble {
+	return &meta.Ensemble{ID: id, View: quorum.View{Version: 1, New: list, Generation: generation}, Preferred: preferred}
+}
+
+// fleet describes the nodes to the planner. Without h, none is being healed, and overfull nodes are
+// open, because an operator's rebalance must be able to take peers off them. Any move that it
+// plans onto one is called off by the fixer.
+func fleet(s *meta.State, h *health) placement.Fleet {
+	f := placement.Fleet{Peers: s.Cluster.Peers}
+	for _, n := range s.Nodes() {
+		role := placement.Open
+		switch {
+		case n.State == meta.Removed:
+			continue
+		case h != nil && h.bequests[n.ID] != 0:
+			role = placement.Fixed
+		case n.State == meta.Lost || h != nil && h.verdict(n.ID) == healed:
+			role = placement.Gone
+		case n.State != meta.Active:
+			role = placement.Leaving
+		case n.Down || h != nil && (n.Overfull || h.shunned[n.ID] != 0):
+			role = placement.Fixed
+		}
+		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside})
+	}
+	return f
+}
+
+// destinations returns the planned list of each ensemble but the root.
+func destinations(s *meta.State) []quorum.List {
+	lists := make([]quorum.List, 0, s.Cluster.Ensembles)
+	for e := range s.Ensembles() {
+		if e.ID != quorum.Root {
+			lists = append(lists, destination(e))
+		}
+	}
+	return lists
+}
+
+// plan brings every target into line with the nodes' states.
+func (r *Root) plan(d *draft) {
+	f := fleet(d.State, &r.health)
+	if d.Ensemble(0) == nil {
+		found(d, f)
+		return
+	}
+	fix := newFixer(d.State, &r.health)
+	rootList := f.Spread(fix.list(d.Ensemble(quorum.Root)))
+	lists := make([]quorum.List, d.Cluster.Ensembles)
+	for i := range lists {
+		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
+	}
+	resumes := r.interrupted.update(r.now, d.State, &r.health, fix.missed)
+	switch {
+	case fix.unbalanced || resumes:
+		lists = f.Rebalance(lists)
+	case fix.repairable:
+		lists = f.Repair(lists)
+	}
+	d.put(retarget(d.State, rootList, lists)...)
+	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+// resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start
+// to move long after anybody has asked for that.
+const resumeWithin = 10 * time.Minute
+
+// interruption is the nodes that a rebalance waits for. Their records say so too, but not since when.
+type interruption struct {
+	missed quorum.List
+	until  mono.Time
+	// settings is the cluster's record at the time. An operator's cancel writes it again.
+	settings *meta.Cluster
+}
+
+// recordedInterruption returns what the last term was waiting for, with the wait started again.
+func recordedInterruption(now mono.Time, s *meta.State) interruption {
+	i := interruption{until: now.Add(resumeWithin), settings: s.Cluster}
+	for _, n := range s.Nodes() {
+		if n.Awaited {
+			i.missed = append(i.missed, n.ID)
+		}
+	}
+	return i
+}
+
+func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && now >= i.until }
+
+// update takes the nodes for which moves have just been called off, and reports whether one is back.
+func (i *interruption) update(now mono.Time, s *meta.State, h *health, missed quorum.List) (resumes bool) {
+	if i.lapsed(now) || s.Cluster != i.settings {
+		i.missed = nil
+	}
+	if len(missed) > 0 {
+		i.missed = append(i.missed, missed.Without(i.missed...)...)
+		i.until, i.settings = now.Add(resumeWithin), s.Cluster
+	}
+	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
+		// A machine that comes back with an empty disk has a new id.
+		n := named(s, s.Node(id).Name)
+		if mayReturn(n, h) {
+			return false
+		}
+		resumes = resumes || open(n)
+		return true
+	})
+	return resumes
+}
+
+// mayReturn reports whether a fault keeps a node from taking peers. Being overfull is not one, since the
+// moves may have caused that, and would again.
+func mayReturn(n *meta.Node, h *health) bool {
+	return n.Down || h.shunned[n.ID] != 0 || n.State >= meta.Lost
+}
+
+func found(d *draft, f placement.Fleet) {
+	lists := f.Found(d.Cluster.Ensembles)
+	if len(lists[0]) == 0 {
+		return
+	}
+	records := make([]meta.Record, len(lists))
+	for i, preferred := range f.Leaders(lists, nil) {
+		records[i] = founded(quorum.EnsembleID(i), lists[i], preferred, d.Cluster.Generation)
+	}
+	d.put(records...)
+}
+
+// retarget returns the records that head each ensemble for its new list.
+func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.Record {
+	var records []meta.Record
+	for e := range s.Ensembles() {
+		list := rootList
+		if e.ID != quorum.Root {
+			list = lists[e.ID]
+		}
+		if !e.View.Founding() {
+			list = replaceBeforeGrowing(s, e, list)
+		} else if Salvaging(s, e) {
+			list = keepCopies(e.View.New, list)
+		}
+		switch {
+		case len(list) == 0 || list.Same(destination(e)):
+		case !e.View.Founding():
+			records = append(records, withTarget(e, list))
+		case e.ID != quorum.Root:
+			records = append(records, refound(e, list, e.View.Generation))
+		}
+	}
+	return records
+}
+
+// keepCopies returns a founding list that has all the holders, and is filled up from the planned one.
+// After a loss any of them may have the last copy of a write, which it would delete if it were left
+// out. So only AcceptLoss leaves one out, and those that are to move do so once the ensemble serves.
+func keepCopies(holders, planned quorum.List) quorum.List {
+	length := min(max(len(holders), len(planned)), quorum.MaxPeers)
+	return slices.Concat(holders, planned.Without(holders...))[:length]
+}
+
+// replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a
+// short list. Adding to a list with a dead member would leave those that stay without a majority.
+func replaceBeforeGrowing(s *meta.State, e *meta.Ensemble, list quorum.List) quorum.List {
+	lost := list.Without(survivors(s, list)...)
+	return list.Without(lost[:max(0, min(len(lost), len(list)-len(e.View.Old)))]...)
+}
+
+// refound gives an ensemble a new founding view. Between two founding views nothing has
+// to be carried over, because no client is served under either.
+func refound(e *meta.Ensemble, list quorum.List, generation uint32) *meta.Ensemble {
+	e = clone(e)
+	e.View, e.Target = quorum.View{Version: e.View.Version + 1, New: list, Generation: generation}, nil
+	if !list.Has(e.Preferred) {
+		e.Preferred = list[int(e.ID)%len(list)]
+	}
+	return e
+}
+
+// fixer takes out of planned lists the nodes that the plan can no longer count on, and
+// notes how much work that leaves for the planner.
+type fixer struct {
+	s *meta.State
+	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
+	// back empty under the names of lost ones.
+	unfit        map[quorum.NodeID]verdict
+	heirs        map[quorum.NodeID]quorum.NodeID
+	open, active int
+	health       *health
+
+	repairable, unbalanced, leaderLeaving bool
+	// missed has the nodes that were to get peers by a rebalance, and may yet take them.
+	missed quorum.List
+}
+
+func newFixer(s *meta.State, h *health) *fixer {
+	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
+	for _, n := range s.Nodes() {
+		fix.active += rank(n.State == meta.Active)
+		if open(n) && h.shunned[n.ID] == 0 {
+			fix.open++
+		} else if v := h.verdict(n.ID); n.State != meta.Removed && (n.State != meta.Active || v >= absent || n.Overfull || h.shunned[n.ID] != 0) {
+			fix.unfit[n.ID] = v
+		}
+		if n.State != meta.Lost {
+			continue
+		}
+		if heir := named(s, n.Name); open(heir) && h.shunned[heir.ID] == 0 && heir.Zone == n.Zone {
+			fix.heirs[n.ID] = heir.ID
+		}
+	}
+	return fix
+}
+
+// inherit returns the list with each lost node's place given to its heir.
+func (fix *fixer) inherit(list quorum.List) quorum.List {
+	for i, id := range list {
+		if heir, ok := fix.heirs[id]; ok && !list.Has(heir) {
+			list = slices.Clone(list)
+			list[i] = heir
+		}
+	}
+	return list
+}
+
+func (fix *fixer) list(e *meta.Ensemble) quorum.List {
+	list := fix.inherit(destination(e))
+	for _, id := range list {
+		v, unfit := fix.unfit[id]
+		if !unfit {
+			continue
+		}
+		n := fix.s.Node(id)
+		fix.repairable = fix.repairable || n.State != meta.Active || v == healed
+		fix.leaderLeaving = fix.leaderLeaving || n.State != meta.Active && e.Preferred == id
+		switch {
+		case e.View.Founding():
+			// A founding view cannot be aborted and needs all its members, so it goes on
+			// without the missing. After a loss, though, a down member may hold the last copy.
+			// One that only holds the view up is left out while most of a whole list remains.
+			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > min(fix.s.Cluster.Peers, fix.active)
+			if n.State == meta.Lost || (v >= absent || holdsUp) && e.View.Generation == fix.s.Cluster.Generation {
+				list = list.Without(id)
+			}
+		case open(n) && e.View.Has(id) && !fix.health.stalled[e.ID]:
+			// The node is only shunned, and this copy may well get through.
+		case !e.View.Old.Has(id):
+			list = fix.callOff(e, list, id)
+		case n.State == meta.Lost && fix.open < len(list):
+			// There are too few nodes to replace everyone, so a member that works stays instead.
+			if working := survivors(fix.s, e.View.Old.Without(list...)); len(working) > 0 {
+				list = append(list.Without(id), working[0])
+			}
+		}
+	}
+	fix.repairable = fix.repairable || len(list) < fix.s.Cluster.Peers && fix.open > 0
+	return list
+}
+
+// callOff takes an incoming node out of a planned list, and keeps a member that was to go.
+func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) quorum.List {
+	outgoing := e.View.Old.Without(list...)
+	if list = list.Without(id); len(list) >= len(e.View.Old) {
+		return list
+	}
+	zone := fix.s.Node(id).Zone
+	kept := slices.MinFunc(outgoing, func(a, b quorum.NodeID) int {
+		return keepOrder(fix.s.Node(a), zone) - keepOrder(fix.s.Node(b), zone)
+	})
+	fix.repairable = true
+	// A healthy member was going only to even out the fleet, which is now to be done afresh.
+	if e.ID != quorum.Root && open(fix.s.Node(kept)) {
+		fix.unbalanced = true
+		if mayReturn(fix.s.Node(id), fix.health) && !fix.missed.Has(id) {
+			fix.missed = append(fix.missed, id)
+		}
+	}
+	return append(list, kept)
+}
+
+// keepOrder puts healthy nodes first and, among them, those in the given zone.
+func keepOrder(n *meta.Node, zone string) int {
+	return 2*rank(!open(n)) + rank(n.Zone != zone)
+}
+
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// evenLeaders returns the records that spread the preferred leaders evenly. No ensemble
+// may have a target, since a preferred leader must be a member already.
+func evenLeaders(s *meta.State) []meta.Record {
+	lists := destinations(s)
+	current := make([]quorum.NodeID, len(lists))
+	for i := range current {
+		current[i] = s.Ensemble(quorum.EnsembleID(i)).Preferred
+	}
+	f := fleet(s, nil)
+	var records []meta.Record
+	prefer := func(e *meta.Ensemble, id quorum.NodeID) {
+		if e.Preferred != id {
+			e = clone(e)
+			e.Preferred, records = id, append(records, e)
+		}
+	}
+	root := s.Ensemble(quorum.Root)
+	prefer(root, f.Leaders([]quorum.List{destination(root)}, []quorum.NodeID{root.Preferred})[0])
+	for i, id := range f.Leaders(lists, current) {
+		prefer(s.Ensemble(quorum.EnsembleID(i)), id)
+	}
+	return records
+}

@@ -1,0 +1,63 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// pausedRebalance returns how many of its 500 peers a new node gets, if it pauses as a rebalance begins.
+func pausedRebalance(t *testing.T, meanwhile func(*model)) int {
+	m := settledModel(t, 5, 1, 600)
+	m.join(5, 6)
+	m.kill(5)
+	m.must(Rebalance(0))
+	m.run(time.Minute)
+	meanwhile(m)
+	clear(m.dead)
+	m.run(time.Minute)
+	m.settle()
+	return m.load(5).Peers
+}
+
+func TestARebalanceThatNobodyFollowsGoesOnAfterAPause(t *testing.T) {
+	if peers := pausedRebalance(t, func(*model) {}); peers < 450 {
+		t.Errorf("the node that paused has %d of its 500 peers", peers)
+	}
+	cancel := func(m *model) {
+		m.must(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{clone(s.Cluster)}, nil })
+	}
+	for why, meanwhile := range map[string]func(*model){
+		"it was cancelled":                           cancel,
+		"it was cancelled before a change of leader": func(m *model) { cancel(m); m.failOver() },
+		"it was cancelled after a change of leader":  func(m *model) { m.failOver(); cancel(m) },
+		"the last leader had given up on the node":   func(m *model) { m.run(resumeWithin); m.failOver() },
+		"the node was away for too long":             func(m *model) { m.run(resumeWithin) },
+	} {
+		if peers := pausedRebalance(t, meanwhile); peers > 50 {
+			t.Errorf("%d peers were moved although %s", peers, why)
+		}
+	}
+}
+
+func TestARebalanceGoesOnWhenTheNodeIsBackWithAnEmptyDisk(t *testing.T) {
+	replace := func(m *model) { m.join(5, 6) }
+	for how, meanwhile := range map[string]func(*model){
+		"at once":                    replace,
+		"after it was declared lost": func(m *model) { m.lose(5); m.run(time.Minute); m.failOver(); replace(m) },
+	} {
+		if peers := pausedRebalance(t, meanwhile); peers < 450 {
+			t.Errorf("the node that was replaced %s has %d of its 500 peers", how, peers)
+		}
+	}
+	if peers := pausedRebalance(t, func(m *model) { m.lose(5); m.run(resumeWithin); m.failOver(); replace(m) }); peers > 50 {
+		t.Errorf("%d peers were moved although the node was away for too long", peers)
+	}
+}
+
+func TestANewRootLeaderResumesARebalance(t *testing.T) {
+	if peers := pausedRebalance(t, (*model).failOver); peers < 450 {
+		t.Errorf("the node that paused has %d of its 500 peers", peers)
+	}
+}

@@ -1,0 +1,55 @@
+package command
+
+import (
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+func get(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	e, ok := tx.Get(args[1])
+	value(out, e, ok)
+	return nil
+}
+
+func mget(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	out.Array(len(args) - 1)
+	for _, key := range args[1:] {
+		e, ok := tx.Get(key)
+		value(out, e, ok)
+	}
+	return nil
+}
+
+func exists(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	var n int64
+	for _, key := range args[1:] {
+		if _, ok := tx.Get(key); ok {
+			n++
+		}
+	}
+	out.Int(n)
+	return nil
+}
+
+func strlen(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	e, _ := tx.Get(args[1])
+	out.Int(int64(len(e.Value)))
+	return nil
+}
+
+func typeOf(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	if _, ok := tx.Get(args[1]); ok {
+		out.Status("string")
+	} else {
+		out.Status("none")
+	}
+	return nil
+}
+
+func value(out *wire.Output, e kv.Entry, present bool) {
+	if present {
+		out.Value(e.Value)
+	} else {
+		out.Null()
+	}
+}

@@ -1,0 +1,348 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+const (
+	// trustFor is how long the cluster's word on a password, or on its own health, is relied on.
+	trustFor = time.Second
+	// recheckWithin is how long a login with a known password waits for the cluster to confirm it.
+	recheckWithin = 250 * time.Millisecond
+	// keepUnusedFor is how long an account's connections outlast its last caller.
+	keepUnusedFor = time.Minute
+	// maxAccounts bounds the sets of credentials in use at once, each of which has its own connections.
+	maxAccounts = 256
+	// guesserPatience is short, because other sources may be queued behind a guesser in auth.GuessLimiter.
+	guesserPatience = 100 * time.Millisecond
+	// leastTimeToAsk is what a login must have left, for the cluster to be asked. A question that is given up stays in
+	// the node's queue for this address, and a stream of those would leave no later one time for its answer.
+	leastTimeToAsk = 250 * time.Millisecond
+)
+
+var (
+	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
+	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
+)
+
+// account is the connections to the cluster that callers with the same credentials share. The
+// gateway has no credentials of its own, so a caller can do through it just what the nodes allow.
+type account struct {
+	// client is nil only for the anonymous account, until the cluster first answers.
+	client  atomic.Pointer[client.Client]
+	trouble atomic.Pointer[error] // why it is nil
+
+	// These are under the lock of accounts.
+	callers           int
+	checked, lastUsed time.Time
+	// revoked is set while the cluster's last word on the password is that it is wrong.
+	revoked bool
+	// role is the cluster's last word on what the password allows, or empty.
+	role      string
+	roleAsked time.Time
+}
+
+func (a *account) lastTrouble() error {
+	if err := a.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+type accounts struct {
+	cfg Config
+	// anonymous is for a cluster without credentials, and otherwise nil.
+	anonymous *account
+	// asking has a token while the cluster is asked about a new password. Nodes slow down an address
+	// from which wrong ones come, so a crowd of guesses would hold up the gateway's own connections.
+	asking chan struct{}
+	// guessing has a token while one of the guessers is asking, or waiting to, and arriving while any other source is.
+	// So the two kinds take turns, and a crowd of either does not keep the other out.
+	guessing, arriving chan struct{}
+	guessers           guessers
+
+	mu    sync.Mutex
+	known map[[sha256.Size]byte]*account
+}
+
+func newAccounts(cfg Config) *accounts {
+	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
+	a.guessing, a.arriving = make(chan struct{}, 1), make(chan struct{}, 1)
+	if cfg.ClusterTLS == nil {
+		a.anonymous = new(account)
+	}
+	return a
+}
+
+// run connects the anonymous account, or else closes those that nobody uses, until ctx ends.
+func (a *accounts) run(ctx context.Context) {
+	if a.anonymous != nil {
+		a.connectAnonymous(ctx)
+		return
+	}
+	ticker := time.NewTicker(keepUnusedFor / 4)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			a.closeUnused(keepUnusedFor)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *accounts) connectAnonymous(ctx context.Context) {
+	for warned := false; ctx.Err() == nil; warned = true {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		cluster, err := a.dial(attempt, "", "")
+		if err == nil {
+			cancel()
+			a.anonymous.client.Store(cluster)
+			a.cfg.Log.Info("reached the cluster")
+			return
+		}
+		a.anonymous.trouble.Store(&err)
+		if !warned && ctx.Err() == nil {
+			a.cfg.Log.Warn("cannot reach the cluster yet; if it has credentials, give --ca", "error", err)
+		}
+		<-attempt.Done()
+		cancel()
+	}
+}
+
+// dial keeps all accounts to one cluster, and so tries every node that any of them knows of. Those of the
+// configuration may be long gone.
+func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
+	options := client.Options{Addrs: a.cfg.Addrs, User: user, Password: password, TLS: a.cfg.ClusterTLS}
+	if others := a.clients(); len(others) > 0 {
+		options.SameCluster = others[0]
+	}
+	return client.Dial(ctx, options)
+}
+
+// clients returns those of all accounts.
+func (a *accounts) clients() []*client.Client {
+	if a.anonymous != nil {
+		if cluster := a.anonymous.client.Load(); cluster != nil {
+			return []*client.Client{cluster}
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var clients []*client.Client
+	for _, known := range a.known {
+		clients = append(clients, known.client.Load())
+	}
+	return clients
+}
+
+// login returns the account for credentials that the cluster accepts. The caller must release it.
+func (a *accounts) login(deadline time.Time, from netip.Addr, user, password string) (*account, *wire.Error) {
+	if password == "" {
+		return nil, errWrongPass
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	key := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(user), user, password))
+	if known := a.acquire(key); known != nil {
+		return a.recheck(ctx, known, user, password)
+	}
+	kind, patience := a.arriving, ctx.Done()
+	if a.guessers.add(from) {
+		brief, cancel := context.WithTimeout(ctx, guesserPatience)
+		defer cancel()
+		kind, patience = a.guessing, brief.Done()
+	}
+	for _, turn := range [...]chan struct{}{kind, a.asking} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-patience:
+			return nil, errBusy
+		}
+		if known := a.acquire(key); known != nil {
+			return a.recheck(ctx, known, user, password)
+		}
+		patience = ctx.Done()
+	}
+	if time.Until(deadline) < leastTimeToAsk {
+		return nil, errBusy
+	}
+	if a.full() {
+		return nil, errManyAccounts
+	}
+	cluster, err := a.dial(ctx, user, password)
+	if err != nil {
+		if lasting := lastingError(err); lasting != nil {
+			return nil, lasting
+		}
+		// The reason names nodes, and the caller is still a stranger.
+		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
+		return nil, errNoReply
+	}
+	a.guessers.remove(from)
+	created := &account{callers: 1, checked: time.Now()}
+	created.client.Store(cluster)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.known[key] = created
+	return created, nil
+}
+
+func (a *accounts) acquire(key [sha256.Size]byte) *account {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	known := a.known[key]
+	if known != nil {
+		known.callers++
+	}
+	return known
+}
+
+func (a *accounts) release(used *account) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	used.callers--
+	used.lastUsed = time.Now()
+}
+
+// recheck asks the cluster about a known password, unless it has lately. The account's connections
+// logged in long ago, and must not let in a newcomer whose password has since been withdrawn.
+// If the cluster does not answer, its last word stands.
+func (a *accounts) recheck(ctx context.Context, known *account, user, password string) (*account, *wire.Error) {
+	a.mu.Lock()
+	due := time.Since(known.checked) > trustFor
+	if due {
+		known.checked = time.Now()
+	}
+	revoked := known.revoked
+	a.mu.Unlock()
+
+	if due {
+		ctx, cancel := context.WithTimeout(ctx, recheckWithin)
+		defer cancel()
+		probe, err := a.dial(ctx, user, password)
+		if err == nil {
+			probe.Close()
+			revoked = false
+		} else if lastingError(err) != nil {
+			revoked = true
+		}
+		a.mu.Lock()
+		known.revoked = revoked
+		a.mu.Unlock()
+	}
+	if revoked {
+		a.release(known)
+		return nil, errWrongPass
+	}
+	return known, nil
+}
+
+// mayWrite asks some node about an account's role, unless one has been asked lately. If none answers,
+// the last word stands.
+func (a *accounts) mayWrite(known *account) (bool, *wire.Error) {
+	a.mu.Lock()
+	role, due := known.role, time.Since(known.roleAsked) > trustFor
+	a.mu.Unlock()
+	if due || role == "" {
+		role = cmp.Or(askRole(known.client.Load()), role)
+		a.mu.Lock()
+		known.role = role
+		known.roleAsked = time.Now()
+		a.mu.Unlock()
+	}
+	if role == "" {
+		return false, errNoReply
+	}
+	return role == auth.Write.String() || role == auth.Admin.String(), nil
+}
+
+// askRole tries a few nodes, and returns the empty string if none answers.
+func askRole(cluster *client.Client) string {
+	const attempts = 4
+	addrs := cluster.Addrs()
+	first := rand.IntN(len(addrs))
+	for i := range min(attempts, len(addrs)) {
+		ctx, cancel := context.WithTimeout(context.Background(), recheckWithin)
+		reply, _ := cluster.DoAt(ctx, addrs[(first+i)%len(addrs)], "TUTTI.ROLE")
+		cancel()
+		if role, answered := reply.(string); answered {
+			return role
+		}
+	}
+	return ""
+}
+
+// full reports whether there is no room for another account, even without those that nobody uses.
+func (a *accounts) full() bool {
+	if a.count() >= maxAccounts {
+		a.closeUnused(0)
+	}
+	return a.count() >= maxAccounts
+}
+
+func (a *accounts) count() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.known)
+}
+
+// closeUnused keeps the last account, for what it knows of the nodes' addresses.
+func (a *accounts) closeUnused(after time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key, known := range a.known {
+		if known.callers == 0 && time.Since(known.lastUsed) >= after && len(a.known) > 1 {
+			delete(a.known, key)
+			known.client.Load().Close()
+		}
+	}
+}
+
+func (a *accounts) close() {
+	for _, cluster := range a.clients() {
+		cluster.Close()
+	}
+}
+
+// guessers is the sources whose last attempt with a new password has not succeeded.
+type guessers struct {
+	mu sync.Mutex
+	// earlier is what sources was when it last got full, so that a source which has just been added is not forgotten.
+	sources, earlier map[netip.Addr]bool
+}
+
+// add notes an attempt, and reports whether its source was a guesser already.
+func (g *guessers) add(from netip.Addr) bool {
+	// A flood from more sources than this is a job for a firewall.
+	const most = 4096
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.sources == nil || len(g.sources) >= most {
+		g.earlier, g.sources = g.sources, make(map[netip.Addr]bool)
+	}
+	already := g.sources[from] || g.earlier[from]
+	g.sources[from] = true
+	return already
+}
+
+func (g *guessers) remove(from netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.sources, from)
+	delete(g.earlier, from)
+}

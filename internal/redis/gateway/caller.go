@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// caller is one connection to the gateway. It implements resp.Upstream.
+type caller struct {
+	gateway *Gateway
+	sender  *kv.Sender
+	// account is nil until the caller has logged in. It changes only while no command is under way.
+	account *account
+	// opened and calls are Forward's, and kept here only to be reused.
+	opened []*line
+	calls  []*client.Call
+
+	// charged is what pays for the caller's use of the gateway.
+	charged *fair.Account
+	// lately is the time.Duration that its runs have lately cost, or zero before the first.
+	lately atomic.Int64
+
+	mu sync.Mutex
+	// lines has an entry for each slot in which the caller has a command under way.
+	lines     map[int]*line
+	mostLines int // since lines was made
+}
+
+// Forward implements resp.Upstream.
+func (c *caller) Forward(commands []*resp.Forwarded) {
+	c.mu.Lock()
+	if c.lines == nil {
+		c.lines = make(map[int]*line)
+	}
+	for _, f := range commands {
+		l := c.lines[f.Slot]
+		if l == nil {
+			l = newLine(c, f.Slot)
+			c.lines[f.Slot] = l
+			c.opened = append(c.opened, l)
+		}
+		l.arrivals = append(l.arrivals, f)
+	}
+	c.mostLines = max(c.mostLines, len(c.lines))
+	for _, l := range c.opened {
+		l.takeArrivals()
+	}
+	c.mu.Unlock()
+
+	// The lines start together, so that their commands share packets. Once they have, the caller
+	// may be answered, but this goroutine is the only one that could change the account.
+	cluster, now := c.account.client.Load(), time.Now()
+	for _, l := range c.opened {
+		if cluster != nil && l.findPlace(cluster) && l.prepare(now) {
+			c.calls = append(c.calls, &l.call)
+		} else {
+			l.advance()
+		}
+	}
+	if len(c.calls) > 0 {
+		cluster.Start(c.calls...)
+	}
+	clear(c.opened)
+	clear(c.calls)
+	c.opened, c.calls = c.opened[:0], c.calls[:0]
+}
+
+// refill gives a line the commands that have joined it, and reports whether it has any. If not, the
+// line is no longer the caller's.
+func (c *caller) refill(l *line) bool {
+	// A map never shrinks, and an idle connection must stay small.
+	const keptLines = 256
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.takeArrivals()
+	if len(l.waiting) > 0 {
+		return true
+	}
+	delete(c.lines, l.slot)
+	if len(c.lines) == 0 && c.mostLines > keptLines {
+		c.lines = nil
+		c.mostLines = 0
+	}
+	return false
+}
+
+// senderTrust is how long a caller who was seen connected is taken to be so. It spares a pipeline
+// a system call for each write.
+const senderTrust = time.Millisecond
+
+// mayWrite returns why a write must not be sent now, or nil.
+func (c *caller) mayWrite(f *resp.Forwarded, now time.Time) *wire.Error {
+	pauses := c.gateway.pauses
+	// Zero is "never seen", so the clock starts well above it.
+	instant := mono.Time(now.Sub(pauses.start) + time.Second)
+	if !c.sender.SeenAfter(instant.Add(-senderTrust)) && !c.sender.Connected(instant) {
+		return errHungUp
+	}
+	if pauses.sleptOn(f.Received, now) {
+		return errPaused
+	}
+	return nil
+}
+
+// Login implements resp.Upstream.
+func (c *caller) Login(arrived time.Time, remoteAddr, user, password string) *wire.Error {
+	account, err := c.gateway.accounts.login(c.gateway.answerBy(arrived), auth.Source(remoteAddr), user, password)
+	if err != nil {
+		return err
+	}
+	c.Logout()
+	c.account = account
+	return nil
+}
+
+// MayWrite implements resp.Upstream.
+func (c *caller) MayWrite() (bool, *wire.Error) {
+	accounts := c.gateway.accounts
+	if c.account == accounts.anonymous {
+		return true, nil
+	}
+	return accounts.mayWrite(c.account)
+}
+
+// Logout implements resp.Upstream.
+func (c *caller) Logout() {
+	accounts := c.gateway.accounts
+	if c.account != accounts.anonymous {
+		accounts.release(c.account)
+		c.account = nil
+	}
+}

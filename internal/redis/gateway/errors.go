@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+var (
+	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which")
+	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
+	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
+	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")
+	errNoReply = wire.Errorf(wire.ClusterDown, "no leader answered in time; see tutti status")
+	errClosing = wire.Errorf(wire.ClusterDown, "the gateway is shutting down")
+)
+
+// hasCode reports whether a whole reply is an error with the given code. An error within an array,
+// such as the reply to EXEC, is part of a result and does not count.
+func hasCode(reply []byte, code wire.Code) bool {
+	if reply[0] != '-' {
+		return false
+	}
+	text, found := bytes.CutPrefix(reply[1:], []byte(code.String()))
+	return found && text[0] == ' '
+}
+
+// mayResend reports whether a node's reply says that a command had no effect, and may succeed if it is
+// sent again. Nodes must never let a caller choose such a reply, or a write could be applied twice.
+func mayResend(reply []byte, write bool) bool {
+	if reply[0] != '-' {
+		return false
+	}
+	if hasCode(reply, wire.Timeout) {
+		return !write
+	}
+	return hasCode(reply, wire.Moved) || hasCode(reply, wire.TryAgain) || hasCode(reply, wire.ClusterDown) || hasCode(reply, wire.TooBig)
+}
+
+// nodeError returns the reply from a node that err wraps, or nil.
+func nodeError(err error) *wire.Error {
+	refusal, ok := errors.AsType[client.ServerError](err)
+	if !ok {
+		return nil
+	}
+	return wire.ParseError([]byte("-" + refusal))
+}
+
+// lastingError returns the reply to a command that was not applied for a reason that waiting will
+// not cure, and otherwise nil.
+func lastingError(err error) *wire.Error {
+	if errors.Is(err, client.ErrClosed) {
+		return errClosing
+	}
+	refusal := nodeError(err)
+	if refusal == nil {
+		return nil
+	}
+	switch refusal.Code {
+	case wire.Moved, wire.TryAgain, wire.ClusterDown, wire.Timeout:
+		return nil
+	}
+	return refusal
+}
+
+// notApplied returns the reply to a command whose time ran out before it had any effect. The
+// obstacle, which may be nil, is what last stood in its way.
+func notApplied(obstacle error) *wire.Error {
+	refusal := nodeError(obstacle)
+	switch {
+	case obstacle == nil:
+		return errNoReply
+	case errors.Is(obstacle, client.ErrBusy):
+		return errBusy
+	case refusal == nil:
+		return wire.Errorf(wire.ClusterDown, "%s (%v)", errNoReply.Text, obstacle)
+	case refusal.Code == wire.TryAgain || refusal.Code == wire.ClusterDown:
+		return refusal
+	}
+	return errNoReply
+}

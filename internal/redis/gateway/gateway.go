@@ -1,0 +1,178 @@
+// Package gateway puts one address in front of a cluster. To a Redis client it looks like one server
+// that never fails over, except that it refuses a command across slots. It keeps nothing that outlives
+// a connection, so any number may run.
+//
+// Package resp serves the callers' connections, just as on a node, and hands over each command that
+// names keys. Here those wait in a line for each connection and slot (line.go), which keeps them in
+// order, and then share the few connections of a Go client, which finds their leaders. There is one
+// such client for each set of credentials (accounts.go), so the nodes decide what a caller may do.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
+)
+
+// answerWithin is how long a command may take. With the Go client's tick and some to spare, it makes
+// the promised 1.5 s. The shortest default timeout of a stock client is 2 s.
+const answerWithin = 1400 * time.Millisecond
+
+// Config describes a gateway. Addrs and one of Listen and Socket are required.
+type Config struct {
+	// Addrs lists some of the cluster's nodes.
+	Addrs []string
+	// ClusterTLS is set for a cluster with credentials. Callers must then log in with its passwords.
+	ClusterTLS *tls.Config
+
+	// Listen is HOST:PORT for callers, and Socket the path of a Unix socket for them.
+	Listen, Socket string
+	// HTTP, if set, is HOST:PORT for metrics and health checks.
+	HTTP string
+	// TLS, if set, is used on Listen and HTTP.
+	TLS *tls.Config
+	// Insecure allows addresses beyond loopback without TLS on both sides.
+	Insecure bool
+	// Advertise is the HOST:PORT that cluster clients are told. By default it is the one they reached.
+	Advertise string
+
+	Log     *slog.Logger
+	Version string
+}
+
+// Gateway is a running gateway.
+type Gateway struct {
+	cfg       Config
+	listeners listeners
+	front     *resp.Server
+	http      *http.Server
+	accounts  *accounts
+	pauses    *pauseWatch
+	mirrors   *mirrors
+	places    places
+	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
+	surveys, largeWaits *fair.Queue
+
+	// stoppedAt is nil until Stop.
+	stoppedAt      atomic.Pointer[time.Time]
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+}
+
+// Start listens, and serves until Stop. The cluster need not be running yet.
+func Start(cfg Config) (*Gateway, error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	connections, err := mostConnections()
+	if err != nil {
+		return nil, err
+	}
+	ledger := fair.NewLedger()
+	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
+	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
+	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
+	g.listeners, err = listen(cfg)
+	if err != nil {
+		return nil, err
+	}
+	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
+
+	ctx, cancel := context.WithCancel(context.Background())
+	g.stopBackground = cancel
+	g.background.Go(func() { g.pauses.run(ctx) })
+	g.background.Go(func() { g.accounts.run(ctx) })
+	for _, l := range g.listeners.callers {
+		// Serving ends only when Stop closes the listener.
+		g.background.Go(func() { _ = g.front.Serve(l) })
+	}
+	if g.listeners.http != nil {
+		g.http = g.newHTTPServer()
+		g.background.Go(func() { _ = g.http.Serve(g.listeners.http) })
+	}
+	return g, nil
+}
+
+// Addrs returns where callers can connect: the TCP address if there is one, and then the socket.
+func (g *Gateway) Addrs() []string {
+	var addrs []string
+	for _, l := range g.listeners.callers {
+		addrs = append(addrs, l.Addr().String())
+	}
+	return addrs
+}
+
+// Stop accepts nothing more, answers every command that has been read, and closes all connections.
+// It returns an error if it had to give up on callers that would not take their replies.
+func (g *Gateway) Stop() error {
+	g.stoppedAt.CompareAndSwap(nil, new(time.Now()))
+	ctx, cancel := context.WithTimeout(context.Background(), 3*answerWithin)
+	defer cancel()
+	if g.http != nil {
+		g.http.Close()
+	}
+	err := g.front.Shutdown(ctx)
+	g.stopBackground()
+	g.background.Wait()
+	g.accounts.close()
+	if err != nil {
+		return errors.New("some connections were closed before all their replies had been sent")
+	}
+	return nil
+}
+
+// answerBy returns the deadline of a command whose time runs from the given instant. None is later
+// than that of a command which arrived just as the gateway began to stop.
+func (g *Gateway) answerBy(from time.Time) time.Time {
+	if stopped := g.stoppedAt.Load(); stopped != nil && stopped.Before(from) {
+		from = *stopped
+	}
+	return from.Add(answerWithin)
+}
+
+// door is the gateway as package resp sees it.
+type door struct{ *Gateway }
+
+// Open implements resp.Gateway.
+func (d door) Open(sender *kv.Sender, charged *fair.Account) resp.Upstream {
+	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, charged: charged}
+}
+
+// ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.
+func (d door) ChecksPasswords() bool { return d.cfg.ClusterTLS != nil }
+
+// Address implements resp.Gateway.
+func (d door) Address(socket net.Conn) (host string, port int) {
+	reached := socket.LocalAddr()
+	if reached.Network() != "tcp" {
+		reached = d.listeners.callers[0].Addr()
+	}
+	host, digits, _ := net.SplitHostPort(cmp.Or(d.cfg.Advertise, reached.String()))
+	port, _ = strconv.Atoi(digits)
+	if secured, ok := socket.(*tls.Conn); ok && d.cfg.Advertise == "" {
+		// The certificate may be good for the name that was dialled, and not for the address.
+		host = cmp.Or(secured.ConnectionState().ServerName, host)
+	}
+	return host, port
+}
+
+// Refusal is a configuration with which a gateway will never start.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refusal(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }

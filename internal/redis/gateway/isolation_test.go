@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/command"
+)
+
+// The test's node never lets a script read, so each keeps its connection busy for a second.
+func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
+	n, g, c := setUp(t)
+	large := strings.Repeat("x", 128<<10)
+	c.script("SET large " + large + " => OK")
+	before := n.seen()
+	call(t, g).send("EVAL_RO return(1) 1 a", "EVAL_RO return(1) 1 b", "EVAL_RO return(1) 1 c")
+	await(t, "a script is running", func() bool { return n.seen() > before })
+	c.script("GET large => " + large)
+}
+
+// Each of these runs keeps its connection to the node busy for a second, and there are more than places.
+func TestAPipelineOfSlowScriptsLeavesPlacesForOthers(t *testing.T) {
+	n, g, c := setUp(t)
+	large := strings.Repeat("x", 2*costlyBytes)
+	c.script("SET large " + large + " => OK")
+	var scripts []string
+	for i := range 4 * placesPerNode {
+		scripts = append(scripts, fmt.Sprint("EVAL_RO return(1) 1 ", i))
+	}
+	before := n.seen()
+	call(t, g).send(scripts...)
+	await(t, "a script is running", func() bool { return n.seen() > before })
+	c.script("SET large " + large + " => OK")
+}
+
+func TestCostlyCommandsKeepTheirPlaceAmongOrdinaryOnes(t *testing.T) {
+	_, _, c := setUp(t)
+	c.send("SETRANGE k 100000 x", "INCR {k}n", "APPEND k y", "INCR {k}n", "SETBIT k 0 1", "STRLEN k", "GETBIT k 0")
+	c.expect("100001", "1", "100002", "2", "0", "100002", "1")
+}
+
+func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
+	const mirrorsThatFit = 8
+	_, g, polite := setUp(t)
+	g.mirrors.mu.Lock()
+	g.mirrors.memory = g.places.ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
+	g.mirrors.mu.Unlock()
+	greedy := call(t, g)
+	// The test's node cannot watch keys, so a mirror has nothing but its progress to report.
+	reply := func(c *testCaller) string {
+		for {
+			if got := c.reply(); !strings.HasPrefix(got, "[message") {
+				return got
+			}
+		}
+	}
+	subscribed := 0
+	for ; subscribed <= 2*mirrorsThatFit; subscribed++ {
+		greedy.send(fmt.Sprint("SUBSCRIBE watch:", subscribed))
+		if strings.HasPrefix(reply(greedy), "NOTAPPLIED") {
+			break
+		}
+	}
+	if subscribed != mirrorsThatFit {
+		t.Fatalf("there was room for %d mirrors", subscribed)
+	}
+	polite.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
+	if got := reply(greedy); !strings.HasPrefix(got, "NOTAPPLIED memory is short") {
+		t.Errorf("the greedy caller got %q", got)
+	}
+	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
+}
+
+func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
+	_, _, c := setUp(t)
+	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
+	c.expect("OK", "ERR the transaction is too large", "OK", "QUEUED", "nil", "nil")
+}
+
+func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
+	n, _, c := setUp(t)
+	transaction := func(watch, refusal string) {
+		t.Helper()
+		c.send(watch, "MULTI", "SET k 1", "EXEC")
+		c.expect(refusal, "OK", "QUEUED", "nil")
+		n.inTurn()
+		c.script("GET k => nil")
+	}
+	transaction("WATCH", "ERR wrong number...")
+	transaction("WATCH k other", "CROSSSLOT...")
+	transaction("WATCH {k}"+strings.Repeat("x", kv.MaxKeyBytes), "ERR a key may hold...")
+	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
+	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
+	c.script("WATCH k => OK")
+	transaction("WATCH other", "CROSSSLOT...")
+	n.always(kv.NoQuorum)
+	transaction("WATCH k", "NOTAPPLIED too few...")
+}
+
+// A node would answer this by closing the connection, which carries other callers' large writes.
+func TestAScanTooLargeForANodeIsNotSent(t *testing.T) {
+	const mostArguments = 1 << 15
+	_, _, c := setUp(t)
+	c.send("SCAN 0" + strings.Repeat(" COUNT 1", mostArguments/2-1))
+	c.expect("ERR the request is too large")
+}
+
+func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
+	_, g, c := setUp(t)
+	large := strings.Repeat("x", 2*smallWait)
+	c.script("SET large " + large + " => OK\nSET small x => OK")
+	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
+	g.largeWaits.TryEnter(g.places.ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
+	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => NOTAPPLIED...")
+}
+
+// New passwords are checked one at a time, so whoever waits for that delays every first login.
+func TestAGuesserDoesNotQueueAheadOfOthers(t *testing.T) {
+	a := newAccounts(Config{})
+	from := netip.MustParseAddr("192.0.2.1")
+	a.asking <- struct{}{}
+	a.guessing <- struct{}{}
+	a.login(time.Now(), from, "", "first guess")
+	deadline := time.Now().Add(testPatience)
+	if _, err := a.login(deadline, from, "", "second guess"); err != errBusy || time.Now().After(deadline) {
+		t.Errorf("a second guess waited among the others, and got %v", err)
+	}
+}
+
+type slowWriter struct{}
+
+func (slowWriter) Write(b []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return len(b), nil
+}
+
+// These accounts have no cluster, so a login about which they try to ask gets errNoReply. Logging that
+// takes as long as a node makes a guess wait.
+func TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAccounts(Config{Log: slog.New(slog.NewTextHandler(slowWriter{}, nil))})
+		var logins sync.WaitGroup
+		defer logins.Wait()
+		isAsked := func(from int) bool {
+			deadline := time.Now().Add(answerWithin)
+			_, err := a.login(deadline, netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "", "password")
+			if time.Now().After(deadline) && err == errNoReply {
+				t.Error("a question was asked too late for its answer, and would have stayed in the node's queue")
+			}
+			return err == errNoReply
+		}
+		logins.Go(func() {
+			for from := 1; from <= 6000; from++ {
+				logins.Go(func() { isAsked(from) })
+				time.Sleep(time.Millisecond)
+			}
+		})
+		time.Sleep(3500 * time.Millisecond) // The list of guessers gets full between the two tries.
+		isAsked(0)
+		if began := time.Now(); !isAsked(0) || time.Since(began) > guesserPatience {
+			t.Errorf("a second try was refused, or kept waiting, after %v", time.Since(began))
+		}
+	})
+}
+
+func TestAnOrdinaryReadNeedsNoPlace(t *testing.T) {
+	_, g, c := setUp(t)
+	value := strings.Repeat("x", 12<<10)
+	c.script("SET k " + value + " => OK")
+	g.places.byNode.Range(func(_, q any) bool {
+		return q.(*fair.Queue).Enter(t.Context(), g.places.ledger.Open(fair.ClientID{}, nil), placesPerNode*placeCost)
+	})
+	c.script("GET k => " + value)
+}
+
+func TestJoiningAMirrorThatFitsCostsNobodyItsConnection(t *testing.T) {
+	const subscribers = 4
+	_, g, _ := setUp(t)
+	g.mirrors.mu.Lock()
+	g.mirrors.memory = g.places.ledger.NewPool(nodeOverhead+testEnsembles*ensembleOverhead+subscribers*(subscriptionOverhead+testEnsembles), 0)
+	g.mirrors.mu.Unlock()
+	var callers []*testCaller
+	for range subscribers {
+		c := call(t, g)
+		c.script("SUBSCRIBE watch:seat => [subscribe watch:seat 1]")
+		callers = append(callers, c)
+	}
+	for _, c := range callers {
+		c.expect("[message...", "[message...", "[message...", "[message...")
+	}
+}

@@ -1,0 +1,367 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+const (
+	// maxRun and maxRunBytes bound a run.
+	maxRun      = 256
+	maxRunBytes = 32 << 10
+	// No node would take a command for an ordinary one if it is longer than costlyBytes, or its reply than costlyReply.
+	costlyBytes, costlyReply = 8 << 10, 16 << 10
+	// keptBytes and keptCommands bound the buffers of a line that is reused.
+	keptBytes, keptCommands = 2 << 10, 32
+	// retryAfter is the wait of a line that the Go client cannot take at the moment.
+	retryAfter = 10 * time.Millisecond
+)
+
+// line is one caller's unanswered commands on one slot, in order.
+//
+// The simple way to keep them in order is to send each when the last has been answered. But then a
+// pipeline of writes would take a sync for each. So the line sends a run: some writes followed by
+// some reads, in one request, of which a node runs nothing after a command that it has turned down.
+// Only one run is under way at a time, and the Go client ends it only when each of its writes has
+// started or never will. So nothing that is sent later can overtake it.
+//
+// A read is never sent ahead of a write in one run. If the leader failed, the write's outcome would
+// be unknown, and the read could not be sent again without the risk of seeing that later write.
+//
+// One goroutine at a time drives a line: the one that opened it, and then each that learns how a
+// run ended. All but arrivals belongs to that one.
+type line struct {
+	caller *caller
+	slot   int
+	// arrivals come after waiting, and are under the caller's lock.
+	arrivals []*resp.Forwarded
+	// waiting starts with the run that is under way, if there is one.
+	waiting []*resp.Forwarded
+	// length counts the commands of the run, and writes those at its start that may write.
+	length, writes int
+	// answered is when the cluster last answered one of the line's commands.
+	answered time.Time
+	// obstacle is why the last run was not applied, or nil.
+	obstacle error
+	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
+	costly bool
+	place  place
+
+	call    client.Call
+	encoded []byte
+	// grown is set once the line's buffers are too large to be worth reusing.
+	grown bool
+	// Most lines only ever have one command. These spare them memory elsewhere, which would be cold.
+	firstArrival, firstWaiting [1]*resp.Forwarded
+	firstReply                 [1][]byte
+}
+
+var spareLines sync.Pool
+
+func newLine(c *caller, slot int) *line {
+	l, reused := spareLines.Get().(*line)
+	if !reused {
+		l = new(line)
+		l.arrivals = l.firstArrival[:0]
+		l.waiting = l.firstWaiting[:0]
+		l.call.Replies = l.firstReply[:0]
+		l.call.Done = func(*client.Call) { l.ended() }
+	}
+	prefetch.Value(l)
+	l.caller = c
+	l.slot = slot
+	return l
+}
+
+func (l *line) free() {
+	if l.grown {
+		return
+	}
+	l.caller = nil
+	l.answered = time.Time{}
+	l.obstacle = nil
+	l.costly = false
+	spareLines.Put(l)
+}
+
+// takeArrivals is called with the caller's lock held.
+func (l *line) takeArrivals() {
+	l.waiting = append(l.waiting, l.arrivals...)
+	clear(l.arrivals)
+	l.arrivals = l.arrivals[:0]
+}
+
+// deadline returns when a command must be answered. Time that it spends behind commands which are
+// being served is not held against it, or a long pipeline could fail on a healthy cluster.
+func (l *line) deadline(f *resp.Forwarded) time.Time {
+	if l.answered.After(f.Arrived) {
+		return l.caller.gateway.answerBy(l.answered)
+	}
+	return l.caller.gateway.answerBy(f.Arrived)
+}
+
+// advance sends the next run, or ends the line if it is empty.
+func (l *line) advance() {
+	for l.caller.refill(l) {
+		// The line has a command, so the caller's account cannot change.
+		account, now := l.caller.account, time.Now()
+		cluster := account.client.Load()
+		if cluster == nil {
+			l.obstacle = account.lastTrouble()
+		}
+		l.failOverdue(now)
+		if cluster == nil || len(l.waiting) == 0 {
+			l.caller.leave(&l.place, 0)
+		}
+		switch {
+		case len(l.waiting) == 0:
+			continue
+		case cluster == nil:
+			time.AfterFunc(retryAfter, l.advance)
+		case !l.findPlace(cluster):
+			go l.awaitPlace(cluster)
+		default:
+			l.prepare(now)
+			cluster.Start(&l.call)
+		}
+		return
+	}
+	l.free()
+}
+
+// isCostly only saves a trip. It is the node that decides what is ordinary.
+func isCostly(f *resp.Forwarded) bool { return f.Scripted || len(f.Encoded) > costlyBytes }
+
+// findPlace reports whether the next run has a place, or needs none.
+func (l *line) findPlace(cluster *client.Client) bool {
+	l.costly = l.costly || isCostly(l.waiting[0])
+	if l.costly && !l.place.taken() {
+		wanted := l.caller.placeFor(cluster, l.slot)
+		if wanted.queue.TryEnter(l.caller.charged, wanted.expected) {
+			l.place = wanted
+		}
+	}
+	return !l.costly || l.place.taken()
+}
+
+func (l *line) awaitPlace(cluster *client.Client) {
+	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
+	defer cancel()
+	wanted := l.caller.placeFor(cluster, l.slot)
+	if wanted.queue.Enter(ctx, l.caller.charged, wanted.expected) {
+		l.place = wanted
+	} else {
+		l.obstacle = client.ErrBusy
+	}
+	l.advance()
+}
+
+// failOverdue ends the commands whose time is up. They are the first, since deadlines rise along a line.
+func (l *line) failOverdue(now time.Time) {
+	overdue := 0
+	for overdue < len(l.waiting) && !now.Before(l.deadline(l.waiting[overdue])) {
+		l.waiting[overdue].Fail(notApplied(l.obstacle))
+		overdue++
+	}
+	l.dropFirst(overdue)
+}
+
+// failWhere ends the commands for which reason returns an error. No run may be under way.
+func (l *line) failWhere(reason func(*resp.Forwarded) *wire.Error) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(f *resp.Forwarded) bool {
+		err := reason(f)
+		if err != nil {
+			f.Fail(err)
+		}
+		return err != nil
+	})
+}
+
+// prepare makes the line's call of the longest run at its head. It reports false if the first
+// command's time is up.
+func (l *line) prepare(now time.Time) bool {
+	first := l.waiting[0]
+	l.call.Timeout = l.deadline(first).Sub(now)
+	if l.call.Timeout <= 0 {
+		return false
+	}
+	relay := client.Relay{Slot: l.slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
+	relay.Costly = l.costly
+	l.length, l.writes = runAtHead(l.waiting)
+	for _, f := range l.waiting[:l.length] {
+		relay.Args += f.Args
+	}
+	if l.length > 1 {
+		l.encoded = l.encoded[:0]
+		for _, f := range l.waiting[:l.length] {
+			l.encoded = append(l.encoded, f.Encoded...)
+		}
+		relay.Encoded = l.encoded
+	}
+	relay.Commands, relay.Writes = l.length, l.writes
+	l.call.Relay(relay)
+	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands
+	return true
+}
+
+// runAtHead returns how many of the commands can travel as one run, and how many of those write.
+func runAtHead(commands []*resp.Forwarded) (length, writes int) {
+	first, size := commands[0], 0
+	for _, f := range commands[:min(len(commands), maxRun)] {
+		size += len(f.Encoded)
+		writeAfterRead := f.Writes && writes < length
+		// A run has one limit for its replies, the first command's, so all must have about that much room.
+		alike := f.RESP3 == first.RESP3 && 2*f.ReplyLimit >= first.ReplyLimit
+		joins := !writeAfterRead && alike && size <= maxRunBytes
+		if length > 0 && !joins {
+			break
+		}
+		length++
+		if f.Writes {
+			writes++
+		}
+	}
+	return length, writes
+}
+
+// Waiting implements client.Sender. The first write of a run is its oldest.
+func (l *line) Waiting(now time.Time) bool { return l.caller.mayWrite(l.waiting[0], now) == nil }
+
+// Prefetch implements client.Sender.
+func (l *line) Prefetch() {
+	prefetch.Value(l)
+	prefetch.Value(l.waiting[0])
+}
+
+// ended acts on the result of a run.
+func (l *line) ended() {
+	if l.place.taken() {
+		cost := l.call.Cost
+		if l.call.Err != nil {
+			// A run that was turned down, or never answered, is no sign that its caller's are cheap.
+			cost = max(cost, l.place.expected)
+		}
+		l.caller.noteCost(cost)
+		l.caller.leave(&l.place, cost)
+	}
+	switch err := l.call.Err; {
+	case err == nil:
+		l.gotReplies(l.call.Replies)
+	case errors.Is(err, client.ErrNotApplied):
+		l.notSent(err)
+	case errors.Is(err, client.ErrUnknown):
+		l.timedOut()
+	default:
+		// The Go client was closed, so it has not waited until the writes can no longer start.
+		time.AfterFunc(answerWithin, l.timedOut)
+	}
+}
+
+// timedOut ends the writes of a run, which have applied or never will. Its reads are sent again.
+func (l *line) timedOut() {
+	for _, f := range l.waiting[:l.writes] {
+		f.Fail(errUnknown)
+	}
+	l.dropFirst(l.writes)
+	l.advance()
+}
+
+// gotReplies answers the commands that are settled, and sends the rest again.
+func (l *line) gotReplies(replies [][]byte) {
+	settled := settledCommands(replies, l.writes)
+	served := false
+	for i, reply := range replies[:settled] {
+		if mayResend(reply, i < l.writes) {
+			// It changed nothing, and was given up while it waited for an earlier write to commit. A
+			// later write has started meanwhile, so it is too late to send this one again.
+			l.waiting[i].Fail(errUnknown)
+			continue
+		}
+		served = served || !hasCode(reply, wire.Timeout)
+		l.waiting[i].Reply(reply)
+	}
+	l.dropFirst(settled)
+	if served {
+		l.answered = time.Now()
+	}
+	if settled == len(replies) {
+		l.advance()
+		return
+	}
+	refusal := wire.ParseError(replies[settled])
+	if refusal.Code == wire.TooBig {
+		l.makeRoom(refusal)
+		return
+	}
+	l.obstacle = client.ServerError(refusal.String())
+	l.advance()
+}
+
+// settledCommands returns how many commands at the start of a run are not to be sent again. The
+// others have changed nothing: they are reads, and writes that were turned down. Reads that follow
+// a refusal are repeated even if they succeeded, since they must come after the refused command.
+func settledCommands(replies [][]byte, writes int) int {
+	settled := 0
+	for i, reply := range replies[:writes] {
+		if !mayResend(reply, true) {
+			settled = i + 1
+		}
+	}
+	for settled < len(replies) && !mayResend(replies[settled], settled < writes) {
+		settled++
+	}
+	return settled
+}
+
+// makeRoom sends the first command again once the caller has room for its reply.
+func (l *line) makeRoom(tooBig *wire.Error) {
+	size, _ := strconv.Atoi(tooBig.Text)
+	// A size of zero is the node's word for a command that is not ordinary.
+	l.costly = l.costly || size == 0 || size > costlyReply
+	// The margin lets a value that keeps growing be read at last.
+	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
+		if waited {
+			l.answered = time.Now()
+		}
+		if err != nil {
+			l.waiting[0].Fail(err)
+			l.dropFirst(1)
+		}
+		l.advance()
+	})
+}
+
+// notSent deals with a run that had no effect. Its commands are tried again until their own time
+// is up, unless the reason will last.
+func (l *line) notSent(err error) {
+	l.obstacle = err
+	if lasting := lastingError(err); lasting != nil {
+		l.failWhere(func(*resp.Forwarded) *wire.Error { return lasting })
+	}
+	now := time.Now()
+	l.failWhere(func(f *resp.Forwarded) *wire.Error {
+		if !f.Writes {
+			return nil
+		}
+		return l.caller.mayWrite(f, now)
+	})
+	if errors.Is(err, client.ErrBusy) {
+		time.AfterFunc(retryAfter, l.advance)
+		return
+	}
+	// The Go client may have ended the call on this very stack, and could do so again and again.
+	go l.advance()
+}
+
+func (l *line) dropFirst(n int) {
+	l.waiting = slices.Delete(l.waiting, 0, n)
+}

@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+func TestALaterCommandNeverOvertakesOneThatIsSentAgain(t *testing.T) {
+	n, _, c := setUp(t)
+	for _, refusal := range []kv.Outcome{kv.Moved, kv.Electing, kv.Overloaded, kv.Late, kv.NoQuorum} {
+		for refused := range 5 {
+			c.script("SET k 0 => OK")
+			n.inTurn(append(make([]kv.Outcome, refused), refusal)...)
+			c.send("GETSET k 1", "GETSET k 2", "INCR k", "GET k", "GET k", "GETSET k 4", "GET k")
+			c.expect("0", "1", "3", "3", "3", "3", "4")
+		}
+	}
+}
+
+func TestPipelinesKeepTheirOrderThroughRandomRefusals(t *testing.T) {
+	n, _, c := setUp(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	var commands, replies []string
+	counts := map[string]int{}
+	for range 3000 {
+		key := fmt.Sprintf("{%d}%d", random.IntN(20), random.IntN(2))
+		if counts[key] > 0 && random.IntN(3) == 0 {
+			commands = append(commands, "GET "+key)
+		} else {
+			commands = append(commands, "INCR "+key)
+			counts[key]++
+		}
+		replies = append(replies, strconv.Itoa(counts[key]))
+	}
+	n.decide(func(int) kv.Outcome {
+		if random.IntN(30) == 0 {
+			return kv.Electing
+		}
+		return kv.Done
+	})
+	go c.send(commands...)
+	c.expect(replies...)
+}
+
+func TestAWriteThatMayHaveAppliedIsNeverSentAgain(t *testing.T) {
+	n, _, c := setUp(t)
+	n.inTurn(kv.Done, kv.Unknown, kv.Electing, kv.Done, kv.Done, kv.Unknown)
+	c.send("INCR k", "INCR k", "INCR k", "GET k")
+	c.expect("1", "TIMEOUT...", "3", "3")
+}
+
+func TestAReadThatIsSentAgainSeesNoLaterWrite(t *testing.T) {
+	n, _, c := setUp(t)
+	c.script("SET k 0 => OK")
+	// This failure of the read would not stop commands that had been sent along with it.
+	n.inTurn(kv.Unknown, kv.Done, kv.Done, kv.Done)
+	c.send("GET k", "SETNX k 5", "INCR k", "GET k")
+	c.expect("0", "0", "1", "1")
+}
+
+func TestWhichCommandsOfARunAreSettled(t *testing.T) {
+	const done, refused, unknown = ":1\r\n", "-MOVED 1 a:1\r\n", "-TIMEOUT who knows\r\n"
+	for _, test := range []struct {
+		name            string
+		replies         []string
+		writes, settled int
+	}{
+		{"all served", []string{done, done}, 1, 2},
+		{"a read that passed a refused write is repeated", []string{done, refused, done}, 2, 1},
+		{"so is one that passed a refused read", []string{done, refused, done}, 0, 1},
+		{"a write that was given up behind a started one is not", []string{refused, unknown, refused}, 3, 2},
+		{"a read that timed out is repeated", []string{unknown, unknown}, 1, 1},
+		{"an error within a result invites nothing", []string{"*1\r\n" + refused}, 1, 1},
+		{"nor does one that only looks like a refusal", []string{"-MOVEDX 1\r\n"}, 1, 1},
+	} {
+		var replies [][]byte
+		for _, reply := range test.replies {
+			replies = append(replies, []byte(reply))
+		}
+		if got := settledCommands(replies, test.writes); got != test.settled {
+			t.Errorf("%s: %d are settled, want %d", test.name, got, test.settled)
+		}
+	}
+}
+
+func TestAPipelineOnADeadEnsembleTakesOneTimeoutInAll(t *testing.T) {
+	n, _, c := setUp(t)
+	n.always(kv.NoQuorum)
+	began := time.Now()
+	var commands []string
+	for range 20 {
+		commands = append(commands, "GET k", "SET k 1", "WATCH k", "DBSIZE")
+	}
+	c.send(commands...)
+	for range commands {
+		if reply := c.reply(); !strings.HasPrefix(reply, "NOTAPPLIED") {
+			t.Fatalf("got %q", reply)
+		}
+	}
+	if took := time.Since(began); took < answerWithin || took > 10*answerWithin {
+		t.Errorf("80 commands took %v", took)
+	}
+	n.always(kv.Done)
+	c.script("GET k => nil")
+}
+
+func TestAskingAgainForALargeReplyWinsNoMoreTime(t *testing.T) {
+	n, _, c := setUp(t)
+	c.script("SETRANGE k 100000 x => 100001")
+	began, measured := time.Now(), false
+	n.decide(func(int) kv.Outcome {
+		// Late in the command's time, one try learns the size of the reply. The next that could
+		// succeed is after that time, but within a second allowance counted from the first.
+		switch elapsed := time.Since(began); {
+		case elapsed > answerWithin*3/2:
+			return kv.Done
+		case elapsed > answerWithin*3/4 && !measured:
+			measured = true
+			return kv.Done
+		}
+		return kv.NoQuorum
+	})
+	c.send("GET k")
+	if reply := c.reply(); !strings.HasPrefix(reply, "NOTAPPLIED") {
+		t.Errorf("got %.20q after %v", reply, time.Since(began))
+	}
+}
+
+func TestAWriteIsNotSentOnceItsSenderHasGone(t *testing.T) {
+	if runtime.GOOS != "linux" && runtime.GOOS != "darwin" {
+		t.Skip("this system cannot tell")
+	}
+	n, g, c := setUp(t)
+	n.always(kv.Electing)
+	// DBSIZE waits for the write, so the gateway does not read as far as the hang-up.
+	c.send("SET k 1", "GET k", "DBSIZE")
+	await(t, "the write has been tried", func() bool { return n.seen() > 0 })
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("ERR the write was not run, because the client had closed...")
+	n.always(kv.Done)
+	c.expect("nil", "0", "closed")
+	call(t, g).script("GET k => nil")
+}
+
+func TestWritesThatSatOutAPauseAreRefused(t *testing.T) {
+	p := newPauseWatch(discard)
+	at := func(d time.Duration) time.Time { return p.start.Add(d) }
+	p.beat(at(pulseEvery))
+	if p.sleptOn(at(0), at(2*pulseEvery)) {
+		t.Error("there has been no pause")
+	}
+	const woke = 5 * time.Second
+	if !p.sleptOn(at(woke), at(woke)) {
+		t.Error("the pause was missed before the watch had woken")
+	}
+	p.beat(at(woke))
+	later := at(woke + 2*drainTime)
+	if !p.sleptOn(at(pulseEvery), later) || !p.sleptOn(at(woke+drainTime/2), later) || p.sleptOn(later, later) {
+		t.Error("just the writes from before the pause and from its backlog must be refused")
+	}
+}
+
+func TestLargeRepliesAreFetchedAgainAndAppliedOnce(t *testing.T) {
+	_, _, c := setUp(t)
+	medium, large := strings.Repeat("m", 10<<10), strings.Repeat("l", 1<<20)
+	c.send("SET k "+medium, "GETSET k "+large, "GETSET k small", "GET k", "SET k "+large, "MULTI", "GET k", "INCR {k}n", "EXEC")
+	c.expect("OK", medium, large, "small", "OK", "OK", "QUEUED", "QUEUED", "["+large+" 1]")
+}
+
+func TestACallerThatDoesNotReadHoldsUpNobodyAndLittleMemory(t *testing.T) {
+	const keys, reads = 20, 100
+	_, g, c := setUp(t)
+	large := strings.Repeat("l", 1<<20)
+	var commands []string
+	for i := range keys {
+		c.script(fmt.Sprintf("SET k%d %s => OK", i, large))
+		commands = append(commands, fmt.Sprintf("GET k%d", i))
+	}
+	hoarder := call(t, g)
+	hoarder.send(slices.Repeat(commands, reads/keys)...)
+	await(t, "replies have piled up", func() bool { return g.front.Stats().BufferBytes > 2<<20 })
+	for range 200 {
+		c.script("EXISTS k0 => 1")
+		if held := g.front.Stats().BufferBytes; held > 8<<20 {
+			t.Fatalf("one caller holds %d bytes", held)
+		}
+	}
+	hoarder.expect(slices.Repeat([]string{large}, reads)...)
+}
+
+func TestARequestThatANodeWouldHangUpOnIsNotForwarded(t *testing.T) {
+	n, _, c := setUp(t)
+	n.inTurn()
+	c.script("SET k" + strings.Repeat(" NX", 1<<15-2) + " => ERR the request is too large")
+	if n.seen() != 0 {
+		t.Error("the request reached the node")
+	}
+	c.script("GET k => nil")
+}

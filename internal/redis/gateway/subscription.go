@@ -1,0 +1,256 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/redis/resp"
+)
+
+const (
+	// maxBehind is how many bytes of changes a subscriber may have waiting, if it can borrow them.
+	maxBehind = 32 << 20
+	// messageOverhead is what a message's place in a queue takes.
+	messageOverhead = 96
+	// snapshotBatch is about how many bytes of snapshots are made at a time.
+	snapshotBatch = 64 << 10
+	// sendGap is the least time between two packets of changes to one subscriber.
+	sendGap = 5 * time.Millisecond
+)
+
+// subscription is one caller's place in a mirror. It is under the mirror's lock.
+type subscription struct {
+	mirror *mirror
+	// began is when the caller subscribed. Libraries reconnect and subscribe again without a word, perhaps
+	// at another gateway, so the caller may have seen any write from before then. It is therefore given
+	// no snapshot that might be older.
+	began  time.Time
+	borrow func(bytes int) bool
+	work   chan struct{}
+	// charged pays for its part of the mirror's bytes, and share is the loan for that.
+	charged *fair.Account
+	part    int
+	share   fair.Loan
+
+	// stages is indexed by ensemble, and fresh counts those that are not tooOld.
+	stages []stage
+	fresh  int
+	// due lists those that are owed a snapshot. It is made only when the caller is ready for it.
+	due []int
+
+	// shared is the long snapshot that is being sent, if any. It is charged with the mirrors, for its list of
+	// pieces, and for those that the mirror has since let go.
+	shared struct {
+		ensemble, most int
+		loan           fair.Loan
+	}
+
+	queue       []resp.Message
+	queuedBytes int // including what is being sent
+	excused     int // the part of that which does not count towards maxBehind
+	greeted     bool
+	asOf        time.Time // in the last progress message
+	progressAt  time.Time
+	// over is set when nothing more will be queued, and behind if that is the caller's fault.
+	over, behind bool
+}
+
+type stage uint8
+
+const (
+	// tooOld means that the mirror's copy is missing, or not known to be as new as the subscription.
+	tooOld stage = iota
+	owedSnapshot
+	following
+)
+
+func newSubscription(m *mirror, began time.Time, charged *fair.Account, borrow func(int) bool) *subscription {
+	return &subscription{mirror: m, began: began, charged: charged, borrow: borrow, work: make(chan struct{}, 1), stages: make([]stage, m.id.count)}
+}
+
+// payFor makes the subscription's share of its mirror so many bytes, and reports whether it could.
+func (s *subscription) payFor(bytes int) bool {
+	// Rounding spares the ledger most calls.
+	const step = 4 << 10
+	size := bytes + subscriptionOverhead + len(s.stages)
+	paid := s.mirror.all.memory.Cover(s.charged, &s.share, size/step*step)
+	if paid {
+		s.part = bytes
+	}
+	return paid
+}
+
+func (s *subscription) wake() {
+	select {
+	case s.work <- struct{}{}:
+	default:
+	}
+}
+
+func (s *subscription) enqueue(message []byte) { s.enqueuePieces(resp.Message{Head: message}, 0) }
+
+// enqueuePieces is told what to charge for the message's pieces.
+func (s *subscription) enqueuePieces(message resp.Message, bytes int) {
+	if s.over {
+		return
+	}
+	bytes += len(message.Head) + messageOverhead
+	s.queuedBytes += bytes
+	// No message counts for more than half, or the largest write could never be sent.
+	s.excused += max(bytes-maxBehind/2, 0)
+	if s.queuedBytes-s.excused > maxBehind || !s.borrow(s.queuedBytes) {
+		s.over = true
+		s.behind = true
+		s.queue = nil
+	} else {
+		s.queue = append(s.queue, message)
+	}
+	if len(s.queue) <= 1 {
+		s.wake()
+	}
+}
+
+func (s *subscription) greet() {
+	if !s.greeted {
+		s.greeted = true
+		s.enqueue(startMessage(s.mirror.total))
+	}
+}
+
+func (s *subscription) owe(ensemble int) {
+	s.greet()
+	if s.stages[ensemble] == tooOld {
+		s.fresh++
+	}
+	s.stages[ensemble] = owedSnapshot
+	s.due = append(s.due, ensemble)
+	s.wake()
+}
+
+// noteSnapshot follows a new snapshot from the cluster.
+func (s *subscription) noteSnapshot(ensemble int) {
+	cameFirst := !s.began.After(s.mirror.started)
+	switch s.stages[ensemble] {
+	case following:
+		s.owe(ensemble)
+	case tooOld:
+		if cameFirst {
+			s.owe(ensemble)
+		}
+	}
+}
+
+func (s *subscription) noteChanges(ensemble int, message resp.Message, piecesBytes int) {
+	if s.stages[ensemble] == following {
+		s.enqueuePieces(message, piecesBytes+len(message.Pieces)*pieceBytes)
+	}
+}
+
+// noteReplaced follows the mirror's letting go of some items, which a shared snapshot may keep alive.
+func (s *subscription) noteReplaced(ensemble, bytes int) {
+	if shared := &s.shared; shared.ensemble == ensemble {
+		s.mirror.all.memory.Owe(s.charged, &shared.loan, min(int(shared.loan)+bytes, shared.most))
+	}
+}
+
+func (s *subscription) endSharing() {
+	delete(s.mirror.sharing, s)
+	s.mirror.all.memory.Cover(s.charged, &s.shared.loan, 0)
+}
+
+func (s *subscription) noteProgress(event client.Event) {
+	if s.over {
+		return
+	}
+	s.greet()
+	if s.fresh < event.Ensembles {
+		for ensemble, mirrored := range s.mirror.ensembles {
+			if s.stages[ensemble] != tooOld {
+				continue
+			}
+			// Even a copy with the right keys needs this. Writes of other keys have raised the version
+			// that another gateway's snapshot may have had.
+			if version, fresh := event.Position(ensemble, s.began); fresh {
+				mirrored.version = version
+				s.owe(ensemble)
+			}
+		}
+	}
+	hasAll := s.fresh == event.Ensembles && len(s.due) == 0
+	firstComplete := hasAll && s.asOf.IsZero() && !event.AsOf.IsZero()
+	if !firstComplete && time.Since(s.progressAt) < progressEvery {
+		return
+	}
+	if hasAll {
+		s.asOf = event.AsOf
+	}
+	s.progressAt = time.Now()
+	s.enqueue(progressMessage(s.asOf))
+}
+
+func (s *subscription) fail(err error) {
+	s.due = nil
+	s.enqueue(errorMessage(err))
+	s.over = true
+	s.wake()
+}
+
+// Run implements resp.Subscription.
+func (s *subscription) Run(ctx context.Context, send func(messages []resp.Message) bool) bool {
+	defer s.mirror.remove(s)
+	for {
+		select {
+		case <-s.work:
+		case <-ctx.Done():
+			return true
+		}
+		m := s.mirror
+		m.mu.Lock()
+		s.makeSnapshots()
+		messages, taken, excused := s.queue, s.queuedBytes, s.excused
+		over, behind, moreSnapshots := s.over, s.behind, len(s.due) > 0
+		s.queue = nil
+		m.mu.Unlock()
+		if behind {
+			return false
+		}
+		if !send(messages) || over {
+			return true
+		}
+		m.mu.Lock()
+		s.queuedBytes -= taken
+		s.excused -= excused
+		s.endSharing()
+		s.borrow(s.queuedBytes)
+		m.mu.Unlock()
+		if moreSnapshots {
+			s.wake()
+		} else {
+			wait.For(ctx, sendGap)
+		}
+	}
+}
+
+func (s *subscription) makeSnapshots() {
+	for made := 0; made < snapshotBatch && len(s.due) > 0 && !s.over; {
+		ensemble := s.due[0]
+		s.due = s.due[1:]
+		m, e := s.mirror, s.mirror.ensembles[ensemble]
+		if e.length > snapshotBatch {
+			list := len(e.items) * pieceBytes
+			if !m.all.memory.Cover(s.charged, &s.shared.loan, list) {
+				s.fail(errMirrorSize)
+				return
+			}
+			s.shared.ensemble, s.shared.most = ensemble, list+e.bytes
+			m.sharing[s] = struct{}{}
+		}
+		message := m.snapshotMessage(ensemble)
+		s.enqueuePieces(message, 0)
+		s.stages[ensemble] = following
+		made += max(len(message.Head), e.length)
+	}
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// SCAN and DBSIZE are surveys: they ask one ensemble after another. Each question goes to its
+// ensemble's leader like any command, so a failover neither skips an ensemble nor counts one twice.
+const (
+	// maxSurveys bounds those under way at once, and so their memory. Others wait.
+	maxSurveys = 8
+	// scanFor is how long one SCAN goes on from ensemble to ensemble in search of keys.
+	scanFor = 20 * time.Millisecond
+	// maxScanReply is more than a node's longest reply to TUTTI.SCAN.
+	maxScanReply = 32 << 20
+)
+
+var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the gateway and the nodes of one version?")
+
+// surveyed is a cluster as it was when a survey began, and the time that the survey has.
+type surveyed struct {
+	*client.Client
+	ensembles int
+	deadline  time.Time
+}
+
+// survey runs ask once it is this caller's turn and the cluster has been reached. It runs it again if the
+// answers came from a restored cluster with other ensembles.
+func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire.Error {
+	deadline := c.gateway.answerBy(arrived)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	for c.account.client.Load() == nil {
+		if ctx.Err() != nil {
+			return notApplied(c.account.lastTrouble())
+		}
+		time.Sleep(retryAfter)
+	}
+	err := errBusy
+	c.inTurn(ctx, c.gateway.surveys, func() {
+		cluster := surveyed{Client: c.account.client.Load(), deadline: deadline}
+		for cluster.ensembles != cluster.Ensembles() {
+			cluster.ensembles = cluster.Ensembles()
+			err = ask(cluster)
+		}
+	})
+	return err
+}
+
+// question returns a call that sends a command to the leader of an ensemble, and then gives done the
+// reply or an error.
+func question(cluster surveyed, ensemble int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
+	encoded := wire.AppendBulkInt(nil, len(args))
+	for _, arg := range args {
+		encoded = wire.AppendBulk(encoded, arg)
+	}
+	first, _ := slot.Range(ensemble, cluster.ensembles)
+	call := &client.Call{Timeout: max(time.Until(cluster.deadline), 1)}
+	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, ReplyLimit: maxScanReply, Survey: true})
+	call.Done = func(*client.Call) {
+		switch {
+		case call.Err == nil:
+			done(call.Replies[0], wire.ParseError(call.Replies[0]))
+		case lastingError(call.Err) != nil:
+			done(nil, lastingError(call.Err))
+		default:
+			done(nil, notApplied(call.Err))
+		}
+	}
+	return call
+}
+
+// Count implements resp.Upstream. Each ensemble is counted at an instant of its own.
+func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
+	var (
+		mu      sync.Mutex
+		total   int
+		failure *wire.Error
+		counted sync.WaitGroup
+	)
+	add := func(reply []byte, err *wire.Error) {
+		defer counted.Done()
+		mu.Lock()
+		defer mu.Unlock()
+		keys, ok := client.DecodeReply(reply).(int64)
+		if err != nil {
+			failure = err
+		} else if !ok {
+			failure = errMalformed
+		}
+		total += int(keys)
+	}
+	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
+		total, failure = 0, nil
+		calls := make([]*client.Call, cluster.ensembles)
+		for ensemble := range calls {
+			calls[ensemble] = question(cluster, ensemble, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(ensemble))}, add)
+		}
+		counted.Add(len(calls))
+		cluster.Start(calls...)
+		counted.Wait()
+		return failure
+	})
+	return total, err
+}
+
+// Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.
+func (c *caller) Scan(arrived time.Time, cursor uint64, count int, options command.Args) (uint64, [][]byte, *wire.Error) {
+	var keys [][]byte
+	from := cursor
+	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
+		cursor, keys = from, nil
+		began, end := time.Now(), uint64(cluster.ensembles)*resp.ScanPlaces
+		for cursor < end {
+			next, found, err := scanEnsemble(cluster, cursor, options)
+			if err != nil {
+				return err
+			}
+			cursor = next
+			keys = append(keys, found...)
+			if len(keys) >= count || time.Since(began) > scanFor {
+				break
+			}
+		}
+		if cursor >= end {
+			cursor = 0
+		}
+		return nil
+	})
+	return cursor, keys, err
+}
+
+// scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
+func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
+	var page []any
+	ended := make(chan *wire.Error, 1)
+	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
+	cluster.Start(question(cluster, int(cursor/resp.ScanPlaces), args, func(reply []byte, err *wire.Error) {
+		page, _ = client.DecodeReply(reply).([]any)
+		ended <- err
+	}))
+	if err := <-ended; err != nil {
+		return 0, nil, err
+	}
+	if len(page) != 2 {
+		return 0, nil, errMalformed
+	}
+	digits, _ := page[0].(string)
+	next, parseErr := strconv.ParseUint(digits, 10, 64)
+	if parseErr != nil {
+		return 0, nil, errMalformed
+	}
+	names, _ := page[1].([]any)
+	for _, name := range names {
+		key, _ := name.(string)
+		keys = append(keys, []byte(key))
+	}
+	return next, keys, nil
+}

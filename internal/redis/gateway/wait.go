@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+const (
+	// smallWait is the longest request or reply of a wait that travels with everybody else's reads.
+	smallWait = 16 << 10
+	// maxLargeWaits bounds the larger reads for waits that are under way at once, and so their memory.
+	maxLargeWaits = 4
+)
+
+var errTooBig = errors.New("the reply is longer than its limit")
+
+// readForWait is the Go client's MGet, except that large values neither hold up other callers' reads
+// nor arrive for many callers at once.
+func (c *caller) readForWait(ctx context.Context, cluster *client.Client, keys []string) ([]client.Item, error) {
+	relay := client.Relay{Slot: slot.Of(keys[0]), Args: 2 + len(keys), Commands: 1, ReplyLimit: smallWait}
+	relay.Encoded = wire.AppendBulk(wire.AppendBulkInt(nil, 1+len(keys)), "CAS.GET")
+	for _, key := range keys {
+		relay.Encoded = wire.AppendBulk(relay.Encoded, key)
+	}
+	if len(relay.Encoded) <= smallWait {
+		items, err := c.readItems(ctx, cluster, relay, keys)
+		if err != errTooBig {
+			return items, err
+		}
+	}
+	relay.ReplyLimit = math.MaxInt32 // The node has a limit of its own.
+	relay.Costly = true
+	var items []client.Item
+	var err error = client.ErrBusy
+	c.inTurn(ctx, c.gateway.largeWaits, func() { items, err = c.readItems(ctx, cluster, relay, keys) })
+	return items, err
+}
+
+// readItems relays a CAS.GET of the keys.
+func (c *caller) readItems(ctx context.Context, cluster *client.Client, relay client.Relay, keys []string) ([]client.Item, error) {
+	// The call cannot be cancelled, so it is kept short. A wait that has time left reads again.
+	deadline, _ := ctx.Deadline()
+	call := &client.Call{Timeout: max(min(time.Until(deadline), time.Until(c.gateway.answerBy(time.Now()))), 1)}
+	call.Relay(relay)
+	var reply any
+	done := make(chan struct{})
+	call.Done = func(*client.Call) {
+		if call.Err == nil {
+			reply = client.DecodeReply(call.Replies[0])
+		}
+		close(done)
+	}
+	cluster.Start(call)
+	<-done
+	if call.Err != nil {
+		return nil, call.Err
+	}
+	if refusal, refused := reply.(client.ServerError); refused {
+		if refusal.Code() == wire.TooBig.String() {
+			return nil, errTooBig
+		}
+		return nil, refusal
+	}
+	return decodeItems(reply, keys)
+}
+
+func decodeItems(reply any, keys []string) ([]client.Item, error) {
+	malformed := client.ServerError(errMalformed.String())
+	pairs, _ := reply.([]any)
+	if len(pairs) != len(keys) {
+		return nil, malformed
+	}
+	items := make([]client.Item, len(keys))
+	for i, key := range keys {
+		pair, _ := pairs[i].([]any)
+		if len(pair) != 2 {
+			return nil, malformed
+		}
+		value, _ := pair[0].(string)
+		version, _ := pair[1].(int64)
+		items[i] = client.Item{Key: key, Value: []byte(value), Version: client.Version(version)}
+	}
+	return items, nil
+}
+
+// Wait implements resp.Upstream. Only the last read, which follows the wait, has the usual limit.
+func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+	ctx, cancel := context.WithDeadline(ctx, end.Add(answerWithin))
+	defer cancel()
+	cluster, refusal := c.cluster(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	items := make([]client.Item, len(seen))
+	for i, s := range seen {
+		items[i] = client.Item{Key: s.Key, Version: client.Version(s.Version)}
+	}
+	read := func(ctx context.Context, keys ...string) ([]client.Item, error) {
+		return c.readForWait(ctx, cluster, keys)
+	}
+	items, err := cluster.WaitReading(ctx, time.Until(end), read, items...)
+	if lasting := lastingError(err); lasting != nil {
+		return nil, lasting
+	}
+	if err != nil {
+		return nil, notApplied(err)
+	}
+	var entries []kv.Entry
+	for _, item := range items {
+		entries = append(entries, kv.Entry{Value: item.Value, Version: kv.Seq(item.Version)})
+	}
+	return entries, nil
+}
+
+// cluster returns the caller's client, once the gateway has reached the cluster.
+func (c *caller) cluster(ctx context.Context) (*client.Client, *wire.Error) {
+	for c.account.client.Load() == nil {
+		if !wait.For(ctx, retryAfter) {
+			return nil, notApplied(c.account.lastTrouble())
+		}
+	}
+	return c.account.client.Load(), nil
+}

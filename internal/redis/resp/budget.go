@@ -1,0 +1,344 @@
+package resp
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// This file says what a server's clients share, and what things cost. Package fair has the rule by
+// which they share it. An ordinary request costs nothing here, so it is never refused, and unless the
+// processors are overloaded it never waits, and changes nothing that other connections touch.
+
+const (
+	// allowance is the memory that a connection may hold without borrowing, for each of four purposes:
+	// its input, its backlog of replies, its transaction, and any one reply.
+	allowance = 16 << 10
+	// burst is the input buffer for one value of the largest size.
+	burst = 2 * kv.MaxValueBytes
+
+	// processorShare is the part of the processors that scripts, snapshots and the like may take.
+	processorShare = 0.25
+	// costlyPatience is how long a request may wait for time before it is refused.
+	costlyPatience = time.Second
+	// inputPatience is how much of that it may spend half read. It leaves a gateway half of its time for the cluster.
+	inputPatience = 700 * time.Millisecond
+	// mostReading is how much of the time that a large request takes to come in is held against it.
+	mostReading = 400 * time.Millisecond
+	// freeWait is what a node's promise of 1.5 s leaves beyond the backend's own patience.
+	freeWait = 250 * time.Millisecond
+)
+
+var (
+	errNoBuffer = wire.Errorf(wire.TryAgain, "memory is short, and this client is using the most")
+	errNoTime   = wire.Errorf(wire.TryAgain, "too many scripts or large requests are waiting, and this client has lately had the most time")
+)
+
+// resources is what all of a server's connections share.
+type resources struct {
+	ledger          *fair.Ledger
+	memory, tunnels *fair.Pool
+	// processors is for work that holds no lock, and is measured as it runs.
+	processors *fair.Queue
+	// longRuns has places for the long scripts of all clients: twice as many as any one client may have.
+	longRuns *fair.Queue
+	// store is for work under the node's locks and on the disks, which goes by the prices below.
+	store *fair.Queue
+	// hugeWrites spaces out the writes that stall the node for tens of milliseconds. They have a queue of
+	// their own as well, so that the long pause after one keeps no smaller request waiting.
+	hugeWrites *fair.Queue
+	// uploads is for paceInput.
+	uploads *fair.Queue
+	// rota is for takeTurn.
+	rota *fair.Rota
+}
+
+// Burdened is a Backend that can tell when it is not keeping up. Fixed prices cannot know how fast
+// its machine is, nor how much it is being sent as a follower.
+type Burdened interface{ Behind() bool }
+
+func newResources(c Config) *resources {
+	l := c.Ledger
+	store := fair.Capacity{Rate: 1}
+	if backend, ok := c.Backend.(Burdened); ok {
+		store.Behind = backend.Behind
+	}
+	return &resources{
+		ledger:     l,
+		memory:     l.NewPool(int(c.BufferBytes), burst),
+		tunnels:    l.NewPool(min(maxTunnels, c.MaxConnections/4), 0),
+		processors: l.NewQueue(fair.Capacity{Rate: processorShare * float64(runtime.GOMAXPROCS(0))}),
+		longRuns:   l.NewQueue(placesFor(2 * longScriptsEach())),
+		store:      l.NewQueue(store),
+		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
+		rota:       l.NewRota(),
+		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
+	}
+}
+
+// budget is one connection's use of the resources. Its methods may be called on any goroutine.
+type budget struct {
+	*resources
+	account *fair.Account
+	// life ends when the connection is evicted, or has ended.
+	life context.Context
+	end  context.CancelFunc
+}
+
+// longScripts has a few places, which scripts that prove long keep to the end of a run. Each client has its own,
+// or a greedy one could keep them all while its scripts waited behind its other work.
+func (b *budget) longScripts() *fair.Queue {
+	return b.account.OwnQueue(placesFor(longScriptsEach()))
+}
+
+func longScriptsEach() int { return max(runtime.GOMAXPROCS(0)/2, 2) }
+
+func placesFor(scripts int) fair.Capacity {
+	return fair.Capacity{Window: time.Duration(scripts+1) * turnCost}
+}
+
+func (b *budget) evicted() bool { return b.life.Err() != nil }
+
+// cover makes a loan just enough to hold size bytes, and reports whether it could. Shrinking always succeeds.
+func (b *budget) cover(l *fair.Loan, size int) bool {
+	return b.memory.Cover(b.account, l, max(size-allowance, 0))
+}
+
+// borrower returns a function that keeps one loan at the size that it is given.
+func (b *budget) borrower() func(bytes int) bool {
+	// Rounding up spares the ledger most calls.
+	const step = 4 << 10
+	borrowed := new(fair.Loan)
+	return func(bytes int) bool { return b.cover(borrowed, (bytes+step-1)/step*step) }
+}
+
+// enterWithin waits for a place in a queue, and reports whether it got one in time.
+func (b *budget) enterWithin(patience time.Duration, q *fair.Queue, cost time.Duration) bool {
+	ctx, cancel := context.WithTimeout(b.life, patience)
+	defer cancel()
+	return ctx.Err() == nil && q.Enter(ctx, b.account, cost)
+}
+
+// paceInput reports, within inputPatience, whether the input buffer may grow to the given size. When memory
+// is scarce, a large request is read no faster than the store could take it. Otherwise a crowd that
+// uploads, is evicted and reconnects would keep the process busy with requests that never run.
+func (c *conn) paceInput(size int) bool {
+	b := &c.budget
+	if size <= busyInput || !b.memory.Scarce() {
+		return true
+	}
+	cost := priceOf(size/2, 0, perWrittenByte)
+	return b.uploads.TryEnter(b.account, cost) || c.await(b.uploads, cost, func() time.Duration { return inputPatience - c.waited() })
+}
+
+// await waits for a place in a queue for as long as there is time left, and reports whether it got one.
+func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duration) bool {
+	// A reply that is sent meanwhile gives the next request more time.
+	for patience := left(); patience > 0 && !c.budget.evicted(); patience = left() {
+		c.waited()
+		began := time.Now()
+		entered := c.budget.enterWithin(patience, q, cost)
+		c.heldUntil = time.Now()
+		c.held += c.heldUntil.Sub(began)
+		if entered {
+			return true
+		}
+	}
+	return false
+}
+
+// takeTurn comes before work of about so many bytes. It waits only if the process is short of processors.
+func (c *conn) takeTurn(bytes int) {
+	// perTurn is worth about as much as the calls to the kernel.
+	const perTurn = 256
+	if queued := c.budget.rota.Wait(c.budget.account, perTurn+bytes); queued > 0 {
+		c.held = c.waited() + queued
+		c.heldUntil = time.Now()
+	}
+}
+
+// countReading adds to waited the time since input was last attended to, if a large request is half read. That takes
+// dozens of turns on a processor, and its sender may have finished long ago. But it may also just be on a slow
+// link, which cannot be told from here, so only mostReading counts.
+func (c *conn) countReading() {
+	if len(c.input) < idleInput && !c.parser.Skipping() {
+		return
+	}
+	now, waited := time.Now(), c.waited()
+	c.reading = min(c.reading, waited)
+	more := min(now.Sub(c.arrived), now.Sub(c.heldUntil), now.Sub(c.replies.lastSent()), mostReading-c.reading)
+	c.reading += more
+	c.held, c.heldUntil = waited+more, now
+}
+
+// waited returns how long the connection has been kept in queues since it was last sent a reply. That counts
+// against the time of the request in hand, even if it was still in the socket. There it may have kept its
+// sender's hang-up from arriving, whereas a reply to a closed socket brings a reset.
+func (c *conn) waited() time.Duration {
+	if c.held > 0 {
+		c.held = max(min(c.held, c.heldUntil.Sub(c.replies.lastSent())), 0)
+	}
+	return c.held
+}
+
+// payUntil returns a way to pay for work that no request is waiting for. It fails only when ctx ends.
+func (b *budget) payUntil(ctx context.Context) func(*fair.Queue, time.Duration) *wire.Error {
+	return func(q *fair.Queue, cost time.Duration) *wire.Error {
+		if q.Enter(ctx, b.account, cost) {
+			return nil
+		}
+		return errNoTime
+	}
+}
+
+// pay returns once the request in hand may do work of the given cost. Earlier requests are not kept waiting.
+func (c *conn) pay(q *fair.Queue, cost time.Duration) *wire.Error {
+	if cost == 0 || q.TryEnter(c.budget.account, cost) {
+		return nil
+	}
+	c.breakBatch()
+	if !c.await(q, cost, func() time.Duration { return costlyPatience - c.waited() }) {
+		return errNoTime
+	}
+	return nil
+}
+
+// The store's prices are several times what the work takes under a lock, so that costly requests leave
+// the locks and the disks mostly free. Up to the free amounts, a request is an ordinary one.
+const (
+	freeArgs, perArg                 = 128, 500 * time.Nanosecond
+	freeChanges, perChange           = 64, 8 * time.Microsecond
+	freeWrittenBytes, perWrittenByte = 2 << 10, 20 * time.Nanosecond
+	freeReadBytes, perReadByte       = 16 << 10, 2 * time.Nanosecond
+)
+
+// A write is huge by as much as it costs more than hugePrice, which is that of 2.5 MB. At hugeRate the
+// largest comes about once a second.
+const hugePrice, hugeRate = 50 * time.Millisecond, 0.125
+
+// priceOfHuge is what a write of the given price pays among the huge ones.
+func priceOfHuge(price time.Duration) time.Duration {
+	return min(price, kv.MaxWriteBytes*perWrittenByte) - hugePrice
+}
+
+func priceOf(amount, free int, each time.Duration) time.Duration {
+	return time.Duration(max(amount-free, 0)) * each
+}
+
+func priceOfArgs(args int) time.Duration  { return priceOf(args, freeArgs, perArg) }
+func priceOfRead(bytes int) time.Duration { return priceOf(bytes, freeReadBytes, perReadByte) }
+
+func priceOfWrite(changes, bytes int) time.Duration {
+	return priceOf(changes, freeChanges, perChange) + priceOf(bytes, freeWrittenBytes, perWrittenByte)
+}
+
+// toll keeps an operation within what has been paid for it. Its cost cannot be told from the request,
+// since SETBIT copies a value of any length. So it is run, stopped as soon as it goes beyond its means,
+// and run again when more has been paid. The zero toll lets everything pass.
+type toll struct {
+	levied bool
+	// sent is the length of the arguments. A write pays for that even if its condition fails, since
+	// the run that counts comes later, and by then the condition may hold.
+	args, sent int
+	// due is the cost of the last run, as far as that got.
+	paid, due time.Duration
+}
+
+func (t *toll) short() bool { return t.due > t.paid }
+
+// begin comes before a run, and reports whether it may take place.
+func (t *toll) begin(tx *kv.Txn, writes bool) bool {
+	if !t.levied {
+		return true
+	}
+	t.due = priceOfArgs(t.args)
+	if writes {
+		tx.LimitWork(freeWrittenBytes + int(t.paid/perWrittenByte))
+	} else {
+		tx.LimitWork(freeReadBytes + int(t.paid/perReadByte))
+	}
+	return !t.short()
+}
+
+// end follows a run whose reply, of the given length, is to be sent. What is due stays well below
+// costlyPatience, since everybody else must wait that long once it has been paid.
+func (t *toll) end(tx *kv.Txn, writes bool, reply int) {
+	switch {
+	case !t.levied:
+	case writes:
+		// Work counts a value each time that it is set, even if nothing is copied, and so has no bound.
+		bytes := min(tx.Work(), kv.MaxWorkBytes)
+		for _, change := range tx.Changes() {
+			bytes += len(change.Key)
+		}
+		t.due += priceOfWrite(len(tx.Changes()), max(bytes, t.sent)) + priceOfRead(reply)
+	default:
+		t.due += priceOfRead(tx.Work() + reply)
+	}
+}
+
+// meter charges one goroutine's work to the processors, a little ahead of doing it.
+type meter struct {
+	budget *budget
+	// credit has been paid for and not used. It is negative after work that took longer than expected.
+	credit time.Duration
+	// paid is all that has ever been added to credit.
+	paid time.Duration
+	// since is when the work last went on, or zero while it is suspended.
+	since time.Duration
+}
+
+// longestStretch is the most that is charged at once. A longer time is the fault of a busy machine.
+const longestStretch = 20 * time.Millisecond
+
+// used returns the cost of the work so far, if it is suspended.
+func (m *meter) used() time.Duration { return m.paid - m.credit }
+
+func (m *meter) resume() { m.since = m.budget.ledger.Now() }
+
+func (m *meter) suspend() {
+	if m.since != 0 {
+		m.credit -= min(m.budget.ledger.Now()-m.since, longestStretch)
+		m.since = 0
+	}
+}
+
+// prepay suspends the work, and raises the credit to the given time by means of pay.
+func (m *meter) prepay(ahead time.Duration, pay func(*fair.Queue, time.Duration) *wire.Error) *wire.Error {
+	m.suspend()
+	if m.credit >= ahead {
+		return nil
+	}
+	if m.credit < 0 {
+		// The time is gone already, and more work must not be let in as if it were not.
+		m.settle()
+	}
+	err := pay(m.budget.processors, ahead-m.credit)
+	if err == nil {
+		m.paid += ahead - m.credit
+		m.credit = ahead
+	}
+	return err
+}
+
+// nextSlice returns when the work may go on for another script.Slice.
+func (m *meter) nextSlice(pay func(*fair.Queue, time.Duration) *wire.Error) *wire.Error {
+	err := m.prepay(script.Slice, pay)
+	m.resume()
+	return err
+}
+
+// settle ends the work, and makes the charge what it really took.
+func (m *meter) settle() {
+	m.suspend()
+	if m.credit != 0 {
+		m.budget.processors.Adjust(m.budget.account, -m.credit)
+		m.paid -= m.credit
+		m.credit = 0
+	}
+}

@@ -1,0 +1,462 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+const (
+	// idleInput is the input buffer of a connection that is idle or does not pipeline.
+	idleInput = 1 << 10
+	// busyInput is how far the buffer grows merely because reads keep filling it.
+	busyInput = 64 << 10
+	// batchOutput is how much of a batch's replies is collected before it is sent.
+	batchOutput = 32 << 10
+	// linger is how long a closing connection waits for the client to read its last replies.
+	linger = 250 * time.Millisecond
+)
+
+var (
+	memberLimits   = wire.Limits{Args: 1 << 15, Bytes: kv.MaxWriteBytes + 1<<20}
+	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
+
+	errEvicted = wire.Errorf(wire.Goodbye, "memory or connections are short, and this client had the most, so nothing more will be run from this connection")
+	errGoodbye = wire.Errorf(wire.Goodbye, "this node is shutting down, and will run nothing more from this connection")
+)
+
+// conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
+// and a forwarder's overdue, it belongs to the goroutine in serve.
+type conn struct {
+	server    *Server
+	socket    net.Conn
+	id        uint64
+	address   netip.Addr
+	chargedAs fair.ClientID
+	budget    budget
+	replies   replies
+	counters  counters
+	sender    kv.Sender
+	// outstanding counts the requests that are submitted and not finished, by class of slot.
+	outstanding [32]atomic.Int32
+	referrals   referrals
+
+	executor executor
+
+	input     []byte // read and not yet parsed; its capacity is the buffer
+	inputLoan fair.Loan
+	parser    wire.Parser
+	argsLoan  fair.Loan // for the parser's list
+	filled    bool      // the last read filled the buffer
+	activity  activity
+	// held is for waited, and heldUntil is when the last of that time ended. reading is countReading's part of it.
+	held, reading time.Duration
+	heldUntil     time.Time
+
+	// visit is nil exactly while the connection has a role.
+	visit          *visit
+	wrongPasswords int
+
+	// tunnel is nil unless this client has opened one.
+	tunnel *tunnel
+	// tunnelled is set if this connection is itself the other end of a tunnel.
+	tunnelled atomic.Bool
+
+	// noticed is set while notice is at work.
+	notice  notice
+	noticed bool
+	// watchLost, unless nil, is when the client was first told that its watch has lost its leader.
+	watchLost atomic.Pointer[time.Time]
+
+	// cutShort is the digest of the last script, if that ran out of time after it had begun.
+	cutShort string
+	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
+	endWait atomic.Pointer[context.CancelFunc]
+
+	// stream is nil until TUTTI.STREAM.
+	stream        *stream
+	subscriptions subscriptions
+
+	// The batch in hand.
+	out      *wire.Output
+	arrived  time.Time
+	answered [Kinds]int
+
+	// The request in hand. These are fields so that passing them on allocates nothing.
+	call    command.Call
+	slot    int
+	op      operation
+	startBy mono.Time
+	// incarnation is that of startBy's clock, or zero if it is not this one.
+	incarnation quorum.Boot
+	terms       terms
+	kind        Kind
+	replyLoan   fair.Loan // for a large reply that was made on the spot
+	queued      bool      // it was submitted, and will be counted when it finishes
+	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
+	// may have got stuck behind unread requests, and only a reply brings it to light.
+	replyFirst bool
+
+	session
+}
+
+// session is what a client has told the server about itself.
+type session struct {
+	role     auth.Role
+	name     string
+	resp3    bool
+	hasClock bool // it has read the clock, and so understands GOODBYE
+	smart    bool // it has sent a command that only nodes serve, as no stock client does
+	caching  bool // it means to cache the next reply
+	quitting bool
+	multi    *transaction
+	// wantsNotices is set if it has asked to hear of maintenance.
+	wantsNotices bool
+	// One of these is set if it has named its library.
+	ioredis, otherLibrary bool
+}
+
+func newConn(s *Server, socket net.Conn, id uint64) *conn {
+	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
+	c.sender.HungUp = tcp.HangUpProbe(socket)
+	c.address = auth.Source(socket.RemoteAddr().String())
+	c.budget.resources = s.resources
+	c.budget.life, c.budget.end = context.WithCancel(context.Background())
+	c.chargedAs.Address = c.address
+	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
+	c.replies.init(c)
+	c.role = s.firstRole()
+	if s.Gateway != nil {
+		c.executor = &forwarder{conn: c, upstream: s.Gateway.Open(&c.sender, c.budget.account)}
+		c.replies.gathers = true
+	} else {
+		c.executor = newLocal(c)
+	}
+	return c
+}
+
+func (c *conn) outstandingNear(slot int) *atomic.Int32 {
+	return &c.outstanding[slot%len(c.outstanding)]
+}
+
+func (c *conn) resetSession() {
+	c.subscriptions.endAll(c.executor)
+	c.endTransaction()
+	c.executor.logout()
+	c.session = session{}
+	c.setRole(c.server.firstRole())
+}
+
+// drop closes the connection for the client's fault, after the reply in hand.
+func (c *conn) drop() {
+	c.counters.dropped.Store(true)
+	c.quitting = true
+}
+
+// cutOff closes the socket at once, without a word. It may be called on any goroutine.
+func (c *conn) cutOff() {
+	c.counters.dropped.Store(true)
+	tcp.Underlying(c.socket).Close()
+}
+
+// evict ends the connection as a shutdown would: whatever has started gets its true reply, if the client
+// takes that promptly, and nothing more is run. It may be called on any goroutine.
+func (c *conn) evict() {
+	c.counters.dropped.Store(true)
+	c.budget.end()
+	c.socket.SetReadDeadline(time.Now())
+	c.socket.SetWriteDeadline(time.Now().Add(linger))
+}
+
+// evictionNotice returns the last reply. Only the Go client understands GOODBYE. Any other takes this
+// for the reply to its next request, which may be a guarded EXEC.
+func (s *session) evictionNotice() *wire.Error {
+	switch {
+	case s.multi != nil && s.multi.followsWatch():
+		return errNoRoom
+	case s.hasClock:
+		return errEvicted
+	}
+	return errNoBuffer
+}
+
+// outlet is what a goroutine other than the connection's needs, to send what no request is waiting for.
+type outlet struct {
+	budget  *budget
+	replies *replies
+	cutOff  func()
+}
+
+func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} }
+
+// ending reports whether the connection must read nothing more.
+func (c *conn) ending() bool {
+	return c.server.closing.Load() && time.Now().After(c.graceEnd()) || c.budget.evicted()
+}
+
+func (c *conn) serve() {
+	defer c.budget.account.Close()
+	defer c.budget.end()
+	c.setDeadline()
+	var fatal *wire.Error
+	for fatal == nil && !c.quitting && !c.ending() {
+		if fatal = c.read(); fatal == nil {
+			c.takeTurn(min(len(c.input), busyInput))
+			fatal = c.runBatch()
+		}
+		if c.filled {
+			// There is more, so the next read will not wait. Go would let this client run for 10 ms,
+			// and a few dozen like it would keep heartbeats waiting for as long as a lease.
+			runtime.Gosched()
+		}
+	}
+	c.endNotice()
+	if c.stream != nil {
+		c.stream.close()
+	}
+	c.subscriptions.endAll(c.executor)
+	if fatal == nil && c.tunnel == nil && c.budget.evicted() {
+		fatal = c.evictionNotice()
+	}
+	if fatal != nil {
+		c.counters.dropped.Store(true)
+		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
+		c.beginBatch()
+		c.fail(fatal)
+		c.endBatch()
+	} else if c.hasClock && c.server.closing.Load() {
+		// A closed socket looks like a crash. This tells the Go client that the writes which
+		// crossed the close were never read, so that it may send them elsewhere.
+		c.beginBatch()
+		c.out.Error(errGoodbye)
+		c.endBatch()
+	}
+	c.replies.settle()
+	c.executor.close()
+	c.endTransaction()
+	// A timer that has been stopped can keep the connection alive for a while.
+	c.input, c.parser, c.call, c.op = nil, wire.Parser{}, command.Call{}, operation{}
+	c.budget.cover(&c.inputLoan, 0)
+	c.budget.cover(&c.argsLoan, 0)
+	if c.tunnel != nil {
+		c.tunnel.splice()
+	}
+	hangUp(c.socket)
+}
+
+// hangUp closes the socket gently. Closing it with input unread would reset the connection,
+// and the client could lose replies that it has not read yet.
+func hangUp(socket net.Conn) {
+	defer socket.Close()
+	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		socket.SetReadDeadline(time.Now().Add(linger))
+		io.Copy(io.Discard, socket)
+	}
+}
+
+// read waits for more input. It returns an error only if the client is to be dropped.
+func (c *conn) read() *wire.Error {
+	if c.budget.account.Recalled() && c.giveBack() {
+		return nil
+	}
+	c.countReading()
+	size, full := cap(c.input), len(c.input) == cap(c.input)
+	if full || c.filled && size < busyInput {
+		size = min(2*size, memberLimits.Bytes+idleInput)
+		var refusal *wire.Error
+		if !c.paceInput(size) {
+			refusal = errNoTime
+		} else if !c.resize(size) {
+			refusal = errNoBuffer
+		}
+		if refusal != nil && full && !c.ending() {
+			c.refuseUnread(refusal)
+			return nil
+		}
+	}
+	if !c.activity.scheduled && c.visit == nil && c.holdsMemory() {
+		c.setDeadline()
+	}
+	// Shutdown and evict set a flag and then a deadline, so one of the two is noticed.
+	if c.ending() {
+		return nil
+	}
+	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
+	if n > 0 && c.ending() {
+		// This input arrived between the flag and the deadline, which is too late to be run.
+		return nil
+	}
+	c.countReading()
+	c.input = c.input[:len(c.input)+n]
+	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
+	c.activity.longestInput = max(c.activity.longestInput, len(c.input))
+	if c.visit != nil {
+		c.visit.bytes += n
+	}
+	switch {
+	case c.visit != nil && c.visit.bytes > maxStrangerBytes:
+		return errTalkative
+	case err == nil || n > 0:
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		// TLS can say that it has finished without closing the socket.
+		c.sender.Leave()
+		c.quitting = true
+	case c.ending():
+		c.quitting = true
+	case c.role == auth.None:
+		return errSilent
+	default:
+		return c.review()
+	}
+	return nil
+}
+
+// refuseUnread answers the unfinished request in the input, and has the rest of it thrown away as it comes.
+// Closing the connection would make stock clients send again the writes that came before it.
+func (c *conn) refuseUnread(err *wire.Error) {
+	args, abandoned := c.parser.Abandon(c.input, memberLimits)
+	if !abandoned {
+		c.evict()
+		return
+	}
+	c.beginBatch()
+	if len(args) > 0 && isWatch(args) {
+		c.transaction().failedWatches++
+		c.beginNotice()
+	}
+	if c.inMulti() {
+		c.multi.fail()
+		if c.multi.followsWatch() {
+			err = errNoRoom
+		}
+	}
+	c.fail(err)
+	c.answered[Other]++
+	c.endBatch()
+}
+
+// resize replaces the input buffer, if the budget allows.
+func (c *conn) resize(size int) bool {
+	if !c.budget.cover(&c.inputLoan, size) {
+		return false
+	}
+	c.input = append(make([]byte, 0, size), c.input...)
+	return true
+}
+
+// runBatch runs every complete request in the input.
+func (c *conn) runBatch() *wire.Error {
+	c.beginBatch()
+	defer c.endBatch()
+	c.executor.noteInput()
+	ahead := newLookahead()
+	defer ahead.free()
+	rest := c.input
+	for !c.quitting {
+		size, err := c.parseAhead(ahead, rest)
+		for _, args := range ahead.requests {
+			if c.visit != nil {
+				c.visit.requests++
+				if c.visit.requests > maxStrangerRequests {
+					return errTalkative
+				}
+			}
+			c.handle(args)
+			c.afterReply()
+			if c.quitting {
+				return nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			break
+		}
+		rest = rest[size:]
+	}
+	if len(rest) < len(c.input) {
+		c.input = append(c.input[:0], rest...)
+	}
+	c.slim()
+	return nil
+}
+
+// afterReply sends what has been collected, if that is much.
+func (c *conn) afterReply() {
+	if c.replyLoan > 0 || c.replyFirst {
+		c.replyFirst = false
+		c.settle()
+		c.budget.cover(&c.replyLoan, 0)
+	} else if c.out.Len() >= batchOutput {
+		c.breakBatch()
+		c.takeTurn(batchOutput)
+	}
+}
+
+// slim lets go of what an unusually large request left behind.
+func (c *conn) slim() {
+	c.parser.Release()
+	c.budget.cover(&c.argsLoan, 0)
+	c.call, c.op = command.Call{}, operation{}
+	c.executor.slim()
+	if cap(c.input) > busyInput && len(c.input) < busyInput {
+		c.resize(busyInput)
+	}
+}
+
+func (c *conn) beginBatch() {
+	c.out, c.arrived = newOutput(), time.Now()
+	c.out.RESP3 = c.resp3
+}
+
+// endBatch sets the submitted requests going and sends the replies that are ready. It blocks
+// while the client has too much waiting, which is how a client is slowed down.
+func (c *conn) endBatch() {
+	c.executor.submitUnsent()
+	took := time.Since(c.arrived)
+	for kind, n := range c.answered {
+		if n > 0 {
+			c.counters.observe(Kind(kind), n, took)
+		}
+	}
+	c.answered = [Kinds]int{}
+	if !c.replies.publish(c.out) || c.budget.evicted() {
+		c.quitting = true
+	}
+	c.out, c.op.out = nil, nil
+}
+
+func (c *conn) breakBatch() {
+	c.endBatch()
+	c.beginBatch()
+}
+
+// settle waits until everything that this client has asked so far is answered.
+func (c *conn) settle() {
+	c.endBatch()
+	c.replies.settle()
+	c.beginBatch()
+}
+
+func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
+
+func (c *conn) failAt(slot int, err *wire.Error) {
+	c.counters.errors[err.Code].Add(1)
+	c.out.Error(c.putTo(c.audience(), slot, c.arrived, c.mayLoseWatch(slot), err))
+}

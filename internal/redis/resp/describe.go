@@ -1,0 +1,168 @@
+package resp
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// maxDescribed bounds the names, and the length of each pattern, that COMMAND INFO and CONFIG GET
+// are asked about, since the work and the reply would otherwise far outgrow the request.
+const maxDescribed = 256
+
+var errManyNames = wire.Errorf(wire.Err, "ask about at most %[1]d names at once, of at most %[1]d bytes each", maxDescribed)
+
+// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are.
+func describeCommands(out *wire.Output, args command.Args) *wire.Error {
+	if len(args) == 1 || len(args) == 2 && wire.Is(args[1], "info") {
+		out.Array(len(handlerNames))
+		for _, name := range handlerNames {
+			handlers[name].describe(out)
+		}
+		return nil
+	}
+	var word wire.Word
+	switch sub, rest := string(word.Lower(args[1])), args[2:]; {
+	case sub == "count" && len(rest) == 0:
+		out.Int(int64(len(handlers)))
+	case sub == "list" && len(rest) == 0:
+		writeEach(out, []any{handlerNames})
+	case sub == "docs":
+		out.Map(0)
+	case sub == "info" && len(rest) > maxDescribed:
+		return errManyNames
+	case sub == "info":
+		out.Array(len(rest))
+		for _, name := range rest {
+			if h := lookup(name); h != nil {
+				h.describe(out)
+			} else {
+				out.Null()
+			}
+		}
+	case sub == "getkeys" && len(rest) > 0:
+		return commandKeys(out, rest)
+	default:
+		return errSubcommand(args)
+	}
+	return nil
+}
+
+func (h *handler) describe(out *wire.Output) {
+	flags := []string{"fast"}
+	switch {
+	case h.Writes:
+		flags = append(flags, "write")
+	case h.Keys.First > 0 && h.run == nil:
+		flags = append(flags, "readonly")
+	case h.flags&public != 0:
+		flags = append(flags, "no_auth")
+	}
+	if h.Keys.Counted {
+		flags = append(flags, "movablekeys")
+	}
+	none := []string{}
+	writeArray(out, h.Name, h.Arity, flags, h.Keys.First, h.Keys.Last, h.Keys.Step, none, none, none, none)
+}
+
+func commandKeys(out *wire.Output, args command.Args) *wire.Error {
+	h := lookup(args[0])
+	switch {
+	case h == nil:
+		return wire.Errorf(wire.Err, "Invalid command specified")
+	case !h.Accepts(len(args)):
+		return wire.Errorf(wire.Err, "Invalid number of arguments specified for command")
+	}
+	call := command.Call{Spec: h.Spec, Args: args}
+	keys := slices.Collect(call.Keys())
+	if len(keys) == 0 {
+		return wire.Errorf(wire.Err, "The command has no key arguments")
+	}
+	out.Array(len(keys))
+	for _, key := range keys {
+		out.Bulk(key)
+	}
+	return nil
+}
+
+// info serves INFO, with the fields that stock clients look for.
+func (s *Server) info(out *wire.Output, args command.Args) *wire.Error {
+	stats := s.recentStats()
+	var commands, errors uint64
+	for _, h := range stats.Commands {
+		commands += h.Count()
+	}
+	for _, n := range stats.Errors {
+		errors += n
+	}
+	sections := [][]any{
+		{"Server", "redis_version", redisVersion, "tutti_version", s.Version, "redis_mode", "cluster",
+			"process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.started).Seconds())},
+		{"Clients", "connected_clients", stats.Connections, "maxclients", s.MaxConnections},
+		{"Persistence", "loading", 0},
+		{"Stats", "total_connections_received", stats.Accepted, "rejected_connections", stats.Rejected,
+			"total_commands_processed", commands, "total_error_replies", errors},
+		{"Replication", "role", "master", "connected_slaves", 0, "master_repl_offset", 0},
+		{"Cluster", "cluster_enabled", 1},
+	}
+	var texts []string
+	for _, section := range sections {
+		title := section[0].(string)
+		if len(args) == 1 || slices.ContainsFunc(args[1:], func(arg []byte) bool {
+			return wire.Is(arg, strings.ToLower(title)) || wire.Is(arg, "all") || wire.Is(arg, "default") || wire.Is(arg, "everything")
+		}) {
+			texts = append(texts, "# "+title+"\r\n"+fields(section[1:]...))
+		}
+	}
+	out.Text(strings.Join(texts, "\r\n"))
+	return nil
+}
+
+// fields formats alternating names and values as INFO does.
+func fields(pairs ...any) string {
+	var b strings.Builder
+	for i := 0; i < len(pairs); i += 2 {
+		fmt.Fprintf(&b, "%s:%v\r\n", pairs[i], pairs[i+1])
+	}
+	return b.String()
+}
+
+// settings are the Redis settings that come nearest to how Tutti always behaves.
+var settings = [][2]string{
+	{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}, {"maxmemory-policy", "noeviction"},
+	{"databases", "1"}, {"timeout", "0"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
+}
+
+func config(out *wire.Output, args command.Args) *wire.Error {
+	if !wire.Is(args[1], "get") || len(args) < 3 {
+		return errSubcommand(args)
+	}
+	if len(args[2:]) > maxDescribed || slices.ContainsFunc(args[2:], func(pattern []byte) bool { return len(pattern) > maxDescribed }) {
+		return errManyNames
+	}
+	var pairs []any
+	for _, setting := range settings {
+		if slices.ContainsFunc(args[2:], func(pattern []byte) bool { return matches(pattern, []byte(setting[0])) }) {
+			pairs = append(pairs, setting[0], setting[1])
+		}
+	}
+	writeMap(out, pairs...)
+	return nil
+}
+
+func replicationRole(out *wire.Output, _ command.Args) *wire.Error {
+	writeArray(out, "master", 0, []string{})
+	return nil
+}
+
+func tellTime(out *wire.Output, _ command.Args) *wire.Error {
+	now := time.Now()
+	writeArray(out, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
+	return nil
+}

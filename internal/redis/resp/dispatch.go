@@ -1,0 +1,265 @@
+package resp
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// handler is a command as the server sees it.
+type handler struct {
+	*command.Spec
+	// run is nil for the commands that package command runs. It writes one reply or returns
+	// an error.
+	run   runFunc
+	flags flags
+}
+
+type runFunc func(c *conn, args command.Args) *wire.Error
+
+// The functions below give a command only the part of the connection that it needs. Whatever is given
+// the output must not wait, since the connection then starts a new one.
+
+func onOutput(run func(*wire.Output, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.out, args) }
+}
+
+func onServer(run func(*Server, *wire.Output, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.server, c.out, args) }
+}
+
+// onNode is for nodesOnly commands, which check lets through only where the executor is local.
+func onNode(run func(*local, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.executor.(*local), args) }
+}
+
+// onStream is for streamsOnly commands, which check lets through only if there is a stream.
+func onStream(run func(*stream, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.stream, args) }
+}
+
+type flags uint8
+
+const (
+	// public commands need no credentials.
+	public flags = 1 << iota
+	// immediate commands run at once even after MULTI.
+	immediate
+	// nodesOnly commands are for the Go client, and so not served by a gateway.
+	nodesOnly
+	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
+	relayable
+	// streamsOnly commands follow TUTTI.STREAM, and no others may.
+	streamsOnly
+	// lua commands run a script.
+	lua
+)
+
+// queueable reports whether the command may be part of a transaction.
+func (h *handler) queueable() bool { return h.run == nil || h.Spec == command.Unwatch }
+
+// handlers is filled by init because some of them refer to it.
+var (
+	handlers     = make(map[string]*handler)
+	handlerNames []string
+)
+
+func init() {
+	for _, spec := range command.All {
+		handlers[spec.Name] = &handler{Spec: spec}
+	}
+	for _, spec := range scriptSpecs {
+		handlers[spec.Name] = &handler{Spec: spec, flags: lua}
+	}
+	add := func(name string, arity int, run runFunc, f flags) {
+		handlers[name] = &handler{&command.Spec{Name: name, Arity: arity}, run, f}
+	}
+	add("hello", -1, (*conn).hello, public)
+	add("auth", -2, (*conn).auth, public)
+	add("quit", -1, (*conn).quit, public|immediate)
+	add("reset", 1, (*conn).reset, public|immediate)
+	add("client", -2, func(c *conn, args command.Args) *wire.Error { return c.session.client(c.out, c.id, c.socket, args) }, 0)
+	add("select", 2, onOutput(selectDatabase), 0)
+	add("readonly", 1, onOutput(agree), 0)
+	add("readwrite", 1, onOutput(agree), 0)
+	add("asking", 1, onOutput(agree), 0)
+
+	add("command", -1, onOutput(describeCommands), 0)
+	add("info", -1, onServer((*Server).info), 0)
+	add("config", -2, onOutput(config), 0)
+	add("role", 1, onOutput(replicationRole), 0)
+	add("time", 1, onOutput(tellTime), 0)
+	add("cluster", -2, func(c *conn, args command.Args) *wire.Error { return describeCluster(c.executor, c.out, args) }, 0)
+	add("scan", -2, (*conn).scan, 0)
+	add("dbsize", 1, func(c *conn, _ command.Args) *wire.Error { return c.executor.dbsize() }, 0)
+	add("script", -2, (*conn).script, 0)
+
+	add("multi", 1, (*conn).begin, immediate)
+	add("exec", 1, (*conn).exec, immediate)
+	add("discard", 1, (*conn).discard, immediate)
+	add("watch", -2, (*conn).watch, immediate)
+	handlers["watch"].Keys = command.Keys{First: 1, Last: -1, Step: 1}
+	handlers["unwatch"].run = (*conn).unwatch
+
+	add("cas.wait", -4, (*conn).casWait, 0)
+	handlers["cas.wait"].Keys = command.Keys{First: 2, Last: -2, Step: 2}
+	add("subscribe", -2, func(c *conn, args command.Args) *wire.Error { return c.executor.subscribe(args) }, 0)
+	add("unsubscribe", -1, (*conn).unsubscribe, 0)
+	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly)
+	add("tutti.watch", -2, onStream((*stream).watchEnsembles), nodesOnly|streamsOnly)
+	add("tutti.await", -4, onStream((*stream).await), nodesOnly|streamsOnly)
+	handlers["tutti.await"].Keys = handlers["cas.wait"].Keys
+	add("tutti.cancel", 2, onStream((*stream).cancelWait), nodesOnly|streamsOnly)
+	add("tutti.positions", 1, onStream((*stream).askPositions), nodesOnly|streamsOnly)
+	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
+
+	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
+	add("tutti.cluster", 1, onServer((*Server).identify), nodesOnly)
+	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
+	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
+	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
+	add("tutti.role", 1, onNode((*local).tellRole), nodesOnly)
+	add("tutti.relay", -5, onNode((*local).relay), nodesOnly)
+	add("tutti.exec", -4, onNode((*local).execRelayed), nodesOnly|relayable)
+	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly|relayable)
+	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly|relayable)
+	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly)
+	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public)
+	handlerNames = slices.Sorted(maps.Keys(handlers))
+}
+
+var (
+	errNoAuth  = wire.Errorf(wire.NoAuth, "Authentication required.")
+	errCaching = wire.Errorf(wire.Err, "Tutti does not support client-side caching, since a cached read can be stale")
+)
+
+func lookup(name []byte) *handler {
+	var word wire.Word
+	return handlers[string(word.Lower(name))]
+}
+
+// handle answers one request, or submits it.
+func (c *conn) handle(args command.Args) {
+	c.startBy = 0
+	if isWatch(args) {
+		// This comes before every check, so that no way of failing can leave EXEC unguarded.
+		c.transaction().failedWatches++
+		c.beginNotice()
+	}
+	caching := c.caching
+	c.answer(args)
+	if !(c.watching() && c.resp3) && c.endNotice() && c.resp3 {
+		writeMigrated(c.out)
+	}
+	if caching && !c.inMulti() {
+		c.caching = false
+	}
+}
+
+// answer answers or submits one command: a request, or one of those in a TUTTI.RELAY.
+func (c *conn) answer(args command.Args) {
+	c.kind, c.queued = Other, false
+	if err := c.dispatch(args); err != nil {
+		if invitesResend(err) || err == errCostly {
+			c.terms.refuse()
+		}
+		c.failAt(c.slot, err)
+	}
+	if !c.queued {
+		c.answered[c.kind]++
+	}
+}
+
+func (c *conn) dispatch(args command.Args) *wire.Error {
+	h := lookup(args[0])
+	slot, err := c.check(h, args)
+	c.slot = slot
+	relayed := c.terms.replyLimit > 0
+	switch {
+	case err != nil:
+		if c.inMulti() {
+			c.multi.fail()
+		}
+		return err
+	case relayed && h.run != nil && h.flags&relayable == 0:
+		return errRelayed
+	case c.inMulti() && h.flags&immediate == 0:
+		return c.queue(h, slot)
+	case h.run != nil:
+		return h.run(c, args)
+	case len(c.subscriptions) > 0 && !c.resp3:
+		return pingSubscribed(c.out, args) // No other such command passes the check.
+	case h.flags&lua != 0:
+		return c.eval(slot)
+	}
+	return c.runCall(slot)
+}
+
+// check makes a request the call in hand, and returns its slot unless it may not run.
+func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) {
+	switch {
+	case h == nil:
+		// A web page can make a browser send HTTP here, with commands in the body.
+		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
+		return 0, command.ErrUnknown(args)
+	case !h.Accepts(len(args)):
+		return 0, command.ErrArity(h.Name)
+	case c.role == auth.None && h.flags&public == 0:
+		return 0, errNoAuth
+	case h.flags&c.server.unserved != 0:
+		return 0, errNodesOnly
+	case h.Writes && c.role < auth.Write && h.flags&lua == 0: // A script is stopped if it comes to write.
+		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
+	case c.caching && h.Keys.First > 0:
+		return 0, errCaching
+	}
+	c.smart = c.smart || h.flags&nodesOnly != 0
+	if err := c.checkMode(h); err != nil {
+		return 0, err
+	}
+	c.call = command.Call{Spec: h.Spec, Args: args}
+	if h.flags&lua != 0 {
+		return scriptSlot(&c.call)
+	}
+	return c.call.Slot()
+}
+
+func (l *local) clock(command.Args) *wire.Error {
+	c := l.conn
+	c.hasClock = true
+	c.out.Array(2)
+	c.out.Text(c.server.clockID)
+	c.out.Int(int64(c.server.Backend.Now()))
+	return nil
+}
+
+// by serves TUTTI.BY clock deadline command, which runs a command that must not write after a
+// deadline on the named clock.
+func (c *conn) by(args command.Args) *wire.Error {
+	var err *wire.Error
+	switch deadline, ok := wire.ParseInt(args[2]); {
+	case !ok || deadline <= 0:
+		err = command.ErrInteger
+	case c.startBy != 0 || c.inMulti() && !wire.Is(args[3], "exec"):
+		err = wire.Errorf(wire.Err, "TUTTI.BY cannot be nested or queued; in a transaction, put it before EXEC")
+	default:
+		c.startBy = mono.Time(deadline)
+		c.incarnation = 0
+		if string(args[1]) == c.server.clockID {
+			c.incarnation = c.server.Backend.Incarnation()
+		}
+		return c.dispatch(args[3:])
+	}
+	if c.inMulti() {
+		c.multi.fail()
+	}
+	return err
+}
+
+func errSubcommand(args command.Args) *wire.Error {
+	return wire.Errorf(wire.Err, "unknown subcommand or wrong number of arguments: Tutti does not support '%.64s %.64s' in this form", args[0], args[1])
+}

@@ -1,0 +1,107 @@
+package resp
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// executor is where one connection's commands run: local on a node, and forwarder in a gateway. The
+// connection keeps what is the same in both, which is the input, the session and the order of replies.
+// Only the connection's goroutine calls it.
+type executor interface {
+	// noteInput is called when input has been read, before any of it runs.
+	noteInput()
+	// prefetch is told of the next few requests.
+	prefetch(a *lookahead)
+	// slim lets go of what an unusually large request left behind.
+	slim()
+
+	// try answers the request in hand on the spot, if it can. If not, the request must be submitted.
+	try(slot int, body command.Body, writes bool) (done bool, err *wire.Error)
+	// tryScripts answers or submits a transaction with scripts or, if t is nil, the script in hand. If the
+	// scripts do not run here, it does nothing, and the request must be submitted.
+	tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error)
+	// submit keeps a place among the replies for the request in hand. The request may not start until submitUnsent.
+	submit(j job)
+	// submitUnsent starts all that has been submitted. It must come before any wait for their replies.
+	submitUnsent()
+	// releaseHeldBack keeps earlier scripts from waiting for one that is slow to join them.
+	releaseHeldBack()
+
+	// spellOut makes the call in hand carry the text of its script, if that is to run elsewhere.
+	spellOut() *wire.Error
+	// checkLeader returns a redirect if the client should take this slot elsewhere.
+	checkLeader(slot int) *wire.Error
+
+	// dbsize, scan, subscribe and answerWait write their replies, unless they return an error.
+	dbsize() *wire.Error
+	scan(cursor uint64, o scanOptions, options command.Args) *wire.Error
+	subscribe(args command.Args) *wire.Error
+	// wait returns the keys' entries, for answerWait, once one of them differs, or nil if none does at the end.
+	wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
+	answerWait(entries []kv.Entry) *wire.Error
+
+	// prepareLogin returns the check of a password, to be made when it is the client's turn. The check's
+	// error is the reply if it gives no role.
+	prepareLogin(user, password string) func() (auth.Role, *wire.Error)
+	// mayWrite is for commands that change the server itself, and name no keys.
+	mayWrite() (bool, *wire.Error)
+	// logout is for RESET, and close for the end of the connection, after its last reply.
+	logout()
+	close()
+
+	clusterView
+}
+
+// job is a request that could not be answered on the spot.
+type job struct {
+	slot   int
+	body   command.Body
+	writes bool
+	// cost is the memory that its arguments hold.
+	cost int
+	// succeeded and guarded are as in submitted.
+	succeeded *bool
+	guarded   bool
+}
+
+// local is the executor of a node. Its methods are beside the commands that they serve.
+type local struct {
+	conn *conn
+	// likelyReply is what the reply of a request that is about to be submitted held in its trial run,
+	// apart from its own loan.
+	likelyReply int
+	reader
+	submitter
+}
+
+func newLocal(c *conn) *local {
+	return &local{conn: c, reader: reader{server: c.server}, submitter: submitter{server: c.server, sender: &c.sender}}
+}
+
+func (l *local) noteInput() { l.tx.Arrived = l.conn.server.Backend.Now() }
+
+func (l *local) slim() {
+	const usualChanges = 32
+	l.tx.Begin(kv.Basis{})
+	if cap(l.tx.Changes()) > usualChanges {
+		l.tx = kv.Txn{}
+	}
+}
+
+func (l *local) prepareLogin(user, password string) func() (auth.Role, *wire.Error) {
+	return func() (auth.Role, *wire.Error) { return l.conn.server.Authenticate(user, password), errWrongPass }
+}
+
+func (l *local) mayWrite() (bool, *wire.Error) { return l.conn.role >= auth.Write, nil }
+
+// A node keeps no credentials apart from the session's role, and runs scripts from its own cache.
+func (*local) logout()               {}
+func (*local) close()                {}
+func (*local) spellOut() *wire.Error { return nil }

@@ -1,0 +1,408 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// This file is what a Server does in a gateway. Sessions, transactions, limits and the order of
+// replies work as on a node, but a command that names keys is forwarded instead of being run.
+// relayed.go is the node's end.
+
+// Gateway stands in for the Backend.
+type Gateway interface {
+	// Open returns the way to the cluster for a new connection.
+	Open(sender *kv.Sender, charged *fair.Account) Upstream
+	// ChecksPasswords reports whether the cluster does, so that callers must log in.
+	ChecksPasswords() bool
+	// Address returns where a cluster client on this socket should connect.
+	Address(socket net.Conn) (host string, port int)
+}
+
+// Upstream carries one connection's commands to the cluster, with that connection's credentials
+// and no others. Only the connection's goroutine calls it. Times are those of arrival, from which
+// the Upstream reckons its deadlines.
+type Upstream interface {
+	// Forward starts requests. Those of one slot take effect in order. It keeps no reference to the slice.
+	Forward(requests []*Forwarded)
+	// MayWrite reports whether the cluster lets these credentials write.
+	MayWrite() (bool, *wire.Error)
+
+	// The other methods are called only when every request has finished.
+
+	// Login has the cluster check credentials, and uses them from then on.
+	Login(arrived time.Time, remoteAddr, user, password string) *wire.Error
+	// Logout gives up the credentials, if any. It is also called when the connection ends.
+	Logout()
+	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
+	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
+	// Subscribe starts a watch. What waits for the caller is borrowed by setting the size of one loan.
+	Subscribe(prefix string, borrow func(bytes int) bool) (Subscription, *wire.Error)
+	// Count returns the number of keys in the cluster.
+	Count(arrived time.Time) (int, *wire.Error)
+	// Scan continues a SCAN of the cluster, and tries to find count keys. Options are SCAN's own.
+	Scan(arrived time.Time, cursor uint64, count int, options command.Args) (next uint64, keys [][]byte, err *wire.Error)
+}
+
+// Forwarded is a command on its way through a gateway. It must be ended by one call of Reply or
+// Fail, on any goroutine, and not be used afterwards.
+type Forwarded struct {
+	Slot   int
+	Writes bool
+	RESP3  bool
+	// Scripted is set if it has a script, which is never an ordinary command.
+	Scripted bool
+	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
+	Encoded []byte
+	Args    int
+	// ReplyLimit is the longest reply for which there is room. Reserve raises it.
+	ReplyLimit int
+	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
+	// for room, or for the answer to a command such as WATCH.
+	Received, Arrived time.Time
+
+	// reserved is the part of its cost that is for its reply.
+	reserved int
+	// watch, unless nil, takes the reply, and the client is told OK.
+	watch *command.Watch
+	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
+	onTurn func()
+
+	// A busy gateway mostly waits for memory. So all that an ordinary command needs is in one piece,
+	// which can be fetched at once.
+	request       submitted
+	usualEncoding [192]byte
+	usualReply    [192]byte
+}
+
+var spareForwarded = sync.Pool{New: func() any {
+	f := new(Forwarded)
+	f.request.init()
+	f.request.forwarded = f
+	return f
+}}
+
+func newForwarded() *Forwarded {
+	f := spareForwarded.Get().(*Forwarded)
+	prefetch.Value(f)
+	f.Encoded = f.usualEncoding[:0]
+	f.Args = 0
+	f.request.reply.Use(f.usualReply[:])
+	return f
+}
+
+func (f *Forwarded) recycle() {
+	f.Encoded = nil
+	f.watch = nil
+	f.reserved = 0
+	spareForwarded.Put(f)
+}
+
+// smallReply is the room that any forwarded command has for its reply, besides its own cost.
+const smallReply = 4 << 10
+
+// forwardedLimits leave room within memberLimits for what a gateway puts before a command. A node
+// would close the connection that carried a larger one, and with it other callers' commands.
+var forwardedLimits = wire.Limits{Args: memberLimits.Args - 16, Bytes: memberLimits.Bytes - 1<<10}
+
+var (
+	errForwardSize = wire.Errorf(wire.Err, "the request is too large")
+	errNodesOnly   = wire.Errorf(wire.Err, "this is a gateway, which is for Redis clients: give the Go client the nodes' addresses")
+)
+
+// Reply passes on a node's reply, which it copies.
+func (f *Forwarded) Reply(reply []byte) {
+	s := &f.request
+	switch {
+	case reply[0] == '-':
+		s.op.err = wire.ParseError(reply)
+		if s.op.err == nil {
+			s.reply.Copy(reply)
+		}
+	case f.watch != nil:
+		_, stamps, _ := bytes.Cut(reply, []byte("\n"))
+		f.watch.SetStamps(stamps)
+		s.reply.OK()
+	case len(reply) > smallReply:
+		s.reply.Encoded(bytes.Clone(reply))
+		if s.replyLoan > 0 {
+			s.conn.budget.cover(&s.replyLoan, len(reply))
+		}
+	default:
+		s.reply.Copy(reply)
+	}
+	s.op.changed = f.Writes
+	s.Finish(kv.Done, 0)
+}
+
+// Fail ends the command with an error of the gateway's own.
+func (f *Forwarded) Fail(err *wire.Error) {
+	s := &f.request
+	s.op.err = err
+	s.conn.executor.(*forwarder).overdue.Store(true) // Only a forwarder makes a Forwarded.
+	s.Finish(kv.Done, 0)
+}
+
+// Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
+// If the connection has much waiting already, that is only when all earlier replies have been sent.
+// So a caller that does not read its replies holds up nobody else, and holds little memory.
+// done is told whether it had to wait for such replies.
+func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
+	s := &f.request
+	r := &s.conn.replies
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	more := size - f.ReplyLimit
+	if more <= 0 || r.tryCharge(s, more) {
+		f.reserved += max(more, 0)
+		f.ReplyLimit = max(f.ReplyLimit, size)
+		go done(false, nil)
+		return
+	}
+	waits := r.sending || r.first != s
+	f.onTurn = func() {
+		// Until Reply has copied it, a reply is held twice. Up to burst, the Go client reuses its buffers.
+		if !s.conn.budget.cover(&s.replyLoan, size+max(size-burst, 0)) {
+			done(waits, errNoBuffer)
+			return
+		}
+		f.ReplyLimit = size
+		done(waits, nil)
+	}
+	if !r.sending {
+		r.offerTurn()
+	}
+}
+
+// tryCharge adds to the cost of a request, if there is room. It is called with mu held.
+func (r *replies) tryCharge(s *submitted, more int) bool {
+	r.backlog += more
+	if !r.hasRoom() {
+		r.backlog -= more
+		return false
+	}
+	s.cost += more
+	return true
+}
+
+// offerTurn starts the request that is first in line, if it has been waiting for that. It is called
+// with mu held, when nothing is being sent.
+func (r *replies) offerTurn() {
+	if r.first == nil || r.first.forwarded == nil || r.first.forwarded.onTurn == nil {
+		return
+	}
+	go r.first.forwarded.onTurn()
+	r.first.forwarded.onTurn = nil
+}
+
+// forwarder is the executor of a gateway.
+type forwarder struct {
+	conn     *conn
+	upstream Upstream
+	// unsent is the requests that upstream has not been given yet.
+	unsent     []*Forwarded
+	unsentCost int
+	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
+	received time.Time
+	overdue  atomic.Bool
+}
+
+func (g *forwarder) noteInput() {
+	g.received = g.conn.arrived.Add(-g.conn.waited())
+	g.overdue.Store(false)
+}
+
+// A gateway has no keys to load, no transaction of the store's, and no scripts that wait for a commit.
+func (*forwarder) prefetch(*lookahead) {}
+func (*forwarder) slim()               {}
+func (*forwarder) releaseHeldBack()    {}
+
+// checkLeader never redirects, since a gateway serves every slot.
+func (*forwarder) checkLeader(int) *wire.Error { return nil }
+
+func (g *forwarder) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	if slot != command.NoSlot {
+		return false, nil
+	}
+	return true, g.conn.runKeyless(body, writes)
+}
+
+func (g *forwarder) submit(j job) {
+	f := g.encode(j)
+	g.unsentCost += f.request.cost
+	room := g.conn.keepPlace(&f.request)
+	if f.Args > forwardedLimits.Args || len(f.Encoded) > forwardedLimits.Bytes {
+		f.Fail(errForwardSize)
+	} else {
+		g.unsent = append(g.unsent, f)
+	}
+	if !room {
+		g.conn.breakBatch()
+	} else if fillsBatch(len(g.unsent), g.unsentCost) {
+		g.submitUnsent()
+	}
+}
+
+// encode returns a job in the form that a node takes. The result keeps no reference to the input buffer.
+func (g *forwarder) encode(j job) *Forwarded {
+	f := newForwarded()
+	f.request.fill(g.conn, j)
+	f.Slot = j.slot
+	f.Writes = j.writes
+	f.RESP3 = g.conn.resp3
+	f.ReplyLimit = smallReply + j.cost
+	f.Received, f.Arrived = g.received, g.arrival()
+	switch body := j.body.(type) {
+	case *command.Call:
+		f.Scripted = isScript(body)
+		f.addCommand(body.Args)
+	case *command.Watch:
+		f.watch = body
+		f.addCommand(body.Command("TUTTI.STAMP"))
+	case *transaction:
+		f.Scripted = body.scripted
+		f.addTransaction(body)
+	}
+	f.request.op.body = nil
+	return f
+}
+
+func (f *Forwarded) addCommand(args command.Args) {
+	if len(args) > freeArgs {
+		// Growing step by step would leave several times as much garbage.
+		const usualFraming = len("$99\r\n\r\n")
+		call := command.Call{Args: args}
+		f.Encoded = slices.Grow(f.Encoded, call.Bytes()+usualFraming*len(args))
+	}
+	f.Encoded = wire.AppendBulkInt(f.Encoded, len(args))
+	for _, arg := range args {
+		f.Encoded = wire.AppendBulk(f.Encoded, arg)
+	}
+	f.Args += 1 + len(args)
+}
+
+func (f *Forwarded) addTransaction(t *transaction) {
+	var stamps []byte
+	var commands []command.Args
+	for _, w := range t.Watches {
+		stamps = w.AppendStamps(stamps)
+		commands = append(commands, w.Command("WATCH"))
+	}
+	for _, call := range t.Calls {
+		commands = append(commands, call.Args)
+	}
+	args := command.Args{[]byte("TUTTI.EXEC"), stamps}
+	for _, queued := range commands {
+		args = append(args, []byte(strconv.Itoa(len(queued))))
+		args = append(args, queued...)
+	}
+	f.addCommand(args)
+}
+
+func (g *forwarder) submitUnsent() {
+	if len(g.unsent) > 0 {
+		g.upstream.Forward(g.unsent)
+		g.unsent = slices.Delete(g.unsent, 0, len(g.unsent))
+	}
+	g.unsentCost = 0
+}
+
+// arrival returns when the command in hand counts as having arrived. Waiting for earlier commands
+// starts its clock afresh, unless one of them failed: a pipeline must not take timeout after timeout.
+// Waiting in the gateway's own queues does not.
+func (g *forwarder) arrival() time.Time {
+	if g.overdue.Load() {
+		return g.received
+	}
+	c := g.conn
+	if c.heldUntil.After(c.arrived) {
+		return c.heldUntil.Add(-c.waited())
+	}
+	return c.arrived.Add(-c.waited())
+}
+
+// prepareLogin waits for earlier commands, since they must run with the credentials that they came under.
+func (g *forwarder) prepareLogin(user, password string) func() (auth.Role, *wire.Error) {
+	g.conn.settle()
+	return func() (auth.Role, *wire.Error) { return g.login(user, password) }
+}
+
+// login returns the role of a caller who logs in to a gateway. The cluster decides what the
+// caller may do, command by command, so any caller that it accepts passes the checks here.
+func (g *forwarder) login(user, password string) (auth.Role, *wire.Error) {
+	err := g.upstream.Login(g.arrival(), g.conn.socket.RemoteAddr().String(), user, password)
+	if err != nil {
+		// This counts as a wrong guess even if the cluster could not be asked. Known passwords are
+		// accepted meanwhile, so others could otherwise be tried at full speed.
+		g.overdue.Store(true)
+		return auth.None, err
+	}
+	return auth.Admin, nil
+}
+
+func (g *forwarder) logout() {
+	g.conn.settle()
+	g.upstream.Logout()
+}
+
+func (g *forwarder) close() { g.upstream.Logout() }
+
+// mayWrite asks the cluster, since no node would see the command and check the caller's role.
+func (g *forwarder) mayWrite() (bool, *wire.Error) {
+	g.submitUnsent()
+	return g.upstream.MayWrite()
+}
+
+func (g *forwarder) dbsize() *wire.Error {
+	g.conn.settle()
+	keys, err := g.upstream.Count(g.arrival())
+	if err != nil {
+		g.overdue.Store(true)
+		return err
+	}
+	g.conn.out.Int(int64(keys))
+	return nil
+}
+
+func (g *forwarder) scan(cursor uint64, o scanOptions, options command.Args) *wire.Error {
+	// The options are passed on as they are. No sensible ones come near these bounds.
+	const mostOptions, longestOption = 64, kv.MaxKeyBytes
+	tooLong := func(option []byte) bool { return len(option) > longestOption }
+	if len(options) > mostOptions || slices.ContainsFunc(options, tooLong) {
+		return errForwardSize
+	}
+	next, keys, err := g.upstream.Scan(g.arrival(), cursor, o.count, options)
+	if err != nil {
+		g.overdue.Store(true)
+		return err
+	}
+	return g.conn.writeScan(next, keys)
+}
+
+// gatewayID is the name of the one node that a gateway shows. Gateways are interchangeable, so they
+// all have the same.
+const gatewayID = 1
+
+// topology shows the gateway as a cluster of one node.
+func (g *forwarder) topology() *topology {
+	host, port := g.conn.server.Gateway.Address(g.conn.socket)
+	only := &master{Node: &meta.Node{ID: gatewayID}, id: redisID(gatewayID), host: host, port: port}
+	return newTopology(&meta.Routes{Leaders: make([]meta.Route, 1)}, gatewayID, []*master{only})
+}
+
+func (g *forwarder) clusterInfo() string { return g.topology().info() }

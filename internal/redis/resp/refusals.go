@@ -1,0 +1,119 @@
+package resp
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// Here one command of a pipeline can be refused while the others apply. But some stock clients take
+// TRYAGAIN or CLUSTERDOWN to mean that the server ran nothing, and send the whole pipeline again:
+// go-redis if its first command gets either, and redis-py's cluster client if any gets CLUSTERDOWN.
+// A server cannot see where a pipeline begins or ends, so stock clients never get those words.
+
+// audience is who reads a connection's errors.
+type audience uint8
+
+const (
+	// stockClient is any client that has not shown itself to be something else.
+	stockClient audience = iota
+	// smartClient has sent one of the TUTTI commands, and so knows that a refusal is of one command.
+	smartClient
+	// loggedOut can have had nothing run that would matter.
+	loggedOut
+)
+
+func (s *session) audience() audience {
+	switch {
+	case s.smart:
+		return smartClient
+	case s.role == auth.None:
+		return loggedOut
+	}
+	return stockClient
+}
+
+// putTo returns what is sent for an error of a request for a slot, which the connection may have been watching.
+// It may be called on any goroutine.
+func (c *conn) putTo(a audience, at int, arrived time.Time, watched bool, err *wire.Error) *wire.Error {
+	if a == stockClient && at != command.NoSlot {
+		if err == failures[kv.NoQuorum] {
+			err = cmp.Or(c.referral(at, arrived), err)
+		}
+		if err.Code == wire.Moved && watched && c.holdsBack() {
+			err = errWatchLost
+		}
+	}
+	return a.word(err)
+}
+
+func (a audience) word(err *wire.Error) *wire.Error {
+	misleads := err.Code == wire.ClusterDown && a != smartClient || err.Code == wire.TryAgain && a == stockClient
+	if !misleads {
+		return err
+	}
+	return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
+}
+
+// referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
+// It may be this node that is cut off, and without CLUSTERDOWN only a redirect makes a cluster client look
+// elsewhere. A connection gets the refusal first and then every other time, so no client is sent round for ever.
+func (c *conn) referral(at int, arrived time.Time) *wire.Error {
+	backend := c.server.Backend
+	choice, refers := c.referrals.next(arrived, time.Now())
+	if !refers || !backend.Confirmed() {
+		return nil
+	}
+	state := backend.Meta()
+	ensemble := state.Ensemble(quorum.EnsembleID(slot.Ensemble(at, state.Cluster.Ensembles)))
+	if ensemble == nil {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Concat(ensemble.View.Old, ensemble.View.New), func(id quorum.NodeID) bool {
+		return id == backend.Self() || state.Node(id) == nil
+	})
+	if len(others) == 0 {
+		return nil
+	}
+	return c.server.redirect(state, at, others[choice%len(others)])
+}
+
+const (
+	// The peer to which a connection is referred changes only after referralGap without a referral.
+	referralGap = 500 * time.Millisecond
+	// choiceLasts is for how long referrals may follow each other before such a gap is made.
+	choiceLasts = 3 * time.Second
+)
+
+// referrals chooses the peer. A client follows each redirect by itself, so commands that are sent different ways
+// overtake each other. Yet the choice must change at times, since that peer may be cut off too.
+type referrals struct {
+	mu               sync.Mutex
+	refusals, choice int
+	chosenAt, lastAt time.Time
+}
+
+// next counts the refusal of a request, and says whether to refer it, and where.
+func (r *referrals) next(arrived, now time.Time) (choice int, refers bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refusals++; r.refusals%2 == 1 {
+		return 0, false
+	}
+	if arrived.Sub(r.lastAt) >= referralGap {
+		r.choice, r.chosenAt = rand.Int(), now
+	} else if now.Sub(r.chosenAt) >= choiceLasts {
+		return 0, false
+	}
+	r.lastAt = now
+	return r.choice, true
+}

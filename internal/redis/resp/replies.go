@@ -1,0 +1,310 @@
+package resp
+
+import (
+	"errors"
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// maxBacklog is what one connection may have waiting, in requests and replies, if it can
+// borrow that much. It is room for about two thousand writes.
+const maxBacklog = 4 << 20
+
+// A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
+// a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
+const shallowBacklog = 2 * allowance
+
+var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
+
+func newOutput() *wire.Output { return outputs.Get().(*wire.Output) }
+
+func freeOutput(out *wire.Output) {
+	out.Reset(4 * batchOutput)
+	outputs.Put(out)
+}
+
+// replies keeps a connection's replies in the order of its requests, and sends each as soon
+// as all before it are known. The order is: ready, then for each submitted request its own
+// reply and the replies that follow it.
+//
+// The backend takes mu while it holds its own locks, so nothing calls the backend or the
+// socket with mu held.
+type replies struct {
+	conn *conn
+	// sendLater is send as a value, so that starting it allocates nothing.
+	sendLater func()
+	// gathers is set if replies that finish close together should wait a moment for each other.
+	gathers bool
+
+	mu          sync.Mutex
+	drained     sync.Cond
+	ready       *wire.Output
+	first, last *submitted
+	backlog     int // the cost of all the above, and of what is being sent
+	loan        fair.Loan
+	sending     bool // some goroutine has the job of sending
+	broken      bool // the socket has failed, and replies are discarded
+	anyFinished bool // since the last call of pacedByCluster
+
+	deadlineSet time.Time // belongs to the goroutine that is sending
+	// sentAt is the time.Duration since the server's start at which a reply was last sent.
+	sentAt  atomic.Int64
+	writing atomic.Bool
+}
+
+func (r *replies) lastSent() time.Time {
+	return r.conn.server.started.Add(time.Duration(r.sentAt.Load()))
+}
+
+func (r *replies) init(c *conn) {
+	r.conn, r.drained.L = c, &r.mu
+	r.sendLater = func() {
+		if r.gathers && r.awaitsMore() {
+			// A gateway's replies come from several nodes. Those that have arrived can share a packet.
+			runtime.Gosched()
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.send()
+	}
+}
+
+// awaitsMore reports whether the connection has several requests in line.
+func (r *replies) awaitsMore() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.first != r.last
+}
+
+// pacedByCluster reports whether it is the cluster, and not the client, that has kept the pipeline
+// waiting since the last call. It also reports whether the backlog has a loan.
+func (r *replies) pacedByCluster() (paced, borrowing bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := r.first != nil && !r.first.done
+	paced = waiting || r.anyFinished
+	r.anyFinished = false
+	return paced, r.loan > 0
+}
+
+// stuck reports whether the client has been slow to take what is being sent to it.
+func (r *replies) stuck() bool {
+	return r.writing.Load() && time.Since(r.lastSent()) >= linger
+}
+
+// enqueue reserves the next place for s, after moving the replies in out into line. It
+// reports whether there is room for more.
+func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(out)
+	if r.last == nil {
+		r.first = s
+	} else {
+		r.last.next = s
+	}
+	r.last = s
+	if f := s.forwarded; f != nil && !f.Writes && r.backlog > shallowBacklog {
+		f.reserved = smallReply
+		s.cost += smallReply
+	}
+	r.backlog += s.cost
+	return r.hasRoom()
+}
+
+// finished sees to it that the reply to s is sent. It does not block.
+func (r *replies) finished(s *submitted) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.done = true
+	r.anyFinished = true
+	if s.forwarded != nil && s.replyLoan == 0 {
+		more := max(s.reply.Len()-len(s.forwarded.usualReply), 0) - s.forwarded.reserved
+		s.cost += more
+		r.backlog += more
+		if more > 0 {
+			r.oweUpTo(math.MaxInt)
+		}
+	}
+	if s == r.first && !r.sending {
+		r.sending = true
+		go r.sendLater()
+	}
+}
+
+// oweUpTo has the loan cover a backlog that has outgrown it. It is called with mu held.
+func (r *replies) oweUpTo(most int) {
+	if size := min(r.backlog, most) - allowance; size > int(r.loan) {
+		b := &r.conn.budget
+		b.memory.Owe(b.account, &r.loan, size+size/8)
+	}
+}
+
+// stalledAfter is how long a client may take over a large reply before that is charged in any case. Until then
+// a stored value is free, but it may be replaced, and then only the reply keeps it alive.
+const stalledAfter = time.Second
+
+func (r *replies) chargeStalled() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.oweUpTo(maxBacklog)
+}
+
+// publish takes out, sends whatever is ready, and waits until there is room for more. It
+// reports whether the client can still be written to.
+func (r *replies) publish(out *wire.Output) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ready == nil && r.first == nil && out.Len() > 0 {
+		r.ready = out
+		r.backlog += out.Len()
+	} else {
+		r.add(out)
+		freeOutput(out)
+	}
+	if !r.sending {
+		r.sending = true
+		r.send()
+	}
+	for !r.hasRoom() {
+		r.drained.Wait()
+	}
+	return !r.broken
+}
+
+// settle waits until everything published has been sent.
+func (r *replies) settle() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.backlog > 0 {
+		r.drained.Wait()
+	}
+}
+
+func (r *replies) add(out *wire.Output) {
+	switch {
+	case out.Len() == 0:
+		return
+	case r.last != nil:
+		r.last.following.Append(out)
+		r.last.cost += out.Len()
+	default:
+		if r.ready == nil {
+			r.ready = newOutput()
+		}
+		r.ready.Append(out)
+	}
+	r.backlog += out.Len()
+	out.Rewind(wire.Mark{})
+}
+
+// hasRoom borrows in steps, so that a deep pipeline seldom touches the ledger.
+func (r *replies) hasRoom() bool {
+	switch {
+	case r.backlog <= allowance:
+		return true
+	case r.backlog > maxBacklog || r.conn.budget.account.Recalled():
+		return false
+	case r.backlog <= allowance+int(r.loan):
+		return true
+	}
+	b := &r.conn.budget
+	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
+}
+
+// send writes until nothing more is ready. It is called with mu held and sending set.
+func (r *replies) send() {
+	for r.ready != nil || r.first != nil && r.first.done {
+		out, finished, broken := r.ready, r.takeFinished(), r.broken
+		r.ready = nil
+		r.mu.Unlock()
+
+		if out == nil {
+			out = newOutput()
+		}
+		cost := out.Len()
+		var borrowed fair.Loan
+		now := time.Now()
+		for finished != nil {
+			s := finished
+			finished, cost = s.next, cost+s.cost
+			if finished != nil && finished.forwarded != nil {
+				prefetch.Value(finished.forwarded)
+			}
+			borrowed += s.replyLoan
+			s.deliver(out, now)
+		}
+		r.allowTime(now)
+		if out.Len() > 0 {
+			r.sentAt.Store(int64(now.Sub(r.conn.server.started)))
+		}
+		var stalled *time.Timer
+		if out.Len() > 2*batchOutput {
+			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
+		}
+		r.writing.Store(true)
+		broken = broken || out.Send(r) != nil
+		r.writing.Store(false)
+		if stalled != nil {
+			stalled.Stop()
+		}
+		freeOutput(out)
+		r.conn.budget.cover(&borrowed, 0)
+
+		r.mu.Lock()
+		r.broken = broken
+		if r.backlog -= cost; r.backlog <= allowance {
+			r.conn.budget.cover(&r.loan, 0)
+		}
+		r.drained.Broadcast()
+	}
+	r.sending = false
+	r.offerTurn()
+}
+
+// takeFinished unlinks the finished requests at the head of the line.
+func (r *replies) takeFinished() *submitted {
+	var head *submitted
+	tail := &head
+	for r.first != nil && r.first.done {
+		*tail, tail, r.first = r.first, &r.first.next, r.first.next
+	}
+	*tail = nil
+	if r.first == nil {
+		r.last = nil
+	}
+	return head
+}
+
+// allowTime gives the client its patience for what is about to be sent. One deadline covers all
+// the writes that this takes, or a client could keep a large reply for days by sipping at it.
+func (r *replies) allowTime(now time.Time) {
+	if patience := r.conn.server.Patience; now.Sub(r.deadlineSet) > patience/8 {
+		r.deadlineSet = now
+		r.conn.socket.SetWriteDeadline(now.Add(patience))
+	}
+	if r.conn.budget.evicted() {
+		r.conn.socket.SetWriteDeadline(now.Add(linger))
+	}
+}
+
+// Write sends to the client, and hangs up on one that has stopped reading.
+func (r *replies) Write(b []byte) (int, error) {
+	c := r.conn
+	n, err := c.socket.Write(b)
+	if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.counters.dropped.Store(true)
+		}
+		c.socket.Close()
+	}
+	return n, err
+}

@@ -1,0 +1,489 @@
+package resp
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// operation makes a kv.Op of a command's body. Each run replaces the reply of the last.
+type operation struct {
+	body   command.Body
+	writes bool
+	out    *wire.Output
+	start  wire.Mark
+	// A large reply borrows from the budget. Whoever sends it pays the loan back.
+	budget *budget
+	loan   *fair.Loan
+	terms  terms
+	toll   toll
+
+	err     *wire.Error
+	changed bool
+}
+
+// Run implements kv.Op.
+func (o *operation) Run(tx *kv.Txn) {
+	if !o.exec(tx) {
+		tx.Discard()
+	}
+	o.changed = len(tx.Changes()) > 0
+}
+
+// maxReply bounds one reply. Values are sent by reference, but a reply keeps those that have
+// since been replaced from being freed.
+const maxReply = 32 << 20
+
+var errLongReply = wire.Errorf(wire.Err, "the reply would exceed %d bytes, so nothing was done; ask for fewer keys at once", maxReply)
+
+// exec runs the body, and reports whether it was paid for and there is room for its reply. If not, the
+// result is an error, and the body's changes must be dropped.
+func (o *operation) exec(tx *kv.Txn) bool {
+	o.out.Rewind(o.start)
+	if o.terms.wouldOvertake() {
+		o.err = errEarlierFirst
+		return false
+	}
+	if o.toll.begin(tx, o.writes) {
+		o.err = o.body.Exec(tx, o.out)
+	}
+	copied, shared := o.out.Since(o.start)
+	// A reply that is too long is never sent, and its values have not been touched.
+	length := copied + shared
+	if length > cmp.Or(o.terms.replyLimit, maxReply) {
+		length = 0
+	}
+	o.toll.end(tx, o.writes, length)
+	// The first value is free, so that any one key can be read however short memory is.
+	weight := copied + max(shared-kv.MaxValueBytes, 0)
+	if _, isScripted := o.body.(*attempt); isScripted {
+		weight = copied + shared // A script's reply shares nothing with the stored keys.
+	}
+	switch {
+	case copied+shared > maxReply:
+		o.err = errLongReply
+	case o.terms.replyLimit > 0 && copied+shared > o.terms.replyLimit:
+		o.err = wire.Errorf(wire.TooBig, "%d", copied+shared)
+		o.terms.refuse()
+	case o.toll.short():
+		o.err = errCostly
+		if o.terms.shared {
+			o.terms.refuse()
+		}
+	case !o.budget.cover(o.loan, weight):
+		o.err = errNoBuffer
+		o.terms.refuse()
+	default:
+		return true
+	}
+	o.out.Rewind(o.start)
+	return false
+}
+
+func (o *operation) kind() Kind {
+	switch {
+	case o.err != nil:
+		return Other
+	case !o.writes:
+		return Read
+	case o.changed:
+		return Write
+	}
+	return Refusal
+}
+
+// setOperation makes a body the operation in hand.
+func (c *conn) setOperation(body command.Body, writes bool) {
+	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.budget, loan: &c.replyLoan, terms: c.terms}
+}
+
+// runKeyless runs a body that needs no store, as a gateway can too.
+func (c *conn) runKeyless(body command.Body, writes bool) *wire.Error {
+	c.setOperation(body, writes)
+	c.op.exec(nil)
+	return c.op.err
+}
+
+// try runs a body on the spot, which works for all that neither changes nor awaits anything. Whether or
+// not it does, the body has then been paid for, unless the connection is one that must not wait.
+func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
+	c := l.conn
+	if slot == command.NoSlot {
+		return true, c.runKeyless(body, writes)
+	}
+	c.setOperation(body, writes)
+	c.op.toll = tollFor(body, &c.call)
+	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
+	behind := slices.ContainsFunc(l.unsent, func(req *kv.Request) bool { return req.Slot == slot })
+	if behind {
+		if c.terms.shared || isPlainWrite(body) {
+			return false, nil
+		}
+		c.op.terms = terms{}
+	}
+	// A write without a deadline may be a stock client's resend, which settles the first copy
+	// only by coming after it.
+	l.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
+	done = c.server.Backend.Read(slot, &l.tx, &c.op)
+	if c.op.toll.short() && !c.terms.shared {
+		done, err = l.tryPaying(slot)
+		if err != nil {
+			return true, err
+		}
+	}
+	if !done || behind {
+		copied, shared := c.out.Since(c.op.start)
+		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
+		c.out.Rewind(c.op.start)
+		c.budget.cover(&c.replyLoan, 0)
+		return false, nil
+	}
+	c.kind = c.op.kind()
+	return true, c.op.err
+}
+
+// tryPaying runs the operation in hand again and again, until what has been paid for it is enough.
+func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
+	c := l.conn
+	t := &c.op.toll
+	for t.short() && err == nil {
+		// Paying for more than is known to be due keeps the runs few. What is left over is given back.
+		more := 2*t.due + t.due/4 - t.paid
+		if c.op.writes && c.tooLate() {
+			err = failures[kv.Late]
+		} else {
+			err = c.pay(c.budget.store, more)
+		}
+		if err == nil {
+			t.paid += more
+			c.op.out = c.out
+			c.op.start = c.out.Mark()
+			done = c.server.Backend.Read(slot, &l.tx, &c.op)
+		}
+	}
+	c.budget.store.Adjust(c.budget.account, min(t.due-t.paid, 0))
+	if err == nil && !done && c.op.writes && t.due > hugePrice {
+		// That run does not count, so its reply must not be sent while this waits.
+		c.out.Rewind(c.op.start)
+		c.budget.cover(&c.replyLoan, 0)
+		err = c.pay(c.budget.hugeWrites, priceOfHuge(t.due))
+		if err == nil && c.tooLate() {
+			// It will stall nothing. If it paid all the same, its repeat would have to wait just as long, and be late too.
+			c.budget.hugeWrites.Adjust(c.budget.account, -priceOfHuge(t.due))
+			err = failures[kv.Late]
+		}
+		c.op.out = c.out
+		c.op.start = c.out.Mark()
+	}
+	// It may make a value long, and the next request's cost must be reckoned with that.
+	l.unsentCost += submitBatchCost
+	return done, err
+}
+
+// tooLate reports whether the request in hand can no longer start a write, so that paying for one is futile.
+func (c *conn) tooLate() bool { return c.startBy != 0 && c.server.Backend.Now() >= c.startBy }
+
+// tollFor returns the toll of a body, which was made from the given call.
+func tollFor(body command.Body, call *command.Call) toll {
+	switch body := body.(type) {
+	case *attempt:
+		return toll{} // A script pays as it goes.
+	case *transaction:
+		return toll{levied: true, args: 2 * body.keys, sent: body.bytes}
+	}
+	return toll{levied: true, args: len(call.Args), sent: call.Bytes()}
+}
+
+// isPlainWrite reports whether a body is known to be ordinary without being run.
+func isPlainWrite(body command.Body) bool {
+	call, isCall := body.(*command.Call)
+	if !isCall {
+		return false
+	}
+	switch call.Spec.Name {
+	case "cas.set", "cas.del", "set":
+		return len(call.Args) <= freeArgs && call.Bytes() <= freeWrittenBytes
+	}
+	return false
+}
+
+// runCall answers or submits the command in hand.
+func (c *conn) runCall(slot int) *wire.Error {
+	writes := c.call.Spec.Writes
+	done, err := c.executor.try(slot, &c.call, writes)
+	if !done {
+		c.executor.submit(job{slot: slot, body: &c.call, writes: writes, cost: c.call.Cost()})
+	}
+	return err
+}
+
+func (l *local) submit(j job) {
+	_, room := l.lineUp(j)
+	if !room {
+		l.conn.breakBatch()
+	} else if fillsBatch(len(l.unsent), l.unsentCost) {
+		l.submitUnsent()
+	}
+}
+
+// lineUp is the part of submit that never waits. It reports whether there is room for more requests.
+func (l *local) lineUp(j job) (s *submitted, room bool) {
+	c := l.conn
+	s = spareSubmitted.Get().(*submitted)
+	s.fill(c, j)
+	s.cost += l.likelyReply
+	l.likelyReply = 0
+	call, isCall := j.body.(*command.Call)
+	if isCall {
+		// The arguments lie in the input buffer, which is about to be used again.
+		s.arguments = s.call.CopyFrom(call, s.arguments)
+		s.op.body = &s.call
+	}
+	if c.terms.shared {
+		s.op.toll = tollFor(j.body, &c.call)
+	}
+	l.unsentCost += s.cost
+	l.unsent = append(l.unsent, &s.Request)
+	return s, c.keepPlace(s)
+}
+
+// keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
+func (c *conn) keepPlace(s *submitted) bool {
+	room := c.replies.enqueue(c.out, s)
+	c.outstandingNear(s.Slot).Add(1)
+	c.queued = true
+	return room
+}
+
+// submitBatch is how many requests may share one turn at the node's lock.
+const submitBatch = 64
+
+// submitBatchCost ends a batch early when its requests are large.
+const submitBatchCost = 512 << 10
+
+func fillsBatch(requests, cost int) bool { return requests == submitBatch || cost >= submitBatchCost }
+
+// submitter gives one connection's requests to the backend, in order and in batches.
+type submitter struct {
+	server *Server
+	sender *kv.Sender
+	// unsent is the requests that the backend has not been given yet.
+	unsent     []*kv.Request
+	unsentCost int
+	// heldBack counts the scripts that have been submitted with More since the last submission without.
+	heldBack int
+}
+
+func (b *submitter) submitUnsent() {
+	if len(b.unsent) == 0 {
+		b.unsentCost = 0
+		b.releaseHeldBack()
+		return
+	}
+	if b.server.turnstiles.closedGates.Load() > 0 {
+		b.releaseHeldBack()
+		b.unsent = slices.DeleteFunc(b.unsent, b.refusedAtGate)
+	}
+	b.heldBack = 0
+	backend := b.server.Backend
+	arrived, needsSender := backend.Now(), false
+	for _, req := range b.unsent {
+		req.Arrived = arrived
+		needsSender = needsSender || req.Sender != nil
+	}
+	if needsSender {
+		// The sender remembers the answer, which usually spares the backend from asking under its lock.
+		b.sender.Connected(backend.Now())
+	}
+	b.handOver()
+}
+
+// refusedAtGate makes a write wait while a script has closed its ensemble's gate. But a write with a
+// deadline shares its connection with other callers' writes to other ensembles, and its sender knows to
+// try again. So that one is soon refused, and then the result is true.
+func (b *submitter) refusedAtGate(req *kv.Request) bool {
+	turnstile := b.server.turnstileOf(req.Slot)
+	if req.Sender != nil {
+		turnstile.awaitGate()
+	}
+	if req.StartBy == 0 || turnstile.gateOpensSoon() {
+		return false
+	}
+	req.Finish(kv.Overloaded, 0)
+	return true
+}
+
+// releaseHeldBack makes the submission that More has promised.
+func (b *submitter) releaseHeldBack() {
+	if b.heldBack > 0 {
+		b.heldBack = 0
+		b.server.Backend.Submit(nil)
+	}
+}
+
+func (b *submitter) handOver() {
+	b.server.Backend.Submit(b.unsent)
+	b.unsentCost = 0
+	b.unsent = slices.Delete(b.unsent, 0, len(b.unsent))
+}
+
+// submitted is a request that the backend has been given.
+type submitted struct {
+	kv.Request
+	conn      *conn
+	arrived   time.Time
+	op        operation
+	call      command.Call
+	arguments []byte
+	reply     wire.Output
+	replyLoan fair.Loan
+	forwarded *Forwarded // in a gateway, where it contains this
+	// succeeded, unless nil, is set when the request turns out Done.
+	succeeded *bool
+	// guarded is set for the EXEC of a guarded transaction.
+	guarded  bool
+	audience audience
+	// watched is set if a redirect would part its client from a watch.
+	watched bool
+
+	outcome kv.Outcome
+	leader  quorum.NodeID
+
+	// These belong to the connection's replies.
+	next      *submitted
+	following wire.Output
+	cost      int
+	done      bool
+}
+
+// submittedBytes is about what a submitted request holds, apart from its arguments.
+const submittedBytes = 1 << 10
+
+var spareSubmitted = sync.Pool{New: func() any {
+	s := new(submitted)
+	s.init()
+	return s
+}}
+
+func (s *submitted) init() {
+	s.Op, s.op.out = &s.op, &s.reply
+	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
+		s.outcome, s.leader = outcome, leader
+		if outcome == kv.Moved || invitesResend(failures[outcome]) {
+			s.op.terms.refuse()
+		}
+		if a, isScripted := s.op.body.(*attempt); isScripted {
+			a.decide(answered)
+		}
+		s.op.body = nil // A script's draft has values that may since have been replaced.
+		s.conn.outstandingNear(s.Slot).Add(-1)
+		s.conn.replies.finished(s)
+	}
+}
+
+// fill makes s stand for the connection's request in hand.
+func (s *submitted) fill(c *conn, j job) {
+	s.conn = c
+	s.arrived = c.arrived
+	s.Slot = j.slot
+	s.Waited = max(c.waited()-freeWait, 0)
+	s.StartBy, s.Incarnation = c.startBy, c.incarnation
+	if j.writes && s.StartBy == 0 {
+		s.Sender = &c.sender
+	}
+	s.op.body, s.op.writes = j.body, j.writes
+	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
+	s.op.terms = c.terms
+	s.reply.RESP3 = c.resp3
+	s.succeeded = j.succeeded
+	s.guarded = j.guarded
+	s.audience = c.audience()
+	s.watched = c.mayLoseWatch(j.slot)
+	s.cost = j.cost + submittedBytes
+}
+
+// deliver writes the reply to a finished request and those that follow it, and recycles s.
+func (s *submitted) deliver(out *wire.Output, now time.Time) {
+	kind, err := s.op.kind(), s.op.err
+	switch s.outcome {
+	case kv.Done:
+	case kv.Moved:
+		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
+	case kv.Unknown:
+		kind, err = Write, failures[s.outcome]
+	default:
+		kind, err = Other, failures[s.outcome]
+	}
+	if s.outcome == kv.HungUp && s.conn.tunnelled.Load() {
+		err = errTunnelledWrite
+	}
+	if s.guarded && invitesResend(err) {
+		// As when a watched key has changed, the client must start again from WATCH.
+		s.reply.Rewind(wire.Mark{})
+		s.reply.NullArray()
+		err = nil
+	}
+	if err == nil {
+		out.Append(&s.reply)
+	} else {
+		s.conn.counters.errors[err.Code].Add(1)
+		out.Error(s.conn.putTo(s.audience, s.Slot, s.arrived, s.watched, err))
+	}
+	if s.succeeded != nil {
+		*s.succeeded = err == nil
+	}
+	out.Append(&s.following)
+	if err != nil || s.reply.Len() > 0 { // A script that runs again has no reply yet.
+		s.conn.counters.observe(kind, 1, now.Sub(s.arrived))
+	}
+	s.recycle()
+}
+
+func (s *submitted) recycle() {
+	const keepBytes, keepArgs = 2 << 10, 32
+	if cap(s.arguments) > keepBytes || cap(s.call.Args) > keepArgs {
+		s.arguments, s.call.Args = nil, nil
+	}
+	s.reply.Reset(keepBytes)
+	s.following.Reset(keepBytes)
+	s.op = operation{out: &s.reply}
+	s.Sender = nil
+	s.Waited = 0
+	s.More = false
+	s.replyLoan = 0
+	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
+	if s.forwarded != nil {
+		s.forwarded.recycle()
+		return
+	}
+	spareSubmitted.Put(s)
+}
+
+var failures = [...]*wire.Error{
+	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader, or its leader does not know the time; see tutti status"),
+	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
+	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time, or its deadline is on another clock"),
+	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),
+	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
+	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
+	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
+	kv.Restoring:  wire.Errorf(wire.ClusterDown, "the cluster is being restored from a backup"),
+	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which"),
+}
+
+func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {
+	node := state.Node(leader)
+	if node == nil || leader == s.Backend.Self() {
+		return failures[kv.Electing]
+	}
+	host, port := hostPort(node.ClientAddr)
+	return wire.Errorf(wire.Moved, "%d %s:%d", slot, host, port)
+}

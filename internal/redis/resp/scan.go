@@ -1,0 +1,296 @@
+package resp
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// maxScanCount bounds the work of one SCAN, much of which is done under a lock.
+const maxScanCount = 1000
+
+// maxScanMatching bounds a SCAN's count times the length of its pattern. Matching one key can take
+// the product of their lengths.
+const maxScanMatching = 32 * maxScanCount
+
+// perSurvey is the price of asking one ensemble.
+const perSurvey = 2 * time.Microsecond
+
+// survey is a read of a whole ensemble. It is a request like any other, so that SCAN and DBSIZE
+// agree with other commands on which keys have ended.
+type survey struct {
+	ensemble int
+	read     func(*kv.Txn)
+	outcome  kv.Outcome
+	leader   quorum.NodeID // if the outcome is Moved
+}
+
+// Run implements kv.Op.
+func (s *survey) Run(tx *kv.Txn) { s.read(tx) }
+
+// reader reads a node's keys for one connection, and waits for the result.
+type reader struct {
+	server *Server
+	// tx serves all of the connection's reads, so that they allocate nothing.
+	tx kv.Txn
+}
+
+// survey runs surveys side by side, and reports whether any had to wait for a commit. Clients are
+// being sent here for their ensembles, so one that fails must not be left out silently.
+func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wire.Error) {
+	var requests []*kv.Request
+	var finished sync.WaitGroup
+	r.tx.MayPass = false
+	for _, s := range surveys {
+		first, _ := slot.Range(s.ensemble, ensembles)
+		if r.server.Backend.Read(first, &r.tx, s) {
+			continue
+		}
+		finished.Add(1)
+		requests = append(requests, &kv.Request{Op: s, Slot: first, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+			s.outcome = outcome
+			s.leader = leader
+			finished.Done()
+		}})
+	}
+	for batch := range slices.Chunk(requests, submitBatch) {
+		r.server.Backend.Submit(batch)
+	}
+	finished.Wait()
+	for _, s := range surveys {
+		if s.outcome != kv.Done {
+			return true, wire.Errorf(wire.TryAgain, "ensemble %d is not being served at the moment", s.ensemble)
+		}
+	}
+	return len(requests) > 0, nil
+}
+
+// dbsize counts the keys of the ensembles that this node leads.
+func (l *local) dbsize() *wire.Error {
+	c := l.conn
+	c.settle()
+	leaders := c.server.Backend.Routes().Leaders
+	var surveys []*survey
+	var censuses []kv.Census
+	for ensemble, leader := range leaders {
+		if leader.Node == c.server.Backend.Self() {
+			i := len(censuses)
+			censuses = append(censuses, kv.Census{})
+			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
+		}
+	}
+	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perSurvey)); err != nil {
+		return err
+	}
+	if _, err := l.survey(len(leaders), surveys...); err != nil {
+		return err
+	}
+	return l.writeCount(censuses...)
+}
+
+// writeCount is charged for its time, since a census may have any number of keys to look at.
+func (l *local) writeCount(censuses ...kv.Census) *wire.Error {
+	c := l.conn
+	m := meter{budget: &c.budget}
+	defer m.settle()
+	keys := 0
+	for _, census := range censuses {
+		if !census.Known() {
+			if err := m.nextSlice(c.pay); err != nil {
+				return err
+			}
+		}
+		keys += census.Count()
+	}
+	c.out.Int(int64(keys))
+	return nil
+}
+
+type scanOptions struct {
+	pattern []byte
+	count   int
+	none    bool // the client wants a type that no key has
+}
+
+func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
+	o := scanOptions{pattern: []byte("*"), count: 10}
+	for ; len(args) > 0; args = args[2:] {
+		switch {
+		case len(args) < 2:
+			return o, command.ErrSyntax
+		case wire.Is(args[0], "match") && len(args[1]) <= kv.MaxKeyBytes:
+			o.pattern = args[1]
+		case wire.Is(args[0], "type"):
+			o.none = !wire.Is(args[1], "string")
+		case wire.Is(args[0], "count"):
+			n, ok := wire.ParseInt(args[1])
+			if !ok {
+				return o, command.ErrInteger
+			}
+			if o.count = int(min(n, maxScanCount)); n < 1 {
+				return o, command.ErrSyntax
+			}
+		default:
+			return o, command.ErrSyntax
+		}
+	}
+	o.count = min(o.count, maxScanMatching/max(len(o.pattern), 1))
+	return o, nil
+}
+
+func parseScan(args command.Args) (uint64, scanOptions, *wire.Error) {
+	cursor, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
+	if parseErr != nil {
+		return 0, scanOptions{}, wire.Errorf(wire.Err, "invalid cursor")
+	}
+	o, err := parseScanOptions(args[2:])
+	return cursor, o, err
+}
+
+// price is that of finding the keys.
+func (o scanOptions) price() time.Duration { return priceOfArgs(o.count) }
+
+// writeMatching writes a SCAN's reply, with the keys that match. It is charged for its time.
+func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire.Error {
+	c := l.conn
+	// stepsPerSlice is how many pairs of bytes can be compared in about a script.Slice.
+	const stepsPerSlice = 64 << 10
+	m := meter{budget: &c.budget}
+	defer m.settle()
+	matching, steps := keys[:0], 0
+	for _, key := range keys {
+		steps += len(key) * len(o.pattern)
+		if steps > stepsPerSlice {
+			steps = 0
+			if err := m.nextSlice(c.pay); err != nil {
+				return err
+			}
+		}
+		if !o.none && matches(o.pattern, key) {
+			matching = append(matching, key)
+		}
+	}
+	return c.writeScan(cursor, matching)
+}
+
+// ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
+// ScanPlaces, plus a place in that ensemble's table.
+const ScanPlaces = 1 << kv.MaxDepth
+
+// advanceCursor moves a cursor to the next place in its ensemble or, if that is zero, to the next ensemble.
+func advanceCursor(cursor uint64, next int) uint64 {
+	start := cursor - cursor%ScanPlaces
+	if next == 0 {
+		return start + ScanPlaces
+	}
+	return start + uint64(next)
+}
+
+func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {
+	out, start := c.out, c.out.Mark()
+	out.Array(2)
+	out.Text(strconv.FormatUint(cursor, 10))
+	out.Array(len(keys))
+	for _, key := range keys {
+		out.Value(key)
+	}
+	copied, shared := out.Since(start)
+	if !c.budget.cover(&c.replyLoan, copied+shared) {
+		out.Rewind(start)
+		return errNoBuffer
+	}
+	return nil
+}
+
+func (c *conn) scan(args command.Args) *wire.Error {
+	cursor, o, err := parseScan(args)
+	if err != nil {
+		return err
+	}
+	c.settle()
+	return c.executor.scan(cursor, o, args[2:])
+}
+
+// scan goes through the ensembles that this node leads.
+func (l *local) scan(cursor uint64, o scanOptions, _ command.Args) (err *wire.Error) {
+	c := l.conn
+	if err := c.pay(c.budget.store, o.price()); err != nil {
+		return err
+	}
+	routes := c.server.Backend.Routes()
+	end := uint64(len(routes.Leaders)) * ScanPlaces
+	var keys [][]byte
+	// A call may return few keys, so it stops at the first ensemble for which it has had to wait.
+	for left, waited := o.count, false; left > 0 && cursor < end && !waited; {
+		ensemble, next := cursor/ScanPlaces, 0
+		if routes.Leaders[ensemble].Node == c.server.Backend.Self() {
+			limit, earlier := left, len(keys)
+			read := func(tx *kv.Txn) {
+				keys = keys[:earlier]
+				next, left = tx.Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
+			}
+			waited, err = l.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
+			if err != nil {
+				return err
+			}
+		}
+		cursor = advanceCursor(cursor, next)
+	}
+	if cursor >= end {
+		cursor = 0
+	}
+	return l.writeMatching(cursor, keys, o)
+}
+
+// matches reports whether s fits one of Redis's glob patterns. Only the latest star is ever
+// tried again, so no pattern takes exponential time.
+func matches(pattern, s []byte) bool {
+	var afterStar, retry []byte
+	starred := false
+	for len(s) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			pattern = pattern[1:]
+			afterStar, retry, starred = pattern, s, true
+		} else if rest, ok := matchByte(pattern, s[0]); ok {
+			pattern, s = rest, s[1:]
+		} else if starred {
+			retry = retry[1:]
+			pattern, s = afterStar, retry
+		} else {
+			return false
+		}
+	}
+	return len(bytes.TrimLeft(pattern, "*")) == 0
+}
+
+// matchByte matches c against the first element of a pattern, and returns the other elements.
+func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
+	switch {
+	case len(pattern) == 0:
+		return nil, false
+	case pattern[0] == '\\' && len(pattern) > 1:
+		return pattern[2:], pattern[1] == c
+	case pattern[0] != '[':
+		return pattern[1:], pattern[0] == '?' || pattern[0] == c
+	}
+	class, negated := bytes.CutPrefix(pattern[1:], []byte("^"))
+	for len(class) > 0 && class[0] != ']' {
+		switch {
+		case class[0] == '\\' && len(class) > 1:
+			ok, class = ok || class[1] == c, class[2:]
+		case len(class) > 2 && class[1] == '-':
+			ok, class = ok || min(class[0], class[2]) <= c && c <= max(class[0], class[2]), class[3:]
+		default:
+			ok, class = ok || class[0] == c, class[1:]
+		}
+	}
+	return bytes.TrimPrefix(class, []byte("]")), ok != negated
+}

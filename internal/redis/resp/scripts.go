@@ -1,0 +1,156 @@
+package resp
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// This file has the commands for scripts. scripted.go runs them, and turns.go keeps them apart.
+
+var scriptKeys = command.Keys{First: 3, Last: 3, Step: 1, Counted: true}
+
+var (
+	evalSpec      = &command.Spec{Name: "eval", Arity: -3, Writes: true, Keys: scriptKeys}
+	evalSHASpec   = &command.Spec{Name: "evalsha", Arity: -3, Writes: true, Keys: scriptKeys}
+	evalROSpec    = &command.Spec{Name: "eval_ro", Arity: -3, Keys: scriptKeys}
+	evalSHAROSpec = &command.Spec{Name: "evalsha_ro", Arity: -3, Keys: scriptKeys}
+
+	scriptSpecs = []*command.Spec{evalSpec, evalSHASpec, evalROSpec, evalSHAROSpec}
+)
+
+var (
+	errNoScript     = wire.Errorf(wire.NoScript, "No matching script. Please use EVAL.")
+	errNegativeKeys = wire.Errorf(wire.Err, "Number of keys can't be negative")
+	errMissingKeys  = wire.Errorf(wire.Err, "Number of keys can't be greater than number of args")
+)
+
+func isScript(call *command.Call) bool { return slices.Contains(scriptSpecs, call.Spec) }
+
+func bySHA(call *command.Call) bool { return call.Spec == evalSHASpec || call.Spec == evalSHAROSpec }
+
+// scriptSlot is Call.Slot for a script, which may have no keys.
+func scriptSlot(call *command.Call) (int, *wire.Error) {
+	keys, isNumber := wire.ParseInt(call.Args[2])
+	switch {
+	case !isNumber:
+		return 0, command.ErrInteger
+	case keys < 0:
+		return 0, errNegativeKeys
+	case keys > int64(len(call.Args)-scriptKeys.First):
+		return 0, errMissingKeys
+	case keys == 0:
+		return command.NoSlot, nil
+	}
+	return call.Slot()
+}
+
+// eval serves the script in hand.
+func (c *conn) eval(slot int) *wire.Error {
+	done, err := c.executor.tryScripts(slot, c.call.Spec.Writes, nil)
+	if done {
+		return err
+	}
+	if err := c.executor.spellOut(); err != nil {
+		return err
+	}
+	return c.runCall(slot)
+}
+
+// tryScripts runs only scripts without keys, for which a gateway needs no node.
+func (g *forwarder) tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error) {
+	if slot != command.NoSlot {
+		return false, nil
+	}
+	return true, newScripted(g.conn, slot, writes, t).serve()
+}
+
+// spellOut makes the call in hand carry the text of its script. A gateway forwards every script like
+// that, so it does not matter what a node has cached, or which node leads.
+func (g *forwarder) spellOut() *wire.Error {
+	c := g.conn
+	call := &c.call
+	if !bySHA(call) {
+		_, err := c.load(call.Args[1], false)
+		return err
+	}
+	known := c.server.scripts.BySHA(call.Args[1])
+	if known == nil {
+		return errNoScript
+	}
+	if call.Spec.Writes {
+		call.Spec = evalSpec
+	} else {
+		call.Spec = evalROSpec
+	}
+	call.Args[0] = []byte(call.Spec.Name)
+	call.Args[1] = known.Source
+	return nil
+}
+
+// load makes sure that a script is cached. Loaded says that the client has asked for that.
+func (c *conn) load(source []byte, loaded bool) (*script.Script, *wire.Error) {
+	compiled := c.server.scripts.BySource(source)
+	if compiled != nil && !loaded {
+		return compiled, nil
+	}
+	if compiled == nil {
+		s := newScripted(c, command.NoSlot, false, nil)
+		defer s.end()
+		var err *wire.Error
+		compiled, err = s.compile(source)
+		if err != nil {
+			return nil, err
+		}
+	}
+	c.server.scripts.Add(compiled, loaded)
+	return compiled, nil
+}
+
+// script serves SCRIPT, which concerns only the node or the gateway that receives it.
+func (c *conn) script(args command.Args) *wire.Error {
+	var word wire.Word
+	switch sub, rest := string(word.Lower(args[1])), args[2:]; {
+	case sub == "load" && len(rest) == 1:
+		// Read-only credentials must not be able to push out what others have loaded.
+		// If the role is not known, the script is cached as if by EVAL.
+		mayWrite, _ := c.executor.mayWrite()
+		compiled, err := c.load(rest[0], mayWrite)
+		if err != nil {
+			return err
+		}
+		c.out.Text(compiled.SHA)
+	case sub == "exists" && len(rest) > maxDescribed:
+		return errManyNames
+	case sub == "exists" && len(rest) > 0:
+		c.out.Array(len(rest))
+		for _, sha := range rest {
+			c.out.Flag(c.server.scripts.BySHA(sha) != nil)
+		}
+	case sub == "flush" && len(rest) <= 1:
+		err := flushScripts(&c.server.scripts, rest, c.executor.mayWrite)
+		return confirm(c.out, err)
+	case sub == "kill" && len(rest) == 0:
+		return wire.Errorf(wire.Custom, "NOTBUSY No scripts in execution right now.")
+	default:
+		return errSubcommand(args)
+	}
+	return nil
+}
+
+func flushScripts(cache *script.Cache, options command.Args, mayWrite func() (bool, *wire.Error)) *wire.Error {
+	if len(options) > 0 && !wire.Is(options[0], "sync") && !wire.Is(options[0], "async") {
+		return wire.Errorf(wire.Err, "SCRIPT FLUSH only support SYNC|ASYNC option")
+	}
+	allowed, err := mayWrite()
+	if err != nil {
+		return err
+	}
+	if !allowed {
+		return wire.Errorf(wire.NoPerm, "these credentials are read-only, and may not flush scripts")
+	}
+	cache.Flush()
+	return nil
+}

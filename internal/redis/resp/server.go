@@ -1,0 +1,360 @@
+// Package resp serves clients in the protocol of Redis Cluster.
+//
+// A connection has one goroutine, which reads a batch of requests, answers on the spot all
+// that need no waiting, submits the rest, and sends the replies in one write. When a submitted
+// request finishes, a short-lived goroutine sends its reply and those that waited behind it.
+// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor.
+// Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
+package resp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/script"
+)
+
+// Backend is the node behind the server.
+type Backend interface {
+	Self() quorum.NodeID
+	// Now reads a clock that starts afresh in each Incarnation, which is one run of one node.
+	Now() mono.Time
+	Incarnation() quorum.Boot
+	Meta() *meta.State
+	// Confirmed reports whether Meta, read afterwards, is known not to come from an old disk.
+	// Until then neither its views nor its revision may be shown.
+	Confirmed() bool
+	// Routes returns the same pointer until something changes.
+	Routes() *meta.Routes
+	// Prefetch is told what the next few requests will use.
+	Prefetch(hints []kv.Hint)
+	// Read runs op at once, and reports whether it changed nothing and its result is final.
+	// Otherwise nothing has happened, and op must be submitted.
+	Read(slot int, tx *kv.Txn, op kv.Op) bool
+	// Submit starts requests, in order. A later Read or Submit of the same keys takes effect after them.
+	Submit(requests []*kv.Request)
+}
+
+// Config is what a Server needs. It has either a Backend or a Gateway, and the rest may be left zero.
+type Config struct {
+	Backend Backend
+	Gateway Gateway
+	// Authenticate checks credentials on a node. If it is nil, every client is an administrator.
+	Authenticate func(user, password string) auth.Role
+	// Guesses paces the calls of Authenticate. A node's ports should share one.
+	Guesses *auth.GuessLimiter
+	Log     *slog.Logger
+	// FellowTLS is for opening tunnels to other nodes, if their client ports use TLS.
+	FellowTLS *tls.Config
+	// Version is Tutti's own, for INFO.
+	Version string
+	// MaxConnections defaults to 20,000.
+	MaxConnections int
+	// BufferBytes is the memory that all connections share for large requests, transactions
+	// and deep pipelines. It defaults to 128 MiB.
+	BufferBytes int64
+	// Ledger is given by a gateway, which charges its callers for more.
+	Ledger *fair.Ledger
+	// Patience is how long a client may take to authenticate, to finish sending a large
+	// request or transaction, or to accept a reply. It defaults to 15 s.
+	Patience time.Duration
+}
+
+// Server answers clients.
+type Server struct {
+	Config
+	started    time.Time
+	clockID    string // the backend's incarnation, as clients see it
+	unserved   flags  // commands with any of these are refused
+	resources  *resources
+	scripts    script.Cache
+	turnstiles turnstiles
+	topology   atomic.Pointer[topology]
+	closing    atomic.Bool
+	closedAt   atomic.Pointer[time.Time] // set before closing
+	running    sync.WaitGroup
+	rejections atomic.Int32 // under way
+	// life ends when the shutdown begins.
+	life    context.Context
+	endLife context.CancelFunc
+
+	mu          sync.Mutex
+	listeners   []net.Listener
+	conns       map[*conn]struct{}
+	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
+	byAddress   map[netip.Addr]held
+	tunnelled   int // the sum of that part of byAddress
+	strangers   strangers
+	tunnels     int   // open or being opened
+	past        Stats // of everything but the open connections
+	recent      Stats
+	recentUntil time.Time
+}
+
+// NewServer returns a server that is ready to Serve.
+func NewServer(c Config) *Server {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.Guesses == nil {
+		c.Guesses = auth.NewGuessLimiter(c.Log)
+	}
+	if c.Ledger == nil {
+		c.Ledger = fair.NewLedger()
+	}
+	c.Version = cmp.Or(c.Version, "unknown")
+	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
+	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
+	c.Patience = cmp.Or(c.Patience, 15*time.Second)
+	s := &Server{Config: c, started: time.Now(), conns: make(map[*conn]struct{}), evicted: make(map[*conn]struct{})}
+	s.byAddress = make(map[netip.Addr]held)
+	s.life, s.endLife = context.WithCancel(context.Background())
+	if c.Backend != nil {
+		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
+	}
+	if c.Gateway != nil {
+		s.unserved = nodesOnly
+	}
+	s.resources = newResources(c)
+	s.turnstiles.ledger = c.Ledger
+	return s
+}
+
+// firstRole returns the role of a client that has not logged in.
+func (s *Server) firstRole() auth.Role {
+	if s.checksPasswords() {
+		return auth.None
+	}
+	return auth.Admin
+}
+
+func (s *Server) checksPasswords() bool {
+	if s.Gateway != nil {
+		return s.Gateway.ChecksPasswords()
+	}
+	return s.Authenticate != nil
+}
+
+// Serve accepts clients until l is closed. It returns nil if Shutdown closed it.
+func (s *Server) Serve(l net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	if s.closing.Load() {
+		l.Close()
+	}
+	for failing := false; ; {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(socket)
+		case s.closing.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			if !failing {
+				s.Log.Warn("cannot accept clients; check the limit on open files", "error", err)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		failing = err != nil
+	}
+}
+
+// admit serves a new connection, or turns it away. Nobody is turned away for a stranger's sake:
+// the stranger loses its place instead. While admit waits for that, others wait to be accepted.
+func (s *Server) admit(socket net.Conn) {
+	for {
+		s.mu.Lock()
+		full := s.placesTaken() >= s.MaxConnections
+		var stranger *visit
+		if full || s.strangers.count >= maxStrangers {
+			stranger = s.strangers.firstToGo()
+		}
+		var hoarded *conn
+		if full && stranger == nil {
+			hoarded = s.hoardedPlace(auth.Source(socket.RemoteAddr().String()))
+		}
+		switch {
+		case s.closing.Load():
+			s.mu.Unlock()
+			s.reject(socket, "-TRYAGAIN this node is shutting down\r\n")
+			return
+		case stranger != nil && time.Since(stranger.began) < strangerGrace:
+			s.mu.Unlock()
+			time.Sleep(time.Millisecond)
+		case stranger != nil:
+			s.strangers.remove(stranger)
+			s.takePlace(stranger.conn)
+			s.mu.Unlock()
+			stranger.conn.cutOff()
+		case hoarded != nil:
+			s.takePlace(hoarded)
+			s.mu.Unlock()
+			hoarded.evict()
+		case full:
+			s.past.Rejected++
+			s.mu.Unlock()
+			s.reject(socket, "-ERR max number of clients reached\r\n")
+			return
+		default:
+			s.start(socket)
+			s.mu.Unlock()
+			return
+		}
+	}
+}
+
+// held counts the places of one address: for its own connections and the tunnels that they have opened,
+// and for connections that come from it through tunnels.
+type held struct{ direct, tunnelled int }
+
+// hold changes what an address holds. It is called with mu held.
+func (s *Server) hold(address netip.Addr, more held) {
+	h := s.byAddress[address]
+	h.direct += more.direct
+	h.tunnelled += more.tunnelled
+	s.tunnelled += more.tunnelled
+	s.byAddress[address] = h
+	if h == (held{}) {
+		delete(s.byAddress, address)
+	}
+}
+
+// count adds to what a connection's address holds, unless it has lost its place. It is called with mu held.
+func (s *Server) count(c *conn, places int) {
+	switch _, gone := s.evicted[c]; {
+	case gone:
+	case c.tunnelled.Load():
+		s.hold(c.address, held{tunnelled: places})
+	default:
+		s.hold(c.address, held{direct: places})
+	}
+}
+
+// takePlace frees the place of a connection that is about to be ended. Its address must not pay for it
+// again meanwhile. It is called with mu held.
+func (s *Server) takePlace(c *conn) {
+	s.count(c, -1)
+	s.evicted[c] = struct{}{}
+}
+
+// hoardedPlace returns a connection of another client that may have most of the places, or nil. A newcomer
+// has shown no password yet, so here a client is just an address. Tunnelled connections may all be the busiest
+// address's too, so they count with it, and the larger of those two parts pays. It is called with mu held.
+func (s *Server) hoardedPlace(newcomer netip.Addr) *conn {
+	var busiest netip.Addr
+	direct := 0
+	for address, h := range s.byAddress {
+		if address != newcomer && h.direct > direct {
+			busiest, direct = address, h.direct
+		}
+	}
+	own := s.byAddress[newcomer]
+	tunnelled := s.tunnelled - own.tunnelled
+	// The payer must be left with no less than the newcomer, or two would keep pushing each other out.
+	if direct+tunnelled <= s.MaxConnections/2 || max(direct, tunnelled)-1 <= own.direct+own.tunnelled {
+		return nil
+	}
+	pays := func(c *conn) bool { return !c.tunnelled.Load() && c.address == busiest }
+	if tunnelled > direct {
+		pays = func(c *conn) bool { return c.tunnelled.Load() && c.address != newcomer }
+	}
+	for c := range s.conns {
+		if _, gone := s.evicted[c]; pays(c) && !gone {
+			return c
+		}
+	}
+	return nil
+}
+
+// placesTaken counts what MaxConnections bounds. It is called with mu held.
+func (s *Server) placesTaken() int { return len(s.conns) - len(s.evicted) + s.tunnels }
+
+// start begins to serve a connection. It is called with mu held.
+func (s *Server) start(socket net.Conn) {
+	s.past.Accepted++
+	c := newConn(s, socket, s.past.Accepted)
+	s.conns[c] = struct{}{}
+	s.count(c, 1)
+	if c.role == auth.None {
+		c.visit = s.strangers.add(c)
+	}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if c.visit != nil {
+			s.strangers.remove(c.visit)
+		}
+		s.count(c, -1)
+		delete(s.evicted, c)
+		delete(s.conns, c)
+		c.counters.addTo(&s.past)
+	})
+}
+
+// maxRejections bounds the sockets that are open beyond MaxConnections, to be told why not.
+const maxRejections = 8
+
+func (s *Server) reject(socket net.Conn, reply string) {
+	if s.rejections.Add(1) > maxRejections {
+		s.rejections.Add(-1)
+		socket.Close()
+		return
+	}
+	go func() {
+		defer s.rejections.Add(-1)
+		defer socket.Close()
+		socket.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		socket.Write([]byte(reply))
+	}()
+}
+
+// Shutdown stops reading, answers every request that has been read, and closes the
+// connections. One that has sent WATCH is first given watchGrace to end its transaction.
+// If ctx ends first, it closes them at once and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.closedAt.CompareAndSwap(nil, new(time.Now()))
+	s.closing.Store(true)
+	s.endLife()
+	s.mu.Lock()
+	for _, l := range s.listeners {
+		l.Close()
+	}
+	for c := range s.conns {
+		c.socket.SetReadDeadline(time.Now())
+	}
+	s.mu.Unlock()
+
+	done := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for c := range s.conns {
+			go c.socket.Close() // under TLS this writes, and so may block
+		}
+		return ctx.Err()
+	}
+}

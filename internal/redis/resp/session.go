@@ -1,0 +1,189 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// redisVersion is the version that clients are told. From 8 on, rueidis would read the map
+// from CLUSTER SHARDS, which is several times larger than CLUSTER SLOTS.
+const redisVersion = "7.2.0"
+
+const maxClientName = 256
+
+var errWrongPass = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
+
+func (c *conn) hello(args command.Args) *wire.Error {
+	resp3 := c.resp3
+	if len(args) > 1 {
+		switch version, ok := wire.ParseInt(args[1]); {
+		case !ok:
+			return wire.Errorf(wire.Err, "Protocol version is not an integer or out of range")
+		case version != 2 && version != 3:
+			return wire.Errorf(wire.NoProto, "unsupported protocol version")
+		default:
+			resp3 = version == 3
+		}
+		if err := c.helloOptions(args[2:]); err != nil {
+			return err
+		}
+	}
+	if c.role == auth.None {
+		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
+	}
+	c.resp3, c.out.RESP3 = resp3, resp3
+	proto := 2
+	if resp3 {
+		proto = 3
+	}
+	writeMap(c.out, "server", "tutti", "version", redisVersion, "proto", proto, "id", int(c.id),
+		"mode", "cluster", "role", "master", "modules", []string{})
+	return nil
+}
+
+func (c *conn) helloOptions(options command.Args) (err *wire.Error) {
+	for err == nil && len(options) > 0 {
+		switch {
+		case wire.Is(options[0], "auth") && len(options) >= 3:
+			err, options = c.login(string(options[1]), string(options[2])), options[3:]
+		case wire.Is(options[0], "setname") && len(options) >= 2:
+			err, options = c.setName(options[1]), options[2:]
+		default:
+			// The option is not quoted, since it may be a misplaced password.
+			err = wire.Errorf(wire.Err, "Syntax error in HELLO option")
+		}
+	}
+	return err
+}
+
+func (c *conn) auth(args command.Args) *wire.Error {
+	var err *wire.Error
+	switch len(args) {
+	case 2:
+		err = c.login("default", string(args[1]))
+	case 3:
+		err = c.login(string(args[1]), string(args[2]))
+	default:
+		err = command.ErrSyntax
+	}
+	return confirm(c.out, err) // The login may have started a new output.
+}
+
+func (s *session) setName(name []byte) *wire.Error {
+	if len(name) > maxClientName || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
+	}
+	s.name = string(name)
+	return nil
+}
+
+// client serves CLIENT.
+func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args command.Args) *wire.Error {
+	var word wire.Word
+	switch sub, n := string(word.Lower(args[1])), len(args)-2; {
+	case sub == "id" && n == 0:
+		out.Int(int64(id))
+	case sub == "setname" && n == 1:
+		return confirm(out, s.setName(args[2]))
+	case sub == "getname" && n == 0 && s.name == "":
+		out.Null()
+	case sub == "getname" && n == 0:
+		out.Text(s.name)
+	case sub == "info" && n == 0:
+		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
+	case sub == "setinfo" && n == 2:
+		if wire.Is(args[2], "lib-name") {
+			s.ioredis = bytes.HasPrefix(args[3], []byte("ioredis"))
+			s.otherLibrary = !s.ioredis
+		}
+		out.OK()
+	case sub == "maint_notifications" && n > 0:
+		// Maintenance is never announced in earnest, so no client should count on that.
+		s.wantsNotices = wire.Is(args[2], "on")
+		return errSubcommand(args)
+	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
+		out.OK()
+	case sub == "tracking" && n > 0:
+		// rueidis will not connect without OPTIN. It promises nothing until the client opts
+		// in with CLIENT CACHING.
+		optIn := n == 2 && wire.Is(args[2], "on") && wire.Is(args[3], "optin")
+		if !optIn && !wire.Is(args[2], "off") {
+			return errCaching
+		}
+		out.OK()
+	case sub == "caching" && n == 1:
+		// rueidis ignores this error and would cache the read behind it, so that fails too.
+		s.caching = true
+		return errCaching
+	default:
+		return errSubcommand(args)
+	}
+	return nil
+}
+
+func selectDatabase(out *wire.Output, args command.Args) *wire.Error {
+	if string(args[1]) != "0" {
+		return wire.Errorf(wire.Err, "SELECT is not allowed in cluster mode")
+	}
+	return confirm(out, nil)
+}
+
+// agree answers the commands that change nothing here, where only leaders serve.
+func agree(out *wire.Output, _ command.Args) *wire.Error { return confirm(out, nil) }
+
+func (c *conn) quit(command.Args) *wire.Error {
+	c.quitting = true
+	return confirm(c.out, nil)
+}
+
+func (c *conn) reset(command.Args) *wire.Error {
+	c.resetSession()
+	c.out.RESP3 = false
+	c.out.Status("RESET")
+	return nil
+}
+
+// confirm replies OK unless there is an error.
+func confirm(out *wire.Output, err *wire.Error) *wire.Error {
+	if err == nil {
+		out.OK()
+	}
+	return err
+}
+
+// writeMap writes alternating names and values.
+func writeMap(out *wire.Output, pairs ...any) {
+	out.Map(len(pairs) / 2)
+	writeEach(out, pairs)
+}
+
+// writeArray writes a reply that is not worth encoding by hand.
+func writeArray(out *wire.Output, items ...any) {
+	out.Array(len(items))
+	writeEach(out, items)
+}
+
+func writeEach(out *wire.Output, items []any) {
+	for _, item := range items {
+		switch item := item.(type) {
+		case string:
+			out.Text(item)
+		case int:
+			out.Int(int64(item))
+		case []string:
+			out.Array(len(item))
+			for _, s := range item {
+				out.Text(s)
+			}
+		case func():
+			item()
+		default:
+			panic(fmt.Sprintf("resp: cannot encode %T", item))
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package resp
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// Kind sorts commands by what they cost.
+type Kind uint8
+
+const (
+	// Read is a command that only reads keys.
+	Read Kind = iota
+	// Write is a command that changed keys, or timed out trying.
+	Write
+	// Refusal is a write that changed nothing, because its condition did not hold.
+	Refusal
+	// Other is a command that touched no key: a handshake, say, or a redirect or other error.
+	Other
+	// Kinds is the number of kinds.
+	Kinds
+)
+
+func (k Kind) String() string { return [Kinds]string{"read", "write", "refusal", "other"}[k] }
+
+// Stats counts since the server was made, but for the gauges.
+type Stats struct {
+	// Connections and BufferBytes are gauges. BufferBytes is the part of the budget in use.
+	Connections int
+	BufferBytes int64
+	// Tunnels is a gauge too, of the connections that are being passed on to other nodes.
+	Tunnels int
+	// Rejected connections came beyond MaxConnections. Dropped ones were closed for malformed
+	// input, for slowness, for want of memory or for not authenticating.
+	Accepted, Rejected, Dropped uint64
+	// Commands measures from reading a request until its reply is next to be sent.
+	Commands [Kinds]Histogram
+	// Errors counts error replies; an index i is named by wire.Code(i).String().
+	Errors [wire.Codes]uint64
+}
+
+// Buckets is the length of a Histogram.
+const Buckets = 19
+
+// Histogram counts durations. Counts[i] is of those below Bound(i) and in no earlier bucket;
+// the last bucket also takes all longer ones.
+type Histogram struct {
+	Counts [Buckets]uint64
+	Sum    time.Duration
+}
+
+const firstBound = 16 * time.Microsecond
+
+// Bound returns where a bucket ends: 16 µs for the first, doubling up to about 4 s.
+func Bound(bucket int) time.Duration { return firstBound << bucket }
+
+// Count returns the number of durations.
+func (h Histogram) Count() (n uint64) {
+	for _, c := range h.Counts {
+		n += c
+	}
+	return n
+}
+
+// Stats adds up the counters of all connections.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sumStats()
+}
+
+// recentStats is Stats for INFO, which some clients send on every new connection. A sum is
+// reused for a hundred times as long as it took, so a storm of connections cannot make it costly.
+func (s *Server) recentStats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if began := time.Now(); began.After(s.recentUntil) {
+		s.recent = s.sumStats()
+		s.recentUntil = began.Add(min(100*time.Since(began), time.Second))
+	}
+	return s.recent
+}
+
+func (s *Server) sumStats() Stats {
+	stats := s.past
+	stats.Connections, stats.BufferBytes = len(s.conns), int64(s.resources.memory.Lent())
+	stats.Tunnels = s.tunnels
+	for c := range s.conns {
+		c.counters.addTo(&stats)
+	}
+	return stats
+}
+
+// counters belong to one connection, so counting shares no cache line with another.
+type counters struct {
+	commands [Kinds]struct {
+		counts [Buckets]atomic.Uint64
+		sum    atomic.Int64
+	}
+	errors  [wire.Codes]atomic.Uint64
+	dropped atomic.Bool
+}
+
+// observe records n commands that each took d.
+func (c *counters) observe(kind Kind, n int, d time.Duration) {
+	h := &c.commands[kind]
+	h.counts[min(bits.Len64(uint64(d/firstBound)), Buckets-1)].Add(uint64(n))
+	h.sum.Add(int64(n) * int64(d))
+}
+
+func (c *counters) addTo(s *Stats) {
+	for kind := range c.commands {
+		h := &c.commands[kind]
+		s.Commands[kind].Sum += time.Duration(h.sum.Load())
+		for i := range h.counts {
+			s.Commands[kind].Counts[i] += h.counts[i].Load()
+		}
+	}
+	for code := range c.errors {
+		s.Errors[code] += c.errors[code].Load()
+	}
+	if c.dropped.Load() {
+		s.Dropped++
+	}
+}

@@ -1,0 +1,66 @@
+package clients
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// rawConn speaks the protocol with no library in between.
+type rawConn struct {
+	net.Conn
+	replies *bufio.Reader
+}
+
+func dialRaw(t *testing.T, addr string) rawConn {
+	t.Helper()
+	c, err := net.Dial("tcp", addr)
+	devtest.Must(t, err)
+	t.Cleanup(func() { c.Close() })
+	c.SetDeadline(time.Now().Add(devtest.Patience))
+	return rawConn{c, bufio.NewReaderSize(c, 256)}
+}
+
+func encode(words ...string) []byte {
+	b := fmt.Appendf(nil, "*%d\r\n", len(words))
+	for _, word := range words {
+		b = fmt.Appendf(b, "$%d\r\n%s\r\n", len(word), word)
+	}
+	return b
+}
+
+// reply reads one reply, flattened into its elements. Each starts with its type's character.
+func (c rawConn) reply(t *testing.T) (elements []string) {
+	t.Helper()
+	for missing := 1; missing > 0; missing-- {
+		line, err := c.replies.ReadString('\n')
+		devtest.Must(t, err)
+		line = strings.TrimSuffix(line, "\r\n")
+		switch n, _ := strconv.Atoi(line[1:]); {
+		case line[0] == '$' && n >= 0:
+			body := make([]byte, n+2)
+			_, err = io.ReadFull(c.replies, body)
+			devtest.Must(t, err)
+			line = "$" + strconv.Quote(string(body[:n]))
+		case line[0] == '*' || line[0] == '~':
+			missing += max(n, 0)
+		case line[0] == '%':
+			missing += 2 * n
+		}
+		elements = append(elements, line)
+	}
+	return elements
+}
+
+func (c rawConn) do(t *testing.T, words ...string) []string {
+	t.Helper()
+	c.Write(encode(words...))
+	return c.reply(t)
+}

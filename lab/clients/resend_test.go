@@ -1,0 +1,221 @@
+package clients
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/gateway"
+	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// batchers send one "pipeline" or "transaction" through a stock client at its default settings.
+var batchers = map[string]func(t *testing.T, addr, batch string, commands ...string){
+	"go-redis": func(t *testing.T, addr, batch string, commands ...string) {
+		c := redis.NewClient(&redis.Options{Addr: addr})
+		defer c.Close()
+		batchGoRedis(t, c, batch, commands)
+	},
+	"go-redis cluster": func(t *testing.T, addr, batch string, commands ...string) {
+		batchGoRedis(t, newGoRedis(t, []string{addr}, false), batch, commands)
+	},
+	"rueidis": func(t *testing.T, addr, batch string, commands ...string) {
+		c := newRueidis(t, []string{addr}, false)
+		var all rueidis.Commands
+		for _, command := range commands {
+			words := strings.Fields(command)
+			all = append(all, c.B().Arbitrary(words[0]).Keys(words[1]).Build())
+		}
+		if batch == "transaction" {
+			all = slices.Concat(rueidis.Commands{c.B().Multi().Build()}, all, rueidis.Commands{c.B().Exec().Build()})
+		}
+		c.DoMulti(devtest.Context(t), all...)
+	},
+}
+
+func batchGoRedis(t *testing.T, c redis.UniversalClient, batch string, commands []string) {
+	p := c.Pipeline()
+	if batch == "transaction" {
+		p = c.TxPipeline()
+	}
+	for _, command := range commands {
+		words := strings.Fields(command)
+		p.Do(t.Context(), words[0], words[1])
+	}
+	p.Exec(devtest.Context(t))
+}
+
+// stubNode has the real server for clients, in front of one ensemble that does as the test says.
+type stubNode struct {
+	id   quorum.NodeID
+	addr string
+	born time.Time
+
+	mu     sync.Mutex
+	routes *meta.Routes
+	table  kv.Table
+	// writes counts those that have applied.
+	writes int
+	// fate decides the outcome of a request, which applies if that is Done or Unknown.
+	fate func(slot int) kv.Outcome
+}
+
+// startStubs returns nodes that serve everything, and all say that the first is the leader.
+func startStubs(t *testing.T, count int) []*stubNode {
+	var nodes []*stubNode
+	var listeners []net.Listener
+	ensemble := &meta.Ensemble{}
+	records := []meta.Record{&meta.Cluster{Ensembles: 1}, ensemble}
+	for i := range count {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		devtest.Must(t, err)
+		n := &stubNode{id: quorum.NodeID(i + 1), addr: l.Addr().String(), born: time.Now(), fate: func(int) kv.Outcome { return kv.Done }}
+		nodes, listeners = append(nodes, n), append(listeners, l)
+		ensemble.View.Old = append(ensemble.View.Old, n.id)
+		records = append(records, &meta.Node{ID: n.id, ClientAddr: n.addr})
+	}
+	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	for i, n := range nodes {
+		n.routes = &meta.Routes{State: state, Leaders: []meta.Route{{Node: 1, Epoch: 1}}}
+		server := resp.NewServer(resp.Config{Backend: n})
+		go server.Serve(listeners[i])
+		t.Cleanup(func() { server.Shutdown(context.Background()) })
+	}
+	return nodes
+}
+
+func (n *stubNode) with(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f()
+}
+
+func (n *stubNode) Self() quorum.NodeID           { return n.id }
+func (n *stubNode) Now() mono.Time                { return mono.Time(time.Since(n.born)) + 1 }
+func (n *stubNode) Incarnation() quorum.Boot      { return quorum.Boot(n.id) }
+func (n *stubNode) Meta() *meta.State             { return n.Routes().State }
+func (n *stubNode) Confirmed() bool               { return true }
+func (n *stubNode) Prefetch([]kv.Hint)            {}
+func (n *stubNode) Read(int, *kv.Txn, kv.Op) bool { return false }
+
+func (n *stubNode) Routes() (r *meta.Routes) {
+	n.with(func() { r = n.routes })
+	return r
+}
+
+func (n *stubNode) Submit(requests []*kv.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, req := range requests {
+		outcome := n.fate(req.Slot)
+		if outcome == kv.Done || outcome == kv.Unknown {
+			var tx kv.Txn
+			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: 1_800_000_000_000_000})
+			req.Op.Run(&tx)
+			for _, change := range tx.Changes() {
+				n.table.Apply(change)
+			}
+			n.writes += min(len(tx.Changes()), 1)
+		}
+		req.Finish(outcome, n.routes.Leaders[0].Node)
+	}
+}
+
+// wayTo returns the address of a node, or of a new gateway in front of it.
+func (n *stubNode) wayTo(t *testing.T, way string) string {
+	if way == "node" {
+		return n.addr
+	}
+	g, err := gateway.Start(gateway.Config{Addrs: []string{n.addr}, Listen: "127.0.0.1:0"})
+	devtest.Must(t, err)
+	t.Cleanup(func() { g.Stop() })
+	return g.Addrs()[0]
+}
+
+func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
+	sick := slot.Of("sick")
+	cases := []struct {
+		name, batch string
+		commands    []string
+		fate        kv.Outcome
+	}{
+		{"no majority first", "pipeline", []string{"GET sick", "INCR well"}, kv.NoQuorum},
+		{"no majority last", "pipeline", []string{"INCR well", "GET sick"}, kv.NoQuorum},
+		{"overload first", "pipeline", []string{"INCR sick", "INCR well"}, kv.Overloaded},
+		{"timeout", "pipeline", []string{"INCR sick", "GET well"}, kv.Unknown},
+		{"timeout of a transaction", "transaction", []string{"INCR sick", "GET sick"}, kv.Unknown},
+	}
+	for name, send := range batchers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// A gateway takes 1.4 s to give up, so the cases run side by side.
+			var running sync.WaitGroup
+			defer running.Wait()
+			for _, c := range cases {
+				for _, way := range []string{"node", "gateway"} {
+					running.Go(func() {
+						t.Run(c.name+" at a "+way, func(t *testing.T) {
+							n := startStubs(t, 1)[0]
+							n.with(func() {
+								n.fate = func(at int) kv.Outcome {
+									if at == sick {
+										return c.fate
+									}
+									return kv.Done
+								}
+							})
+							addr, writes := n.wayTo(t, way), 0
+							// On a busy machine a gateway may run out of time before anything has applied.
+							for try := 0; try < 3 && writes == 0; try++ {
+								send(t, addr, c.batch, c.commands...)
+								n.with(func() { writes = n.writes })
+							}
+							if writes != 1 {
+								t.Errorf("%d writes applied, of one that was asked for", writes)
+							}
+						})
+					})
+				}
+			}
+		})
+	}
+}
+
+func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
+	for _, c := range callers {
+		// These are the clients that are listed for use without a gateway.
+		if !slices.Contains([]string{"go-redis cluster", "rueidis", "redis-py cluster", "ioredis cluster"}, c.name) {
+			continue
+		}
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			ctx, nodes := devtest.Context(t), startStubs(t, 2)
+			old, heir := nodes[0], nodes[1]
+			send := c.open(t, old.addr)
+			_, err := send(ctx, "INCR", "k")
+			devtest.Must(t, err)
+			old.with(func() { old.fate = func(int) kv.Outcome { return kv.NoQuorum } })
+			heir.with(func() {
+				heir.routes = &meta.Routes{State: heir.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}
+			})
+			devtest.Must(t, devcluster.Until(ctx, 10*time.Millisecond, func() error {
+				_, err := send(ctx, "INCR", "k")
+				return err
+			}))
+		})
+	}
+}

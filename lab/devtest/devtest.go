@@ -1,0 +1,150 @@
+// Package devtest gives tests a freshly built tutti binary and local clusters of it.
+// A package that uses it declares:
+//
+//	func TestMain(m *testing.M) { devtest.Main(m) }
+package devtest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/views"
+)
+
+// Patience bounds a wait for something that must happen. It is there to end a test that
+// hangs, not to measure, so it allows for a small and busy machine.
+const Patience = 2 * time.Minute
+
+var binDir string
+
+// Main runs a package's tests, and removes the binary that they built.
+func Main(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "tutti-bin-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+// Binary builds cmd/tutti with the tag lab, once for the test process, with the race detector if the test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binDir == "" {
+		t.Fatal("call devtest.Main from TestMain")
+	}
+	path, err := build()
+	Must(t, err)
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	gomod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env: %w", err)
+	}
+	path := filepath.Join(binDir, "tutti")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags=lab", fmt.Sprint("-race=", raceEnabled()), "-o", path, "./cmd/tutti")
+	cmd.Dir = filepath.Dir(strings.TrimSpace(string(gomod)))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, out)
+	}
+	touchSources(cmd.Dir)
+	return path, nil
+})
+
+// touchSources lists the binary's source directories, which makes them inputs of the test:
+// otherwise go test would reuse a cached pass after they changed.
+func touchSources(root string) {
+	for _, dir := range []string{"cmd", "client", "internal", "lab"} {
+		_ = filepath.WalkDir(filepath.Join(root, dir), func(string, fs.DirEntry, error) error { return nil })
+	}
+}
+
+func raceEnabled() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// Context ends with the test, or after Patience.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Must ends the test if err is not nil.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// WithoutYes repeats a "tutti recover --lost" for as long as it asks for --yes, which it does while the other nodes
+// are slow to answer. Any other error ends the test.
+func WithoutYes(t testing.TB, markLost func() error) {
+	t.Helper()
+	var err error
+	Must(t, devcluster.Until(Context(t), 50*time.Millisecond, func() error {
+		if err = markLost(); err != nil && strings.Contains(err.Error(), "again with --yes") {
+			return err
+		}
+		return nil
+	}))
+	Must(t, err)
+}
+
+// Launch is devcluster.Launch, with the binary, a temporary directory and 32 ensembles as
+// defaults. The nodes are killed with the test, which fails if any has panicked or raced, or
+// has shown a view going backwards. A failed test prints the ends of their logs.
+func Launch(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
+	t.Helper()
+	cfg.Binary = Binary(t)
+	if cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
+	if cfg.Ensembles == 0 {
+		cfg.Ensembles = 32
+	}
+	c, err := devcluster.Launch(Context(t), cfg)
+	Must(t, err)
+	stopWatching := views.Watch(c, 100*time.Millisecond)
+	t.Cleanup(func() {
+		shown := stopWatching()
+		c.Kill()
+		for _, err := range []error{shown.Err(), c.Crashes()} {
+			if err != nil {
+				t.Error(err)
+			}
+		}
+		for _, n := range append(c.Nodes(), c.Gateways()...) {
+			if t.Failed() {
+				t.Logf("the log of %s ends:\n%s", n, n.LogTail(20))
+			}
+		}
+	})
+	return c
+}
+
+// Start is Launch, then init, and returns when the cluster is healthy.
+func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
+	t.Helper()
+	c := Launch(t, cfg)
+	if !c.Resumed() {
+		Must(t, c.Init(Context(t)))
+	}
+	Must(t, c.WaitHealthy(Context(t)))
+	return c
+}

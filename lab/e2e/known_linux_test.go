@@ -1,0 +1,142 @@
+//go:build clients
+
+// The flood here would disturb the tests that run beside it, so it has the tag that keeps it out of go test ./...
+
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// shareOneCore confines the arena's nodes to a core, with some programs that never rest.
+func (a arena) shareOneCore(t *testing.T, programs int) {
+	var allowed, one unix.CPUSet
+	devtest.Must(t, unix.SchedGetaffinity(0, &allowed))
+	for core := 0; one.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	var pids []int
+	for _, n := range a.cluster.Nodes() {
+		pids = append(pids, n.PID())
+	}
+	for range programs {
+		busy := exec.CommandContext(t.Context(), "sh", "-c", "while kill -0 $PPID; do :; done")
+		devtest.Must(t, busy.Start())
+		t.Cleanup(func() { _ = busy.Wait() })
+		pids = append(pids, busy.Process.Pid)
+	}
+	for _, pid := range pids {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		devtest.Must(t, err)
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, &one) // It may have ended.
+		}
+	}
+}
+
+func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
+	knownbug.Allow(t, "S8", holdBesideAFlood(t, func(connection int) []byte {
+		return request("SET", fmt.Sprint("large", connection%64), megabyte)
+	}))
+}
+
+// A busy core brings the peak down to what a test can send.
+func TestKnownA7SomeWritesFailAtThePeakOfOrdinaryOnes(t *testing.T) {
+	knownbug.Allow(t, "A7", holdBesideAFlood(t, func(connection int) (pipeline []byte) {
+		for i := range 50 {
+			pipeline = append(pipeline, request("SET", fmt.Sprint("small", connection, ".", i), megabyte[:200])...)
+		}
+		return pipeline
+	}))
+}
+
+// holdBesideAFlood returns the error of a hold that failed while each of many connections repeated its requests.
+func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error {
+	// newArena wants leaders that stay where they are, and those of a new cluster may not.
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 5, Ensembles: greedEnsembles})
+	gateway, err := cluster.AddGateway(devtest.Context(t))
+	devtest.Must(t, err)
+	a := arena{cluster: cluster, process: gateway}
+	a.shareOneCore(t, 16)
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Addrs(), Timeout: 1500 * time.Millisecond})
+	devtest.Must(t, err)
+	defer c.Close()
+	// The flood and the holds both go to every leader.
+	failedHolds := func(connections int, lasting time.Duration) (failures []error) {
+		ctx, stop := context.WithTimeout(t.Context(), lasting)
+		defer stop()
+		var clients sync.WaitGroup
+		for i := range connections {
+			same := requests(i)
+			clients.Go(func() { greed{}.indulge(ctx, a.process.Addr, func() []byte { return same }) })
+		}
+		var mu sync.Mutex
+		holds := 0
+		for fan := range 32 {
+			clients.Go(func() {
+				for wait.For(ctx, 50*time.Millisecond) {
+					_, err := c.Do(t.Context(), "SET", fmt.Sprint("seat", fan), "held")
+					mu.Lock()
+					if holds++; err != nil {
+						failures = append(failures, err)
+					}
+					mu.Unlock()
+				}
+			})
+		}
+		clients.Wait()
+		t.Logf("beside %d connections, %d holds of %d failed", connections, len(failures), holds)
+		return failures
+	}
+	// What fails without the flood is the fault of the busy core alone.
+	calm := failedHolds(0, 4*time.Second)
+	for range 5 {
+		if failures := failedHolds(128, 8*time.Second); len(failures) > 4*len(calm) {
+			return failures[0]
+		}
+	}
+	return nil
+}
+
+// The nodes get about half of the core, and a pause of most of them costs every ensemble its leader.
+func TestKnownS19AStormOfElectionsOnTooLittleCPUEnds(t *testing.T) {
+	c := devtest.Start(t, devcluster.Config{Nodes: 9, Zones: 3, Ensembles: 4096})
+	arena{cluster: c}.shareOneCore(t, 18)
+	paused := c.Nodes()[:6]
+	for _, n := range paused {
+		n.Freeze()
+	}
+	time.Sleep(2 * time.Second)
+	for _, n := range paused {
+		n.Thaw()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var failure error
+	if c.WaitServing(ctx) != nil {
+		failure = errors.New("all nodes have run for 20 s, and not every ensemble serves")
+	}
+	for _, n := range c.Nodes()[:2] {
+		t.Log(n.LogTail(2))
+	}
+	knownbug.Allow(t, "S19", failure)
+}

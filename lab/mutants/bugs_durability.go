@@ -1,0 +1,17 @@
+package main
+
+// Durability.
+var durabilityBugs = []mutant{
+	{"ack-before-sync", "an answer leaves before its batch is synced",
+		[]edit{{"protocol/core", "e.core().answer(to, e.buf)", "e.core().transmit(to, DataTraffic, e.buf)"}}},
+	{"ack-during-sync", "an answer waits for the open batch, but not for the one being synced",
+		[]edit{{"protocol/core", "case c.cutAt != 0: return &c.syncing", ""}}},
+	{"view-before-sync", "metadata is shown before it is on disk",
+		[]edit{{"protocol/core", "e.core().afterSync(saved)", "saved()"}}},
+	{"promise-not-saved", "a promise is kept only in memory",
+		[]edit{{"protocol/ensemble", "p.Promised = e p.env.SaveStanding(p.id, &p.Durable)", "p.Promised = e"}}},
+	{"minority-commit", "one of three, or two of five, count as a majority",
+		[]edit{{"protocol/quorum", "2*(list&of).size() > list.size()", "2*(list&of).size() >= list.size()-1"}}},
+	{"digests-without-secret", "keys are hashed without the cluster's secret",
+		[]edit{{"protocol/core", "kv.NewHasher(state.Cluster.Secret)", "kv.Hasher{}"}, {"protocol/core", "kv.NewHasher(im.secret)", "kv.Hasher{}"}}},
+}

@@ -1,0 +1,17 @@
+package main
+
+// Bugs that the check of a real cluster's history must find.
+var historyBugs = []mutant{
+	{"history-bitop-keeps-timer", "the result of BITOP ends with its destination's old timer",
+		[]edit{{"redis/command", "tx.Set(args[2], result, 0)", "old, _ := tx.Get(args[2]); tx.Replace(args[2], result, old)"}}},
+	{"history-bitop-loses-source", "BITOP leaves out its last source of several",
+		[]edit{{"redis/command", "sources = sources[1:]", "sources = sources[1:max(len(sources)-1, 1)]"}}},
+	{"history-bitpos-from-zero", "BITPOS searches from the start of the value, whatever it is asked",
+		[]edit{{"redis/command", "asked.first, firstOK = wire.ParseInt(args[0])", "_, firstOK = wire.ParseInt(args[0])"}}},
+	{"history-evalsha-loses-key", "a script that is sent by its digest takes its last key for an argument",
+		[]edit{{"redis/resp", "call.Args[scriptKeys.First:], call.KeyCount()", "call.Args[scriptKeys.First:], call.KeyCount(); if bySHA(call) && keys > 1 { keys-- }"}}},
+	{"history-exec-ignores-watch", "a transaction with a script runs although a watched key has changed",
+		[]edit{{"redis/resp", "a.watches = s.transaction.Watches", ""}}},
+	{"history-exec-undoes-all", "a script that fails also takes back the earlier commands of its transaction",
+		[]edit{{"protocol/kv", "range to.changes {", "range to.changes[:0] {"}}},
+}

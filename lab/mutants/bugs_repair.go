@@ -1,0 +1,33 @@
+package main
+
+// Repair.
+var repairBugs = []mutant{
+	{"repair-in-place", "a marked peer's keys change part by part, before its mark does",
+		[]edit{{"protocol/ensemble", "if p.Mark.IsZero() { p.change(change)", "if true { p.change(change)"}}},
+	{"original-not-saved", "a draft overwrites on disk what the mark names",
+		[]edit{{"protocol/ensemble", "p.env.SaveOriginal(p.id, marked)", ""}}},
+	{"originals-outlive-repair", "the originals of keys stay on disk after the mark has moved on",
+		[]edit{{"protocol/ensemble", "p.env.DropOriginals(p.id)", ""}}},
+	{"original-outlives-write", "a key's original hides a write that was made while a draft was being given up",
+		[]edit{{"protocol/ensemble", "p.env.DropOriginal(p.id, e.Key)", ""}}},
+	{"draft-dropped-unreverted", "a draft that is not needed is forgotten, and its keys stay on disk",
+		[]edit{{"protocol/ensemble", "if p.Draft.Digest() == p.Keys.Digest() {", "if true {"}}},
+	{"fork-shares-pages", "a change to a draft shows in the keys that it was forked from",
+		[]edit{{"protocol/kv", "t.pages[i].shared = true } fork := *t", "_ = i }; fork := *t"}}},
+	{"no-writes-during-repair", "a peer that is being repaired is sent no writes, and never catches up",
+		[]edit{{"protocol/ensemble", "wantsWrites := f.streaming || f.pulling", "wantsWrites := f.streaming"}}},
+	{"repair-in-one-step", "a source sends whatever is asked for in one message",
+		[]edit{{"protocol/repair", "if overflows && !isFirstCopy", "if overflows && !isFirstCopy && false"}}},
+	{"repair-outruns-disk", "a repair asks for more without ever waiting for the disk",
+		[]edit{{"protocol/ensemble", "env.Answer(r.source, m)", "env.Send(r.source, m)"}}},
+	{"stall-stops-the-writes", "a peer whose disk stalls during a repair misses writes, and needs another pass",
+		[]edit{{"protocol/ensemble", "if f.pulling && env.Now < giveUp", "if false && env.Now < giveUp"}}},
+	{"repair-ignores-lag", "a repair keeps its pace although the store is falling behind",
+		[]edit{{"protocol/ensemble", "&& env.DiskLags()", "&& false"}}},
+	{"never-give-way", "a candidate that is far behind fetches while everybody waits",
+		[]edit{{"protocol/ensemble", "hasBestState || fetchIsQuick || p.gaveWay", "hasBestState || fetchIsQuick || true"}}},
+	{"always-give-way", "a candidate keeps giving way to a peer that cannot win",
+		[]edit{{"protocol/ensemble", "p.gaveWay = true", ""}}},
+	{"losers-keep-their-turns", "candidates that cannot win stand again before the others have had a turn",
+		[]edit{{"protocol/succession", "return cmp.Compare(t.RestsUntil(a, now), t.RestsUntil(b, now))", "return cmp.Compare(0, 0)"}}},
+}

@@ -1,0 +1,23 @@
+package main
+
+// Scripts.
+var scriptBugs = []mutant{
+	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
+		[]edit{{"redis/resp", "if !a.unchecked && !a.draft.ApplyTo(tx) {", "if !a.unchecked && !a.draft.ApplyTo(tx) && false {"}}},
+	{"script-overtakes-pipeline", "a script runs before the writes that were sent ahead of it",
+		[]edit{{"redis/resp", "case len(l.unsent) > 0 || l.heldBack >= submitBatch: l.submitUnsent()", "default: later := l.unsent; l.unsent = nil; defer func() { l.unsent = append(l.unsent, later...) }()"}}},
+	{"script-ignores-role", "read-only credentials can write through a script",
+		[]edit{{"redis/resp", "MayWrite: c.role >= auth.Write", "MayWrite: c.role >= auth.Read"}}},
+	{"script-ignores-watch", "a transaction with a script runs although a watched key has changed",
+		[]edit{{"redis/resp", "a.watches = s.transaction.Watches", ""}}},
+	{"frozen-script-writes-unchecked", "a script that read a frozen copy is answered although its write was never made",
+		[]edit{{"redis/resp", "if !changes && s.frozen != nil && a.draft.Valid() {", "if s.frozen != nil && a.draft.Valid() {"}}},
+	{"frozen-script-reads-live-keys", "a script goes unchecked although it did not read the frozen copy",
+		[]edit{{"redis/resp", "if s.frozen != nil { tx.Begin(*s.frozen)", "if false { tx.Begin(*s.frozen)"}}},
+	{"frozen-script-ignores-watch", "a transaction reads a frozen copy in which a watched key has changed",
+		[]edit{{"redis/resp", "if !command.Intact(s.attempt.watches, tx) {", "if false {"}}},
+	{"failed-watch-forgotten", "EXEC applies although a WATCH before it failed",
+		[]edit{{"redis/resp", "case t.failedWatches > 0:", "case false:"}}},
+	{"failed-watch-redirected", "a command behind a WATCH that failed is sent to another node, which applies it unguarded",
+		[]edit{{"redis/resp", "return t.guarded || t.failedWatches > 0", "return t.guarded"}}},
+}

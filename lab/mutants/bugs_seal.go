@@ -1,0 +1,18 @@
+package main
+
+// Seals, writes and proving.
+var sealBugs = []mutant{
+	{"seal-goes-backwards", "a late seal takes a peer back within an epoch",
+		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || p.Mark.Seq < m.Seq", "p.Mark.Epoch != m.Epoch || p.Mark.Seq != m.Seq"}}},
+	{"write-skips-a-seq", "a peer takes a write although it missed the one before",
+		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1", "p.Mark.Epoch != m.Epoch"},
+			{"protocol/ensemble", "if m.Seq == p.Mark.Seq+1", "if m.Seq > p.Mark.Seq"}}},
+	{"write-before-seal", "a peer takes a write on top of another epoch's state",
+		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1", "m.Epoch != p.Promised || m.Seq > p.Mark.Seq+1"}}},
+	{"unproven-commits", "acknowledgements count although the peer is not proven (F2)",
+		[]edit{{"protocol/ensemble", "if m.Proven { f.counted.advance(m)", "if true { f.counted.advance(m)"}}},
+	{"seal-proves-any-boot", "a seal proves whichever boot receives it",
+		[]edit{{"protocol/ensemble", "if m.Vouch == p.env.Boot", "if m.Vouch != 0"}}},
+	{"prove-without-round", "a restarted peer is proven on the strength of an old round",
+		[]edit{{"protocol/ensemble", "o.counted.round >= f.trialRound", "o.counted.round != 0"}}},
+}

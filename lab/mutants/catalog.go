@@ -1,0 +1,27 @@
+package main
+
+import "slices"
+
+// catalog is the deliberate bugs. The F numbers are those of docs/protocol.md.
+var catalog = slices.Concat(
+	durabilityBugs,
+	storeBugs,
+	watchBugs,
+	readingBugs,
+	electionBugs,
+	restartBugs,
+	invariantBugs,
+	sealBugs,
+	repairBugs,
+	viewBugs,
+	leaseBugs,
+	progressBugs,
+	replyBugs,
+	timeBugs,
+	rootBugs,
+	historyBugs,
+	commandBugs,
+	interpreterBugs,
+	scriptBugs,
+	sharingBugs,
+)

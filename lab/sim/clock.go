@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
+)
+
+const (
+	// maxDrift is how many thousandths a clock may run fast or slow, so that two differ by the
+	// tenth that package lease allows for.
+	maxDrift = 50
+	// dawn is the time of day at which every run starts.
+	dawn kv.Wall = 1_800_000_000_000_000
+)
+
+// clock is one machine's three clocks: the monotonic one, the steady one and the time of day.
+type clock struct {
+	w *world
+	// It read reading at the true time since, and has gained drift thousandths from then on.
+	since, reading time.Duration
+	drift          time.Duration
+	bootedAt       time.Duration // a reading
+	// The time of day is ahead by step and bias together. A clock with only a bias counts as right.
+	step, bias time.Duration
+	// steadyDrift is -1 or 1: the steady clock is as slow, or as fast, as it may be.
+	steadyDrift time.Duration
+	// interrupt, if set, happens once, between the next reading of the clock and its use.
+	interrupt func()
+}
+
+func (c *clock) read() time.Duration { return c.reading + (c.w.now-c.since)*(1000+c.drift)/1000 }
+
+// peek is Now for checkers, whose looking must set nothing off. Like the real clock, it starts from
+// an hour in every boot.
+func (c *clock) peek() mono.Time { return mono.Time(time.Hour + c.read() - c.bootedAt) }
+
+// Now implements core.Clock.
+func (c *clock) Now() mono.Time {
+	now := c.peek()
+	if interrupt := c.interrupt; interrupt != nil {
+		c.interrupt = nil
+		interrupt()
+	}
+	return now
+}
+
+// Read implements core.Clock.
+func (c *clock) Read() wallclock.Reading {
+	now := c.w.now
+	return wallclock.Reading{
+		Now:    c.Now(),
+		Steady: now + now*c.steadyDrift/(wallclock.DriftDivisor+1),
+		System: c.w.timeOfDay() + kv.Wall((c.step + c.bias).Microseconds()),
+	}
+}
+
+// until returns the true time that it takes the clock to reach t.
+func (c *clock) until(t mono.Time) time.Duration {
+	return min(max(t, c.Now()).Sub(c.Now()), time.Hour)*1000/(1000+c.drift) + 2
+}
+
+func (c *clock) setDrift(drift time.Duration) {
+	c.since, c.reading, c.drift = c.w.now, c.read(), drift
+}
+
+// wander drives a node's monotonic clock at one extreme rate or the other, and turns it back when
+// it has strayed, as a time daemon that slews it would.
+func (n *node) wander() {
+	const leeway = 45 * time.Millisecond
+	w, c := n.w, &n.clock
+	switch ahead := c.read() - w.now; {
+	case !w.stormy:
+		c.setDrift(0)
+	case ahead > leeway:
+		c.setDrift(-maxDrift)
+	case ahead < -leeway:
+		c.setDrift(maxDrift)
+	default:
+		c.setDrift(pick[time.Duration](w.rand, -maxDrift, maxDrift))
+	}
+	n.timer.stop()
+	n.arm()
+	if w.stormy {
+		w.after(w.upTo(1500*time.Millisecond), n.wander)
+	}
+}
+
+// timeOfDay returns the true one.
+func (w *world) timeOfDay() kv.Wall { return dawn + kv.Wall(w.now.Microseconds()) }
+
+// second returns the true Unix second.
+func (w *world) second() uint32 { return uint32(w.timeOfDay() / 1e6) }
+
+// stepClock sets one node's time of day wrong for a while.
+func (n *node) stepClock() { n.w.mislead([]*node{n}) }
+
+// shareWrongTime gives as many nodes as it may the same wrong time, as a rack's time server would.
+// It starts with the peers of one ensemble, and usually cuts them all off together, so that they
+// hear only each other. Some of them may restart there.
+func (n *node) shareWrongTime() {
+	w := n.w
+	peers := pick(w.rand, w.ledgers...).id
+	candidates := w.nodesWhere(func(o *node) bool { return !o.gone })
+	w.rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	isPeer := func(o *node) bool { return w.latest.Ensemble(peers) != nil && w.latest.Ensemble(peers).View.Has(o.id) }
+	others := slices.DeleteFunc(slices.Clone(candidates), isPeer)
+	candidates = slices.DeleteFunc(candidates, func(o *node) bool { return !isPeer(o) })
+	wrong := w.mislead(append(candidates, others...))
+	if len(wrong) < 2 || w.chance(0.2) {
+		return
+	}
+	var side nodeSet
+	for _, o := range wrong {
+		side = side.with(o)
+	}
+	w.note(n, "wrong clocks cut off together", wrong)
+	w.interrupt(func(p *packet, _ *ensemble.Message) bool { return side.has(p.from) != side.has(p.to) })
+	if w.chance(0.3) {
+		w.after(w.upTo(w.lease), func() {
+			for _, o := range wrong {
+				if o.up() && w.stormy {
+					w.note(o, "wrong clock restarts")
+					o.restart()
+				}
+			}
+		})
+	}
+}
+
+// mislead sets clocks wrong by one amount for a while, in one step or in many small ones. It
+// takes as many of the candidates as leaves most clocks right, and returns those.
+func (w *world) mislead(candidates []*node) (wrong []*node) {
+	const ms = time.Millisecond
+	w.misleads = true
+	sign := pick[time.Duration](w.rand, -1, 1)
+	step := sign * pick(w.rand, 5*ms, 100*ms, 220*ms, 700*ms, 2*time.Second, time.Hour)
+	for _, n := range candidates {
+		if n.clock.step != 0 {
+			continue
+		}
+		n.clock.step = step
+		if slices.ContainsFunc(w.nodes, (*node).outvoted) {
+			n.clock.step = 0
+			continue
+		}
+		wrong = append(wrong, n)
+	}
+	w.say(nil, "the clocks of %v are off by %v", wrong, step)
+	until := w.now + w.while() + w.while() + w.while()
+	var creep func()
+	creep = func() {
+		for _, n := range wrong {
+			if n.clock.step != 0 {
+				n.clock.step += step
+			}
+		}
+		if w.now+w.lease/20 < until {
+			w.after(w.lease/20, creep)
+		}
+	}
+	if step.Abs() == 5*ms && len(wrong) > 0 {
+		w.reach("clocks creep")
+		creep()
+	}
+	w.after(until-w.now, func() {
+		for _, n := range wrong {
+			n.clock.step = 0
+		}
+	})
+	return wrong
+}
+
+// outvoted reports whether half or more of the clocks that a node goes by are wrong.
+func (n *node) outvoted() bool {
+	if !n.up() {
+		return false
+	}
+	members := n.core.Timekeepers()
+	wrong := n.w.count(members, func(o *node) bool { return o.clock.step != 0 })
+	return wrong > 0 && 2*wrong >= len(members)
+}
+
+// checkTime holds the time that a node tells against the true one, which no node can read.
+func (w *world) checkTime(n *node) {
+	// A fleet that shrinks under wrong clocks leaves what is assumed, so they are set right first.
+	if w.misleads && n.outvoted() {
+		for _, o := range w.nodes {
+			o.clock.step = 0
+		}
+	}
+	w.compareTime(n, w.timeOfDay())
+}
+
+func (w *world) compareTime(n *node, truth kv.Wall) {
+	told := n.core.TimeOfDay()
+	if told == 0 || w.anyTime {
+		return
+	}
+	if off := time.Duration(told-truth) * time.Microsecond; off.Abs() > wallclock.MaxError {
+		w.fail("wrong time: %v goes by a time that is off by %v", n, off)
+	}
+}
+
+// checkTimeAfterPauses asks what time a node would tell if it stopped now, and a client's read came
+// before its first tick. The pauses of a run are too short, and its clocks too good, to show that.
+func (w *world) checkTimeAfterPauses(n *node) {
+	if !n.up() {
+		return
+	}
+	before := n.clock
+	n.clock.interrupt = nil
+	for pause := 100 * time.Millisecond; pause < time.Hour; pause *= 2 {
+		for _, drift := range [...]time.Duration{-maxDrift, maxDrift} {
+			n.clock.reading = before.reading + pause*(1000+drift)/1000
+			w.compareTime(n, w.timeOfDay()+kv.Wall(pause.Microseconds()))
+		}
+	}
+	n.clock = before
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// foundWithout has the root end its founding view while some founders are down, and were never sealed.
+func (s *story) foundWithout(absent ...*node) {
+	unsealed := s.drop(all(ofRoot, to(absent...), func(_ *packet, m *ensemble.Message) bool { return m.Kind == ensemble.Seal }))
+	s.await("the root serves", func() bool { return s.leader(quorum.Root) != nil })
+	for _, n := range absent {
+		s.require(n.peer(quorum.Root).Mark.IsZero(), "the story needs a founder that was never sealed")
+		n.crash()
+	}
+	s.mend(unsealed)
+	s.await("the founding view ends", func() bool { return !s.latest.Ensemble(quorum.Root).View.Joint() })
+}
+
+// Only a minority of disks go bad here, although a majority of the root's peers end up with nothing.
+func TestRootFoundedWithoutAMemberSurvivesALostDisk(t *testing.T) {
+	for _, peers := range []int{3, 5} {
+		for _, moving := range []bool{false, true} {
+			t.Run(fmt.Sprintf("peers=%d,moving=%t", peers, moving), func(t *testing.T) {
+				tell(t, calm(peers+2, peers), func(s *story) {
+					list := s.latest.Ensemble(quorum.Root).View.New
+					var absent []*node
+					for _, id := range list[peers/2+1:] {
+						absent = append(absent, s.node(id))
+					}
+					s.foundWithout(absent...)
+					s.order(root.Drain(s.nodes[peers+1].name))
+					if moving {
+						s.order(moveTo(quorum.Root, append(list.Without(list[peers-1]), s.nodes[peers].id)))
+					}
+					lost := s.node(list[0])
+					s.require(lost.giveUp(), "the story goes beyond what the protocol tolerates")
+					lost.destroy()
+					s.replace(lost)
+					s.recoverAndAudit()
+					s.require(s.latest.Node(s.nodes[peers+1].id).State == meta.Draining, "the root has forgotten a decision")
+				})
+			})
+		}
+	}
+}
+
+func TestRootFoundedWithoutAMemberNeverStartsFromNothing(t *testing.T) {
+	tell(t, calm(4, 3), func(s *story) {
+		list := s.latest.Ensemble(quorum.Root).View.New
+		s.foundWithout(s.node(list[2]))
+		s.pass(s.lease)
+		for _, l := range s.ledgers {
+			l.forgiven = true
+		}
+		// They get the root's view again from the fourth node, and only then meet.
+		apart := s.drop(ofRoot)
+		for _, id := range list {
+			n := s.node(id)
+			n.crash()
+			n.disk = n.disk.asOf(1)
+			n.boot()
+		}
+		s.await("they have the view", func() bool {
+			return s.count(list, func(n *node) bool { return n.peer(quorum.Root).View.Founding() }) == 0
+		})
+		s.mend(apart)
+		s.never(30, "the root serves with every disk empty", func() bool { return s.leader(quorum.Root) != nil })
+	})
+}
+
+// A wiped machine comes back under a new id, so it is never taken for a founder that was not sealed.
+func TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty(t *testing.T) {
+	for _, peers := range []int{3, 5} {
+		tell(t, calm(peers+2, peers), func(s *story) {
+			list := s.latest.Ensemble(quorum.Root).View.New
+			late := s.node(list[peers-1])
+			s.foundWithout(late)
+			late.boot()
+			s.settle()
+			s.require(s.latest.Ensemble(quorum.Root).View.Unsealed != 0, "the story needs founders that may be unsealed")
+			for _, l := range s.ledgers {
+				l.forgiven = true
+			}
+			var wiped []*node
+			for _, id := range list[:peers/2+1] {
+				n := s.node(id)
+				n.lost, wiped = true, append(wiped, n)
+				n.destroy()
+			}
+			for _, n := range wiped {
+				s.replace(n)
+			}
+			for _, n := range wiped {
+				s.require(s.within(time.Minute, func() bool { return s.allKnowLost(n) }), "word of the loss of %v does not spread", n)
+			}
+			s.pass(s.leases(2))
+			s.never(100, "the root serves with most disks empty", func() bool { return s.leader(quorum.Root) != nil })
+		})
+	}
+}

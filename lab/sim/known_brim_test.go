@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// A real store on a small disk is overfull like this near the end of a copy that only just fits, and may be so at every try.
+func TestKnownR21ANodeThatIsOverfullForAMomentLosesItsCopy(t *testing.T) {
+	p := calm(6, 5)
+	p.ensembles = 1
+	var calledOff error
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.write(s.leader(0), 0)
+		spare := s.anyNode(func(n *node) bool { return !s.view().Has(n.id) })
+		s.order(root.Drain(s.node(s.view().Old[1]).name))
+		s.await("the move has begun", func() bool { return s.view().Has(spare.id) })
+		spare.core.SetDiskRoom(room.Overfull)
+		s.pass(s.lease)
+		spare.core.SetDiskRoom(room.Plenty)
+		s.await("the peer has moved", func() bool {
+			if !s.view().Has(spare.id) {
+				calledOff = errors.New("the move was called off, though the node had room again within a lease")
+			}
+			return s.view().Old.Has(spare.id) && !s.view().Changing()
+		})
+	})
+	knownbug.Expect(t, "R21", calledOff)
+}

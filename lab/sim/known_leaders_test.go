@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// Scripts that show what is still wrong with who leads.
+
+// The leader restarts before it has withdrawn the write, and then no longer knows that it is uncommitted.
+func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.drop(all(large, touching(cast[0])))
+		submit(cast[0], largeWrite, map[kv.Outcome]int{})
+		s.pass(s.lease / 2)
+		s.powerCut(cast[:3])
+		if !s.takesAWrite(20 * time.Second) {
+			failure = errors.New("all five run, only one is faulty, and the ensemble takes no write")
+		}
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// The write replaces more than a node may remember, so the leader cannot withdraw it.
+func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		const values = 18
+		for i := range values {
+			s.require(s.outcomeOf(bulk{first: 1000 + i, count: 1, value: make([]byte, kv.MaxValueBytes)}) == kv.Done, "a write failed")
+		}
+		cut := s.drop(all(large, touching(cast[0])))
+		submit(cast[0], bulk{first: 1000, count: values, value: make([]byte, 2000)}, map[kv.Outcome]int{})
+		s.powerCut(cast[1:3])
+		if !s.takesAWrite(20 * time.Second) {
+			failure = errors.New("all five run, only one is faulty, and the ensemble takes no write")
+		}
+		s.mend(cut)
+		s.sitOutProbations()
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// A leader cannot sit writes out, so a follower that is overfull may not even stand in.
+func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
+	var failure error
+	atDefaultLease(t, func(s *story, cast []*node) {
+		behind := cast[1]
+		behind.crash()
+		s.outcomeOf(largeWrite)
+		giveRoom(room.Overfull, cast[2:5]...)
+		s.drop(all(large, between(cast[0], behind)))
+		s.powerCut([]*node{behind})
+		if !s.within(30*time.Second, behind.peer(0).Proven) {
+			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
+		}
+		giveRoom(room.Plenty, cast[2:5]...)
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// Every step of the repair gets through, so the member is not stranded. But it gets none of the writes, and never draws level.
+func TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds(t *testing.T) {
+	var failure error
+	p := fleetOf(6, 1, 2)
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		late := 30 * ms
+		s.rebootBehind(cast, bulk{first: 1 << 28, count: 100}, func() {
+			s.drop(all(kind(ensemble.Write), from(cast[0]), to(cast[1])))
+			s.delayBy(all(kind(ensemble.Pull), from(cast[1]), to(cast[0])), &late)
+		})
+		if !s.writeSmall(30*time.Second, cast[1].peer(0).Proven) {
+			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
+		}
+	})
+	knownbug.Expect(t, "S3", failure)
+}
+
+// About three trials in a hundred are late.
+func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
+	var failure error
+	for i := 0; i < 1000 && failure == nil; i++ {
+		onFive(t, func(s *story, cast []*node) {
+			for _, n := range cast {
+				n.pauseAtRandom(30*ms, 500*ms)
+			}
+			s.sell(3*time.Second+time.Duration(i)*137*ms%(5*time.Second), notYet)
+			began := s.now
+			lags["short pauses"](cast[0])
+			if s.sell(time.Minute, s.ledByNoneOf(cast[0])); s.now-began > 3*time.Second {
+				failure = fmt.Errorf("the sick node led for %v", s.now-began)
+			}
+		})
+	}
+	knownbug.Expect(t, "R6", failure)
+}
+
+// About one trial in two hundred is late, because some link has happened to lose nothing.
+func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
+	var failure error
+	for i := 0; i < 5000 && failure == nil; i++ {
+		if took := leadOfTwoLossyNodes(t, i); took > 3*time.Second {
+			failure = fmt.Errorf("in trial %d they led for %v", i, took)
+		}
+	}
+	knownbug.Expect(t, "R6", failure)
+}
+
+// The writes before the stuck one, the probe, the promises and the seal each wait for up to two syncs.
+func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
+	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
+		var failure error
+		if stopped, replaced := stickLeaderOnSlowDisks(t, sync, 0); replaced > 2*time.Second {
+			failure = fmt.Errorf("with syncs of %v, the leader stopped after %v, and the next came after %v", sync, stopped, replaced)
+		}
+		knownbug.Expect(t, "R7", failure)
+	}
+}
+
+// All five machines are alike and sound. Only the writes fill the leader's link.
+func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
+	var failure error
+	onFive(t, func(s *story, cast []*node) {
+		writeEvery := func(gap time.Duration) {
+			for end := s.now + 14*time.Second; s.now < end; s.pass(gap) {
+				if n := s.leader(0); n != nil {
+					submit(n, bulk{count: 1, value: make([]byte, 8<<10)}, map[kv.Outcome]int{})
+				}
+			}
+		}
+		for _, n := range cast {
+			n.limp.perByte = 800 * time.Nanosecond
+		}
+		writeEvery(200 * ms)
+		s.require(s.timesSetAside() == 0, "the story needs links that are good enough for a light load")
+		writeEvery(20 * ms)
+		if times := s.timesSetAside(); times > 0 {
+			failure = fmt.Errorf("in 14 s of too many writes, sound nodes were set aside %d times", times)
+		}
+		s.sitOutProbations()
+	})
+	knownbug.Expect(t, "A8", failure)
+}
+
+// A rebalance is to end even, so it does not spare the node.
+func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
+	var failure error
+	tell(t, fleetOf(7, 5, 14), func(s *story) {
+		s.settle()
+		slow := s.nodes[0]
+		for id := range quorum.EnsembleID(7) {
+			if list := s.latest.Ensemble(id).View.Old; list.Has(slow.id) {
+				others := s.nodesWhere(func(n *node) bool { return n != slow && list.Has(n.id) })
+				s.move(id, append(others, s.anyNode(func(n *node) bool { return !list.Has(n.id) }))...)
+			}
+		}
+		s.settle()
+		lags["late sends"](slow)
+		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
+		s.sell(5*time.Second, notYet)
+		before := s.peersOn(slow)
+		s.order(root.Rebalance(0))
+		s.require(s.sell(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the rebalance does not end")
+		s.require(slow.isAside(), "the story needs the node to stay set aside")
+		if gained := s.peersOn(slow) - before; gained > 0 {
+			failure = fmt.Errorf("a rebalance gave it %d more peers", gained)
+		}
+		s.recoverAndAudit()
+	})
+	knownbug.Expect(t, "A14", failure)
+}
+
+// In this seed links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
+// It gives way, but too late for the seeds' bound on an outage.
+func TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate(t *testing.T) {
+	knownbug.Expect(t, "R7", Run(2027724455, nil).Err)
+}

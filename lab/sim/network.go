@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// maxNodes bounds how many nodes there may ever be in one run.
+const maxNodes = 24
+
+type packet struct {
+	from, to *node
+	class    core.Traffic
+	payload  []byte
+}
+
+// cut stops the packets that match as they arrive. It drops them or, like a TCP connection that
+// outlasts an outage, holds them to be delivered when it ends.
+type cut struct {
+	// matches is also given the packet's message, or nil if it is not an ensemble's.
+	matches func(p *packet, m *ensemble.Message) bool
+	holds   bool
+	held    []*packet
+}
+
+type network struct {
+	cuts []*cut
+	// lastArrival is when each lane's latest packet is due.
+	lastArrival [maxNodes][maxNodes][2]time.Duration
+	// busyAt is when a member last received anything but heartbeats and gossip.
+	busyAt time.Duration
+	spare  []*packet
+	// unplugged discards whatever is sent, unchecked.
+	unplugged bool
+}
+
+// Send implements core.Net.
+func (n *node) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
+	w := n.w
+	if w.unplugged {
+		return
+	}
+	if n.onSend != nil {
+		n.onSend()
+	}
+	w.result.Fingerprint = w.result.Fingerprint*31 + xxh3.Hash(payload) + uint64(w.now) + uint64(to)
+	if to == 0 || int(to) > len(w.nodes) {
+		w.fail("%v sends to node %d, which does not exist", n, to)
+	}
+	if core.Peek(payload, &w.message) {
+		w.checkMessage(n, w.node(to), &w.message)
+		w.ambush(n, w.node(to), w.message.Kind)
+	}
+	if w.stormy && w.chance(w.loss) {
+		return
+	}
+	w.post(n, w.node(to), class, payload)
+	if w.stormy && w.chance(w.duplication) {
+		w.post(n, w.node(to), class, payload)
+	}
+}
+
+func (w *world) post(from, to *node, class core.Traffic, payload []byte) {
+	late, queued := from.holdUp(to, class, len(payload))
+	if !queued {
+		return
+	}
+	if len(w.spare) == 0 {
+		w.spare = append(w.spare, new(packet))
+	}
+	p := w.spare[len(w.spare)-1]
+	w.spare = w.spare[:len(w.spare)-1]
+	*p = packet{from, to, class, append(p.payload[:0], payload...)}
+
+	at := w.now + late + w.latency/4 + w.upTo(w.latency*3/4)
+	if w.stormy && w.chance(w.straggling) {
+		at += w.upTo(w.leases(pick(w.rand, 0.5, 2, 8)))
+	} else if w.inOrder || !w.stormy {
+		last := &w.lastArrival[from.id-1][to.id-1][min(class, core.DataTraffic)]
+		at = max(at, *last)
+		*last = at
+	}
+	w.agenda.add(event{at: at, packet: p})
+}
+
+func (w *world) deliver(p *packet) {
+	var m *ensemble.Message
+	if len(w.cuts) > 0 && core.Peek(p.payload, &w.message) {
+		m = &w.message
+	}
+	for _, c := range w.cuts {
+		if !c.matches(p, m) {
+			continue
+		}
+		if c.holds {
+			c.held = append(c.held, p)
+		}
+		return
+	}
+	switch n := p.to; {
+	case !n.up() || !connectable(p.from, n):
+	case n.paused:
+		n.step(func() { w.receive(p) })
+	default:
+		w.receive(p)
+		n.stepped()
+	}
+}
+
+// connectable is the transport's rule: one side must know the other's address, and neither may
+// know that the other has been removed.
+func connectable(a, b *node) bool {
+	known := false
+	for _, side := range [...][2]*node{{a, b}, {b, a}} {
+		state := side[0].meta
+		if state == nil {
+			state = side[0].shown
+		}
+		if rec := state.Node(side[1].id); rec != nil && rec.State == meta.Removed {
+			return false
+		} else if rec != nil {
+			known = true
+		}
+	}
+	return known
+}
+
+func (w *world) receive(p *packet) {
+	if p.class == core.DataTraffic && !w.removed(p.to) {
+		w.busyAt = w.now
+	}
+	if w.trace != nil && core.Peek(p.payload, &w.message) {
+		w.say(p.to, "<- %v %v", p.from, &w.message)
+	}
+	if err := p.to.core.Receive(p.from.id, p.payload); err != nil {
+		w.fail("%v cannot read what %v sent: %v", p.to, p.from, err)
+	}
+	// The payload was only lent: anything that still points into it is now wrong.
+	clear(p.payload)
+	w.spare = append(w.spare, p)
+}
+
+func (w *world) drop(matches func(*packet, *ensemble.Message) bool) *cut {
+	c := &cut{matches: matches}
+	w.cuts = append(w.cuts, c)
+	return c
+}
+
+func (w *world) hold(matches func(*packet, *ensemble.Message) bool) *cut {
+	c := w.drop(matches)
+	c.holds = true
+	return c
+}
+
+// mend ends a cut.
+func (w *world) mend(c *cut) {
+	w.cuts = slices.DeleteFunc(w.cuts, func(o *cut) bool { return o == c })
+	w.replay(c.held)
+	c.held = nil
+}
+
+// replay delivers copies of packets at once.
+func (w *world) replay(packets []*packet) {
+	for _, p := range packets {
+		w.agenda.add(event{at: w.now, packet: &packet{p.from, p.to, p.class, bytes.Clone(p.payload)}})
+	}
+}

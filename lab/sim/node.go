@@ -1,0 +1,300 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/gossip"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
+
+// node is one data directory and the machine that it is on. It does for a Core what package
+// node does in production.
+type node struct {
+	w     *world
+	id    quorum.NodeID
+	name  string
+	clock clock
+	disk  disk
+	// answeredFrom is how many batches the disk had when the node last started or finished a sync.
+	answeredFrom int
+	// abandoned is the disk as it was before it was last rolled back, if it has been.
+	abandoned disk
+	// token is in the machine's memory, and is nil after a reboot.
+	token *core.Token
+	// No sync ends before stalledUntil.
+	stalledUntil time.Duration
+	// onSend, unless it is nil, is called for every packet that it sends.
+	onSend func()
+	// diskLags is what its store says when asked whether it is falling behind.
+	diskLags bool
+	// backlogBytes is as in core.Config, from the next boot on.
+	backlogBytes int
+	// syncLag is added to every sync.
+	syncLag    time.Duration
+	limp       limp
+	clientLink clientLink
+	// mayRememberResume is set unless its disk is known to say that --resume-after is off.
+	mayRememberResume bool
+	// lost is set once an operator has given the node up, and gone once it can never run again.
+	lost, gone bool
+
+	process
+	// shown is the newest metadata that it has ever shown.
+	shown *meta.State
+	// peers is what the checkers know of its peers, at each ensemble's id plus one.
+	peers []peerLedger
+}
+
+// process is what a crash ends.
+type process struct {
+	core   *core.Core
+	hub    *watch.Hub
+	bootID quorum.Boot
+	timer  timer
+	open   batch
+	// syncing is the batch on its way to the disk, or nil.
+	syncing *batch
+	// backlog is what has happened to it during a pause.
+	paused  bool
+	backlog []func()
+	// meta is the metadata that the checkers last saw.
+	meta *meta.State
+	// reached is the highest mark that each peer has had in memory.
+	reached []ensemble.Mark
+	// lapsed has the last generation of its support for each node that it was seen to have ended.
+	lapsed [maxNodes]uint64
+}
+
+// timer is the one tick that a node has asked for. Those it replaced stay on the agenda.
+type timer struct {
+	due mono.Time
+	at  time.Duration
+}
+
+func (t *timer) stop() { *t = timer{due: mono.Never, at: -1} }
+
+func (w *world) newNode(name string) *node {
+	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w},
+		mayRememberResume: w.resumeAfter != 0 && !w.resumeIsOff, shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
+	n.clock.steadyDrift = time.Duration(n.id%2)*2 - 1
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (w *world) node(id quorum.NodeID) *node { return w.nodes[id-1] }
+
+// nodesWhere returns the nodes for which test holds.
+func (w *world) nodesWhere(test func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !test(n) })
+}
+
+// anyNode returns a random node for which test holds, or nil.
+func (w *world) anyNode(test func(*node) bool) *node {
+	if nodes := w.nodesWhere(test); len(nodes) > 0 {
+		return pick(w.rand, nodes...)
+	}
+	return nil
+}
+
+func (n *node) String() string {
+	if n == nil {
+		return ""
+	}
+	return fmt.Sprint("#", uint64(n.id))
+}
+
+func (n *node) record() *meta.Node { return &meta.Node{ID: n.id, Name: n.name} }
+
+func (n *node) up() bool { return n.core != nil }
+
+func (n *node) awake() bool { return n.up() && !n.paused }
+
+func (n *node) peer(id quorum.EnsembleID) *ensemble.Peer {
+	if !n.up() {
+		return nil
+	}
+	return n.core.Peer(id)
+}
+
+// serves reports whether the node would answer a read of an ensemble at this instant.
+func (n *node) serves(id quorum.EnsembleID) bool {
+	p := n.peer(id)
+	if p == nil || p.Committed().IsZero() {
+		return false
+	}
+	_, serving := p.Inspect(n.clock.Now(), 0)
+	return serving
+}
+
+// install gives an empty disk its first metadata.
+func (n *node) install(d meta.Delta) {
+	var b batch
+	core.Seed(&b, d)
+	n.disk.commit(b)
+}
+
+// boot starts the node, unless it is running or cannot.
+func (n *node) boot() {
+	w := n.w
+	if n.up() || n.gone || len(n.disk.synced) == 0 {
+		return
+	}
+	image, err := n.disk.load()
+	w.require(err == nil, "%v cannot read its disk: %v", n, err)
+	n.clock.bootedAt = n.clock.read()
+	n.process = process{bootID: quorum.Boot(w.rand.Uint64() | 1), meta: new(meta.State), reached: make([]ensemble.Mark, len(w.ledgers))}
+	n.timer.stop()
+	n.hub = n.newHub()
+	w.say(n, "boots as %x", uint16(n.bootID))
+	log := slog.DiscardHandler
+	if w.trace != nil {
+		log = slog.NewTextHandler(n, &slog.HandlerOptions{ReplaceAttr: withoutTime})
+	}
+	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Disk: &n.open, Net: n,
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit,
+		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
+	w.require(err == nil, "%v cannot start: %v", n, err)
+	n.answeredFrom = len(n.disk.synced)
+	w.checkBoot(n)
+	n.stepped()
+}
+
+// Write puts the node's log into the trace.
+func (n *node) Write(line []byte) (int, error) {
+	n.w.say(n, "%s", line[:len(line)-1])
+	return len(line), nil
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
+
+// crash ends the process. The open batch is lost, and the one being synced may be.
+func (n *node) crash() {
+	if !n.up() {
+		return
+	}
+	w := n.w
+	if n.syncing != nil && w.chance(0.5) {
+		w.reach("crash keeps the batch being synced")
+		n.commit()
+	} else if n.syncing != nil || len(n.open.changes) > 0 {
+		w.reach("crash drops unsynced writes")
+	}
+	w.say(n, "stops")
+	stats := n.core.Stats()
+	w.result.Reached["election"] += int(stats.Elections)
+	w.result.Reached["handover"] += int(stats.Handovers)
+	n.process, n.stalledUntil = process{}, 0
+	w.dropRequests(n)
+}
+
+// step has the running process do something: now, or after its pause.
+func (n *node) step(do func()) {
+	switch {
+	case n.paused:
+		n.backlog = append(n.backlog, do)
+	case n.up():
+		do()
+		n.stepped()
+	}
+}
+
+// later is step after a delay, unless the process has ended by then.
+func (n *node) later(d time.Duration, do func()) {
+	boot := n.bootID
+	n.w.after(d, func() {
+		if n.bootID == boot {
+			n.step(do)
+		}
+	})
+}
+
+// wake ends a pause. Timers, sockets and the disk all have news, and race to tell it.
+func (n *node) wake() {
+	backlog := n.backlog
+	n.paused, n.backlog = false, nil
+	if n.w.chance(0.5) {
+		n.w.rand.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
+	}
+	for _, do := range backlog {
+		n.step(do)
+	}
+}
+
+// stepped follows every call of the Core.
+func (n *node) stepped() {
+	if !n.up() {
+		return
+	}
+	if n.w.checkStep(n); n.gone {
+		n.crash()
+		return
+	}
+	n.w.checkTime(n)
+	if n.core.NeedsSync() {
+		n.sync()
+	}
+	n.arm()
+}
+
+func (n *node) arm() {
+	if !n.up() || n.core.Due() >= n.timer.due {
+		return
+	}
+	w, due := n.w, n.core.Due()
+	wait := n.clock.until(due) + w.upTo(100*time.Microsecond)
+	at := w.now + wait
+	n.timer = timer{due, at}
+	w.after(wait, func() {
+		if n.timer.at == at {
+			n.step(n.tick)
+		}
+	})
+}
+
+func (n *node) tick() {
+	n.timer.stop()
+	n.core.Tick()
+}
+
+func (n *node) sync() {
+	w := n.w
+	n.core.Cut()
+	b := n.open
+	for _, l := range w.ledgers {
+		b.peers, b.reached = append(b.peers, standingOf(n.peer(l.id))), append(b.reached, n.reached[l.id+1])
+	}
+	n.open, n.syncing = batch{}, &b
+	n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+n.limp.sync+w.upTo(w.syncTime), func() {
+		w.say(n, "synced")
+		n.commit()
+		n.answeredFrom = len(n.disk.synced)
+		n.core.Synced()
+	})
+}
+
+func (n *node) commit() {
+	n.disk.commit(*n.syncing)
+	n.w.noteSync(n, n.syncing)
+	n.syncing = nil
+}
+
+func (w *world) gossipMode() gossip.Mode {
+	if w.noPush {
+		return gossip.Periodic
+	}
+	return gossip.Eager
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// oldHold writes a hold with a timer that 47501fc could have written, at an even microsecond that is no multiple of four.
+type oldHold struct{}
+
+func (oldHold) Run(tx *kv.Txn) {
+	timer := (tx.Now()+kv.Wall(time.Hour.Microseconds()))&^3 + 2
+	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Expiry: timer})
+}
+
+func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.require(s.outcomeOf(oldHold{}) == kv.Done, "the hold was not made")
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Full)
+		}
+		s.pass(s.lease)
+		var failure error
+		if s.outcomeOf(bulk{count: 1, value: make([]byte, 150)}) != kv.Done {
+			failure = errors.New("a confirm that is 50 bytes longer is refused")
+		}
+		knownbug.Expect(t, "S6", failure)
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Plenty)
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+func TestANodeWhoseElectionsAreSlowStartsFewAtATime(t *testing.T) {
+	p := calm(3, 3)
+	p.ensembles = 400
+	tell(t, p, func(s *story) {
+		watched := s.nodes[0]
+		polled := map[quorum.EnsembleID]bool{}
+		unanswered := s.drop(func(p *packet, m *ensemble.Message) bool {
+			if m == nil || m.Kind != ensemble.Poll || m.Ensemble == quorum.Root {
+				return false
+			}
+			if p.from == watched {
+				polled[m.Ensemble] = true
+			}
+			return true
+		})
+		s.await("the elections have begun", func() bool { return len(polled) > 0 })
+		s.pass(2 * s.lease)
+		s.require(len(polled) < 300, "%v stands in %d ensembles at once", watched, len(polled))
+
+		s.mend(unanswered)
+		s.pass(s.leases(3))
+		for id := range quorum.EnsembleID(p.ensembles) {
+			s.require(s.leader(id) != nil, "ensemble %d has no leader, although elections are quick again", id)
+		}
+	})
+}
+
+func TestANodeThatWinsItsElectionsIsNotHeldBack(t *testing.T) {
+	p := calm(3, 3)
+	p.ensembles = 1200
+	tell(t, p, func(s *story) {
+		s.await("the elections have begun", func() bool { return s.leader(0) != nil })
+		s.pass(s.leases(2))
+		for id := range quorum.EnsembleID(p.ensembles) {
+			s.require(s.leader(id) != nil, "ensemble %d has no leader yet", id)
+		}
+	})
+}
+
+// For a while nobody can win, so that every peer has stood in vain. Then only two stay faulty.
+func TestSoundPeersGetATurnAfterAllHaveStoodInVain(t *testing.T) {
+	for _, spell := range []float64{0, 10, 15, 20, 30} {
+		onStage(t, 5, 5, func(s *story, _ []*node) {
+			var order []*node
+			for id := range meta.Succession(0, s.view().Old, s.latest.Ensemble(0).Preferred) {
+				order = append(order, s.node(id))
+			}
+			s.drop(all(kind(ensemble.Promise), to(order[:2]...)))
+			everybody := s.drop(kind(ensemble.Promise))
+			order[0].crash()
+			order[0].boot()
+			s.pass(s.leases(spell))
+			s.mend(everybody)
+			s.await("there is a leader", func() bool { return s.leader(0) != nil })
+		})
+	}
+}
+
+// Heartbeats wait for the node's lock. If they came late, every peer would be woken once more.
+func TestANodeThatIsShortOfCPUTicksItsPeersInShortRounds(t *testing.T) {
+	p := calm(3, 3)
+	p.ensembles = 400
+	tell(t, p, func(s *story) {
+		const sendTime = 50 * time.Microsecond
+		s.anyTime = true // The node's clock runs on while it works, and the others' stand still.
+		slow := s.nodes[0]
+		var event, busy, longest time.Duration
+		slow.onSend = func() {
+			if event != s.now {
+				event, busy = s.now, 0
+			}
+			slow.clock.reading += sendTime
+			busy += sendTime
+			longest = max(longest, busy)
+		}
+		polled := map[quorum.EnsembleID]bool{}
+		s.drop(func(p *packet, m *ensemble.Message) bool {
+			if m != nil && p.from == slow {
+				polled[m.Ensemble] = true
+			}
+			return m != nil && m.Ensemble != quorum.Root
+		})
+		s.await("the node stands in most of its ensembles", func() bool { return len(polled) > 300 })
+		s.require(longest < 8*time.Millisecond, "one event kept the node busy for %v", longest)
+	})
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// This file has the two ways in which restarted peers serve without all the others: tokens
+// (core.Token), and a limit on the wait for one missing peer (meta.Cluster.ResumeAfter).
+
+// restartsOf gives three seeds in seven tokens, and two a limit on the wait. The limit is given to
+// clusters of any size, though init would refuse it, since elections must not rely on that.
+func restartsOf(seed uint64, lease time.Duration) (tokens bool, resumeAfter time.Duration) {
+	kind := seed % 7
+	if kind == 4 || kind == 5 {
+		resumeAfter = lease << (seed / 7 % 4) / 4
+	}
+	return 2 <= kind && kind <= 4, resumeAfter
+}
+
+func (w *world) limitTheWait(genesis meta.Delta) {
+	for _, rec := range genesis.Records {
+		if cluster, ok := rec.(*meta.Cluster); ok {
+			cluster.ResumeAfter = w.resumeAfter
+		}
+	}
+}
+
+// mayExcuse reports whether an election in a list may do without one peer.
+func (w *world) mayExcuse(list quorum.List) bool {
+	return w.resumeAfter != 0 && !w.resumeIsOff && len(list) >= 5
+}
+
+// turnResumeOff does what tutti set --resume-after 0 does. Once every node has heard, disks may be
+// old in the full number again, and those disks remember the setting.
+func (w *world) turnResumeOff() {
+	w.persist(func() bool {
+		unheard := w.nodesWhere(func(n *node) bool { return n.mayRememberResume && !n.lost && !w.removed(n) && len(n.disk.synced) > 0 })
+		w.resumeIsOff = len(unheard) == 0 && w.latest.Cluster.ResumeAfter == 0
+		if w.resumeIsOff {
+			w.note(nil, "resuming turned off")
+		}
+		return w.resumeIsOff
+	}, func() { w.command(root.SetResumeAfter(0), func(error) {}) })
+}
+
+// proof is what the checkers know of whether a peer will be proven after a restart.
+type proof struct {
+	// may is set if it was proven when it last ran, and must if that had reached its disk too.
+	may, must bool
+}
+
+func (n *node) noteProof(id quorum.EnsembleID) {
+	known := &n.peers[id+1].proof
+	known.may = n.peer(id).Proven()
+	settled := n.syncing == nil && !n.core.NeedsSync()
+	known.must = known.may && n.token != nil && (known.must || settled)
+}
+
+// loseMemory reboots the machine of a node that has stopped.
+func (n *node) loseMemory() {
+	n.token = nil
+	n.forgetProofs()
+}
+
+func (n *node) forgetProofs() {
+	for i := range n.peers {
+		n.peers[i].proof = proof{}
+	}
+}
+
+// findToken returns what the node's runtime directory holds.
+func (n *node) findToken() *core.Token {
+	if n.w.tokens && n.token == nil {
+		n.token = new(core.Token)
+	}
+	return n.token
+}
+
+// checkProof checks a peer that has just started.
+func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) {
+	p, known := n.peer(id), n.peers[id+1].proof
+	if p == nil {
+		return
+	}
+	self := n.core.Meta().Node(n.id)
+	givenUp := n.core.Status().Lost.Has(n.id) || self != nil && self.State >= meta.Lost
+	switch {
+	case p.Proven() && (!known.may || givenUp || p.Mark.IsZero()):
+		w.fail("%v starts proven in ensemble %d, though it was unproven, is lost, or has an old disk", n, id)
+	case p.Proven():
+		w.note(n, "still proven after a restart", id)
+	case known.must && !givenUp && now.mark == before.mark:
+		w.fail("no recovery: %v starts unproven in ensemble %d, though its disk is current", n, id)
+	}
+}
+
+// checkElection checks the promises on which a peer has begun to seal. Each list needs a proven
+// majority, or all of its peers that are not lost, or else all but one, each with the operator's leave.
+func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
+	v, epoch := leader.peer(id).View, leader.peer(id).Mark.Epoch
+	absent := func(n *node) bool { return n.peers[id+1].promised.Less(epoch) }
+	awaited := func(n *node) bool { return absent(n) && !n.lost }
+	proven := func(n *node) bool {
+		if n == leader {
+			return n.peers[id+1].proof.may
+		}
+		return !n.peers[id+1].promisedProven.Less(epoch)
+	}
+	for _, list := range [...]quorum.List{v.Old, newList(v)} {
+		if w.most(list, proven) || w.count(list, awaited) == 0 {
+			continue
+		}
+		objects := func(n *node) bool { return absent(n) || !slices.Contains(n.peers[id+1].excusing, epoch) }
+		excused := len(list) >= 5 && !v.Founding() && w.count(voters(v), objects) == 1
+		w.require(excused, "%v is elected in ensemble %d with neither a proven majority nor all of %d", leader, id, list)
+		w.note(leader, "elected without a missing peer", id)
+	}
+}

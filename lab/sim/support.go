@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Two leases overlap only if a whole quorum of followers breaks its word at once, while a candidate
+// is ready, so a run would seldom show it. This file checks the word of each single follower instead.
+
+// checkSupport checks that a node gives all the support that others count on. That of an earlier
+// boot is covered by its promising nobody after a start.
+func (w *world) checkSupport(giver *node) {
+	table, now := giver.core.Leases(), giver.clock.peek()
+	for _, taker := range w.nodes {
+		if taker == giver {
+			continue
+		}
+		w.checkLapse(giver, taker)
+		if !taker.up() {
+			continue
+		}
+		grant := taker.core.Leases().Neighbour(giver.id).Grant
+		if taker.clock.peek() >= grant.End() {
+			continue
+		}
+		generation := grant.Generation()
+		kept := table.Supports(taker.id, now) && table.Count(taker.id) == generation.Count
+		if generation.Boot != giver.bootID {
+			kept = now < table.QuietUntil()
+		}
+		if !kept {
+			w.fail("support is cut short: %v still counts on %v", taker, giver)
+		}
+	}
+}
+
+// checkLapse checks that support which a node has seen to end resumes only as a new generation (F5).
+func (w *world) checkLapse(giver, taker *node) {
+	table, lapsed := giver.core.Leases(), &giver.lapsed[taker.id-1]
+	count := table.Count(taker.id)
+	if !table.Neighbour(taker.id).Supported {
+		*lapsed = count
+	} else if count == *lapsed {
+		w.fail("support is revived: %v supports %v again under generation %d", giver, taker, count)
+	}
+}
+
+// checkBinding checks that a follower would promise no other candidate while its leader counts on it.
+func (w *world) checkBinding(follower *node, l *ledger) {
+	leader := w.whoCountsOn(follower, l.id)
+	if leader != nil && follower.isFree(l.id) {
+		w.fail("binding is cut short: %v would promise in ensemble %d, and the lease of %v counts on it", follower, l.id, leader)
+	}
+}
+
+// checkWilling is checkBinding for what the follower really tells a candidate.
+func (w *world) checkWilling(follower, candidate *node, m *ensemble.Message) {
+	leader := w.whoCountsOn(follower, m.Ensemble)
+	if leader != nil && leader != candidate {
+		w.fail("binding is cut short: %v tells %v %v, and the lease of %v counts on it", follower, candidate, m, leader)
+	}
+}
+
+// whoCountsOn returns the leader whose lease may rest on a follower, or nil. One that the follower has
+// left for a later leader's seal does not count: that election rested on the promises of others.
+func (w *world) whoCountsOn(follower *node, id quorum.EnsembleID) *node {
+	epoch := follower.peer(id).Promised
+	if epoch.Node == 0 || epoch.Node == follower.id {
+		return nil
+	}
+	leader := w.node(epoch.Node)
+	lead := leader.peer(id)
+	if lead == nil || lead.Promised != epoch || !lead.CountsOn(follower.id, leader.clock.peek()) {
+		return nil
+	}
+	return leader
+}
+
+// isFree reports whether a node is running, and has a peer that would promise any candidate.
+func (n *node) isFree(id quorum.EnsembleID) bool {
+	p, now := n.peer(id), n.clock.peek()
+	return p != nil && !p.Bound(now) && now >= n.core.Leases().QuietUntil()
+}
+
+// checkSupporters checks that a lease rests on a majority of each list, whoever its holder has counted.
+func (w *world) checkSupporters(holder *node, l *ledger) {
+	v := holder.peer(l.id).View
+	supports := func(n *node) bool { return n == holder || !n.isFree(l.id) }
+	if !w.most(v.Old, supports) || !w.most(newList(v), supports) {
+		w.fail("a lease rests on too few: %v serves ensemble %d, and most of a list of %d would promise another", holder, l.id, v)
+	}
+}

@@ -1,0 +1,171 @@
+// Package workload sends commands to a real cluster and records them as a history: one at a
+// time for a scripted test, or as a load of contending clients that covers the whole interface.
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/history"
+)
+
+// WellFormed is the promise that a Recorder checks by itself.
+const WellFormed = "replies are as documented"
+
+// Recorder is a client whose every request goes into a history. It is safe for concurrent use,
+// and must be the only writer of the keys that it touches.
+type Recorder struct {
+	client  *client.Client
+	began   time.Time
+	log     history.Log
+	rules   history.Options
+	counter atomic.Int64
+
+	mu      sync.Mutex
+	replies history.Verdict
+	// beforeDial lets a test hold up Connect.
+	beforeDial func(network, addr string, c syscall.RawConn) error
+}
+
+// clientTimeout is short so that more writes end in doubt, since those are the interesting ones.
+const clientTimeout = 2 * time.Second
+
+// NewRecorder connects to a cluster. The history's clock starts now.
+func NewRecorder(ctx context.Context, addrs []string) (*Recorder, error) {
+	c, err := client.Dial(ctx, client.Options{Addrs: addrs, Timeout: clientTimeout})
+	if err != nil {
+		return nil, err
+	}
+	return &Recorder{client: c, began: time.Now(), replies: history.Verdict{Promise: WellFormed}}, nil
+}
+
+// Close ends the Recorder's connections.
+func (r *Recorder) Close() { _ = r.client.Close() }
+
+// Now reads the history's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+
+// Ops returns the history so far.
+func (r *Recorder) Ops() []*history.Op { return r.log.Ops() }
+
+// Unique returns a value that no other write has, so that a read tells which write it saw.
+func (r *Recorder) Unique(prefix string) string { return fmt.Sprint(prefix, r.counter.Add(1)) }
+
+// Do runs a command through the Go client, until the client's own timeout.
+func (r *Recorder) Do(c Command) *history.Op { return r.do(0, c) }
+
+func (r *Recorder) do(who int, c Command) *history.Op { return r.doThrough(r.client, who, c) }
+
+func (r *Recorder) doThrough(via *client.Client, who int, c Command) *history.Op {
+	op := r.begin(who, c)
+	reply, err := via.Do(context.Background(), c.args...)
+	return r.finish(op, c, reply, err)
+}
+
+// Insist runs commands until one is answered, and returns that one.
+func (r *Recorder) Insist(ctx context.Context, next func() Command) (op *history.Op, err error) {
+	err = devcluster.Until(ctx, 20*time.Millisecond, func() error {
+		if op = r.Do(next()); !op.Answered() {
+			return errors.New(op.String())
+		}
+		return nil
+	})
+	return op, err
+}
+
+func (r *Recorder) begin(who int, c Command) *history.Op {
+	return &history.Op{Client: who, Command: cmp.Or(c.name, c.args[0]), Keys: c.keys, Start: r.Now()}
+}
+
+func (r *Recorder) finish(op *history.Op, c Command, reply any, err error) *history.Op {
+	op.End = r.Now()
+	wellFormed := true
+	if err != nil {
+		op.Outcome, wellFormed = c.outcomeOf(err)
+		op.Error = err.Error()
+	} else if wellFormed = c.read(op, reply); !wellFormed {
+		op.Outcome, op.Error = history.Abandoned, fmt.Sprintf("%#v", reply)
+		for i := range op.Keys {
+			op.Keys[i].Saw = history.Sight{}
+		}
+	}
+	r.mu.Lock()
+	if r.replies.Checked++; !wellFormed {
+		r.replies.Fail("%s was answered %s", strings.Join(c.args, " "), op.Error)
+	}
+	r.mu.Unlock()
+	r.log.Add(op)
+	return op
+}
+
+func (c Command) outcomeOf(err error) (o history.Outcome, expected bool) {
+	reply, _ := errors.AsType[client.ServerError](err)
+	for start, outcome := range c.expected {
+		if strings.HasPrefix(string(reply), start) {
+			return outcome, true
+		}
+	}
+	return outcomeOf(err)
+}
+
+// outcomeOf holds an error to exactly what the client or the interface says that it means.
+func outcomeOf(err error) (o history.Outcome, expected bool) {
+	reply, fromServer := errors.AsType[client.ServerError](err)
+	expected = !fromServer ||
+		slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED", "LOADING", "OOM", "EXECABORT", "TIMEOUT"}, reply.Code())
+	switch outcome, fromClient := errors.AsType[client.Outcome](err); {
+	case outcome == client.ErrRefused:
+		return history.Refused, expected
+	case outcome == client.ErrUnknown, !fromClient && reply.Code() == "TIMEOUT":
+		return history.TimedOut, expected
+	case outcome == client.ErrNotApplied, !fromClient && fromServer:
+		return history.NotApplied, expected
+	}
+	return history.Abandoned, expected
+}
+
+// Audit reads back every key of the history, then checks it all. Call it when the faults and all
+// other requests have stopped. Keys that cannot be read before ctx ends break a promise.
+func (r *Recorder) Audit(ctx context.Context) history.Verdicts { return r.audit(ctx, r.Now()) }
+
+func (r *Recorder) audit(ctx context.Context, since time.Duration) history.Verdicts {
+	keys := make(map[string]bool)
+	for _, op := range r.Ops() {
+		for _, a := range op.Keys {
+			keys[a.Key] = true
+		}
+	}
+	inParallel(slices.Collect(maps.Keys(keys)), func(key string) {
+		if ctx.Err() == nil {
+			_, _ = r.Insist(ctx, func() Command { return Read(key) })
+		}
+	})
+	ops := r.Ops()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append(history.Check(ops, r.rules), r.replies, history.CheckRecovery(ops, since))
+}
+
+func inParallel(keys []string, f func(string)) {
+	const workers = 32
+	var wg sync.WaitGroup
+	for part := range slices.Chunk(keys, len(keys)/workers+1) {
+		wg.Go(func() {
+			for _, key := range part {
+				f(key)
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -12,7 +12,7 @@
 | 410f17b, with `-tls` | 270132 | 4.9 million | 192 | none; it did not reach P78 |
 
 In every run B3 held only but for a stock client's own timeout ([W13](w13-late-holds.md)). P74, P88, P91, P94 and P95 are not checked. Held is no proof: on six busy cores `wideflood` has
-broken P64 since its fix ([S8](s08-flood-of-large-writes.md)), and the README's [known issues](../README.md#known-issues) take routes that the audit does not.
+broken P64 since its fix ([S8](s08-flood-of-large-writes.md)), and the README's [known issues](../docs/known-issues.md) take routes that the audit does not.
 
 The audit had to learn one word, `NOTAPPLIED` ([W7](w07-pipelines-sent-again.md)). Its independent author made that change, and demands of it all that is demanded of the words that it replaces.
 The audit as it was before was also run at 410f17b, with seed 270131. It found only P32 broken, and every example that it printed was that word.

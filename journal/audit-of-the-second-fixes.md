@@ -30,7 +30,7 @@ The first run and those from 314c9a5 on had their data on a disk, and the others
 | P94 | `hangups` | [W12](w12-repeated-requests.md): a copy of a request that came after 39 others held seats again. | held |
 
 In every run with load, B3 held only but for a stock client's own timeout, which the documents except. By the brief's words that is a broken promise, and `-strict` says so.
-The audit takes only one route to P42, which has been closed. The others of [W14](w14-ioredis-loses-its-watch.md) are open, so its "held" says little. The same goes for the other [known issues](../README.md#known-issues).
+The audit takes only one route to P42, which has been closed. The others of [W14](w14-ioredis-loses-its-watch.md) are open, so its "held" says little. The same goes for the other [known issues](../docs/known-issues.md).
 
 ## What the fixes cost in speed
 

@@ -2,7 +2,7 @@
 
 One line each: how it showed, the cause, the fix, and the test that guards it.
 
-This list ends at 47501fc, so "open" below means open then. [The index](README.md#the-bugs-of-47501fc) has the later bugs, and [the README](../README.md#known-issues) those that are open now.
+This list ends at 47501fc, so "open" below means open then. [The index](README.md#the-bugs-of-47501fc) has the later bugs, and [the README](../docs/known-issues.md) those that are open now.
 
 - **A seat sold twice, with two wrong clocks in a partition** (`tutti chaos`, seed 4: `split`, then `clock-behind` on two nodes). A node trusted its clock if most of the nodes *that it could hear* agreed, so two clocks an hour behind outvoted the third on their side and stamped holds that the next leader found expired. After a start, a step or a disagreement, a quorum's worth of nodes must now agree. That was not enough: see the next line.
 - **A seat sold twice, with three wrong clocks in a partition** (an independent audit, in the simulator: three nodes of ten, an hour behind). Three are a quorum's worth, so they vouched for each other, and a hold of ten minutes ended after 3.5 s. The time now comes from half of the whole fleet ([time-of-day](time-of-day.md)). `sim.TestWrongClocksCutOffTogether`, `chaos.TestWrongClocksCutOffTogether`.

@@ -2,7 +2,7 @@
 
 Independent testers attacked 115c14e on real processes, and between them read the whole change since 47501fc, but for the simulator and the test workloads. Others then tried to break each fix.
 After all but the last two fixes, the audit was run again. **It found no lost write and no wrong answer but the documented one of [W13](w13-late-holds.md), and it broke P64 once.** The open bugs still break 26 of the 103 promises,
-nearly all by routes that the audit does not take. The README [lists them](../README.md#known-issues), and [the last table](#the-result-for-each-promise) says which promise each one breaks.
+nearly all by routes that the audit does not take. The README [lists them](../docs/known-issues.md), and [the last table](#the-result-for-each-promise) says which promise each one breaks.
 
 ## What the testers found
 

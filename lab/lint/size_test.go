@@ -21,7 +21,7 @@ var (
 		"resp.conn": 74,
 	}
 	fieldCeilings = map[string]int{
-		"ensemble.Env":        49,
+		"ensemble.Env":        48,
 		"ensemble.leadership": 27,
 
 		"onsale.Config": 26,

@@ -117,6 +117,7 @@ type Core struct {
 	fitness
 	reporter
 	witness
+	Cuts     Cuts
 	monitor  monitor
 	term     *term
 	wallNews wallNews
@@ -142,6 +143,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
+	c.Cuts = newCuts(c)
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
@@ -231,7 +233,7 @@ func (c *Core) Tick() {
 
 // Due returns when Tick must next be called. Any call may bring it forward.
 func (c *Core) Due() mono.Time {
-	due := min(c.env.Leases.Due(), c.peersDue, c.gossip.Due(), c.wall.Due(), c.reportDue)
+	due := min(c.env.Leases.Due(), c.peersDue, c.gossip.Due(), c.wall.Due(), c.reportDue, c.Cuts.due)
 	if c.term != nil {
 		due = min(due, c.term.due)
 	}
@@ -252,6 +254,9 @@ func (c *Core) begin() {
 	env.Wall = c.wall.At(now)
 	if env.Wall == 0 {
 		c.wallNews.lapsed = true
+	}
+	if now >= c.Cuts.due {
+		c.Cuts.advance()
 	}
 }
 

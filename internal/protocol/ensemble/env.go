@@ -100,6 +100,8 @@ type Env struct {
 	// WokeUntil is the end of the moments after a pause of this node, during which what it
 	// reads from its sockets may be old, and its neighbours' silence means nothing.
 	WokeUntil mono.Time
+	// Still is zero except while the node takes part in a cut.
+	Still Stillness
 
 	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
 	Waiting, WaitingBytes int
@@ -152,7 +154,11 @@ type Env struct {
 	copiedAt  mono.Time
 	repairees map[quorum.NodeID]*repairee
 
-	// Scratch space, so that a write allocates nothing.
+	scratch
+}
+
+// scratch is space that every write uses, so that it allocates nothing.
+type scratch struct {
 	txn        kv.Txn
 	write, ack Message
 }

@@ -60,7 +60,7 @@ func (h *handover) tick() mono.Time {
 		return h.until
 	}
 	heir, due := h.chooseHeir()
-	if heir == 0 {
+	if heir == 0 || l.staysForCut() {
 		return due
 	}
 	if !env.Chores.take(env.Now, h.cost(heir)) {

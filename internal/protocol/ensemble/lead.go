@@ -439,7 +439,9 @@ func (l *leadership) tick() mono.Time {
 		if p.lead != l {
 			return env.Now
 		}
-		due = min(due, l.expiry.tick())
+		if !l.holdsStill() {
+			due = min(due, l.expiry.tick())
+		}
 	} else {
 		// A lease often comes back: after a change of view, or a hiccup that nobody acted on.
 		if l.worriedAt == 0 {

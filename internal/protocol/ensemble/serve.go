@@ -132,7 +132,7 @@ func (p *Peer) start(w waiter) bool {
 		p.finish(w, kv.Electing, 0)
 		return true
 	}
-	if !tx.Valid() || len(changes) > 0 && l.handover.heir != 0 {
+	if !tx.Valid() || len(changes) > 0 && (l.handover.heir != 0 || l.holdsStill()) {
 		return false
 	}
 	if w.seq = tx.Depends(); len(changes) == 0 {

@@ -1,0 +1,168 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// The reasons for which a node takes no part in a cut. Each may pass.
+var (
+	ErrCutTooSoon    = errors.New("it is taking part in another backup, or has only just done so")
+	ErrCutUnreserved = errors.New("it has restarted, or has given way to another backup")
+	ErrCutLate       = errors.New("the order came too late")
+	ErrCutTooLong    = errors.New("it answers so slowly that its writes would wait for longer than in a failover")
+)
+
+const (
+	// reservationLife is how long a node waits for the order. It allows for a few calls to a node that is frozen.
+	reservationLife = 5 * time.Second
+	// After a cut, a node rests for as long as it was reserved, and for restPerPause times its window. So however
+	// often backups are asked for, half of the time is left to handovers, and 95% to writes.
+	restPerPause = 20
+)
+
+// Pinned has the keys, at the instant of a cut, of the ensembles that one node led.
+type Pinned map[quorum.EnsembleID]kv.Snapshot
+
+// Cuts is a node's part in cuts, one at a time: see package cut. Calls must not overlap with those of its Core.
+type Cuts struct {
+	core *Core
+	// current is nil unless the node is reserved. Its next step is at due.
+	current *reservation
+	due     mono.Time
+	// Urgent cuts have a rest of their own, so that no others can keep them waiting.
+	restsUntil map[bool]mono.Time
+}
+
+type reservation struct {
+	id     uint64
+	urgent bool
+	since  mono.Time
+
+	// done is nil until the order has come, and pinned until the window has opened.
+	done        func(Pinned)
+	pinned      Pinned
+	unconfirmed []pin
+	resumed     bool
+}
+
+type pin struct {
+	ensemble.Pin
+	peer *hosted
+}
+
+func newCuts(c *Core) Cuts { return Cuts{core: c, due: mono.Never, restsUntil: map[bool]mono.Time{}} }
+
+// Reserve sets the node aside for one cut, and keeps its leaders where they are. An urgent cut ends any that is not.
+func (s *Cuts) Reserve(id uint64, urgent bool) error {
+	s.core.begin()
+	env := &s.core.env
+	if other := s.current; env.Now < s.restsUntil[urgent] || other != nil && (other.urgent || !urgent) {
+		return ErrCutTooSoon
+	} else if other != nil {
+		s.finish()
+	}
+	s.current, s.due = &reservation{id: id, urgent: urgent, since: env.Now}, env.Now.Add(reservationLife)
+	env.Still.KeepsLeaders = true
+	return nil
+}
+
+// Order has the node's leaders hold still during a window of its clock. Soon after that, done gets the keys of
+// those that were sure to lead throughout. It is called once unless there is an error, and must not block.
+func (s *Cuts) Order(id uint64, boot quorum.Boot, w cut.Window, done func(Pinned)) error {
+	s.core.begin()
+	env, r := &s.core.env, s.current
+	switch {
+	case r == nil || r.id != id || r.done != nil || boot != env.Boot:
+		return ErrCutUnreserved
+	case env.Now >= w.From:
+		return ErrCutLate
+	case w.Length() <= 0 || w.Length() > env.Leases.Period()/2 || w.From > s.due:
+		return ErrCutTooLong
+	}
+	r.done, env.Still.Window, s.due = done, w, w.From
+	return nil
+}
+
+// Cancel ends the node's part in a cut, if it has any.
+func (s *Cuts) Cancel(id uint64) {
+	s.core.begin()
+	if s.current != nil && s.current.id == id {
+		s.finish()
+	}
+}
+
+// advance runs at the start of the first event at or after due, and so before that event's writes.
+func (s *Cuts) advance() {
+	env, r := &s.core.env, s.current
+	window := env.Still.Window
+	if r.done == nil {
+		s.finish()
+		return
+	}
+	if r.pinned == nil {
+		s.pinLeaders()
+	}
+	if env.Now < window.Until {
+		s.due = window.Until
+		return
+	}
+	if !r.resumed {
+		r.resumed = true
+		s.wakeLeaders()
+	}
+	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(p pin) bool {
+		p.peer.mu.Lock()
+		defer p.peer.mu.Unlock()
+		confirmed := p.Confirmed(env.Now)
+		if confirmed {
+			r.pinned[p.peer.id] = p.Keys
+		}
+		return confirmed
+	})
+	s.due = env.Now.Add(tickGap)
+	// A leader that cannot commit for so long is about to be replaced.
+	if len(r.unconfirmed) == 0 || env.Now >= window.Until.Add(2*env.Leases.Period()) {
+		s.finish()
+	}
+}
+
+func (s *Cuts) pinLeaders() {
+	r := s.current
+	r.pinned = Pinned{}
+	for _, h := range s.core.hosted {
+		h.mu.Lock()
+		if p, leads := ensemble.NewPin(&h.Peer); leads {
+			r.unconfirmed = append(r.unconfirmed, pin{p, h})
+		}
+		h.mu.Unlock()
+	}
+}
+
+// wakeLeaders lets the writes and handovers go on that have been put off.
+func (s *Cuts) wakeLeaders() {
+	c := s.core
+	for _, h := range c.hosted {
+		if !h.Committed().IsZero() {
+			c.wake(h, c.env.Now)
+		}
+	}
+	c.peersDue = c.env.Now
+}
+
+func (s *Cuts) finish() {
+	env, r := &s.core.env, s.current
+	s.restsUntil[r.urgent] = env.Now.Add(env.Now.Sub(r.since) + restPerPause*env.Still.Window.Length())
+	s.current, s.due, env.Still = nil, mono.Never, ensemble.Stillness{}
+	s.wakeLeaders()
+	if r.done != nil {
+		r.done(r.pinned)
+	}
+}

@@ -1,0 +1,50 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Stillness is what a cut asks of a node's leaders. The root is no part of a cut, and ignores it.
+type Stillness struct {
+	// Window is when they start no write.
+	Window cut.Window
+	// KeepsLeaders puts off the handovers of a node that is fit to lead. A cut fails if one leader of
+	// thousands changes, so none would succeed during a rebalance.
+	KeepsLeaders bool
+}
+
+func (l *leadership) holdsStill() bool {
+	p := l.peer
+	return p.env.Still.Window.Contains(p.env.Now) && p.id != quorum.Root
+}
+
+func (l *leadership) staysForCut() bool {
+	p := l.peer
+	return p.env.Still.KeepsLeaders && p.env.Health.Fit && p.id != quorum.Root
+}
+
+// A Pin is a leader's keys during the window of a cut. They are the ensemble's only once it is Confirmed.
+type Pin struct {
+	Keys kv.Snapshot
+
+	lead *leadership
+	seq  kv.Seq
+}
+
+// NewPin pins the keys of a peer that leads. No write may have started since the window opened.
+func NewPin(p *Peer) (Pin, bool) {
+	if p.lead == nil || p.id == quorum.Root {
+		return Pin{}, false
+	}
+	return Pin{Keys: p.Keys.Snapshot(), lead: p.lead, seq: p.Mark.Seq}, true
+}
+
+// Confirmed reports whether the keys are committed, and no other peer can have led during the window, which must
+// have closed. A successor would have known of no window. The same rule for times holds as for Peer.Read.
+func (pin Pin) Confirmed(now mono.Time) bool {
+	p := pin.lead.peer
+	return p.lead == pin.lead && p.serving(now) && pin.lead.committed >= pin.seq
+}

@@ -28,11 +28,13 @@ func (s *story) outcomeOf(op kv.Op) (outcome kv.Outcome) {
 }
 
 func TestWhatAFullClusterAllowsStaysWithinTheMemoryLimit(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ first, second bulk }{
 		"confirms":     {bulk{value: make([]byte, 70), ttl: time.Hour}, bulk{value: make([]byte, 70+kv.ConfirmBytes)}},
 		"short values": {bulk{}, bulk{value: make([]byte, kv.ShortValueBytes)}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			p := calm(4, 1)
 			p.memoryLimit = 1 << 20
 			onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -53,6 +55,7 @@ func TestWhatAFullClusterAllowsStaysWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestTimersCannotGrowAKeyOfAFullClusterWithoutEnd(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		set := func(bytes int, ttl time.Duration) kv.Outcome {
 			return s.outcomeOf(bulk{count: 1, value: make([]byte, bytes), ttl: ttl})
@@ -89,6 +92,7 @@ func (b bulkDelete) Run(tx *kv.Txn) {
 
 // A repair keeps the old and the new value of every key that differs, also through a restart.
 func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
+	t.Parallel()
 	for _, valueBytes := range []int{200, 2000} {
 		p := calm(4, 1)
 		p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
@@ -124,6 +128,7 @@ func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
 }
 
 func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		const keys, valueBytes = 60, 100 << 10
@@ -143,6 +148,7 @@ func TestARepairThatDeletesLargeValuesSavesThemInSmallBatches(t *testing.T) {
 
 // A small disk that has plenty of room, for its size, still has none for a batch of 16 MiB.
 func TestARepairSavesOriginalsInBatchesThatSuitASmallDisk(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		const keys, valueBytes, backlog = 60, 100 << 10, 1 << 20
@@ -161,6 +167,7 @@ func TestARepairSavesOriginalsInBatchesThatSuitASmallDisk(t *testing.T) {
 
 // Both followers miss the same overwrites, so the ensemble waits for their repairs, and no room will ever come.
 func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
+	t.Parallel()
 	const little, valueBytes, perWrite = 8 << 20, 20 << 10, 50
 	for writes, fits := range map[int]bool{2: true, 12: false} {
 		onStage(t, 3, 3, func(s *story, cast []*node) {
@@ -195,6 +202,7 @@ func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
 
 // Both ensembles wait for the cramped follower, and each needs more than the little that it may copy.
 func TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.ensembles = 2
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -229,6 +237,7 @@ func TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn(t *testing.T) {
 
 // All the holds arrive between two heartbeats. Each is a few bytes in a message, but is promised hundreds.
 func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.memoryLimit = 4 << 20
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -246,6 +255,7 @@ func TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs(t *testing.T) {
 
 // The disk has room for the second copy of one ensemble, but not for two thirds of both.
 func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
+	t.Parallel()
 	twoRepairs(t, func(s *story, c *node, needs int64) {
 		cramped := needs * 8 / 5
 		c.core.SetDiskCapacity(needs, cramped)
@@ -285,6 +295,7 @@ func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
 
 // The holds were confirmed while C was away, so the room that it has reserved for them is free for the repair.
 func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		c := cast[2]
 		seats := bulk{count: 40_000, value: make([]byte, 220), ttl: time.Hour}
@@ -310,6 +321,7 @@ func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
 
 // The room shrinks while both repairs are under way, as it does when the logs grow. It is still enough for one.
 func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
+	t.Parallel()
 	twoRepairs(t, func(s *story, c *node, needs int64) {
 		// At a trickle, neither gets ahead of the other.
 		c.diskLags = true
@@ -324,6 +336,7 @@ func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
 
 // C has room for a second copy of the small ensemble, but never for one of the large ensemble.
 func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -356,6 +369,7 @@ func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
 }
 
 func TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn(t *testing.T) {
+	t.Parallel()
 	twoRepairs(t, func(s *story, c *node, needs int64) {
 		c.core.SetDiskCapacity(needs, needs*5/4)
 		s.pass(s.leases(200))
@@ -370,6 +384,7 @@ func TestTwoDraftsThatCanNeverFitAreNotCopiedInTurn(t *testing.T) {
 
 // This is a burst like that of TestABurstOfHoldsIsNotPromisedMoreRoomThanThereIs, but the leader's own node has plenty of room.
 func TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader(t *testing.T) {
+	t.Parallel()
 	const limit = 4 << 20
 	p := calm(4, 1)
 	p.memoryLimit = limit
@@ -402,6 +417,7 @@ func TestABurstDoesNotOverfillFollowersWithLessRoomThanTheirLeader(t *testing.T)
 }
 
 func TestSeveralLeadersDoNotOverfillTheFollowersThatTheyShare(t *testing.T) {
+	t.Parallel()
 	const leaders, limit = 6, 4 << 20
 	p := calm(leaders+3, 1)
 	p.memoryLimit, p.ensembles = limit, leaders

@@ -4,6 +4,7 @@ import "testing"
 
 // Its heartbeats still arrive, so nothing else shows that the follower lacks the write.
 func TestAFollowerThatLeavesAWriteUnansweredIsBehind(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		deaf := s.drop(all(messages, to(cast[2])))
 		s.write(cast[0], 0)
@@ -16,6 +17,7 @@ func TestAFollowerThatLeavesAWriteUnansweredIsBehind(t *testing.T) {
 
 // The follower always lacks the last write, as under load. Only the writes before the first look are asked of it.
 func TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		late := s.lease / 8
 		slow := s.delayBy(all(messages, to(cast[2])), &late)
@@ -38,6 +40,7 @@ func TestAFollowerOwesTheWritesThatWereCommittedAtTheFirstLook(t *testing.T) {
 
 // A follower that has not been asked again yet is not behind at one look, but status looks until it has paid.
 func TestAFollowerThatLacksAWriteIsInDebtUntilItHasIt(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		deaf := s.drop(all(messages, to(cast[2])))
 		s.write(cast[0], 0)

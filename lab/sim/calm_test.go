@@ -43,6 +43,7 @@ func (s *story) changesOfLeader() (total uint64) {
 }
 
 func TestOrdinaryNoiseMovesNothing(t *testing.T) {
+	t.Parallel()
 	noises := map[string]func(*node){
 		"25 ms every 2 s":   func(n *node) { n.pauseAtRandom(25*ms, 2*time.Second) },
 		"30 ms every 2 s":   func(n *node) { n.pauseAtRandom(30*ms, 2*time.Second) },
@@ -72,6 +73,7 @@ func TestOrdinaryNoiseMovesNothing(t *testing.T) {
 
 // Two nodes have had a few bad moments, and are well. A third then really lags.
 func TestNodesOnProbationDoNotShieldASickOne(t *testing.T) {
+	t.Parallel()
 	onFleet(t, 5, func(s *story) {
 		sick := s.leader(0)
 		others := s.nodesWhere(func(n *node) bool { return n != sick })
@@ -91,6 +93,7 @@ func TestNodesOnProbationDoNotShieldASickOne(t *testing.T) {
 }
 
 func TestLostPacketsCountEvenIfNoRoundTripShowsThem(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		cast[0].limp = limp{resendOdds: 0.1, busy: true}
 		s.require(s.sell(3*time.Second, s.ledByNoneOf(cast[0])), "the node still leads")
@@ -98,6 +101,7 @@ func TestLostPacketsCountEvenIfNoRoundTripShowsThem(t *testing.T) {
 }
 
 func TestEveryLagIsRoutedAroundInTime(t *testing.T) {
+	t.Parallel()
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
 		var took []time.Duration
 		// Each trial begins at another point of the rounds.

@@ -58,6 +58,7 @@ func (s *story) holdFor(ttl time.Duration) bool {
 
 // Three such nodes of ten once ended a hold of ten minutes after 3.5 s, and a second fan won the seat.
 func TestWrongClocksCutOffTogether(t *testing.T) {
+	t.Parallel()
 	ways := map[string]func(s *story, wrong []*node, by time.Duration){
 		"stepped": func(_ *story, wrong []*node, by time.Duration) { setClocks(by, wrong...) },
 		"from boot": func(s *story, wrong []*node, by time.Duration) {
@@ -76,6 +77,7 @@ func TestWrongClocksCutOffTogether(t *testing.T) {
 		for _, count := range []int{3, 5} {
 			for _, by := range []time.Duration{-time.Hour, time.Hour} {
 				t.Run(fmt.Sprint(count, " ", way, " ", by), func(t *testing.T) {
+					t.Parallel()
 					tell(t, calm(11, 5), func(s *story) {
 						s.settle()
 						var wrong []*node
@@ -108,6 +110,7 @@ func TestWrongClocksCutOffTogether(t *testing.T) {
 // Two wrong clocks are most of the three nodes that make a quorum. When that was enough, they stamped
 // holds an hour short, and a seat was sold twice.
 func TestTwoWrongClocksCannotOutvoteTheThirdOfAQuorum(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{-time.Hour, time.Hour} {
 		tell(t, calm(5, 5), func(s *story) {
 			s.settle()
@@ -128,6 +131,7 @@ func TestTwoWrongClocksCannotOutvoteTheThirdOfAQuorum(t *testing.T) {
 }
 
 func TestAWrongClockGoesOnLeading(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
@@ -137,6 +141,7 @@ func TestAWrongClockGoesOnLeading(t *testing.T) {
 }
 
 func TestARestartedNodeGetsTheTimeFromAnyOther(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(9, 3), func(s *story) {
 		s.settle()
 		a, b := s.node(s.view().Old[0]), s.node(s.view().Old[1])
@@ -149,6 +154,7 @@ func TestARestartedNodeGetsTheTimeFromAnyOther(t *testing.T) {
 }
 
 func TestHalfOfTheFleetFindsTheTimeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(6, 3), func(s *story) {
 		s.settle()
 		for _, n := range s.nodes {
@@ -163,6 +169,7 @@ func TestHalfOfTheFleetFindsTheTimeAfterAPowerCut(t *testing.T) {
 
 // At no instant are more than two of the five clocks wrong, but three are seen to be.
 func TestMinoritiesThatAreWrongInTurnMakeNoMajority(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
@@ -181,6 +188,7 @@ func TestMinoritiesThatAreWrongInTurnMakeNoMajority(t *testing.T) {
 }
 
 func TestAnAnswerThatWasHeldUpTellsNoOldTime(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		n := s.nodes[0]
@@ -198,6 +206,7 @@ func TestAnAnswerThatWasHeldUpTellsNoOldTime(t *testing.T) {
 
 // The node's metadata is from when it was half of the fleet, and so enough by itself.
 func TestMetadataOfASmallerFleetMisleadsNobody(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(2, 1), func(s *story) {
 		s.settle()
 		stale := s.anyNode(func(n *node) bool { return n != s.root() })
@@ -240,6 +249,7 @@ func TestMetadataOfASmallerFleetMisleadsNobody(t *testing.T) {
 }
 
 func TestTheTimeIsCarriedUntilDriftHasUsedUpTheError(t *testing.T) {
+	t.Parallel()
 	p := calm(5, 1)
 	p.lease = 5 * time.Second
 	tell(t, p, func(s *story) {
@@ -256,6 +266,7 @@ func TestTheTimeIsCarriedUntilDriftHasUsedUpTheError(t *testing.T) {
 }
 
 func TestHoldsGoOnWithoutTheRoot(t *testing.T) {
+	t.Parallel()
 	p := calm(5, 1)
 	p.lease = 5 * time.Second
 	tell(t, p, func(s *story) {
@@ -271,6 +282,7 @@ func TestHoldsGoOnWithoutTheRoot(t *testing.T) {
 // A time daemon that follows a wrong server slews the monotonic clock too. The time that the node
 // tells must then be corrected again and again, and no correction may shorten a hold.
 func TestCorrectionsOfASlewedClockShortenNoHold(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		cast[0].clock.setDrift(-maxDrift)
 		for range 40 {
@@ -285,6 +297,7 @@ func TestCorrectionsOfASlewedClockShortenNoHold(t *testing.T) {
 }
 
 func TestACorrectionOfMostClocksIsFollowed(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{-time.Hour, time.Hour} {
 		tell(t, calm(5, 3), func(s *story) {
 			s.settle()
@@ -313,6 +326,7 @@ func (f opFunc) Run(tx *kv.Txn) { f(tx) }
 // A script reads the time long before its write starts. If the time has been put forward in between,
 // its timer would pass for one of the present clock's, and end early by that much.
 func TestADraftDoesNotOutliveACorrectionOfTheTime(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		leader := cast[0]
 		peek := func(op kv.Op) { leader.core.Read(0, new(kv.Txn), op) }
@@ -335,6 +349,7 @@ func TestADraftDoesNotOutliveACorrectionOfTheTime(t *testing.T) {
 
 // All five peers are back after a power cut, but most of the fleet is not, so nobody knows the time.
 func TestAHoldThatCannotStartHoldsUpNoOtherRequest(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(11, 1), func(s *story) {
 		s.settle()
 		peers := append(s.nodesWhere(func(n *node) bool { return n != s.root() })[:4], s.root())

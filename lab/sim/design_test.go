@@ -16,8 +16,10 @@ import (
 // Scripts for the rules that Tutti adds to the protocol: identities, founding, the root, clocks.
 
 func TestOldDisksCannotOutvoteAWrite(t *testing.T) {
+	t.Parallel()
 	for _, old := range []int{1, 2} {
 		t.Run(fmt.Sprint(old), func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 5, 5, func(s *story, cast []*node) {
 				restore := []func(){s.backup(cast[2]), s.backup(cast[1])}
 				s.drop(all(messages, from(cast[0]), to(cast[3:]...)))
@@ -36,6 +38,7 @@ func TestOldDisksCannotOutvoteAWrite(t *testing.T) {
 }
 
 func TestAnOldSealDoesNotProveANewBoot(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		seals := s.tap(all(kind(ensemble.Seal), from(cast[0]), to(cast[2])))
 		cast[2].crash()
@@ -54,6 +57,7 @@ func TestAnOldSealDoesNotProveANewBoot(t *testing.T) {
 }
 
 func TestEmptyMajorityRefusesService(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		for _, n := range s.nodes {
@@ -73,6 +77,7 @@ func TestEmptyMajorityRefusesService(t *testing.T) {
 }
 
 func TestRecoverLostNeedsNoRoot(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		gone := s.leader(quorum.Root)
@@ -96,6 +101,7 @@ func TestRecoverLostNeedsNoRoot(t *testing.T) {
 }
 
 func TestLostNodeThatLivesMakesNoSecondMajority(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		old := s.leader(0)
@@ -116,6 +122,7 @@ func TestLostNodeThatLivesMakesNoSecondMajority(t *testing.T) {
 }
 
 func TestNoClientIsServedBeforeTheFirstStableView(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.drop(all(kind(ensemble.Ack), from(s.nodes[2])))
 		s.drop(all(kind(ensemble.Poll), from(s.nodes[2])))
@@ -128,6 +135,7 @@ func TestNoClientIsServedBeforeTheFirstStableView(t *testing.T) {
 }
 
 func TestRootShowsOnlyWhatItHasCommitted(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader := s.leader(quorum.Root)
@@ -140,6 +148,7 @@ func TestRootShowsOnlyWhatItHasCommitted(t *testing.T) {
 }
 
 func TestRootMovesOnePeerAtATime(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(6, 3), func(s *story) {
 		s.settle()
 		first := s.latest.Ensemble(quorum.Root).View.Old
@@ -156,6 +165,7 @@ func TestRootMovesOnePeerAtATime(t *testing.T) {
 }
 
 func TestEnsemblesFailOverWithoutTheRoot(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.root().crash()
 		cast[0].crash()
@@ -164,6 +174,7 @@ func TestEnsemblesFailOverWithoutTheRoot(t *testing.T) {
 }
 
 func TestOldDiskShowsNoViewUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, c, d := cast[0], cast[1], cast[2], cast[3]
 		restoreC := s.backup(c)
@@ -177,6 +188,7 @@ func TestOldDiskShowsNoViewUntilConfirmed(t *testing.T) {
 }
 
 func TestLeaderThatCannotHearLetsGo(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.drop(to(cast[0]))
 		s.drop(kind(ensemble.Release))
@@ -185,6 +197,7 @@ func TestLeaderThatCannotHearLetsGo(t *testing.T) {
 }
 
 func TestLeaderWithAStalledDiskLetsGo(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		cast[0].stalledUntil = s.now + s.leases(10)
 		s.write(cast[0], 0)
@@ -193,6 +206,7 @@ func TestLeaderWithAStalledDiskLetsGo(t *testing.T) {
 }
 
 func TestWriteThatSatOutAPauseIsRefused(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *story, cast []*node) {
 		cast[0].pause(s.leases(4))
 		r := s.call(cast[0], 0, set, 0)
@@ -201,8 +215,10 @@ func TestWriteThatSatOutAPauseIsRefused(t *testing.T) {
 }
 
 func TestHoldOutlastsAFailoverToAClockThatIsAhead(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []time.Duration{200 * time.Millisecond, time.Hour} {
 		t.Run(ahead.String(), func(t *testing.T) {
+			t.Parallel()
 			tell(t, calm(3, 3), func(s *story) {
 				a, b := s.nodes[0], s.nodes[1]
 				b.clock.step = ahead
@@ -239,6 +255,7 @@ func (s *story) giveUpOn(nodes ...*node) {
 }
 
 func TestGivingUpDataReusesNoVersion(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		missed := s.drop(all(messages, to(c)))
@@ -259,6 +276,7 @@ func TestGivingUpDataReusesNoVersion(t *testing.T) {
 // The rest are regression tests, each named in journal/bugs.md.
 
 func TestRefoundedRootIsLedByAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		founder, other := s.nodes[0], s.nodes[1]
@@ -278,6 +296,7 @@ func TestRefoundedRootIsLedByAnotherSurvivor(t *testing.T) {
 }
 
 func TestLostNodeIsReplacedInAShortList(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 5), func(s *story) {
 		s.settle()
 		lost := s.nodes[2]
@@ -292,8 +311,10 @@ func TestLostNodeIsReplacedInAShortList(t *testing.T) {
 
 // Without the lost member that still runs, the others are no majority of the list.
 func TestALostMemberThatStillRunsHelpsToReplaceItself(t *testing.T) {
+	t.Parallel()
 	for _, members := range []int{2, 4} {
 		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			t.Parallel()
 			tell(t, calm(members, members+1), func(s *story) {
 				s.settle()
 				s.write(s.leader(0), 0)
@@ -319,6 +340,7 @@ func TestALostMemberThatStillRunsHelpsToReplaceItself(t *testing.T) {
 }
 
 func TestOnlySpareNodeReplacesTheLostNotTheLeaving(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(4, 3), func(s *story) {
 		s.settle()
 		members := s.view().Old
@@ -335,6 +357,7 @@ func TestOnlySpareNodeReplacesTheLostNotTheLeaving(t *testing.T) {
 }
 
 func TestNodeKnownOnlyFromAViewCanBeMarkedLost(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.drop(all(news, to(cast[1])))
 		stranger := s.newNode("stranger")
@@ -346,6 +369,7 @@ func TestNodeKnownOnlyFromAViewCanBeMarkedLost(t *testing.T) {
 }
 
 func TestRootIsNotFoundedWithAPeerLeftEmpty(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		slow, lost := s.nodes[3], s.nodes[4]
 		s.drop(func(p *packet, m *ensemble.Message) bool {
@@ -361,6 +385,7 @@ func TestRootIsNotFoundedWithAPeerLeftEmpty(t *testing.T) {
 }
 
 func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, c, x := cast[0], cast[1], cast[2], cast[3]
 		// X is being added. It is sealed in epochs that neither C nor the root ever hears of.
@@ -399,6 +424,7 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 }
 
 func TestLeaderOfAnAbandonedFoundingIsSuperseded(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		// Its report arrives late, and its epoch happens to be the higher.
 		s.order(func(state *meta.State) ([]meta.Record, error) {
@@ -410,6 +436,7 @@ func TestLeaderOfAnAbandonedFoundingIsSuperseded(t *testing.T) {
 }
 
 func TestTargetThatOnlyDropsPeersIsGivenUp(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		// The plan changed in the very decision that finished a step.
 		s.order(func(state *meta.State) ([]meta.Record, error) {
@@ -421,6 +448,7 @@ func TestTargetThatOnlyDropsPeersIsGivenUp(t *testing.T) {
 }
 
 func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(1, 3), func(s *story) {
 		s.settle()
 		only, joiner := s.nodes[0], s.newNode("joiner")
@@ -443,6 +471,7 @@ func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
 }
 
 func TestRootNeverCountsOnANodeThatHasNotStarted(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(1, 3), func(s *story) {
 		s.settle()
 		only, joiner := s.nodes[0], s.newNode("joiner")
@@ -457,6 +486,7 @@ func TestRootNeverCountsOnANodeThatHasNotStarted(t *testing.T) {
 }
 
 func TestWatchingADeadNodeLeavesTheRootsLeaderFit(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 5), func(s *story) {
 		s.settle()
 		a, b, c, spare := s.nodes[0], s.nodes[1], s.nodes[2], s.newNode("spare")
@@ -477,6 +507,7 @@ func TestWatchingADeadNodeLeavesTheRootsLeaderFit(t *testing.T) {
 }
 
 func TestADecisionHeldBackByAHandoverIsNotTakenForCommitted(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader, joiner := s.leader(quorum.Root), s.newNode("joiner")

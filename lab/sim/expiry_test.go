@@ -39,8 +39,10 @@ func (s *story) handOver(heir *node) {
 }
 
 func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
+	t.Parallel()
 	for name, l := range map[string]lens{"a read": byName, "a scan": byScan, "a snapshot": bySnapshot} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				const ttl = 50 * time.Millisecond
 				s.holdPair(cast[0], ttl)
@@ -62,6 +64,7 @@ func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
 }
 
 func TestAHoldIsNotSeenEndedUntilThatIsCommitted(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = 50 * time.Millisecond
 		s.holdPair(cast[0], ttl)
@@ -77,6 +80,7 @@ func TestAHoldIsNotSeenEndedUntilThatIsCommitted(t *testing.T) {
 }
 
 func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = time.Second
 		heir := cast[1]
@@ -105,6 +109,7 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 }
 
 func TestLatenessDoesNotAddUpOverChangesOfLeader(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = 2 * time.Second
 		s.holdPair(cast[0], ttl)
@@ -145,6 +150,7 @@ func (s *story) countBulk(n *node, keys int) int {
 
 // The successor is a peer that missed the whole sweep, so the horizon must reach it by repair.
 func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const keys, ttl = 4000, 100 * time.Millisecond
 		leader, heir, witness := cast[0], cast[1], cast[2]
@@ -169,6 +175,7 @@ func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
 }
 
 func TestSweepsKeepUpWithAnyRateOfTimers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		// That is 500,000 timers a second, well beyond what ticks alone would sweep.
 		const perWrite, gap, writes, ttl = 500, time.Millisecond, 300, 10 * time.Millisecond
@@ -187,6 +194,7 @@ func TestSweepsKeepUpWithAnyRateOfTimers(t *testing.T) {
 }
 
 func TestASweepHoldsTheNodeForAShortTime(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const keys, mostAtOnce = 50_000, 2000
 		stored := cast[0].peer(0).Keys.ClientKeys

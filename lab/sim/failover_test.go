@@ -20,6 +20,7 @@ func anyServes(nodes []*node) func() bool {
 func (s *story) failoverTime() time.Duration { return s.lease*5/8 + 5*ms }
 
 func TestAStallShorterThanTheTermCausesNoElection(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		epoch := cast[0].peer(0).Promised
 		for i := range 20 {
@@ -32,6 +33,7 @@ func TestAStallShorterThanTheTermCausesNoElection(t *testing.T) {
 
 // At the peak of writes, a node's checkpoints and collections stall it like this.
 func TestANodeThatHasStalledIsWaitedForLongerForAWhile(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		epoch := cast[0].peer(0).Promised
 		for _, stall := range []time.Duration{150 * ms, 250 * ms, 280 * ms} {
@@ -46,11 +48,13 @@ func TestANodeThatHasStalledIsWaitedForLongerForAWhile(t *testing.T) {
 }
 
 func TestASilentLeaderIsReplacedWhenItsTermEnds(t *testing.T) {
+	t.Parallel()
 	for name, silence := range map[string]func(*node){
 		"frozen": func(n *node) { n.pause(time.Second) },
 		"killed": (*node).crash,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				silence(cast[0])
 				s.require(s.within(s.failoverTime(), anyServes(cast[1:])), "there is no new leader yet")
@@ -60,6 +64,7 @@ func TestASilentLeaderIsReplacedWhenItsTermEnds(t *testing.T) {
 }
 
 func TestSmallHiccupsAreSoonForgotten(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for range 4 {
 			for _, n := range cast[3:5] {
@@ -74,6 +79,7 @@ func TestSmallHiccupsAreSoonForgotten(t *testing.T) {
 }
 
 func TestALongLinkThatHasHealedDoesNotDelayAFailover(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for s.latency < 100*ms {
 			s.latency += 5 * ms
@@ -89,6 +95,7 @@ func TestALongLinkThatHasHealedDoesNotDelayAFailover(t *testing.T) {
 
 // While a node asks for no support, the leader's heartbeats keep echoing an old one of its own.
 func TestFollowersThatAskForNoSupportDoNotDelayAFailover(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		sick := cast[3:5]
 		for _, n := range sick {
@@ -105,6 +112,7 @@ func TestFollowersThatAskForNoSupportDoNotDelayAFailover(t *testing.T) {
 }
 
 func TestOneNodesHiccupsDoNotDelayTheFailoverOfAnother(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for range 5 {
 			cast[4].pause(200 * ms)
@@ -117,6 +125,7 @@ func TestOneNodesHiccupsDoNotDelayTheFailoverOfAnother(t *testing.T) {
 
 // This is what a virtual machine's host does to all the nodes on it.
 func TestNodesThatWerePausedAccuseNobody(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		epoch := cast[0].peer(0).Promised
 		for _, n := range cast[1:] {
@@ -129,6 +138,7 @@ func TestNodesThatWerePausedAccuseNobody(t *testing.T) {
 }
 
 func TestALeaseHoldsOverLongLinks(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		for s.latency < 100*ms {
 			s.latency += 5 * ms
@@ -141,6 +151,7 @@ func TestALeaseHoldsOverLongLinks(t *testing.T) {
 
 // One of the writes has reached the followers and one has not. The old leader cannot tell which.
 func TestAReplacedLeaderSoonAnswersItsWritesAndClaimsNothing(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		old := cast[0]
 		unheard := s.drop(all(kind(ensemble.Ack), to(old)))
@@ -164,6 +175,7 @@ func TestAReplacedLeaderSoonAnswersItsWritesAndClaimsNothing(t *testing.T) {
 
 // The second successor took over the first one's state, in which another write has the lost one's seq.
 func TestALaterSuccessorSettlesNothing(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		old := cast[0]
 		unsent := s.drop(all(messages, from(old)))
@@ -183,6 +195,7 @@ func TestALaterSuccessorSettlesNothing(t *testing.T) {
 
 // The first successor starts without the write and fails. The second starts with it.
 func TestASuccessorThatIsNotEstablishedSettlesNothing(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		old, witness := cast[0], cast[4]
 		s.drop(all(kind(ensemble.Write, ensemble.Seal), from(old), not(to(witness))))
@@ -201,6 +214,7 @@ func TestASuccessorThatIsNotEstablishedSettlesNothing(t *testing.T) {
 }
 
 func TestAHandoverGoesOnWhenAPromiserExits(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		var first *node
 		s.drop(all(kind(ensemble.Promise), func(p *packet, _ *ensemble.Message) bool {
@@ -216,6 +230,7 @@ func TestAHandoverGoesOnWhenAPromiserExits(t *testing.T) {
 
 // The first round of confirming began before the late promise arrived, so it cannot count that one (F1).
 func TestALatePromiseNeedsARoundOfItsOwn(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		heir, steady, exiting, late := cast[1], cast[2], cast[3], cast[4]
 		s.drop(all(kind(ensemble.Promise), from(cast[0])))
@@ -232,6 +247,7 @@ func TestALatePromiseNeedsARoundOfItsOwn(t *testing.T) {
 
 // The old leader hears nothing but heartbeats, so only the generations keep its lease from coming back (F5).
 func TestAPauseDoesNotReviveSupportThatHasEnded(t *testing.T) {
+	t.Parallel()
 	// Only the longer pause makes a node prolong its support.
 	for _, pause := range []time.Duration{70 * ms, 95 * ms} {
 		atDefaultLease(t, func(s *story, cast []*node) {

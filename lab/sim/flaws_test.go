@@ -13,6 +13,7 @@ import (
 // flaw as the system lets it; lab/mutants shows that they get there once the rule is removed.
 
 func TestF1ForgottenPromiseIsNotCounted(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		c, a, b, d, p := cast[0], cast[1], cast[2], cast[3], cast[4]
 		// A has stood once before, and the answers to that poll are still in the network.
@@ -59,6 +60,7 @@ func TestF1ForgottenPromiseIsNotCounted(t *testing.T) {
 }
 
 func TestF2OldDiskCannotHelpADeposedLeader(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		restoreC := s.backup(c)
@@ -79,6 +81,7 @@ func TestF2OldDiskCannotHelpADeposedLeader(t *testing.T) {
 }
 
 func TestF3AcknowledgementsDoNotOutliveTheirView(t *testing.T) {
+	t.Parallel()
 	onStage(t, 6, 3, func(s *story, cast []*node) {
 		a, b, c, d, e, f := cast[0], cast[1], cast[2], cast[3], cast[4], cast[5]
 		installed := s.hold(all(reports, from(cast...)))
@@ -112,6 +115,7 @@ func TestF3AcknowledgementsDoNotOutliveTheirView(t *testing.T) {
 }
 
 func TestF4LateViewDeletesNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, p, d := cast[0], cast[1], cast[2], cast[3]
 		late := s.hold(all(news, to(p)))
@@ -126,6 +130,7 @@ func TestF4LateViewDeletesNothing(t *testing.T) {
 }
 
 func TestF5ResumedSupportRevivesNoLease(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		s.drop(all(messages, between(a, cast...)))
@@ -140,6 +145,7 @@ func TestF5ResumedSupportRevivesNoLease(t *testing.T) {
 
 // Nodes never resend or forward a request, so one can outlive its timeout only in the network.
 func TestF6RequestDoesNotOutliveItsTimeout(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		w := s.newRequest(a, 0, set, 0)
@@ -151,6 +157,7 @@ func TestF6RequestDoesNotOutliveItsTimeout(t *testing.T) {
 }
 
 func TestF7OldDiskCannotRepeatAnEpoch(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		b, a := cast[0], cast[1]
 		restoreA := s.backup(a)
@@ -174,6 +181,7 @@ func TestF7OldDiskCannotRepeatAnEpoch(t *testing.T) {
 }
 
 func TestF8RetiredPeerKeepsItsPromise(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, c, p := cast[0], cast[1], cast[2], cast[3]
 		s.drop(all(reports, from(a, b, c)))
@@ -200,6 +208,7 @@ func TestF8RetiredPeerKeepsItsPromise(t *testing.T) {
 }
 
 func TestF9LostReleaseIsAskedForAgain(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, c, d := cast[0], cast[1], cast[2], cast[3]
 		// With nobody fit to be its heir, A leads until it is retired. Its heartbeats go on, for the
@@ -221,6 +230,7 @@ func TestF9LostReleaseIsAskedForAgain(t *testing.T) {
 }
 
 func TestF10ListOfEmptyDisksElects(t *testing.T) {
+	t.Parallel()
 	onStage(t, 6, 3, func(s *story, cast []*node) {
 		w := s.write(cast[0], 0)
 		s.move(0, cast[3:]...)
@@ -230,6 +240,7 @@ func TestF10ListOfEmptyDisksElects(t *testing.T) {
 }
 
 func TestF11ViewWaitsForEveryAddedPeer(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, p := cast[0], cast[1], cast[3]
 		// A report on an earlier joint view is still on its way to the root.
@@ -247,6 +258,7 @@ func TestF11ViewWaitsForEveryAddedPeer(t *testing.T) {
 }
 
 func TestStartedNodeWaitsOutItsOldSupport(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		s.drop(all(heartbeats, between(a, b)))
@@ -265,6 +277,7 @@ func TestStartedNodeWaitsOutItsOldSupport(t *testing.T) {
 }
 
 func TestLeaseAllowsForDrift(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		for _, n := range cast {
@@ -281,6 +294,7 @@ func TestLeaseAllowsForDrift(t *testing.T) {
 }
 
 func TestLeaseCountsFromTheHeartbeatNotItsEcho(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		s.drop(from(a))
@@ -293,6 +307,7 @@ func TestLeaseCountsFromTheHeartbeatNotItsEcho(t *testing.T) {
 }
 
 func TestOldReleaseFreesNobody(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		release := s.tap(all(kind(ensemble.Release), from(a), to(c)))
@@ -306,6 +321,7 @@ func TestOldReleaseFreesNobody(t *testing.T) {
 }
 
 func TestLateSealTakesNobodyBack(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		seals := s.tap(all(kind(ensemble.Seal), to(c)))
@@ -336,6 +352,7 @@ func (toggle) Run(tx *kv.Txn) {
 
 // A seal takes effect only if the peer's keys match its digest. So here they come back to what they were.
 func TestLateSealOfTheSameKeysTakesNobodyBack(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		seals := s.tap(all(kind(ensemble.Seal), to(c)))
@@ -357,6 +374,7 @@ func TestLateSealOfTheSameKeysTakesNobodyBack(t *testing.T) {
 }
 
 func TestInterruptedRepairLeavesTheOldState(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		s.keys, s.valueBytes = 40, 64<<10
@@ -374,8 +392,10 @@ func TestInterruptedRepairLeavesTheOldState(t *testing.T) {
 }
 
 func TestUncommittedWritesAreNeverShown(t *testing.T) {
+	t.Parallel()
 	for name, a := range map[string]action{"set": set, "delete": erase} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				s.drop(all(messages, from(cast[0])))
 				w, r := s.start(cast[0], a, 1), s.start(cast[0], get, 1)
@@ -389,6 +409,7 @@ func TestUncommittedWritesAreNeverShown(t *testing.T) {
 }
 
 func TestReadsPassAWriteOnlyUntilItsClientCanHaveGivenUp(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		read := func(key int) *request {

@@ -25,9 +25,11 @@ func (s *story) foundWithout(absent ...*node) {
 
 // Only a minority of disks go bad here, although a majority of the root's peers end up with nothing.
 func TestRootFoundedWithoutAMemberSurvivesALostDisk(t *testing.T) {
+	t.Parallel()
 	for _, peers := range []int{3, 5} {
 		for _, moving := range []bool{false, true} {
 			t.Run(fmt.Sprintf("peers=%d,moving=%t", peers, moving), func(t *testing.T) {
+				t.Parallel()
 				tell(t, calm(peers+2, peers), func(s *story) {
 					list := s.latest.Ensemble(quorum.Root).View.New
 					var absent []*node
@@ -52,6 +54,7 @@ func TestRootFoundedWithoutAMemberSurvivesALostDisk(t *testing.T) {
 }
 
 func TestRootFoundedWithoutAMemberNeverStartsFromNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(4, 3), func(s *story) {
 		list := s.latest.Ensemble(quorum.Root).View.New
 		s.foundWithout(s.node(list[2]))
@@ -77,6 +80,7 @@ func TestRootFoundedWithoutAMemberNeverStartsFromNothing(t *testing.T) {
 
 // A wiped machine comes back under a new id, so it is never taken for a founder that was not sealed.
 func TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty(t *testing.T) {
+	t.Parallel()
 	for _, peers := range []int{3, 5} {
 		tell(t, calm(peers+2, peers), func(s *story) {
 			list := s.latest.Ensemble(quorum.Root).View.New

@@ -82,6 +82,7 @@ func FuzzReceive(f *testing.F) {
 
 // A fuzzer gives each node one message. This gives it hundreds, each nearly right.
 func TestGarbledMessagesCauseNoPanic(t *testing.T) {
+	t.Parallel()
 	for seed := range cmp.Or(*seedCount, 100) {
 		s, packets := fuzzed(t)
 		s.unplugged, s.rand = true, rand.New(rand.NewPCG(seed, 0))

@@ -23,9 +23,11 @@ func (s *story) requireNeverApplied(w *request) {
 }
 
 func TestAWriteDoesNotStartOnceItsSendersHangUpHasBeenOvertaken(t *testing.T) {
+	t.Parallel()
 	// All of it happens within the moment for which a sender is otherwise trusted.
 	for name, overtaking := range map[string]action{"by a read": get, "by a write": set} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				w := s.stockWrite(cast[0], 300*time.Microsecond, 100*time.Microsecond)
 				s.pass(200 * time.Microsecond)
@@ -37,8 +39,10 @@ func TestAWriteDoesNotStartOnceItsSendersHangUpHasBeenOvertaken(t *testing.T) {
 }
 
 func TestAWriteDoesNotStartAfterAPauseInWhichItsSenderHungUp(t *testing.T) {
+	t.Parallel()
 	for name, lockWait := range map[string]time.Duration{"in the socket": 0, "waiting for the lock": time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				w := s.stockWrite(cast[0], lockWait, s.lease/20)
 				if lockWait > 0 {
@@ -52,6 +56,7 @@ func TestAWriteDoesNotStartAfterAPauseInWhichItsSenderHungUp(t *testing.T) {
 }
 
 func TestAWriteParkedForAnElectionDoesNotOutliveItsSender(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		cast[0].crash()
 		var heir *node
@@ -67,6 +72,7 @@ func TestAWriteParkedForAnElectionDoesNotOutliveItsSender(t *testing.T) {
 }
 
 func TestReadsPassAWriteOnlyUntilItsSenderHangsUp(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
 		read := func(key int) *request {
@@ -90,8 +96,10 @@ func TestReadsPassAWriteOnlyUntilItsSenderHangsUp(t *testing.T) {
 
 // TCP never replays a request, but a faulty proxy could.
 func TestADeadlineIsGoodForOneIncarnationOfOneNode(t *testing.T) {
+	t.Parallel()
 	for name, replayAt := range map[string]int{"the same node, restarted": 0, "another node": 1} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				s.pass(50 * s.lease) // A restarted clock will be far behind this one.
 				w := s.newRequest(cast[0], 0, set, 0)

@@ -31,6 +31,7 @@ func (s *story) holdBack(cmd root.Command, done func(error)) (leader, heir *node
 func ofRoot(_ *packet, m *ensemble.Message) bool { return isOf(m, quorum.Root) }
 
 func TestAHeldBackDecisionIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		answered := false
 		s.holdBack(root.SetHealAfter(time.Hour), func(err error) { answered = err == nil })
@@ -40,11 +41,13 @@ func TestAHeldBackDecisionIsNotAcknowledged(t *testing.T) {
 }
 
 func TestAHeldBackDecisionEndsWithItsTerm(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string][2]root.Command{
 		"setting": {root.SetHealAfter(time.Hour), root.SetHealAfter(2 * time.Hour)},
 		"view":    {moveTo(0, quorum.List{1, 2}), moveTo(0, quorum.List{2, 3})},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			tell(t, calm(3, 3), func(s *story) {
 				old, heir, mend := s.holdBack(c[0], func(error) {})
 				old.pause(260 * time.Millisecond)
@@ -68,6 +71,7 @@ func TestAHeldBackDecisionEndsWithItsTerm(t *testing.T) {
 
 // The root's leader waits for its write's outcome, but a timeout is an outcome too.
 func TestADecisionThatTimesOutIsNotTakenForCommitted(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader, answered := s.leader(quorum.Root), false

@@ -23,6 +23,7 @@ func (op *seatOp) Run(tx *kv.Txn) {
 }
 
 func TestAWriteHeldUpPastItsDeadlineDoesNotFollowARead(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
@@ -52,6 +53,7 @@ type underLock func()
 func (f underLock) Run(*kv.Txn) { f() }
 
 func TestAReadHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
@@ -86,6 +88,7 @@ func (op *costlyRead) Run(*kv.Txn) {
 }
 
 func TestRequestsThatPiledUpAreRunAFewAtATime(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const requests = 300
 		leader, op, outcomes := cast[0], &costlyRead{n: cast[0]}, map[kv.Outcome]int{}

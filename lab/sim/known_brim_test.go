@@ -11,6 +11,7 @@ import (
 
 // A real store on a small disk is overfull like this near the end of a copy that only just fits, and may be so at every try.
 func TestKnownR21ANodeThatIsOverfullForAMomentLosesItsCopy(t *testing.T) {
+	t.Parallel()
 	p := calm(6, 5)
 	p.ensembles = 1
 	var calledOff error

@@ -12,6 +12,7 @@ import (
 
 // Four peers of five run, and two have every write. The other two lack 100 KB, and have no room for them.
 func TestKnownS15AnEnsembleThatNeedsAPeerWithNoRoomAtAllHasNoLeader(t *testing.T) {
+	t.Parallel()
 	var failure error
 	onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
 		giveRoom(room.None, cast[3:]...)

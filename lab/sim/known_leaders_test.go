@@ -19,6 +19,7 @@ import (
 
 // The leader restarts before it has withdrawn the write, and then no longer knows that it is uncommitted.
 func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
+	t.Parallel()
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(large, touching(cast[0])))
@@ -34,6 +35,7 @@ func TestKnownS3ALeaderRestartsWithAWriteThatItCannotSend(t *testing.T) {
 
 // The write replaces more than a node may remember, so the leader cannot withdraw it.
 func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
+	t.Parallel()
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
 		const values = 18
@@ -54,6 +56,7 @@ func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
 
 // A leader cannot sit writes out, so a follower that is overfull may not even stand in.
 func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
+	t.Parallel()
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
 		behind := cast[1]
@@ -72,6 +75,7 @@ func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
 
 // Every step of the repair gets through, so the member is not stranded. But it gets none of the writes, and never draws level.
 func TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds(t *testing.T) {
+	t.Parallel()
 	var failure error
 	p := fleetOf(6, 1, 2)
 	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
@@ -90,6 +94,7 @@ func TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds(t *testing.T) {
 
 // About three trials in a hundred are late.
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
+	t.Parallel()
 	var failure error
 	for i := 0; i < 1000 && failure == nil; i++ {
 		onFive(t, func(s *story, cast []*node) {
@@ -109,6 +114,7 @@ func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 
 // About one trial in two hundred is late, because some link has happened to lose nothing.
 func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
+	t.Parallel()
 	var failure error
 	for i := 0; i < 5000 && failure == nil; i++ {
 		if took := leadOfTwoLossyNodes(t, i); took > 3*time.Second {
@@ -120,6 +126,7 @@ func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
 
 // The writes before the stuck one, the probe, the promises and the seal each wait for up to two syncs.
 func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
 		var failure error
 		if stopped, replaced := stickLeaderOnSlowDisks(t, sync, 0); replaced > 2*time.Second {
@@ -131,6 +138,7 @@ func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
 
 // All five machines are alike and sound. Only the writes fill the leader's link.
 func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
+	t.Parallel()
 	var failure error
 	onFive(t, func(s *story, cast []*node) {
 		writeEvery := func(gap time.Duration) {
@@ -156,6 +164,7 @@ func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
 
 // A rebalance is to end even, so it does not spare the node.
 func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
+	t.Parallel()
 	var failure error
 	tell(t, fleetOf(7, 5, 14), func(s *story) {
 		s.settle()
@@ -185,5 +194,6 @@ func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
 // In this seed links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
 // It gives way, but too late for the seeds' bound on an outage.
 func TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "R7", Run(2027724455, nil).Err)
 }

@@ -14,6 +14,7 @@ import (
 // Scripts that show what is still wrong with nodes that are full.
 
 func TestKnownS6AKeyThatGotItsTimerOnAFullClusterCannotGrow(t *testing.T) {
+	t.Parallel()
 	var failure error
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		set := func(bytes int, ttl time.Duration) kv.Outcome {
@@ -33,6 +34,7 @@ func TestKnownS6AKeyThatGotItsTimerOnAFullClusterCannotGrow(t *testing.T) {
 
 // The new values take no more room than the old ones, but the repair keeps both until it ends.
 func TestKnownA13AFollowerWithoutRoomForASecondCopyNeverCatchesUp(t *testing.T) {
+	t.Parallel()
 	var failure error
 	p := calm(4, 1)
 	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
@@ -58,6 +60,7 @@ func TestKnownA13AFollowerWithoutRoomForASecondCopyNeverCatchesUp(t *testing.T) 
 
 // This is why such a follower may not just drop its old state. Without its mark, one lost disk of three would leave no majority that has one.
 func TestAFollowerWithoutRoomForASecondCopyStillHelpsToSurviveALostDisk(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
 	onStageWith(t, p, 3, func(s *story, cast []*node) {

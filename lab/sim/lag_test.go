@@ -57,12 +57,14 @@ func (s *story) ledByNoneOf(nodes ...*node) func() bool {
 }
 
 func TestLeadershipsLeaveSlowNodesAndReturn(t *testing.T) {
+	t.Parallel()
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
 		for victims, label := range []string{1: "one node", 2: "two nodes"} {
 			if victims == 0 {
 				continue
 			}
 			t.Run(name+", "+label, func(t *testing.T) {
+				t.Parallel()
 				onFive(t, func(s *story, cast []*node) {
 					sick, began := cast[:victims], s.now
 					lags[name](sick[0])
@@ -95,6 +97,7 @@ func TestLeadershipsLeaveSlowNodesAndReturn(t *testing.T) {
 
 // An idle link is quick however thin it is, so only the size of the node's tests can show the fault.
 func TestANodeWithAThinLinkStaysAside(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		lags["thin link"](sick)
@@ -104,6 +107,7 @@ func TestANodeWithAThinLinkStaysAside(t *testing.T) {
 }
 
 func TestASlowLeaderHandsOverWithoutAnElection(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		elections := func() (total uint64) {
 			for _, n := range cast {
@@ -123,6 +127,7 @@ func TestASlowLeaderHandsOverWithoutAnElection(t *testing.T) {
 
 // The slow node releases nobody, so its leaderships can only be taken from it.
 func TestNeighboursNeedNoHelpFromTheSlowNodeOrTheRoot(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		s.drop(func(_ *packet, m *ensemble.Message) bool { return isOf(m, quorum.Root) })
@@ -136,8 +141,10 @@ func TestNeighboursNeedNoHelpFromTheSlowNodeOrTheRoot(t *testing.T) {
 }
 
 func TestNothingMovesWhenEverybodyLags(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"late sends", "slightly late", "slow syncs", "starved of CPU", "lost packets", "short pauses", "memory pressure"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onFive(t, func(s *story, cast []*node) {
 				for _, n := range cast {
 					lags[name](n)
@@ -150,6 +157,7 @@ func TestNothingMovesWhenEverybodyLags(t *testing.T) {
 }
 
 func TestOneHiccupOrOneBadLinkSetsNobodyAside(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		cast[0].limp.delay = 50 * time.Millisecond
 		s.sell(600*time.Millisecond, notYet)
@@ -162,6 +170,7 @@ func TestOneHiccupOrOneBadLinkSetsNobodyAside(t *testing.T) {
 }
 
 func TestAMajorityIsNeverSetAside(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"slightly late", "late sends"} {
 		onFive(t, func(s *story, cast []*node) {
 			for turn := range 15 {
@@ -180,6 +189,7 @@ func TestAMajorityIsNeverSetAside(t *testing.T) {
 
 // Without load, this node is as quick as any.
 func TestANodeThatLagsOnlyWhileItLeadsIsTriedEverMoreSeldom(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		s.sell(5*time.Minute, func() bool {
@@ -195,6 +205,7 @@ func TestANodeThatLagsOnlyWhileItLeadsIsTriedEverMoreSeldom(t *testing.T) {
 }
 
 func TestAZoneThatHasAlwaysBeenFarAwayIsNotSlow(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		far := cast[0]
 		s.order(func(state *meta.State) ([]meta.Record, error) {
@@ -216,6 +227,7 @@ func TestAZoneThatHasAlwaysBeenFarAwayIsNotSlow(t *testing.T) {
 }
 
 func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		others, own string
 		delay       time.Duration
@@ -226,6 +238,7 @@ func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
 		"late in the same zone":     {"near", "near", 10 * ms, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onFive(t, func(s *story, cast []*node) {
 				far := cast[0]
 				s.order(func(state *meta.State) (records []meta.Record, _ error) {
@@ -254,6 +267,7 @@ func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
 // The two find all their neighbours lossy, and accuse nobody. So each needs all three of the others to
 // accuse it, and one idle link has few packets to tell by.
 func TestTwoNodesThatLosePacketsAreFoundInTime(t *testing.T) {
+	t.Parallel()
 	late := 0
 	const trials = 100
 	for i := range trials {
@@ -288,6 +302,7 @@ func leadOfTwoLossyNodes(t *testing.T, trial int) (took time.Duration) {
 }
 
 func TestLinksToLossyNodesAreNotHeldAgainstSoundOnes(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(9, 5, 24), func(s *story) {
 		s.settle()
 		for i, n := range s.nodes {
@@ -304,6 +319,7 @@ func TestLinksToLossyNodesAreNotHeldAgainstSoundOnes(t *testing.T) {
 }
 
 func TestASlowNodeLeadsIfNobodyElseCan(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		lags["slightly late"](sick)
@@ -315,6 +331,7 @@ func TestASlowNodeLeadsIfNobodyElseCan(t *testing.T) {
 
 // The releases of a handover would wait behind more than a second of data.
 func TestNobodyWaitsForACongestedNodeToHandOver(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		lags["thin link with a fair queue"](sick)

@@ -36,6 +36,7 @@ func submit(n *node, op kv.Op, outcomes map[kv.Outcome]int) {
 }
 
 func TestOverloadIsRefusedEarly(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const requests = 20_000
 		outcomes := map[kv.Outcome]int{}
@@ -54,6 +55,7 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 }
 
 func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		before := cast[2].peer(0).Keys.ClientKeys()
 		submit(cast[0], bulk{count: 1000, ttl: time.Second}, map[kv.Outcome]int{})
@@ -65,6 +67,7 @@ func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
 }
 
 func TestSweepGivesInheritedHoldsTheSkewAllowance(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, step = 5 * time.Second, 10 * time.Millisecond
 		keys := cast[2].peer(0).Keys.ClientKeys
@@ -92,6 +95,7 @@ type peek struct{}
 func (peek) Run(tx *kv.Txn) { tx.Get([]byte("b\x00\x00\x00\x00")) }
 
 func TestSweepsArePromptOnceAReadHasHadToDelete(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, soon = 100 * time.Millisecond, 250 * time.Millisecond
 		keys := cast[0].peer(0).Keys.ClientKeys
@@ -107,6 +111,7 @@ func TestSweepsArePromptOnceAReadHasHadToDelete(t *testing.T) {
 }
 
 func TestLargeCopyOvertakesWrites(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		const keys = 8000
 		a, value, outcomes := cast[0], make([]byte, 1000), map[kv.Outcome]int{}

@@ -10,6 +10,7 @@ import (
 // The round of ticks that follows a withdrawal of the time is broken off, and most leaders tick only
 // when the corrected time is being told.
 func TestACorrectionDuringALongRoundOfTicksShortensNoHold(t *testing.T) {
+	t.Parallel()
 	p := calm(3, 3)
 	p.ensembles = 150
 	tell(t, p, func(s *story) {

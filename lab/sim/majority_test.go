@@ -37,6 +37,7 @@ func (s *story) longestWithoutLeader(d time.Duration) (longest time.Duration) {
 
 // Fewer than half of the nodes lag, so they are set aside. But they are all that one ensemble has.
 func TestPeersThatAreAllSetAsideElectALeader(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		peers, dead int
 		lag         time.Duration
@@ -46,6 +47,7 @@ func TestPeersThatAreAllSetAsideElectALeader(t *testing.T) {
 		"two are late and one is dead":    {3, 1, 10 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			tell(t, fleetOf(12, c.peers, 24), func(s *story) {
 				s.settle()
 				members := s.view().Old
@@ -69,6 +71,7 @@ func TestPeersThatAreAllSetAsideElectALeader(t *testing.T) {
 
 // A sync of less than two leases is no stall. But on a disk that is in use, an answer waits for two.
 func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{400 * time.Millisecond, 680 * time.Millisecond} {
 		for name, c := range map[string]struct{ slow, dead int }{
 			"one is slow and two die":   {1, 2},
@@ -76,6 +79,7 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 			"all are slow and two die":  {4, 2},
 		} {
 			t.Run(fmt.Sprint(name, ", ", sync), func(t *testing.T) {
+				t.Parallel()
 				tell(t, fleetOf(5, 5, 10), func(s *story) {
 					s.settle()
 					leader := s.leader(0)
@@ -100,6 +104,7 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 // The quick member promises at once and never confirms, so a candidate needs the last of the slow promises too.
 // If those that have confirmed heard nothing meanwhile, one of them would stand, with that member's vote.
 func TestACandidateKeepsItsVotersWhileItWaitsForASlowPromise(t *testing.T) {
+	t.Parallel()
 	for i := range 16 {
 		if testing.Short() && i != 6 { // the trial that first showed it
 			continue
@@ -153,6 +158,7 @@ func (s *story) takesAWrite(limit time.Duration) bool {
 // The large write comes before the leader has found that it can repair neither of two peers. The other
 // two cannot elect without it, and can never fetch that write.
 func TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{-time.Second, 0, time.Second} {
 		atDefaultLease(t, func(s *story, cast []*node) {
 			leader := cast[0]
@@ -177,6 +183,7 @@ func TestALeaderThatNobodyCanDoWithoutWithdrawsAWriteThatItCannotSend(t *testing
 
 // The ensemble is whole when the write is made, and the two reboot before anybody has objected.
 func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(large, touching(cast[0])))
 		submit(cast[0], largeWrite, map[kv.Outcome]int{})
@@ -189,6 +196,7 @@ func TestALeaderWithdrawsALargeWriteThatCameJustBeforeTwoReboots(t *testing.T) {
 
 // The write would confirm a hold, which must get its timer back.
 func TestAWithdrawalRestoresAHold(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.outcomeOf(bulk{count: 1, ttl: time.Hour})
 		held := cast[0].peer(0).Keys.Digest()
@@ -201,6 +209,7 @@ func TestAWithdrawalRestoresAHold(t *testing.T) {
 
 // Every link loses large packets. The ensemble gets going again, and the lead goes to nobody else.
 func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(messages, large))
 		submit(cast[0], largeWrite, map[kv.Outcome]int{})
@@ -220,6 +229,7 @@ func TestALeaderThatWithdrawsStaysIfNoOtherCouldDoBetter(t *testing.T) {
 
 // The two that have rebooted acknowledge the write, and would answer a probe no better.
 func TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(large, touching(cast[4])))
 		submit(cast[0], largeWrite, map[kv.Outcome]int{})
@@ -231,6 +241,7 @@ func TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault(t *testing.T) 
 
 // Only the leader loses large packets, and the others are a quorum only with the two that have rebooted.
 func TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(large, touching(cast[0])))
 		submit(cast[0], largeWrite, map[kv.Outcome]int{})
@@ -242,6 +253,7 @@ func TestALeaderThatWithdrawsGivesWayInTimeIfOthersCouldDoBetter(t *testing.T) {
 // The leader commits small writes, so it is never stuck. If it stayed, the peers that reboot would
 // stay unproven, and no election could do without the first large write, which it can send to nobody.
 func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(cast []*node) filter{
 		"large packets":      func(cast []*node) filter { return all(large, touching(cast[0])) },
 		"large ones out":     func(cast []*node) filter { return all(large, from(cast[0])) },
@@ -255,6 +267,7 @@ func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 		"two bad links": func(cast []*node) filter { return all(data, between(cast[0], cast[1], cast[2])) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				s.drop(lost(cast))
 				for _, n := range cast[1:3] {
@@ -274,6 +287,7 @@ func TestALeaderThatCannotRepairAPeerHandsOver(t *testing.T) {
 }
 
 func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []filter{data, all()} {
 		atDefaultLease(t, func(s *story, cast []*node) {
 			s.drop(all(lost, between(cast[0], cast[5])))
@@ -284,6 +298,7 @@ func TestALeaderThatCannotReachALearnerHandsOver(t *testing.T) {
 
 // The peer is in step and acknowledges every write, but the seal that would prove it never arrives.
 func TestALeaderWhoseVouchIsLostHandsOver(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		vouches := func(_ *packet, m *ensemble.Message) bool { return m.Vouch == cast[1].bootID }
 		s.drop(all(kind(ensemble.Seal), from(cast[0]), to(cast[1]), vouches))
@@ -294,6 +309,7 @@ func TestALeaderWhoseVouchIsLostHandsOver(t *testing.T) {
 
 // The followers pass on the polls of the member, which hears nothing from the leader. Those are no answers to its requests.
 func TestALeaderWhoseRequestsToReachAMemberAreLostHandsOver(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(kind(ensemble.Reach), from(cast[0])))
 		s.drop(all(messages, from(cast[0]), to(cast[1])))
@@ -304,6 +320,7 @@ func TestALeaderWhoseRequestsToReachAMemberAreLostHandsOver(t *testing.T) {
 
 // The learner hears only two of the five, so it could never be elected. But those two reach both it and a quorum.
 func TestALeaderHandsOverForALearnerThatHearsNoQuorum(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		cast[4].crash()
 		s.drop(between(cast[5], cast[0], cast[1]))
@@ -312,6 +329,7 @@ func TestALeaderHandsOverForALearnerThatHearsNoQuorum(t *testing.T) {
 }
 
 func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(s *story, behind *node){
 		"the peer gets no large packets":  func(s *story, behind *node) { s.drop(all(large, to(behind))) },
 		"the peer sends no large packets": func(s *story, behind *node) { s.drop(all(large, from(behind))) },
@@ -319,6 +337,7 @@ func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 		"the peer has no room":            func(_ *story, behind *node) { behind.core.SetDiskRoom(room.None) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				behind, epoch := cast[1], cast[0].peer(0).Promised
 				submit(cast[0], bulk{first: 1 << 28, count: 3000}, map[kv.Outcome]int{})
@@ -337,6 +356,7 @@ func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 
 // The last write is on one disk alone, and no election can do without it. So the others must copy it, room or not.
 func TestFullDisksElectALeaderAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, level := range []room.Level{room.Overfull, room.Exhausted, room.None} {
 		onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
 			lost := s.drop(all(kind(ensemble.Write), from(cast[0])))
@@ -367,6 +387,7 @@ func (s *story) queueDataFor(n *node, perByte time.Duration) {
 
 // Each repair waits for seconds behind the others, although the link is sound and in full use.
 func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
+	t.Parallel()
 	const ensembles = 64
 	p := fleetOf(5, 5, ensembles)
 	p.repairLimits = repair.Limits{Keys: 1024, Bytes: 32 << 10}
@@ -399,6 +420,7 @@ func TestARebootBehindASlowLinkMovesNoLeadership(t *testing.T) {
 
 // Each link carries the ensembles' own traffic with ease, but not the probes of every follower as well.
 func TestProbesDoNotChokeAMajorityOfThinLinks(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 10), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
@@ -422,6 +444,7 @@ func TestProbesDoNotChokeAMajorityOfThinLinks(t *testing.T) {
 
 // Such a copy would use up the end of the log, which the node's other ensembles need for their elections.
 func TestACandidateWithNoRoomAtAllCopiesNoLargeState(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, fleetOf(6, 1, 2), 5, func(s *story, cast []*node) {
 		for _, n := range cast[3:] {
 			n.core.SetDiskRoom(room.None)
@@ -438,6 +461,7 @@ func TestACandidateWithNoRoomAtAllCopiesNoLargeState(t *testing.T) {
 
 // The leader cannot know that the member is proven in its other ensembles, and asks about those too.
 func TestAMemberThatIsAwaitedIsNotLostAmongThoseThatAreNot(t *testing.T) {
+	t.Parallel()
 	const ensembles = 48
 	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
 		s.settle()
@@ -460,6 +484,7 @@ func TestAMemberThatIsAwaitedIsNotLostAmongThoseThatAreNot(t *testing.T) {
 // The rack's nodes are set aside, and find most of their neighbours' data late. The old leader cannot
 // release them, so they are free only in the spells in which its node asks for no support.
 func TestAMajorityInARackThatLosesAllOtherDataTakesOver(t *testing.T) {
+	t.Parallel()
 	for i := range 8 {
 		idle := time.Duration(i%4) * time.Second
 		tell(t, fleetOf(7+i/4*5, 5, 24), func(s *story) {
@@ -475,6 +500,7 @@ func TestAMajorityInARackThatLosesAllOtherDataTakesOver(t *testing.T) {
 
 // Each link has lost a packet before, one at a time. Then it happens on all of them at once.
 func TestLinksThatLosePacketsGetLongerTerms(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		leader, epoch := cast[0], cast[0].peer(0).Promised
 		holdUp := func(followers ...*node) {

@@ -20,11 +20,13 @@ import (
 // The seeds aim reboots at random stages of random moves (moves.go). This goes through every member and
 // every stage of one move, of the root and of another ensemble, with a machine that died before or at that stage.
 func TestF12AMoveSparesADeadNodeAndAReboot(t *testing.T) {
+	t.Parallel()
 	const stages, members = 3, 6
 	for i := range 2 * 2 * stages * members {
 		id, diesFirst := quorum.EnsembleID(i%2)-1, i/2%2 == 0
 		stage, victim := quorum.Version(i/4%stages)+1, i/4/stages
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
 			p := calm(6, 5)
 			p.ensembles = 1
 			p.lease = 350 * time.Millisecond
@@ -53,6 +55,7 @@ func TestF12AMoveSparesADeadNodeAndAReboot(t *testing.T) {
 }
 
 func TestNothingWaitsForALearner(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 3)
 	p.ensembles = 1
 	tell(t, p, func(s *story) {
@@ -86,6 +89,7 @@ func withLearner(t *testing.T, p params, script func(s *story, cast []*node)) {
 }
 
 func TestALearnerMakesNoQuorum(t *testing.T) {
+	t.Parallel()
 	withLearner(t, calm(7, 1), func(s *story, cast []*node) {
 		minority := []*node{cast[0], cast[1], cast[5]}
 		for _, n := range minority {
@@ -100,6 +104,7 @@ func TestALearnerMakesNoQuorum(t *testing.T) {
 }
 
 func TestALearnerDoesNotStandInAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	withLearner(t, withResume(6), func(s *story, cast []*node) {
 		s.powerCut(cast, cast[0], cast[1])
 		s.never(3*resumeLeases, "three restarted voters and a learner serve", s.served)
@@ -108,6 +113,7 @@ func TestALearnerDoesNotStandInAfterAPowerCut(t *testing.T) {
 
 // What was acknowledged under the learning view does not show that anybody has the joint one.
 func TestF3AcknowledgementsDoNotOutliveALearningView(t *testing.T) {
+	t.Parallel()
 	withLearner(t, calm(7, 1), func(s *story, cast []*node) {
 		s.mend(s.cuts[0])
 		s.drop(all(messages, to(cast[1:]...)))
@@ -117,6 +123,7 @@ func TestF3AcknowledgementsDoNotOutliveALearningView(t *testing.T) {
 }
 
 func TestDataThatIsGivenUpIsFoundedAgainBesideOverfullNodes(t *testing.T) {
+	t.Parallel()
 	for full := range 7 {
 		p := calm(10, 5)
 		p.ensembles = 1
@@ -144,6 +151,7 @@ func TestDataThatIsGivenUpIsFoundedAgainBesideOverfullNodes(t *testing.T) {
 }
 
 func TestAMoveGoesRoundAnOverfullNode(t *testing.T) {
+	t.Parallel()
 	for spare := range 2 {
 		p := calm(7, 5)
 		p.ensembles = 1
@@ -163,6 +171,7 @@ func TestAMoveGoesRoundAnOverfullNode(t *testing.T) {
 }
 
 func TestADrainWaitsForRoom(t *testing.T) {
+	t.Parallel()
 	p := calm(6, 5)
 	p.ensembles = 1
 	tell(t, p, func(s *story) {
@@ -180,6 +189,7 @@ func TestADrainWaitsForRoom(t *testing.T) {
 
 // A machine with an empty disk has its old self declared lost, and then joins.
 func TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader(t *testing.T) {
+	t.Parallel()
 	p := calm(7, 5)
 	p.ensembles = 1
 	tell(t, p, func(s *story) {
@@ -201,6 +211,7 @@ func TestAReplacementGetsItsPeersThroughAChangeOfTheRootsLeader(t *testing.T) {
 
 // One of two spare nodes cannot be given the data. The root hears it, so it is never down.
 func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(s *story, spare *node) filter{
 		"small MTU": func(_ *story, spare *node) filter { return all(large, touching(spare)) },
 		"no data":   func(_ *story, spare *node) filter { return all(data, to(spare)) },
@@ -211,6 +222,7 @@ func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
 	} {
 		for which := range 2 {
 			t.Run(fmt.Sprint(name, ", spare ", which), func(t *testing.T) {
+				t.Parallel()
 				tell(t, fleetOf(7, 5, 1), func(s *story) {
 					s.settle()
 					submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
@@ -230,6 +242,7 @@ func TestAMoveThatStandsStillIsCalledOffAndPlannedRound(t *testing.T) {
 
 // The learner gets nothing but heartbeats, and something restarts the leader's wait every 8 s.
 func TestAMoveThatStandsStillIsCalledOffThoughTheWaitIsInterrupted(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(s *story, spare *node, staying quorum.List){
 		"reboots": func(s *story, spare *node, _ quorum.List) { s.powerCut([]*node{spare}) },
 		"drop-outs": func(s *story, spare *node, _ quorum.List) {
@@ -243,6 +256,7 @@ func TestAMoveThatStandsStillIsCalledOffThoughTheWaitIsInterrupted(t *testing.T)
 	} {
 		for fault, lost := range map[string]filter{"small MTU": large, "no messages": messages} {
 			t.Run(name+", "+fault, func(t *testing.T) {
+				t.Parallel()
 				tell(t, fleetOf(8, 5, 1), func(s *story) {
 					s.settle()
 					s.outcomeOf(bulk{count: 20, value: make([]byte, 600)})
@@ -274,6 +288,7 @@ func (s *story) joinSpare() *node {
 
 // The spare holds nothing, so no other node has had any reason to listen for it.
 func TestANodeThatOnlyTheRootsLeaderCannotHearTakesPeers(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 8), func(s *story) {
 		s.settle()
 		spare := s.joinSpare()
@@ -293,6 +308,7 @@ func TestANodeThatOnlyTheRootsLeaderCannotHearTakesPeers(t *testing.T) {
 }
 
 func TestANodeThatWasDownReturnsThoughTheRootsLeaderCannotHearIt(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 2), func(s *story) {
 		s.settle()
 		spare := s.joinSpare()
@@ -315,6 +331,7 @@ func TestANodeThatWasDownReturnsThoughTheRootsLeaderCannotHearIt(t *testing.T) {
 
 // No node is left to take the lost one's peers, so the root watches it for ever.
 func TestALostNodeThatCannotBeReplacedLeavesTheClusterQuiet(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 2), func(s *story) {
 		s.settle()
 		lost := s.anyNode(func(n *node) bool { return n != s.leader(quorum.Root) })
@@ -327,6 +344,7 @@ func TestALostNodeThatCannotBeReplacedLeavesTheClusterQuiet(t *testing.T) {
 
 // Every step of the copy gets on, but the learner's link has no room for the writes.
 func TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound(t *testing.T) {
+	t.Parallel()
 	p := fleetOf(7, 5, 1)
 	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
 	for which := range 2 {
@@ -354,6 +372,7 @@ func TestACopyThatIsSlowerThanTheWritesIsCalledOffAndPlannedRound(t *testing.T) 
 
 // The copy takes much longer than a move may stand still, but the learner follows the writes.
 func TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff(t *testing.T) {
+	t.Parallel()
 	p := fleetOf(6, 5, 1)
 	p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
 	tell(t, p, func(s *story) {
@@ -372,6 +391,7 @@ func TestASlowCopyThatKeepsUpWithTheWritesIsNotCalledOff(t *testing.T) {
 
 // The founder sends heartbeats, so the root never finds it down.
 func TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(faulty *node) filter{
 		"no data in":  func(faulty *node) filter { return all(data, to(faulty)) },
 		"no data out": func(faulty *node) filter { return all(data, from(faulty)) },
@@ -379,6 +399,7 @@ func TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp(t *testing.T) {
 	} {
 		for _, nodes := range []int{5, 7} {
 			t.Run(fmt.Sprint(name, ", ", nodes, " nodes"), func(t *testing.T) {
+				t.Parallel()
 				tell(t, fleetOf(nodes, 5, 4), func(s *story) {
 					// The root's first election needs every founder, so the fault begins with the first seal.
 					began := false
@@ -418,6 +439,7 @@ func (s *story) allFounded() bool {
 }
 
 func TestAFoundingViewGoesOnWithoutAnyMinority(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ nodes, faulty int }{{3, 1}, {5, 2}, {6, 2}, {7, 2}} {
 		tell(t, fleetOf(c.nodes, 5, 4), func(s *story) {
 			for _, id := range s.latest.Ensemble(quorum.Root).View.New[2:][:c.faulty] {
@@ -430,6 +452,7 @@ func TestAFoundingViewGoesOnWithoutAnyMinority(t *testing.T) {
 
 // The founder answers polls, so only the campaigns that follow them can show that it is missing.
 func TestAFoundingViewGoesOnWithoutAFounderThatLosesOnlyItsPromises(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 4), func(s *story) {
 		faulty := s.node(s.latest.Ensemble(quorum.Root).View.New[2])
 		s.faultAfterFirstElection(all(touching(faulty), func(_ *packet, m *ensemble.Message) bool {
@@ -442,6 +465,7 @@ func TestAFoundingViewGoesOnWithoutAFounderThatLosesOnlyItsPromises(t *testing.T
 
 // Nobody is proven yet, so the first election needs every founder, and there is no root to do without one.
 func TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData(t *testing.T) {
+	t.Parallel()
 	var failure error
 	tell(t, fleetOf(5, 5, 4), func(s *story) {
 		s.drop(all(data, to(s.node(s.latest.Ensemble(quorum.Root).View.New[2]))))
@@ -457,6 +481,7 @@ func TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData(t *testing.T) {
 func anySeal(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Seal }
 
 func TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(6, 5, 1), func(s *story) {
 		s.settle()
 		submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
@@ -474,6 +499,7 @@ func TestAMoveThatWasCalledOffIsTriedAgainIfThereIsNoOtherWay(t *testing.T) {
 
 // The peer hears of one handover, is retired, and hears of no later one but from the metadata.
 func TestARetiredPeerDoesNotSendClientsToAnOldHeir(t *testing.T) {
+	t.Parallel()
 	for _, heirDies := range []bool{false, true} {
 		onStage(t, 4, 3, func(s *story, cast []*node) {
 			retired, heir, next := cast[2], cast[1], cast[3]
@@ -497,6 +523,7 @@ func TestARetiredPeerDoesNotSendClientsToAnOldHeir(t *testing.T) {
 
 // In the leader's other ensembles, the same node keeps missing a large write and catching up by a small repair.
 func TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(6, 5, 12), func(s *story) {
 		s.settle()
 		leader := s.leader(0)
@@ -528,6 +555,7 @@ func TestSmallRepairsElsewhereDoNotHideAMoveThatStandsStill(t *testing.T) {
 
 // Three of an ensemble's five are recorded as lost but run, and only the root's leader cannot hear them.
 func TestLostNodesThatOnlyTheRootsLeaderCannotHearGiveUpTheirPeers(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(8, 5, 1), func(s *story) {
 		s.settle()
 		leader := s.leader(quorum.Root)

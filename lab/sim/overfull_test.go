@@ -19,6 +19,7 @@ func (oldHold) Run(tx *kv.Txn) {
 }
 
 func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.require(s.outcomeOf(oldHold{}) == kv.Done, "the hold was not made")
 		for _, n := range cast {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestANodeWhoseElectionsAreSlowStartsFewAtATime(t *testing.T) {
+	t.Parallel()
 	p := calm(3, 3)
 	p.ensembles = 400
 	tell(t, p, func(s *story) {
@@ -37,6 +38,7 @@ func TestANodeWhoseElectionsAreSlowStartsFewAtATime(t *testing.T) {
 }
 
 func TestANodeThatWinsItsElectionsIsNotHeldBack(t *testing.T) {
+	t.Parallel()
 	p := calm(3, 3)
 	p.ensembles = 1200
 	tell(t, p, func(s *story) {
@@ -50,6 +52,7 @@ func TestANodeThatWinsItsElectionsIsNotHeldBack(t *testing.T) {
 
 // For a while nobody can win, so that every peer has stood in vain. Then only two stay faulty.
 func TestSoundPeersGetATurnAfterAllHaveStoodInVain(t *testing.T) {
+	t.Parallel()
 	for _, spell := range []float64{0, 10, 15, 20, 30} {
 		onStage(t, 5, 5, func(s *story, _ []*node) {
 			var order []*node
@@ -69,6 +72,7 @@ func TestSoundPeersGetATurnAfterAllHaveStoodInVain(t *testing.T) {
 
 // Heartbeats wait for the node's lock. If they came late, every peer would be woken once more.
 func TestANodeThatIsShortOfCPUTicksItsPeersInShortRounds(t *testing.T) {
+	t.Parallel()
 	p := calm(3, 3)
 	p.ensembles = 400
 	tell(t, p, func(s *story) {

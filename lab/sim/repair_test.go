@@ -120,6 +120,7 @@ func (s *story) leaveBehind(leader, follower *node) {
 }
 
 func TestRepairEndsWhileWritesGoOn(t *testing.T) {
+	t.Parallel()
 	// Each of these happens halfway through, and has a limit on what is copied, as a percentage of what
 	// is stored. One that makes the peer miss many writes may cost it one more pass, since
 	// at this rate the writes of a lease touch most buckets.
@@ -176,11 +177,13 @@ func TestRepairEndsWhileWritesGoOn(t *testing.T) {
 }
 
 func TestARepairIsSavedInSmallBatches(t *testing.T) {
+	t.Parallel()
 	for name, op := range map[string]kv.Op{
 		"every key is new":  bulk{count: largeKeys, value: make([]byte, 60)},
 		"every key is gone": scatter{erase: rand.New(rand.NewPCG(1, 1)).Perm(largeKeys)},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 				behind := cast[2]
 				behind.crash()
@@ -199,6 +202,7 @@ func TestARepairIsSavedInSmallBatches(t *testing.T) {
 }
 
 func TestARepairSlowsDownWhileTheStoreLags(t *testing.T) {
+	t.Parallel()
 	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 		behind := cast[2]
 		s.leaveBehind(cast[0], behind)
@@ -212,6 +216,7 @@ func TestARepairSlowsDownWhileTheStoreLags(t *testing.T) {
 }
 
 func TestARetiredPeerDropsItsKeysAndItsDraftAtOnce(t *testing.T) {
+	t.Parallel()
 	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 		behind := cast[2]
 		s.leaveBehind(cast[0], behind)
@@ -230,8 +235,10 @@ func TestARetiredPeerDropsItsKeysAndItsDraftAtOnce(t *testing.T) {
 }
 
 func TestAPeerThatIsFarBehindDoesNotDelayAnElection(t *testing.T) {
+	t.Parallel()
 	for behind := 1; behind < 5; behind++ {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {
+			t.Parallel()
 			onLargeStage(t, 1, 5, func(s *story, cast []*node) {
 				missed := s.drop(all(messages, to(cast[behind])))
 				s.overwrite(cast[0])
@@ -244,8 +251,10 @@ func TestAPeerThatIsFarBehindDoesNotDelayAnElection(t *testing.T) {
 }
 
 func TestAPeerThatIsFarBehindMakesUpTheQuorum(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []int{0, 1} {
 		t.Run(fmt.Sprint(dead), func(t *testing.T) {
+			t.Parallel()
 			onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 				behind := cast[2]
 				missed := s.drop(all(messages, to(behind)))
@@ -264,6 +273,7 @@ func TestAPeerThatIsFarBehindMakesUpTheQuorum(t *testing.T) {
 }
 
 func TestACandidateFetchesIfTheBestPeerCannotWin(t *testing.T) {
+	t.Parallel()
 	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 		best, behind := cast[1], cast[2]
 		missed := s.drop(all(messages, to(behind)))
@@ -278,8 +288,10 @@ func TestACandidateFetchesIfTheBestPeerCannotWin(t *testing.T) {
 
 // A draft may hold writes that only a leader ever had. The next one then wants the old state.
 func TestADraftThatIsNotNeededIsGivenUp(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []string{"during", "after"} {
 		t.Run("restart "+restart, func(t *testing.T) {
+			t.Parallel()
 			onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 				a, b, c := cast[0], cast[1], cast[2]
 				s.drop(all(messages, from(a), to(b)))
@@ -305,6 +317,7 @@ func TestADraftThatIsNotNeededIsGivenUp(t *testing.T) {
 }
 
 func TestRepairEndsOverASlowLink(t *testing.T) {
+	t.Parallel()
 	onLargeStage(t, 1, 3, func(s *story, cast []*node) {
 		behind := cast[2]
 		s.leaveBehind(cast[0], behind)

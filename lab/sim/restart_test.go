@@ -47,6 +47,7 @@ func (s *story) powerCut(nodes []*node, missing ...*node) {
 }
 
 func TestOneRestartBesideTwoDeadNodes(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withTokens(5), 5, func(s *story, cast []*node) {
 		cast[3].crash()
 		cast[4].crash()
@@ -66,6 +67,7 @@ func TestOneRestartBesideTwoDeadNodes(t *testing.T) {
 
 // The checks of every start do the rest: see checkProof.
 func TestATokenVouchesForNoOtherDisk(t *testing.T) {
+	t.Parallel()
 	for name, swap := range map[string]func(s *story, c *node, older int){
 		"an old one": func(s *story, c *node, older int) { s.require(c.rollBack(older), "not tolerable") },
 		"one that lacks only the last batch": func(s *story, c *node, _ int) {
@@ -86,6 +88,7 @@ func TestATokenVouchesForNoOtherDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStageWith(t, withTokens(5), 5, func(s *story, cast []*node) {
 				a, b, c := cast[0], cast[1], cast[2]
 				older := len(c.disk.synced)
@@ -104,6 +107,7 @@ func TestATokenVouchesForNoOtherDisk(t *testing.T) {
 }
 
 func TestATokenTellsDisksThatDivergedApart(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withTokens(5), 5, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		fork := len(c.disk.synced)
@@ -128,6 +132,7 @@ func TestATokenTellsDisksThatDivergedApart(t *testing.T) {
 }
 
 func TestATokenWaitsForTheSealToBeSynced(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withTokens(3), 3, func(s *story, cast []*node) {
 		// C promises while its disk works, and is sealed and proven in memory alone.
 		c := cast[2]
@@ -146,6 +151,7 @@ func TestATokenWaitsForTheSealToBeSynced(t *testing.T) {
 }
 
 func TestATokenForgetsAPeerThatWasRetired(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withTokens(4), 3, func(s *story, cast []*node) {
 		a, b, c, d := cast[0], cast[1], cast[2], cast[3]
 		s.move(0, a, b, d)
@@ -160,6 +166,7 @@ func TestATokenForgetsAPeerThatWasRetired(t *testing.T) {
 }
 
 func TestANodeThatKnowsItIsLostStartsUnproven(t *testing.T) {
+	t.Parallel()
 	p := calm(5, 5)
 	p.tokens = true
 	tell(t, p, func(s *story) {
@@ -177,6 +184,7 @@ func TestANodeThatKnowsItIsLostStartsUnproven(t *testing.T) {
 }
 
 func TestARestartedPeerThatIsStillProvenKeepsQuiet(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withTokens(3), 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		// A's lease rests on B alone, while C stands again and again.
@@ -190,6 +198,7 @@ func TestARestartedPeerThatIsStillProvenKeepsQuiet(t *testing.T) {
 }
 
 func TestAPowerCutWaitsForAMissingPeerByDefault(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		s.powerCut(cast, cast[0])
 		s.never(100, "four restarted peers serve", s.served)
@@ -197,6 +206,7 @@ func TestAPowerCutWaitsForAMissingPeerByDefault(t *testing.T) {
 }
 
 func TestAPowerCutResumesWithoutOneMissingPeer(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 		a, b := cast[0], cast[1]
 		// One old disk is borne besides.
@@ -226,6 +236,7 @@ func TestAPowerCutResumesWithoutOneMissingPeer(t *testing.T) {
 }
 
 func TestTheMissingPeerMayBeLeadingBehindAPartition(t *testing.T) {
+	t.Parallel()
 	p := withResume(5)
 	p.resumeAfter = time.Nanosecond
 	onStageWith(t, p, 5, func(s *story, cast []*node) {
@@ -240,6 +251,7 @@ func TestTheMissingPeerMayBeLeadingBehindAPartition(t *testing.T) {
 }
 
 func TestShortListsNeverResume(t *testing.T) {
+	t.Parallel()
 	for _, peers := range []int{3, 4} {
 		onStageWith(t, withResume(peers), peers, func(s *story, cast []*node) {
 			s.powerCut(cast, cast[0])
@@ -249,6 +261,7 @@ func TestShortListsNeverResume(t *testing.T) {
 }
 
 func TestAJointViewResumesOnlyIfTheMissingPeerIsInNoShortList(t *testing.T) {
+	t.Parallel()
 	for missing, resumes := range map[int]bool{0: false, 4: true} {
 		onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 			s.drop(all(reports, from(cast...)))
@@ -263,6 +276,7 @@ func TestAJointViewResumesOnlyIfTheMissingPeerIsInNoShortList(t *testing.T) {
 }
 
 func TestTheRootResumesToo(t *testing.T) {
+	t.Parallel()
 	p := calm(5, 5)
 	p.resumeAfter = resumeLeases * p.lease
 	tell(t, p, func(s *story) {
@@ -274,6 +288,7 @@ func TestTheRootResumesToo(t *testing.T) {
 }
 
 func TestResumingDoesNotWaitForAPeerThatIsHeardButNeverVotes(t *testing.T) {
+	t.Parallel()
 	crashLoop := func(up float64) func(*story, *node) {
 		return func(s *story, n *node) {
 			var loop func()
@@ -296,6 +311,7 @@ func TestResumingDoesNotWaitForAPeerThatIsHeardButNeverVotes(t *testing.T) {
 		"only its heartbeats get through": func(s *story, n *node) { s.drop(all(data, touching(n))); n.boot() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 				s.powerCut(cast, cast[4])
 				fault(s, cast[4])
@@ -308,6 +324,7 @@ func TestResumingDoesNotWaitForAPeerThatIsHeardButNeverVotes(t *testing.T) {
 }
 
 func TestF13OldDisksDoNotTurnResumingBackOn(t *testing.T) {
+	t.Parallel()
 	p := withResume(5)
 	p.resumeAfter = p.lease
 	onStageWith(t, p, 5, func(s *story, cast []*node) {
@@ -328,6 +345,7 @@ func TestF13OldDisksDoNotTurnResumingBackOn(t *testing.T) {
 
 // Nobody is proven until a leader has sealed it, so no follower can show that it would do better.
 func TestALeaderThatCannotRepairAfterAPowerCutGivesWay(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		a, b := cast[0], cast[1]
 		unsent := s.drop(all(messages, to(cast[2:]...)))
@@ -342,6 +360,7 @@ func TestALeaderThatCannotRepairAfterAPowerCutGivesWay(t *testing.T) {
 }
 
 func TestOneVoterThatKnowsResumingIsOffIsEnough(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 		s.drop(all(news, to(cast[2:]...)))
 		s.order(root.SetResumeAfter(0))
@@ -353,6 +372,7 @@ func TestOneVoterThatKnowsResumingIsOffIsEnough(t *testing.T) {
 }
 
 func TestTheWaitForTheLastPeerStandsStillWhileTwoAreMissing(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 		s.powerCut(cast, cast[4])
 		s.pass(s.leases(2))
@@ -365,6 +385,7 @@ func TestTheWaitForTheLastPeerStandsStillWhileTwoAreMissing(t *testing.T) {
 }
 
 func TestAnUnprovenPeerWaitsForNobodyWhileItHasALeader(t *testing.T) {
+	t.Parallel()
 	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
 		unproven := cast[3]
 		unproven.crash()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnOverfullFollowerSitsGrowthOutUntilItIsNeeded(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		c.core.SetDiskRoom(room.Overfull)
@@ -28,6 +29,7 @@ func TestAnOverfullFollowerSitsGrowthOutUntilItIsNeeded(t *testing.T) {
 
 // After a power cut every peer must vote. One that has no room must not use up the rest on a copy.
 func TestElectionsSpareAnOverfullPeerThatIsBehind(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		c.core.SetDiskRoom(room.Overfull)
@@ -52,6 +54,7 @@ func TestElectionsSpareAnOverfullPeerThatIsBehind(t *testing.T) {
 }
 
 func TestAFullFollowerStaysInStep(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, c := cast[0], cast[2]
 		c.core.SetDiskRoom(room.Full)
@@ -64,6 +67,7 @@ func TestAFullFollowerStaysInStep(t *testing.T) {
 
 // What is left of the logs at the last level is for elections, without which there are no reads.
 func TestSweepsWaitWhileThereIsNoRoomEvenForDeletes(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		keys := cast[0].peer(0).Keys.ClientKeys
 		before := keys()
@@ -88,6 +92,7 @@ func TestSweepsWaitWhileThereIsNoRoomEvenForDeletes(t *testing.T) {
 
 // A peer that is a quorum by itself needs nobody's support, so a stalled disk does not end its lease.
 func TestALonePeerBoundsWhatPilesUpBehindAStalledDisk(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *story, cast []*node) {
 		lone, outcomes := cast[0], map[kv.Outcome]int{}
 		lone.stalledUntil = s.now + s.leases(60)
@@ -105,6 +110,7 @@ func TestALonePeerBoundsWhatPilesUpBehindAStalledDisk(t *testing.T) {
 
 // Once a third peer has failed, it would be too late: there would be no quorum left to prove them.
 func TestOverfullFollowersGetThemselvesProvenWhileTheyCan(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		restartBehind := func(n *node) {
 			n.crash()
@@ -124,6 +130,7 @@ func TestOverfullFollowersGetThemselvesProvenWhileTheyCan(t *testing.T) {
 }
 
 func TestOverfullFollowersGetThemselvesProvenBesideAThirdThatIsOverfull(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		cast[3].crash()
 		cast[4].crash()
@@ -140,6 +147,7 @@ func TestOverfullFollowersGetThemselvesProvenBesideAThirdThatIsOverfull(t *testi
 }
 
 func TestAnOverfullFollowerThatIsFarBehindDoesNotFillUpToBeProven(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		cast[3].crash()
 		cast[4].crash()

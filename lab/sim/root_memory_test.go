@@ -30,6 +30,7 @@ func (s *story) peersOn(n *node) (peers int) {
 }
 
 func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(6, 5, 1), func(s *story) {
 		s.settle()
 		submit(s.leader(0), bulk{count: 20, value: make([]byte, 600)}, map[kv.Outcome]int{})
@@ -48,6 +49,7 @@ func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
 }
 
 func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(5, 5, 12), func(s *story) {
 		s.settle()
 		joiner := s.newNode("joiner")
@@ -66,6 +68,7 @@ func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
 }
 
 func TestARebalanceWhoseMovesStoodStillIsTriedAgainUnlessCancelled(t *testing.T) {
+	t.Parallel()
 	for _, cancelled := range []bool{false, true} {
 		tell(t, fleetOf(5, 5, 12), func(s *story) {
 			s.settle()
@@ -99,6 +102,7 @@ func TestARebalanceWhoseMovesStoodStillIsTriedAgainUnlessCancelled(t *testing.T)
 
 // Each ensemble that loses a peer has two nodes to choose from, of which at most one is set aside.
 func TestADrainSparesANodeThatIsSetAside(t *testing.T) {
+	t.Parallel()
 	tell(t, fleetOf(7, 5, 14), func(s *story) {
 		s.settle()
 		slow, drained := s.nodes[0], s.nodes[1]

@@ -25,6 +25,7 @@ func declareLost(to *node, lost ...*node) {
 
 // Three of five peers are destroyed. Only one of the two others has the last write, and it is slow to vote.
 func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
+	t.Parallel()
 	for name, hinder := range map[string]func(s *story, keeper *node){
 		"on a draining node": func(s *story, keeper *node) { s.order(root.Drain(keeper.name)) },
 		"on a node that is lost but running": func(s *story, keeper *node) {
@@ -33,6 +34,7 @@ func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			tell(t, calm(10, 5), func(s *story) {
 				s.settle()
 				cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
@@ -63,9 +65,11 @@ func TestGivingUpDataKeepsTheLastCopyOfAWrite(t *testing.T) {
 
 // Nodes that started once without their disks are recorded as lost, and then come back one by one.
 func TestNodesLostByMistakeKeepTheirSayInTheTime(t *testing.T) {
+	t.Parallel()
 	for _, wrongClocks := range []int{1, 2} {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprint(wrongClocks, " wrong, restarts ", restarts), func(t *testing.T) {
+				t.Parallel()
 				tell(t, calm(5, 5), func(s *story) {
 					s.settle()
 					wrong, away := s.nodes[:wrongClocks], s.nodes[wrongClocks:]
@@ -124,6 +128,7 @@ func (s *story) loseFourOfSeven() (left []*node) {
 }
 
 func TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried(t *testing.T) {
+	t.Parallel()
 	p := calm(7, 3)
 	p.lease = 2 * time.Second
 	tell(t, p, func(s *story) {
@@ -138,6 +143,7 @@ func TestTheRestOfAFleetNeverContradictsTheTimeThatItCarried(t *testing.T) {
 
 // It has forgotten the time that it carried, but the other two have not.
 func TestANodeThatRestartsAmongTheRestIsNotMisled(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		p := calm(7, 3)
 		p.lease = 2 * time.Second
@@ -155,6 +161,7 @@ func TestANodeThatRestartsAmongTheRestIsNotMisled(t *testing.T) {
 
 // The one that has not restarted tells the others what it knows, whether or not its own clock is right.
 func TestOneNodeThatHasNotRestartedKeepsTheRestFromAWrongTime(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		p := calm(7, 3)
 		p.lease = 2 * time.Second
@@ -190,6 +197,7 @@ func (s *story) loseFourAndThenMisleadTwo() (left []*node) {
 
 // No disk names these clocks, so only the bounds that the third node carries can show them to be wrong.
 func TestBoundsArePassedOnForClocksThatWereNeverOutvoted(t *testing.T) {
+	t.Parallel()
 	p := calm(7, 3)
 	p.lease = 2 * time.Second
 	tell(t, p, func(s *story) {
@@ -232,6 +240,7 @@ func (s *story) requireTimeOffBy(by time.Duration, nodes []*node) {
 }
 
 func TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{-time.Hour, time.Hour} {
 		p := calm(7, 3)
 		p.lease = 2 * time.Second
@@ -260,6 +269,7 @@ func TestOutvotedClocksDoNotWinByTheRemovalOfTheOthers(t *testing.T) {
 
 // The power cut that destroys four nodes restarts the wrong two, so the last censuses of the whole fleet lack them.
 func TestClocksStayOutvotedWhileTheyAreNotHeard(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, left[:2]...)
@@ -278,6 +288,7 @@ func TestClocksStayOutvotedWhileTheyAreNotHeard(t *testing.T) {
 
 // Each of two clocks is outvoted in its turn, which is not to stop the correction once it has reached all four.
 func TestACorrectionOfOneClockAfterAnotherIsFollowed(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(4, 3), func(s *story) {
 		s.settle()
 		s.anyTime = true
@@ -296,6 +307,7 @@ func TestACorrectionOfOneClockAfterAnotherIsFollowed(t *testing.T) {
 
 // These clocks were never outvoted: they are set when the others have already gone.
 func TestACorrectionOfTheRestIsFollowedAfterARemoval(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		s.giveUpOn(away...)
@@ -309,6 +321,7 @@ func TestACorrectionOfTheRestIsFollowedAfterARemoval(t *testing.T) {
 
 // The one node that has kept running is not heard when the other two start. Its own clock may be right or wrong.
 func TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted(t *testing.T) {
+	t.Parallel()
 	for wrong := 2; wrong <= 3; wrong++ {
 		for i := range 3 {
 			tell(t, calm(7, 3), func(s *story) {
@@ -330,6 +343,7 @@ func TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted(t *testing
 }
 
 func TestTheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left := s.loseFourOfSeven()
 		reboot(left...)
@@ -342,6 +356,7 @@ func TestTheRestOfAFleetRestartsWithMostlyWrongClocks(t *testing.T) {
 
 // Nobody has kept running, and the disks are from before the loss. The one right clock was away when the others went wrong.
 func TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{-time.Hour, time.Hour} {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -371,6 +386,7 @@ func TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers(t *testing.T) {
 
 // The first node's disk names its own clock and the third's, which has been set right since. The second went wrong later.
 func TestEveryDiskHasASayInWhichClocksWereOutvoted(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -397,6 +413,7 @@ func TestEveryDiskHasASayInWhichClocksWereOutvoted(t *testing.T) {
 
 // The first node's disk is from before the fleet's time was set back, so its list looks like the latest.
 func TestAListFromBeforeACorrectionEndsNobodysDoubt(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -426,6 +443,7 @@ func TestAListFromBeforeACorrectionEndsNobodysDoubt(t *testing.T) {
 
 // The first node's old list names three of the four that are lost. It gives cause for doubt once the fourth has gone, and none later.
 func TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -456,6 +474,7 @@ func TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne(t *testing.T) {
 
 // Only the third node's own list names both wrong clocks, and it is the last to start.
 func TestABorrowedListOfOutvotedClocksOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, left[0])
@@ -481,6 +500,7 @@ func TestABorrowedListOfOutvotedClocksOutlastsARestart(t *testing.T) {
 
 // The first node was paused while the others were outvoted. It still has bounds, and only their disks have the list.
 func TestASurvivorThatWasPausedHeedsTheListsOfTheOthers(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		left[0].pause(censusTime)
@@ -514,6 +534,7 @@ func TestASurvivorThatWasPausedHeedsTheListsOfTheOthers(t *testing.T) {
 
 // Two nodes are left, and the second was down while the first was outvoted. It is half of the fleet, so it takes a tally before it hears of that.
 func TestANodeThatNeverHeardOfAListDoesNotEraseIt(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 1), func(s *story) {
 		left, away := s.keepAllOnThree()
 		first, second := left[0], away[0]
@@ -550,6 +571,7 @@ func (s *story) awayWithAnOldList() (left []*node) {
 // The other two have taken a census of the three, so a list that is half of those must be older.
 // If the first is cut off for a while after it starts, they do not even borrow its list.
 func TestAnOldListDoesNotStopACorrection(t *testing.T) {
+	t.Parallel()
 	for _, cutOff := range []time.Duration{0, censusTime} {
 		tell(t, calm(7, 3), func(s *story) {
 			left := s.awayWithAnOldList()
@@ -568,6 +590,7 @@ func TestAnOldListDoesNotStopACorrection(t *testing.T) {
 
 // Two clocks of three are right. But nothing shows that the list which names them is the older one, and the third disagrees.
 func TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left := s.awayWithAnOldList()
 		left[1].crash()
@@ -588,6 +611,7 @@ func TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed(t *testing.T) {
 
 // Right clocks may be 100 ms apart, and so be listed as outvoted. The one node that was not listed is away.
 func TestKnownW5AnOldListOfRightClocksMakesTheRestDoubt(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(45*ms, left...)
@@ -615,6 +639,7 @@ func TestKnownW5AnOldListOfRightClocksMakesTheRestDoubt(t *testing.T) {
 
 // With the one that is away, three clocks of six have been outvoted, which no list may say. The last two must be noted all the same.
 func TestClocksAreNotedAsOutvotedWhileAnotherIsAway(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(6, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, away[0])
@@ -632,6 +657,7 @@ func TestClocksAreNotedAsOutvotedWhileAnotherIsAway(t *testing.T) {
 
 // The third clock was set right while its node was down, so the list names all three.
 func TestClocksThatWereAllOutvotedMustAllAgree(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, left...)
@@ -658,6 +684,7 @@ func (s *story) joinWithClock(name string, by time.Duration) *node {
 }
 
 func TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		tell(t, calm(7, 3), func(s *story) {
 			left, away := s.keepAllOnThree()
@@ -681,6 +708,7 @@ func TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted(t *testing.T) {
 
 // They see just what they would if the old time had been wrong, and the new machines had brought the right one.
 func TestKnownW5NewMachinesShareTheWrongTimeOfTheRest(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, left[:2]...)
@@ -696,6 +724,7 @@ func TestKnownW5NewMachinesShareTheWrongTimeOfTheRest(t *testing.T) {
 
 // They see just what they would if their clocks had been set right during the restart, and must believe those.
 func TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		setClocks(time.Hour, left...)
@@ -710,6 +739,7 @@ func TestKnownW5AllClocksOfTheRestAreWrongAndAllRestart(t *testing.T) {
 
 // No census of the whole fleet saw these clocks wrong. The survivors of a disaster, with one clock an hour behind, see the same.
 func TestKnownW5ClocksGoWrongAfterTheLossAndTheRestRestart(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left := s.loseFourAndThenMisleadTwo()
 		s.anyTime = true
@@ -728,6 +758,7 @@ func (s *story) aheadOfTime(n *node) error {
 
 // They see just what those of TestACorrectionOfTheRestIsFollowedAfterARemoval do.
 func TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(7, 3), func(s *story) {
 		left, away := s.keepAllOnThree()
 		s.giveUpOn(away...)
@@ -744,6 +775,7 @@ func TestKnownW5ClocksGoWrongAfterTheLossAndTheLostAreRemoved(t *testing.T) {
 }
 
 func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		left := s.nodes[:2]
@@ -758,8 +790,10 @@ func TestTheSurvivorsOfMostOfTheFleetFindTheTime(t *testing.T) {
 
 // Only the root's own nodes hear of a move by gossip. One of them leads the ensemble, and tells its peers.
 func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
+	t.Parallel()
 	for _, stranger := range []bool{false, true} {
 		t.Run(fmt.Sprint("onto a node that no survivor knows: ", stranger), func(t *testing.T) {
+			t.Parallel()
 			tell(t, calm(10, 5), func(s *story) {
 				s.settle()
 				inRoot := func(n *node) bool { return s.latest.Ensemble(quorum.Root).View.Has(n.id) }
@@ -798,6 +832,7 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 
 // Most clocks are wrong, but not most of those of the nodes that are not lost.
 func TestLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ left, right int }{{3, 2}, {1, 1}} {
 		tell(t, calm(5, 5), func(s *story) {
 			s.settle()
@@ -816,6 +851,7 @@ func TestLostNodesWithWrongClocksMisleadNobody(t *testing.T) {
 
 // With the root gone, all revisions stay equal. Few start an exchange with a node that has no neighbours, and here nobody does.
 func TestWordOfALossReachesANodeThatOnlyAsks(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(6, 1), func(s *story) {
 		s.settle()
 		gone := s.root()

@@ -16,6 +16,7 @@ import (
 
 // The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary.
 func TestOrdinaryNoiseHidesNoLag(t *testing.T) {
+	t.Parallel()
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,8 +47,10 @@ func TestOrdinaryNoiseHidesNoLag(t *testing.T) {
 
 // For a few seconds only the sick node reaches the others. Then the network is whole again.
 func TestALeaderOfLastResortLeavesOnceOthersCanLead(t *testing.T) {
+	t.Parallel()
 	for _, then := range []string{"stays sick", "is stopped"} {
 		t.Run(then, func(t *testing.T) {
+			t.Parallel()
 			onFive(t, func(s *story, cast []*node) {
 				sick := cast[0]
 				lags["slightly late"](sick)
@@ -70,9 +73,11 @@ func TestALeaderOfLastResortLeavesOnceOthersCanLead(t *testing.T) {
 }
 
 func TestAHandoverOnSlowDisksFailsNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, why := range []string{"nothing", "prefer", "leave"} {
 		for _, lag := range []time.Duration{200 * ms, 300 * ms, 400 * ms, 500 * ms} {
 			t.Run(fmt.Sprint(why, " ", lag), func(t *testing.T) {
+				t.Parallel()
 				total := map[string]int{}
 				for i := range 6 {
 					atDefaultLease(t, func(s *story, cast []*node) {
@@ -116,6 +121,7 @@ func TestAHandoverOnSlowDisksFailsNoWrite(t *testing.T) {
 
 // The node is well, and so is ensemble 0. Only the root has lost its majority.
 func TestANodeReturnsThoughOneOfItsEnsemblesIsDown(t *testing.T) {
+	t.Parallel()
 	p := calm(9, 5)
 	p.lease = admin.DefaultLease
 	tell(t, p, func(s *story) {
@@ -140,6 +146,7 @@ func TestANodeReturnsThoughOneOfItsEnsemblesIsDown(t *testing.T) {
 
 // Three members are left that could elect one of themselves, but one of them is set aside.
 func TestAStuckLeaderGivesWayWhateverElseIsSetAside(t *testing.T) {
+	t.Parallel()
 	for name, background := range map[string]func([]*node){
 		"one slow, one dead":    func(cast []*node) { lags["slightly late"](cast[3]); cast[4].crash() },
 		"two slow":              func(cast []*node) { lags["slightly late"](cast[3]); lags["slightly late"](cast[4]) },
@@ -173,10 +180,10 @@ func TestAStuckLeaderGivesWayWhateverElseIsSetAside(t *testing.T) {
 
 // The node may make only 1,500 handovers a second, so they take longer than a lease.
 func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("thousands of ensembles take long to simulate")
 	}
-	t.Parallel()
 	p := calm(3, 3)
 	p.lease = admin.DefaultLease
 	p.ensembles = 4096
@@ -196,6 +203,7 @@ func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
 }
 
 func TestANodeThatIsSetAsideDoesNotRaiseTheNorm(t *testing.T) {
+	t.Parallel()
 	onFive(t, func(s *story, cast []*node) {
 		cast[4].crash()
 		lags["late sends"](cast[3])
@@ -208,6 +216,7 @@ func TestANodeThatIsSetAsideDoesNotRaiseTheNorm(t *testing.T) {
 }
 
 func TestFailoverAfterRestarts(t *testing.T) {
+	t.Parallel()
 	var slow []string
 	const trials = 150
 	for i := range trials {
@@ -252,6 +261,7 @@ func onThree(t *testing.T, ensembles int, script func(s *story, cast []*node)) {
 }
 
 func TestOnThreeNodesOneOnProbationDoesNotShieldASickLeader(t *testing.T) {
+	t.Parallel()
 	onThree(t, 2, func(s *story, cast []*node) {
 		cast[2].limp.delay = 30 * ms
 		s.require(s.sell(5*time.Second, cast[2].isAside), "the story needs a node on probation")
@@ -263,6 +273,7 @@ func TestOnThreeNodesOneOnProbationDoesNotShieldASickLeader(t *testing.T) {
 }
 
 func TestOneBadLinkSetsNobodyAsideWhenTheThirdNodeIs(t *testing.T) {
+	t.Parallel()
 	onThree(t, 2, func(s *story, cast []*node) {
 		s.delay(between(cast[1], cast[2]), 10*ms)
 		s.sell(6*time.Second, notYet)
@@ -274,6 +285,7 @@ func TestOneBadLinkSetsNobodyAsideWhenTheThirdNodeIs(t *testing.T) {
 }
 
 func TestAStuckNodeWithManyLeadershipsLeavesAsSoonAsAny(t *testing.T) {
+	t.Parallel()
 	onThree(t, 300, func(s *story, cast []*node) {
 		s.drop(all(data, from(cast[0])))
 		cast[0].step(func() {
@@ -287,6 +299,7 @@ func TestAStuckNodeWithManyLeadershipsLeavesAsSoonAsAny(t *testing.T) {
 
 // The leader's messages fall behind so gradually that it never goes a whole lease without a commit.
 func TestCommitsOfWritesThatHaveTimedOutAreNoProgress(t *testing.T) {
+	t.Parallel()
 	onThree(t, 2, func(s *story, cast []*node) {
 		sick := cast[0]
 		late := 50 * ms

@@ -44,6 +44,13 @@ var rare = []string{
 	"done", "moved", "electing", "late", "no quorum", "full", "unknown",
 }
 
+// Worlds share nothing, so every script calls t.Parallel. The two tests of seeds do not: they are the
+// longest and fill every core by themselves, so they go first.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // Worlds are small and short-lived, so memory is better spent than collected.
+	m.Run()
+}
+
 func TestSeeds(t *testing.T) {
 	playSeeds(t, Run, "Replay", fixedSlice,
 		slices.Concat(rare, slices.Collect(maps.Keys(faults)), slices.Collect(maps.Keys(tasks)), slices.Collect(maps.Keys(lastingFaults))))
@@ -60,8 +67,6 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest stri
 	if testing.Short() {
 		count /= 50
 	}
-	// Runs are small and short-lived, so memory is better spent than collected.
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var (
 		mu               sync.Mutex
 		workers          sync.WaitGroup
@@ -107,6 +112,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest stri
 // These seeds found bugs. Almost any change to the system or the world sends a seed another way, and
 // these no longer reach theirs. So a bug that a seed finds needs a script, and a deliberate bug that it catches.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{114322, 169288, 182797, 188997, 201632, 208478, 273509, 287763, 380262, 427990, 432207, 473425,
 		547743, 558319, 634869, 646394, 758136, 844677, 881714, 884307, 903350, 921871, 1012165, 1026757, 1087794, 1132837, 1141079, 1184271, 2133011,
 		2027027908, 2027032737} {
@@ -132,6 +138,7 @@ func replay(t *testing.T, run func(uint64, io.Writer) Result) {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 10; seed++ {
 		var first, second bytes.Buffer
 		quiet, a, b := Run(seed, nil), Run(seed, &first), Run(seed, &second)

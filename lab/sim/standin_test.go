@@ -22,6 +22,7 @@ func (s *story) rebootBehind(cast []*node, missed bulk, faults func()) {
 }
 
 func TestAFollowerThatIsNotFitStandsInToRepairAMember(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]func(s *story, cast []*node){
 		"all are full": func(s *story, cast []*node) {
 			giveRoom(room.Full, cast[2:5]...)
@@ -41,6 +42,7 @@ func TestAFollowerThatIsNotFitStandsInToRepairAMember(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				s.rebootBehind(cast, largeWrite, func() { faults(s, cast) })
 				s.require(s.within(10*time.Second, cast[1].peer(0).Proven), "the member is not proven")
@@ -79,6 +81,7 @@ func (s *story) standIn(cast []*node) *node {
 }
 
 func TestAStandInLeadsUntilTheRepairHasEnded(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		heir, began := s.standIn(cast), s.now
 		s.within(time.Minute, func() bool { return !heir.serves(0) })
@@ -90,6 +93,7 @@ func TestAStandInLeadsUntilTheRepairHasEnded(t *testing.T) {
 }
 
 func TestAStandInLeavesAtOnceIfItGetsWorseOrGetsNowhere(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(s *story, heir *node)
 		within time.Duration
@@ -99,6 +103,7 @@ func TestAStandInLeavesAtOnceIfItGetsWorseOrGetsNowhere(t *testing.T) {
 		"the repair stalls": {func(s *story, heir *node) { s.drop(all(kind(ensemble.Pull), to(heir))) }, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				heir := s.standIn(cast)
 				s.never(2, "the stand-in has left", func() bool { return !heir.serves(0) })
@@ -112,6 +117,7 @@ func TestAStandInLeavesAtOnceIfItGetsWorseOrGetsNowhere(t *testing.T) {
 }
 
 func TestNobodyStandsInWithoutNeedOrWhileStopping(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]func(s *story, cast []*node){
 		"a follower that is fit gets through": func(s *story, cast []*node) {
 			giveRoom(room.Full, cast[2:4]...)
@@ -133,6 +139,7 @@ func TestNobodyStandsInWithoutNeedOrWhileStopping(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				s.rebootBehind(cast, largeWrite, func() { faults(s, cast) })
 				s.never(60, "a follower that is not fit leads", func() bool {
@@ -162,8 +169,10 @@ var hugeWrite = bulk{count: 1, value: make([]byte, 2*ensemble.MinProbeBytes)}
 
 // Every follower seems able to repair the member, and none is. Each may try, but the lead must then come to rest.
 func TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither(t *testing.T) {
+	t.Parallel()
 	for followers, level := range map[string]room.Level{"fit": room.Plenty, "full": room.Full} {
 		t.Run(followers, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				s.rebootBehind(cast, hugeWrite, func() {
 					giveRoom(level, cast[2:5]...)
@@ -179,6 +188,7 @@ func TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither(t *testing.T) {
 }
 
 func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
+	t.Parallel()
 	for _, reboot := range []bool{false, true} {
 		atDefaultLease(t, func(s *story, cast []*node) {
 			s.drop(all(overProbeSize, from(cast[0], cast[2], cast[3]), to(cast[1])))
@@ -199,6 +209,7 @@ func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
 
 // It cannot know that its link has been mended, since its probes got through before too.
 func TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed(t *testing.T) {
+	t.Parallel()
 	var failure error
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(overProbeSize, from(cast[0]), to(cast[1])))

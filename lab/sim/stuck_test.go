@@ -47,6 +47,7 @@ func touching(n *node) filter {
 var largeWrite = bulk{count: 1, value: make([]byte, 2000)}
 
 func TestALeaderThatCannotCommitGivesWayUntilItIsWell(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(*node) filter{
 		"data out":         func(n *node) filter { return all(data, from(n)) },
 		"data in":          func(n *node) filter { return all(data, to(n)) },
@@ -61,6 +62,7 @@ func TestALeaderThatCannotCommitGivesWayUntilItIsWell(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				sick, began := cast[0], s.now
 				cut := s.drop(lost(sick))
@@ -81,6 +83,7 @@ func TestALeaderThatCannotCommitGivesWayUntilItIsWell(t *testing.T) {
 }
 
 func TestNothingMovesWhenNoPeerCouldDoBetter(t *testing.T) {
+	t.Parallel()
 	slowDisks := func(lag time.Duration, first int) func(*story, []*node) {
 		return func(_ *story, cast []*node) {
 			for _, n := range cast[first:] {
@@ -97,6 +100,7 @@ func TestNothingMovesWhenNoPeerCouldDoBetter(t *testing.T) {
 		"all data is held for seconds": func(s *story, _ []*node) { s.holdInSpells(messages, 3*time.Second, 10) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				leader := cast[0]
 				epoch := leader.peer(0).Promised
@@ -126,6 +130,7 @@ func (s *story) holdInSpells(matches filter, spell time.Duration, spells int) {
 
 // The root's leader hears no reports, so it has nothing to write that could get stuck.
 func TestARootLeaderThatReceivesNoDataStillLetsACrashBeRecorded(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		sick := s.leader(quorum.Root)
@@ -139,6 +144,7 @@ func TestARootLeaderThatReceivesNoDataStillLetsACrashBeRecorded(t *testing.T) {
 }
 
 func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		sick := s.leader(quorum.Root)
@@ -159,6 +165,7 @@ func TestARootLeaderThatReceivesNoDataGivesWay(t *testing.T) {
 
 // The node's heartbeats resume before its followers' support has run out, and it can release nobody.
 func TestARestartedLeaderBindsNobody(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.drop(all(data, touching(cast[0])))
 		cast[0].crash()
@@ -169,6 +176,7 @@ func TestARestartedLeaderBindsNobody(t *testing.T) {
 }
 
 func TestANodeThatIsSetAsideLeadsIfNobodyElseCan(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		sick := cast[0]
 		s.drop(all(large, from(sick)))
@@ -183,6 +191,7 @@ func TestANodeThatIsSetAsideLeadsIfNobodyElseCan(t *testing.T) {
 
 // Probes pass, since they are writes. But the node can never be elected.
 func TestAnHeirThatFailsIsTriedEverMoreSeldom(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		cut := s.drop(all(kind(ensemble.Prepare), from(cast[1])))
 		before := cast[0].peer(0).Promised.Number
@@ -211,6 +220,7 @@ func (s *story) writeSteadily(d time.Duration, done func() bool) (took []time.Du
 func notYet() bool { return false }
 
 func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
+	t.Parallel()
 	for _, slow := range [][]int{{1}, {2}, {3}, {4}, {0, 1, 2, 3, 4}} {
 		atDefaultLease(t, func(s *story, cast []*node) {
 			for _, i := range slow {
@@ -235,6 +245,7 @@ func TestSlowDisksDoNotBlockAHandover(t *testing.T) {
 
 // The disk has not been slow for long enough to set its node aside.
 func TestALeaderThatMustLeavePassesOverAFollowerThatTrails(t *testing.T) {
+	t.Parallel()
 	for slow := 1; slow < 5; slow++ {
 		atDefaultLease(t, func(s *story, cast []*node) {
 			s.pass(s.leases(8)) // The last leader's rest would keep it from being the heir.
@@ -250,6 +261,7 @@ func TestALeaderThatMustLeavePassesOverAFollowerThatTrails(t *testing.T) {
 }
 
 func TestASlowPreferredNodeHoldsNoWriteBack(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		lateAcks := s.delay(all(kind(ensemble.Ack), from(cast[1])), 200*time.Millisecond)
 		s.requireNoWriteWaitsFor(cast[1])
@@ -295,6 +307,7 @@ func (s *story) delayBy(matches filter, by *time.Duration) *cut {
 }
 
 func TestAnHeirHearsOfItsTurnThoughEveryReleaseIsLost(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		leaving := cast[0]
 		before := leaving.peer(0).Promised.Number
@@ -307,6 +320,7 @@ func TestAnHeirHearsOfItsTurnThoughEveryReleaseIsLost(t *testing.T) {
 }
 
 func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		var first *node
 		s.drop(all(kind(ensemble.Promise), func(p *packet, _ *ensemble.Message) bool {
@@ -321,6 +335,7 @@ func TestACandidateDoesWithoutAPromiserThatGoesSilent(t *testing.T) {
 }
 
 func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.pass(s.leases(8)) // The last leader's rest would change the order.
 		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
@@ -340,6 +355,7 @@ func TestACandidateDoesWithoutASourceThatGoesSilent(t *testing.T) {
 
 // No round that chose the source says anything of a promise that arrives later (F1).
 func TestAPromiseThatArrivesDuringAFetchProvesNobody(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.pass(s.leases(8)) // The last leader's rest would change the order.
 		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
@@ -363,6 +379,7 @@ func TestAPromiseThatArrivesDuringAFetchProvesNobody(t *testing.T) {
 // The old leader has the highest mark, by a write that it cannot send to anybody. On a busy machine its
 // promise often arrives before those of the sound peers, and nobody may then wait for its state.
 func TestAnElectionDoesNotWaitForTheStateOfANodeThatIsSetAside(t *testing.T) {
+	t.Parallel()
 	promises, confirmations := kind(ensemble.Promise), kind(ensemble.Confirmed)
 	for name, c := range map[string]struct {
 		// sound is in the order of succession, so the first is the candidate.
@@ -380,6 +397,7 @@ func TestAnElectionDoesNotWaitForTheStateOfANodeThatIsSetAside(t *testing.T) {
 		}, 0.6},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
 				s.pass(s.leases(8)) // The last leader's rest would change the order.
 				sick := cast[0]
@@ -406,6 +424,7 @@ func TestAnElectionDoesNotWaitForTheStateOfANodeThatIsSetAside(t *testing.T) {
 
 // Two faulty peers once took turns at failing, and the three sound ones never got theirs.
 func TestAPeerThatCannotFetchDoesNotStandFirstAgain(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		s.pass(s.leases(8)) // The last leader's rest would change the order.
 		order := slices.Collect(meta.Succession(0, s.view().Old, cast[0].id))
@@ -429,6 +448,7 @@ func TestAPeerThatCannotFetchDoesNotStandFirstAgain(t *testing.T) {
 }
 
 func TestPeersThatDifferOnThePreferredLeaderDoNotKeepSwapping(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		before := cast[0].peer(0).Promised.Number
 		s.drop(all(news, to(cast[1])))
@@ -440,6 +460,7 @@ func TestPeersThatDifferOnThePreferredLeaderDoNotKeepSwapping(t *testing.T) {
 }
 
 func TestTheRootHearsOfALeaderThroughItsOtherPeers(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
 		rootLeader, old := s.leader(quorum.Root), s.leader(0)
@@ -452,6 +473,7 @@ func TestTheRootHearsOfALeaderThroughItsOtherPeers(t *testing.T) {
 }
 
 func TestALateWriteEndsTheRepairThatItsAbsenceBegan(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		follower, pulls := cast[1], 0
 		late := s.hold(all(kind(ensemble.Write), to(follower)))
@@ -467,6 +489,7 @@ func TestALateWriteEndsTheRepairThatItsAbsenceBegan(t *testing.T) {
 }
 
 func TestALeaderThatCannotReachThePeersWithRoomGivesWay(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		cast[1].core.SetDiskRoom(room.Full)
 		s.drop(between(cast[0], cast[3], cast[4]))
@@ -480,6 +503,7 @@ func TestALeaderThatCannotReachThePeersWithRoomGivesWay(t *testing.T) {
 
 // Neither node receives data, so neither hears of the new leader.
 func TestNoClientIsSentToANodeThatIsSetAside(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		sick, uninformed := cast[0], cast[1]
 		s.drop(all(data, to(sick, uninformed)))
@@ -494,6 +518,7 @@ func TestNoClientIsSentToANodeThatIsSetAside(t *testing.T) {
 
 // Repairs get through, but each is out of date before it ends.
 func TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost(t *testing.T) {
+	t.Parallel()
 	p := calm(5, 5)
 	p.latency = p.lease / 12
 	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
@@ -513,6 +538,7 @@ func TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost(t *testing.T) {
 // The followers decline probes while their repairs get on. That must not pass for slow disks, for
 // which a stuck leader is given more time.
 func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.latency = p.lease / 50
 	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
@@ -529,6 +555,7 @@ func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
 
 // Each of its requests for a promise would keep the others from standing for another lease.
 func TestACandidateThatIsSetAsideStopsCampaigning(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.pass(s.leases(8)) // Ensemble 1 may yet be handed to its preferred leader.
 		sick := s.leader(1)
@@ -549,6 +576,7 @@ func TestACandidateThatIsSetAsideStopsCampaigning(t *testing.T) {
 
 // It is elected, but hears no acknowledgement, and stops just before a follower would object.
 func TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce(t *testing.T) {
+	t.Parallel()
 	p := calm(4, 1)
 	p.latency = p.lease / 12
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -569,6 +597,7 @@ func TestAnHeirThatWinsButNeverSealsAQuorumIsNotTriedAgainAtOnce(t *testing.T) {
 
 // Each wins its poll and is given promises, but never hears them.
 func TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		old := s.leader(0)
 		var order []*node
@@ -588,6 +617,7 @@ func TestTwoCandidatesThatCannotWinDoNotTakeEveryTurn(t *testing.T) {
 
 // A leader of the root waits for its own disk twice to be elected, and twice for each decision.
 func TestAnHeirWhoseDiskHasJustBecomeSlowGivesWay(t *testing.T) {
+	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
 		old := s.leader(quorum.Root)
@@ -609,6 +639,7 @@ func TestAnHeirWhoseDiskHasJustBecomeSlowGivesWay(t *testing.T) {
 }
 
 func TestALeaderThatOnceFailedAsHeirStillDoubtsItsOwnHeir(t *testing.T) {
+	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		cut := s.drop(all(kind(ensemble.Prepare), from(cast[1])))
 		s.prefer(cast[1])
@@ -646,6 +677,7 @@ func stickLeaderOnSlowDisks(t *testing.T, sync, offset time.Duration) (stopped, 
 }
 
 func TestAStuckLeaderOnSlowDisksStopsInTime(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{200 * ms, 300 * ms, 400 * ms} {
 		for i := range 8 {
 			if stopped, _ := stickLeaderOnSlowDisks(t, sync, time.Duration(i)*83*ms); stopped > 2*time.Second {
@@ -657,6 +689,7 @@ func TestAStuckLeaderOnSlowDisksStopsInTime(t *testing.T) {
 
 // The syncs vary, and most writes time out before they are committed.
 func TestASoundLeaderStaysOnSlowAndUnevenDisks(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{400 * ms, 650 * ms} {
 		for _, gap := range []time.Duration{20 * ms, 180 * ms, 420 * ms} {
 			atDefaultLease(t, func(s *story, cast []*node) {

@@ -14,6 +14,7 @@ import (
 const watchedSlice = 300
 
 func TestWatchedSeeds(t *testing.T) {
+	t.Parallel()
 	count := cmp.Or(*seedCount, watchedSlice)
 	if testing.Short() {
 		count /= 20
@@ -60,6 +61,7 @@ func TestTraceWatched(t *testing.T) {
 
 // A hold may be shorter than any pause between a leader's ticks.
 func TestAWatchedHoldEndsPromptly(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		watcher := s.subscribe(0, "k")
 		s.await("the subscriber has a snapshot", func() bool { return watcher.live })
@@ -76,6 +78,7 @@ func TestAWatchedHoldEndsPromptly(t *testing.T) {
 
 // A leader that wakes from a pause must neither mark nor start a watch before it learns that it is deposed.
 func TestAWatchedLeaderIsDeposedInItsSleep(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		old := cast[0]
 		watcher := s.subscribe(0, "k")
@@ -97,6 +100,7 @@ func TestAWatchedLeaderIsDeposedInItsSleep(t *testing.T) {
 
 // A read ends a whole hold, and leaves its keys stored until the next sweep.
 func TestAWatchedSnapshotLeavesOutWhatHasEnded(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.holdPair(cast[0], time.Second)
 		s.pass(time.Second)

@@ -12,11 +12,13 @@ import (
 )
 
 func TestTimeoutComesInTimeAtDefaultSettings(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(leader *node) filter{
 		"the leader keeps its lease": func(*node) filter { return kind(ensemble.Ack) },
 		"the leader is cut off":      func(leader *node) filter { return to(leader) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			p := calm(admin.DefaultPeers, admin.DefaultPeers)
 			p.lease = admin.DefaultLease
 			tell(t, p, func(s *story) {
@@ -32,6 +34,7 @@ func TestTimeoutComesInTimeAtDefaultSettings(t *testing.T) {
 }
 
 func TestALeaseDoesNotOutliveItsView(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 3, func(s *story, cast []*node) {
 		a, b, d := cast[0], cast[1], cast[3]
 		old := s.view().Version
@@ -49,8 +52,10 @@ func isPart(p *packet, m *ensemble.Message) bool {
 
 // Each lost message used to cost a whole lease, or a pause twice as long as the last.
 func TestARepairSoonMakesUpForLostMessages(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]filter{"pulls": kind(ensemble.Pull), "parts": isPart, "seals": kind(ensemble.Seal)} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				leader, follower := cast[0], cast[1]
 				losses := 0
@@ -68,6 +73,7 @@ func TestARepairSoonMakesUpForLostMessages(t *testing.T) {
 }
 
 func TestAPartOnItsWayIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		leader, follower := cast[0], cast[1]
 		parts := 0
@@ -88,6 +94,7 @@ func TestAPartOnItsWayIsNotSentAgain(t *testing.T) {
 
 // A peer is bound to its leader's node, not its boot, so it may promise what an earlier boot asked.
 func TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b := cast[0], cast[1]
 		cast[2].crash()

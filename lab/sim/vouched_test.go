@@ -33,9 +33,11 @@ func (s *story) rebootFarBehind(level room.Level, nodes ...*node) {
 
 // The two have no room to be proven while there is still a quorum. Afterwards there is none.
 func TestOverfullFollowersThatRebootedFarBehindHelpToElectOnceTheyHaveRoom(t *testing.T) {
+	t.Parallel()
 	for _, level := range []room.Level{room.Overfull, room.None} {
 		for dies := range 3 {
 			t.Run(fmt.Sprint("level ", level, ", peer ", dies, " dies"), func(t *testing.T) {
+				t.Parallel()
 				onStage(t, 5, 5, func(s *story, cast []*node) {
 					full := cast[3:]
 					s.rebootFarBehind(level, full...)
@@ -55,6 +57,7 @@ func TestOverfullFollowersThatRebootedFarBehindHelpToElectOnceTheyHaveRoom(t *te
 
 // The leader is replaced at once, by the three that have room.
 func TestAPeerThatIsVouchedForCopiesNothingWhileOthersCanElect(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		s.rebootFarBehind(room.Overfull, cast[4])
 		fetches := s.tap(all(kind(ensemble.Fetch), from(cast[4])))
@@ -67,6 +70,7 @@ func TestAPeerThatIsVouchedForCopiesNothingWhileOthersCanElect(t *testing.T) {
 
 // B is proven but never had the last write, and C has forgotten it. C has been vouched for, but only A holds it.
 func TestAnOlderStateProvesNoPeerThatIsVouchedFor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a, b, c := cast[0], cast[1], cast[2]
 		restoreC := s.backup(c)
@@ -86,6 +90,7 @@ func TestAnOlderStateProvesNoPeerThatIsVouchedFor(t *testing.T) {
 
 // The only proven peer that is left is ahead of the one that was vouched for, but lacks the state in which that was.
 func TestAProvenPeerThatIsBehindProvesNobody(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		s.write(cast[0], 0)
 		giveRoom(room.None, cast[4])
@@ -104,6 +109,7 @@ func TestAProvenPeerThatIsBehindProvesNobody(t *testing.T) {
 
 // Disks fill and empty while machines reboot, die and get old disks, so that peers are proven in every way.
 func TestPeersWithoutRoomAreProvenSoundlyInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range cmp.Or(*seedCount, 40) {
 		w := newWorld(*firstSeed+seed, nil)
 		w.params = calm(5, 5)

@@ -3,6 +3,7 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"strings"
 	"testing"
 )
 
@@ -16,6 +17,20 @@ func TestEveryBugStillApplies(t *testing.T) {
 			if _, err := parser.ParseFile(token.NewFileSet(), path, source, 0); err != nil {
 				t.Errorf("%s: %v", m.name, err)
 			}
+		}
+	}
+}
+
+func TestOnlyAFailedTestCatchesABug(t *testing.T) {
+	const passed = `{"Action":"output","Test":"TestA","Output":"    a_test.go:1: a remark\n"} {"Action":"pass","Test":"TestA"}`
+	for events, want := range map[string]failure{
+		passed: {},
+		`{"Action":"build-output","Output":"undefined: x\n"} {"Action":"build-fail"} {"Action":"fail"}`: {},
+		passed + `{"Action":"output","Test":"TestB/c","Output":"    b_test.go:2: sold twice\n"}
+			{"Action":"fail","Test":"TestB/c"} {"Action":"fail","Test":"TestB"}`: {"TestB", "sold twice"},
+	} {
+		if got, _ := firstFailure(strings.NewReader(events)); got != want {
+			t.Errorf("got %q, want %q, from %s", got, want, events)
 		}
 	}
 }

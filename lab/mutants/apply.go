@@ -1,0 +1,77 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+type mutant struct {
+	name, bug string
+	edits     []edit
+}
+
+// edit replaces the one place in a package under internal/ that has the given code. Spacing and
+// files do not matter, so that an edit outlasts changes around it.
+type edit struct{ pkg, from, to string }
+
+// writeOverlay writes the changed files and their index into dir, and returns the index's path.
+func (m mutant) writeOverlay(root, dir string) (string, error) {
+	changed, err := m.apply(root)
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for path, source := range changed {
+		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	index, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "overlay.json")
+	return path, os.WriteFile(path, index, 0o600)
+}
+
+// apply returns the new source of each file that the bug changes.
+func (m mutant) apply(root string) (map[string]string, error) {
+	changed := map[string]string{}
+	for _, e := range m.edits {
+		paths, err := filepath.Glob(filepath.Join(root, "internal", e.pkg, "*.go"))
+		if err != nil {
+			return nil, err
+		}
+		pattern, places := e.pattern(), 0
+		for _, path := range paths {
+			source, ok := changed[path]
+			if !ok && !strings.HasSuffix(path, "_test.go") {
+				b, err := os.ReadFile(path)
+				if source = string(b); err != nil {
+					return nil, err
+				}
+			}
+			if n := len(pattern.FindAllStringIndex(source, -1)); n > 0 {
+				changed[path], places = pattern.ReplaceAllLiteralString(source, e.to), places+n
+			}
+		}
+		if places != 1 {
+			return nil, fmt.Errorf("package %s has %q in %d places, not one: update the bug in lab/mutants", e.pkg, e.from, places)
+		}
+	}
+	return changed, nil
+}
+
+func (e edit) pattern() *regexp.Regexp {
+	const gap = `(?:\s|//[^\n]*\n)*`
+	tokens := regexp.MustCompile(`\w+|\S`).FindAllString(e.from, -1)
+	for i, token := range tokens {
+		tokens[i] = regexp.QuoteMeta(token)
+	}
+	return regexp.MustCompile(strings.Join(tokens, gap))
+}

@@ -2,11 +2,16 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
+
+// release is the newest section of CHANGELOG.md.
+const release = "0.3.0"
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -19,10 +24,27 @@ func versionCommand() *cobra.Command {
 	}
 }
 
-// version is the tag or commit that the go command stamped into the binary.
+// version is the release, with the commit beside it if the go command knew that.
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return release
 	}
-	return "(devel)"
+	return withCommit(info.Main.Version)
+}
+
+// withCommit takes the module's version, which names the commit whether the build came from a checkout or from go install.
+func withCommit(moduleVersion string) string {
+	commit := regexp.MustCompile(`-(?:.*\.)?\d{14}-([0-9a-f]{12})`).FindStringSubmatch(moduleVersion)
+	var notes []string
+	if commit != nil {
+		notes = append(notes, commit[1])
+	}
+	if strings.HasSuffix(moduleVersion, "+dirty") {
+		notes = append(notes, "modified")
+	}
+	if notes == nil {
+		return release
+	}
+	return fmt.Sprintf("%s (%s)", release, strings.Join(notes, ", "))
 }

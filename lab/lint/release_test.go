@@ -1,0 +1,23 @@
+package lint
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+func TestTheBinaryNamesTheChangelogsNewestRelease(t *testing.T) {
+	first := func(file, pattern string) string {
+		text, err := os.ReadFile(filepath.Join(root, file))
+		found := regexp.MustCompile(pattern).FindSubmatch(text)
+		if found == nil {
+			t.Fatalf("%s has nothing like %s (%v)", file, pattern, err)
+		}
+		return string(found[1])
+	}
+	binary, changelog := first("cmd/tutti/version.go", `const release = "(.*)"`), first("CHANGELOG.md", `(?m)^## (\S+)`)
+	if binary != changelog {
+		t.Errorf("cmd/tutti/version.go names release %s, and CHANGELOG.md begins with %s", binary, changelog)
+	}
+}

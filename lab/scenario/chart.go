@@ -3,8 +3,15 @@ package scenario
 import (
 	"bytes"
 	"fmt"
-	"html"
+	"image/color"
 	"math"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+	vgdraw "gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 )
 
 // Chart is some lines over the same axes.
@@ -34,112 +41,65 @@ func (c *Chart) add(line string, x, y float64) {
 	c.Lines[i].Points = append(c.Lines[i].Points, [2]float64{math.Round(x*100) / 100, round(y)})
 }
 
-const (
-	columns                 = 2
-	cellWidth, cellHeight   = 460, 270
-	plotLeft, plotTop       = 62, 52
-	plotWidth, plotHeight   = 375, 170
-	fewPoints, legendLetter = 25, 6
-)
-
-var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"}
-
-// draw returns the charts as one SVG image.
-func draw(charts []Chart) []byte {
-	var b bytes.Buffer
-	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="11">`+"\n",
-		min(len(charts), columns)*cellWidth, (len(charts)+columns-1)/columns*cellHeight)
-	b.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
+// draw returns the charts as one SVG image, two in a row.
+func draw(charts []Chart) ([]byte, error) {
+	const width, height, gap = 345, 200, 12 // in points
+	tiles := vgdraw.Tiles{Cols: min(len(charts), 2), Rows: (len(charts) + 1) / 2, PadX: gap, PadY: gap, PadLeft: gap, PadRight: gap}
+	image := vgsvg.New(vg.Length(tiles.Cols*width), vg.Length(tiles.Rows*height))
+	canvas := vgdraw.New(image)
+	canvas.SetColor(color.White)
+	canvas.Fill(canvas.Rectangle.Path())
 	for i, c := range charts {
-		fmt.Fprintf(&b, `<g transform="translate(%d %d)">`+"\n", i%columns*cellWidth+plotLeft, i/columns*cellHeight+plotTop)
-		c.draw(&b)
-		b.WriteString("</g>\n")
+		p, err := c.plot()
+		if err != nil {
+			return nil, fmt.Errorf("chart %q: %w", c.Title, err)
+		}
+		p.Draw(tiles.At(canvas, i%tiles.Cols, i/tiles.Cols))
 	}
-	b.WriteString("</svg>\n")
-	return b.Bytes()
+	var b bytes.Buffer
+	_, err := image.WriteTo(&b)
+	return b.Bytes(), err
 }
 
-func (c *Chart) draw(b *bytes.Buffer) {
-	text := func(x, y float64, attributes, s string) {
-		fmt.Fprintf(b, `<text x="%.0f" y="%.0f" %s>%s</text>`+"\n", x, y, attributes, html.EscapeString(s))
-	}
-	xs, ys := c.axis(0, c.LogX), c.axis(1, c.LogY)
-	x := func(v float64) float64 { return plotWidth * xs.place(v) }
-	y := func(v float64) float64 { return plotHeight * (1 - ys.place(v)) }
-	text(0, -30, `font-size="13" font-weight="bold"`, c.Title)
-	text(plotWidth/2, plotHeight+32, `text-anchor="middle"`, c.XLabel)
-	for _, v := range xs.ticks {
-		fmt.Fprintf(b, `<path d="M%.0f 0V%d" stroke="#ddd"/>`, x(v), plotHeight)
-		text(x(v), plotHeight+15, `text-anchor="middle"`, number(v))
-	}
-	for _, v := range ys.ticks {
-		fmt.Fprintf(b, `<path d="M0 %.0fH%d" stroke="#ddd"/>`, y(v), plotWidth)
-		text(-6, y(v)+4, `text-anchor="end"`, number(v))
-	}
-	legend := 0.0
+func (c *Chart) plot() (*plot.Plot, error) {
+	const fewPoints = 25
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Legend.Top = c.Title, c.XLabel, true
+	p.Add(plotter.NewGrid())
 	for i, l := range c.Lines {
-		colour := colours[i%len(colours)]
-		text(legend, -12, `fill="`+colour+`"`, l.Name)
-		legend += legendLetter * float64(len(l.Name)+3)
-		fmt.Fprintf(b, `<polyline fill="none" stroke="%s" stroke-width="1.5" points="`, colour)
-		for _, p := range l.Points {
-			fmt.Fprintf(b, "%.0f,%.0f ", x(p[0]), y(p[1]))
-		}
-		b.WriteString("\"/>\n")
-		for _, p := range l.Points {
-			if len(l.Points) <= fewPoints {
-				fmt.Fprintf(b, `<circle cx="%.0f" cy="%.0f" r="2.5" fill="%s"/>`, x(p[0]), y(p[1]), colour)
+		var points plotter.XYs
+		for _, at := range l.Points {
+			if (at[0] > 0 || !c.LogX) && (at[1] > 0 || !c.LogY) { // A logarithmic axis has no place for zero.
+				points = append(points, plotter.XY{X: at[0], Y: at[1]})
 			}
 		}
-	}
-}
-
-// axis runs from its first tick to its last.
-type axis struct {
-	log   bool
-	ticks []float64
-}
-
-// axis fits round ticks to one coordinate of the points. A linear y axis includes zero.
-func (c *Chart) axis(coordinate int, log bool) axis {
-	var values []float64
-	if coordinate == 1 && !log {
-		values = append(values, 0)
-	}
-	for _, l := range c.Lines {
-		for _, p := range l.Points {
-			if v := p[coordinate]; !log {
-				values = append(values, v)
-			} else if v > 0 {
-				values = append(values, math.Log10(v))
-			}
+		line, dots, err := plotter.NewLinePoints(points)
+		if err != nil {
+			return nil, err
+		}
+		line.Color, dots.Color = plotutil.Color(i), plotutil.Color(i)
+		p.Add(line)
+		p.Legend.Add(l.Name, line)
+		if len(points) <= fewPoints {
+			p.Add(dots)
 		}
 	}
-	low, high, step := quantile(values, 0), most(values), 1.0
-	if !log && high > low {
-		step = math.Pow(10, math.Floor(math.Log10((high-low)/6)))
-		for _, factor := range []float64{2, 2.5, 2} {
-			if (high-low)/step > 6 {
-				step *= factor
-			}
-		}
+	if c.LogX {
+		makeLogarithmic(&p.X)
 	}
-	a := axis{log: log}
-	for i := math.Floor(low / step); (i-1)*step < high || len(a.ticks) < 2; i++ {
-		if log {
-			a.ticks = append(a.ticks, math.Pow(10, i))
-		} else {
-			a.ticks = append(a.ticks, i*step)
-		}
+	if c.LogY {
+		makeLogarithmic(&p.Y)
+	} else {
+		p.Y.Min, p.Y.Max = min(p.Y.Min, 0), p.Y.Max*1.4 // The legend needs room.
 	}
-	return a
+	return p, nil
 }
 
-// place returns how far along the axis a value lies, from 0 to 1.
-func (a axis) place(v float64) float64 {
-	first, last := a.ticks[0], a.ticks[len(a.ticks)-1]
-	if a.log {
-		return math.Log(max(v, first)/first) / math.Log(last/first)
+// makeLogarithmic also widens an axis to whole powers of ten, so that it has labels however few the points are.
+func makeLogarithmic(a *plot.Axis) {
+	if a.Min > a.Max { // There are no points.
+		a.Min, a.Max = 1, 1
 	}
-	return (v - first) / (last - first)
+	a.Min, a.Max = math.Pow(10, math.Floor(math.Log10(a.Min))), math.Pow(10, math.Floor(math.Log10(a.Max))+1)
+	a.Scale, a.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 }

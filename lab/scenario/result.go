@@ -65,7 +65,11 @@ func (r *Result) Save(path string) error {
 	if err != nil || len(r.Charts) == 0 {
 		return err
 	}
-	return os.WriteFile(path+".svg", draw(r.Charts), 0o644)
+	image, err := draw(r.Charts)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path+".svg", image, 0o644)
 }
 
 // round keeps whole numbers, and three digits of a small one. JSON cannot hold a ratio to nothing.

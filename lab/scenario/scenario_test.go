@@ -45,7 +45,8 @@ func TestChartsSurviveFlatEmptyAndZeroLines(t *testing.T) {
 	charts[1].add("zero", 0, 0)
 	charts[1].add("zero", 10, 3)
 	charts[2].add("flat", 5, 0)
-	image := draw(charts)
+	image, err := draw(charts)
+	devtest.Must(t, err)
 	if err := xml.Unmarshal(image, new(struct{})); err != nil || bytes.Contains(image, []byte("NaN")) || bytes.Contains(image, []byte("Inf")) {
 		t.Errorf("not a usable image (%v):\n%s", err, image)
 	}

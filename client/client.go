@@ -102,6 +102,8 @@ type Client struct {
 	waiters sync.Pool
 
 	waitingRooms waitingRooms
+	// detours has a token for each tunnel that is being dialled, or was lately dialled in vain.
+	detours chan struct{}
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -120,6 +122,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 	c := &Client{options: o.withDefaults(), customDial: o.Dial != nil, born: time.Now(), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.detours = make(chan struct{}, maxDetours)
 	c.poller.init(c)
 	if c.home = newHome(o.Addrs); o.SameCluster != nil {
 		c.home = o.SameCluster.home

@@ -86,6 +86,7 @@ func TestAWriteWaitsForAFormerLeaderThatStillTalks(t *testing.T) {
 					for ; time.Since(began) < story.talks && t.Context().Err() == nil; time.Sleep(20 * ms) {
 						c.poller.refresh(c.node(old.addr))
 					}
+					old.on("TUTTI.CLOCK", func() string { time.Sleep(story.answers); return "" })
 				}()
 				expect(t, hold(t.Context(), c, "a"), story.want...)
 				if took := time.Since(began); took > story.limit || c.Leader("a") != f.nodes[1].addr {

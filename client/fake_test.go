@@ -25,6 +25,7 @@ type fakeCluster struct {
 	mu      sync.Mutex
 	items   map[string]Item
 	version Version
+	dials   int // by clients
 }
 
 // fakeNode's fields are under the cluster's lock.
@@ -38,11 +39,12 @@ type fakeNode struct {
 	epoch   uint32
 	thaw    chan struct{} // non-nil while frozen
 	down    bool
-	// cut loses all that the client sends to the node directly, and refusing turns its dials away.
+	// cut holds back all that the client sends to the node directly, and refusing turns its dials away.
 	cut, refusing bool
 	lag           time.Duration // of each reply on the direct path
 	distance      time.Duration // delays each reply on every path
 	tunnels       int           // open through this node
+	tunnelRefusal string        // its reply to TUTTI.TUNNEL, unless empty
 	sockets       []net.Conn
 	seen          map[string]int // commands, by name
 	startBy       int64          // of the latest write
@@ -110,6 +112,7 @@ func (f *fakeCluster) count(command string, nodes ...int) (total int) {
 }
 
 func (f *fakeCluster) connect(_ context.Context, _, addr string) (net.Conn, error) {
+	f.with(func() { f.dials++ })
 	return f.open(addr, true)
 }
 
@@ -216,19 +219,22 @@ func (n *fakeNode) serve(raw net.Conn, direct bool) {
 		}
 	}()
 	for args := range requests {
-		var cut bool
 		var lag time.Duration
-		if direct {
-			n.cluster.with(func() { cut, lag = n.cut, n.lag })
-		}
-		if cut {
-			for range requests {
+		for cut := direct; cut; {
+			var down bool
+			if n.cluster.with(func() { cut, lag, down = n.cut, n.lag, n.down }); down {
+				return
+			} else if cut {
+				time.Sleep(tick)
 			}
-			return
 		}
 		if args[0] == "TUTTI.TUNNEL" {
 			n.waitForThaw()
-			n.cluster.with(func() { n.seen[args[0]]++ })
+			var refusal string
+			if n.cluster.with(func() { n.seen[args[0]]++; refusal = n.tunnelRefusal }); refusal != "" {
+				io.WriteString(socket, refusal+"\r\n")
+				return
+			}
 			n.tunnel(args[1], socket, requests)
 			return
 		}

@@ -165,7 +165,8 @@ func (c *Client) judge(ctx context.Context, n *node, l *link) error {
 	present := h.present.Load()
 	if present == nil {
 		err := c.chooseFirst(n, l)
-		if err != nil {
+		// An attempt that Dial's deadline has cut short says less than the one before it.
+		if err != nil && (h.undecided.Load() == nil || c.dialBy-c.now() >= 2*firstPatience) {
 			h.undecided.Store(&err)
 		}
 		return err

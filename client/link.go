@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -23,8 +22,17 @@ type link struct {
 }
 
 // connect returns a link to a node of the client's cluster.
-func (c *Client) connect(ctx context.Context, n, via *node) (*link, error) {
-	l, err := c.login(ctx, n, via, c.admit)
+func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
+	if err := p.redials.await(ctx); err != nil {
+		return nil, err
+	}
+	l, err := c.login(ctx, n, p.via, c.admit)
+	if err == nil {
+		p.heard.Store(int64(c.now()))
+	}
+	if ctx.Err() == nil { // A caller that gives up says nothing of the path.
+		p.redials.note(err)
+	}
 	if incurable(err) && c.home.hasLeft(n.addr) {
 		// That says nothing of the client's credentials, which are for another cluster.
 		err = fmt.Errorf("the node has been removed, and what has its address says: %v", err)
@@ -45,7 +53,7 @@ func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Con
 	}
 	raw, err := o.Dial(ctx, "tcp", first.addr)
 	if err != nil {
-		return nil, err
+		return nil, dialError{err}
 	}
 	l := &link{raw: raw, socket: direct.Conn(raw)}
 	if o.TLS != nil {
@@ -74,10 +82,8 @@ func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Con
 func (l *link) greet(o *Options, n, via *node) error {
 	if via != nil {
 		if _, err := l.ask(o.User, o.Password, "TUTTI.TUNNEL", n.addr); err != nil {
-			if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" {
-				err = errors.New(refusal.Error()) // The calls that wait for this path must not take it for their own reply.
-			}
-			return fmt.Errorf("through %s: %w", via.addr, err)
+			// Only the text is kept, or the calls that wait for this path would take it for their own node's verdict.
+			return fmt.Errorf("through %s: %v", via.addr, err)
 		}
 	}
 	replies, err := l.askAll(o.User, o.Password, []string{"TUTTI.CLUSTER"}, []string{"TUTTI.CLOCK"})

@@ -10,224 +10,166 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 )
 
-// When a node falls silent, the client cannot tell whether the node or the way to it is at fault.
-// So it holds a race: the same short conversation on a new connection along the present path, and
-// through other nodes. A node that is dead, frozen or overloaded is no quicker through another, and
-// then nothing changes. The search for a new leader goes on meanwhile, and does not wait for this.
+// When a node falls silent, the client cannot tell whether the node or the way to it is at fault. Nearly always
+// it is the node, and then every client notices at once. So the first check is a ping on a connection that is
+// kept, and a tunnel is dialled only when the path has said nothing for about as long as a failover takes, while
+// other nodes answer. The search for a new leader goes on meanwhile, and does not wait for this.
 const (
-	// trialPings makes a trial long enough that a lossy path is likely to show it.
-	trialPings = 4
-	// maxChallengers is how many other paths one race tries, one after another.
-	maxChallengers = 4
-	// A node's races are at least raceEvery apart. Most brief silences are only a busy machine, so they
-	// get a race once in raceEveryIfHeard, unless nothing at all has been heard for a long silence.
-	raceEvery        = 250 * time.Millisecond
-	raceEveryIfHeard = 10 * time.Second
-	// longSilence is a multiple of Options.Quiet.
-	longSilence = 4
-	// A client leaves a tunnel after trialsToReturn good trials of the direct path in a row.
-	trialsToReturn   = 5
-	returnTrialEvery = 200 * time.Millisecond
+	// failedAfter is how many times Options.Quiet a path has to answer the ping.
+	failedAfter = 5
+	// The pause between two tunnels to one node doubles up to lastDetourPause.
+	lastDetourPause = 2 * time.Second
+	// A client dials at most maxDetours tunnels in vain in any detourPeriod, whatever the number of nodes.
+	maxDetours   = 4
+	detourPeriod = 4 * time.Second
+	// A client leaves a tunnel when one direct connection has promptly answered pingsToReturn pings in a row.
+	pingsToReturn   = 5
+	returnPingEvery = 200 * time.Millisecond
 )
 
 // path is one way to a node, with its connections. When a node gets a new path, the calls on the old
 // one are treated like those of a leader that has been replaced. So no write is ever sent twice.
 type path struct {
-	via   *node // whose tunnel it takes, or nil if it is direct
-	lanes [lanes]pool
+	via     *node // whose tunnel it takes, or nil if it is direct
+	lanes   [lanes]pool
+	heard   atomic.Int64 // the instant of the latest reply, on any of its connections
+	redials redials
+	doubt   doubtedPath
 }
 
-// raceState is what decides when a node's next race is held.
-type raceState struct {
-	heard   atomic.Int64 // the instant of its latest reply, on any connection
-	ended   atomic.Int64 // the instant at which the last race ended
-	running atomic.Bool
-	// The last race was won at wonAt, by a trial that took wonIn.
-	wonAt, wonIn atomic.Int64
+func (p *path) heardSince(t instant) bool { return instant(p.heard.Load()) >= t }
+
+// doubtedPath is how far the check of a silent path has got. Any reply ends it.
+type doubtedPath struct {
+	mu    sync.Mutex    // taken after a conn's
+	since instant       // when the ping was sent
+	heard instant       // the path's, at that time
+	last  instant       // when a call last waited
+	next  instant       // when a tunnel is due
+	pause time.Duration // zero before the first check
+	turn  int           // the place among the client's nodes at which the search for a middle node goes on
 }
 
-func (r *raceState) noteWinner(t trial, now instant) {
-	r.wonIn.Store(int64(t.took))
-	r.wonAt.Store(int64(now))
-}
-
-// usualTrial returns how long a sound path has lately needed for a trial, or zero. When a machine is
-// short of CPU every node seems silent, and races at full speed would take the little that is left.
-func (r *raceState) usualTrial(now instant) time.Duration {
-	const remembered, longest = 5 * time.Second, 500 * time.Millisecond
-	if now-instant(r.wonAt.Load()) > remembered {
-		return 0
+// doubtPath begins a check, unless one is under way.
+func (c *Client) doubtPath(n *node, p *path, now instant) {
+	d := &p.doubt
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if heard := instant(p.heard.Load()); d.pause == 0 || heard != d.heard || now-d.last > pollTimeout {
+		d.since, d.pause, d.turn = now, failedAfter*c.options.Quiet, rand.IntN(len(c.allNodes()))
+		d.heard, d.next = heard, now+d.pause
+		c.poller.ping(n)
 	}
-	return min(time.Duration(r.wonIn.Load()), longest)
+	d.last = now
 }
 
-// suspectPath holds a race for a node that has kept a call waiting, unless it is too soon for that.
-func (c *Client) suspectPath(n *node, now instant) {
-	pause := raceEveryIfHeard
-	if now-instant(n.race.heard.Load()) >= longSilence*c.options.Quiet {
-		pause = max(raceEvery, 2*n.race.usualTrial(now))
-	}
-	ended := instant(n.race.ended.Load())
-	tooSoon := ended != 0 && now-ended < pause
-	if tooSoon || n.race.running.Swap(true) {
+// suspectPath is called again and again for as long as a path keeps a call waiting.
+func (c *Client) suspectPath(n *node, p *path, now instant) {
+	if now-instant(p.heard.Load()) < c.options.Quiet*3/2 || n.path.Load() != p {
 		return
 	}
-	end := sync.OnceFunc(func() {
-		n.race.ended.Store(int64(c.now()))
-		n.race.running.Store(false)
-	})
-	// A trial takes several round trips, which is a long time for a client that is far away or busy.
-	// So a race that is still undecided goes on, but no longer holds up the next.
-	undecided := time.AfterFunc((maxChallengers+2)*max(2*c.options.Quiet, n.race.usualTrial(now)), end)
-	go func() {
-		c.race(n)
-		undecided.Stop()
-		end()
-	}()
-}
-
-// trial is the result of trying one path.
-type trial struct {
-	via  *node
-	took time.Duration
-	err  error
-}
-
-func (c *Client) race(n *node) {
-	ctx, cancel := context.WithTimeout(c.life, max(giveUpAfter, (maxChallengers+2)*2*c.options.Quiet))
-	defer cancel()
-	present := n.path.Load()
-	defence := make(chan trial, 1)
-	go func() { defence <- c.try(ctx, n, present.via) }()
-
-	challenges := make(chan trial, maxChallengers)
-	tried := map[*node]bool{n: true, present.via: true}
-	defenceFailed := false
-	// The present path has a head start, which spares other nodes when it is sound.
-	usual := n.race.usualTrial(c.now())
-	next := time.After(max(c.options.Quiet/2, usual))
-	for started := 0; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case t := <-defence:
-			if t.err == nil {
-				n.race.noteWinner(t, c.now())
-				return
+	c.doubtPath(n, p, now)
+	d := &p.doubt
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now < d.next {
+		return
+	}
+	via := c.nextMiddle(n, p)
+	if via == nil {
+		d.next = now + c.options.Quiet
+		return
+	}
+	select {
+	case c.detours <- struct{}{}:
+		d.next, d.pause = now+jittered(d.pause), min(2*d.pause, lastDetourPause)
+		go func() {
+			if !c.detour(n, p, via, now) {
+				wait.For(c.life, now+detourPeriod-c.now())
 			}
-			defenceFailed = true
-		case <-next:
-			via, ok := c.challenger(tried)
-			if ok && started < maxChallengers {
-				started++
-				go func() { challenges <- c.try(ctx, n, via) }()
-				next = time.After(max(2*c.options.Quiet, usual))
-			}
-		case t := <-challenges:
-			if t.err != nil {
-				continue
-			}
-			if defenceFailed {
-				// The node itself may have been down until just now.
-				go func() { defence <- c.try(ctx, n, present.via) }()
-			}
-			n.race.noteWinner(t, c.now())
-			// The slower the trials, the more they differ by chance.
-			if !succeedsWithin(defence, max(c.options.Quiet, t.took/2)) {
-				c.switchPath(n, present, t)
-			}
-			return
-		}
+			<-c.detours
+		}()
+	default:
 	}
 }
 
-func succeedsWithin(result <-chan trial, limit time.Duration) bool {
-	select {
-	case t := <-result:
-		return t.err == nil
-	case <-time.After(limit):
+// nextMiddle returns, in turn, the nodes that have answered directly while p has been in doubt. If there is none, the
+// client may be starved or cut off altogether, and no tunnel would help. It then pings one, in case none was asked.
+func (c *Client) nextMiddle(n *node, p *path) *node {
+	nodes, d := c.allNodes(), &p.doubt
+	for range nodes {
+		d.turn = (d.turn + 1) % len(nodes)
+		via := nodes[d.turn]
+		if way := via.path.Load(); via != n && via != p.via && way.via == nil && way.heardSince(d.since) {
+			return via
+		}
+	}
+	d.turn = (d.turn + 1) % len(nodes)
+	c.poller.ping(nodes[d.turn])
+	return nil
+}
+
+// detour replaces a failed path, if the node answers through via. It reports whether it did.
+func (c *Client) detour(n *node, failed *path, via *node, began instant) bool {
+	next := &path{via: via}
+	if !c.reaches(n, next, giveUpAfter) || failed.heardSince(began) {
 		return false
 	}
+	took := c.now() - began
+	// The node itself may have been frozen or down until just now.
+	if direct := new(path); c.reaches(n, direct, max(c.options.Quiet, took)) {
+		next = direct
+	}
+	if next.via == failed.via || failed.heardSince(began) || !c.switchPath(n, failed, next) {
+		return false
+	}
+	if next.via != nil {
+		go c.awaitReturn(n, next, took+c.options.Quiet)
+	}
+	return true
 }
 
-// challenger picks a path that has not been tried: the direct one, which is nil, or else a node that
-// the client reaches directly, if possible one that has just answered.
-func (c *Client) challenger(tried map[*node]bool) (via *node, ok bool) {
-	if !tried[nil] {
-		tried[nil] = true
-		return nil, true
+// reaches reports whether a new connection along a path logs in in time.
+func (c *Client) reaches(n *node, p *path, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(c.life, within)
+	defer cancel()
+	l, err := c.connect(ctx, n, p)
+	if err == nil {
+		l.raw.Close()
 	}
-	var answering, others []*node
-	for _, n := range c.allNodes() {
-		switch {
-		case tried[n] || n.path.Load().via != nil:
-		case c.answering(n):
-			answering = append(answering, n)
-		default:
-			others = append(others, n)
-		}
-	}
-	if len(answering) == 0 {
-		answering = others
-	}
-	if len(answering) == 0 {
-		return nil, false
-	}
-	via = answering[rand.IntN(len(answering))]
-	tried[via] = true
-	return via, true
+	return err == nil
 }
 
-func (c *Client) answering(n *node) bool {
-	heard := instant(n.race.heard.Load())
-	return heard != 0 && c.now()-heard < c.options.Quiet
-}
-
-// try times a login and a few pings on a new connection.
-func (c *Client) try(ctx context.Context, n, via *node) trial {
-	began := c.now()
-	l, err := c.connect(ctx, n, via)
-	if err != nil {
-		return trial{via: via, err: err}
-	}
-	defer l.raw.Close()
-	defer context.AfterFunc(ctx, func() { l.raw.Close() })()
-	for i := 0; i < trialPings && err == nil; i++ {
-		_, err = l.ask("", "", "TUTTI.CLOCK")
-	}
-	return trial{via: via, took: c.now() - began, err: err}
-}
-
-// switchPath sends new calls along the winner's path, unless the node has left the old one already.
-func (c *Client) switchPath(n *node, old *path, winner trial) {
-	next := &path{via: winner.via}
+// switchPath sends new calls along the next path, unless the node has left the old one already.
+func (c *Client) switchPath(n *node, old, next *path) bool {
 	if !n.path.CompareAndSwap(old, next) {
-		return
+		return false
 	}
 	c.sweeper.hurry()
-	if next.via != nil {
-		go c.awaitReturn(n, next, winner.took)
-	}
+	return true
 }
 
-// awaitReturn leaves a tunnel when the direct path has kept being about as quick as the tunnel was,
-// or when the tunnel has fallen out of use.
-func (c *Client) awaitReturn(n *node, detour *path, tunnelTook time.Duration) {
+// awaitReturn leaves a tunnel when the direct path is prompt again, or when the tunnel has fallen out of use.
+func (c *Client) awaitReturn(n *node, tunnel *path, prompt time.Duration) {
 	const unusedAfter = time.Minute
-	began := c.now()
-	for good := 0; good < trialsToReturn; {
-		if !wait.For(c.life, returnTrialEvery) || n.path.Load() != detour {
-			return
-		}
-		if c.now()-max(began, instant(n.race.heard.Load())) >= unusedAfter {
-			break
-		}
-		ctx, cancel := context.WithTimeout(c.life, tunnelTook+c.options.Quiet)
-		good++
-		if c.try(ctx, n, nil).err != nil {
-			good = 0
-		}
-		cancel()
+	direct := new(path)
+	inUse := func() bool {
+		return wait.For(c.life, returnPingEvery) && n.path.Load() == tunnel && tunnel.heardSince(c.now()-unusedAfter)
 	}
-	c.switchPath(n, detour, trial{})
+	for good := 0; good < pingsToReturn && inUse(); {
+		l, err := c.connect(c.life, n, direct)
+		if err != nil {
+			continue
+		}
+		for good = 0; err == nil && good < pingsToReturn && inUse(); {
+			asked := c.now()
+			l.raw.SetDeadline(time.Now().Add(giveUpAfter))
+			good++
+			if _, err = l.ask("", "", "TUTTI.CLOCK"); err != nil || c.now()-asked > prompt {
+				good = 0
+			}
+		}
+		l.raw.Close()
+	}
+	c.switchPath(n, tunnel, direct)
 }

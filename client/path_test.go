@@ -1,11 +1,14 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
 )
 
 // insist holds a key as an application would, and returns how long that took.
@@ -36,7 +39,7 @@ func (f *fakeCluster) tunnels() (open int) {
 func TestACutOffClientGoesRoundAndComesBack(t *testing.T) {
 	cuts := map[string]func(n *fakeNode){
 		"silent": func(n *fakeNode) { n.cut = true },
-		"slow":   func(n *fakeNode) { n.lag = 100 * ms },
+		"late":   func(n *fakeNode) { n.lag = 500 * ms },
 		"refused": func(n *fakeNode) {
 			n.refusing = true
 			for _, s := range n.sockets {
@@ -106,9 +109,12 @@ func TestAWriteThatIsHeldInATunnelIsFinalAndNeverSentAgain(t *testing.T) {
 
 func TestTroubleOfTheNodeItselfLeadsToNoTunnel(t *testing.T) {
 	troubles := map[string]func(n *fakeNode){
-		"pause":     func(n *fakeNode) { n.freeze(); time.AfterFunc(150*ms, n.wake) },
-		"restart":   func(n *fakeNode) { n.kill(); time.AfterFunc(130*ms, n.restart) },
-		"slow disk": func(n *fakeNode) { n.on("CAS.SET", func() string { time.Sleep(150 * ms); return "" }) },
+		"pause":          func(n *fakeNode) { n.freeze(); time.AfterFunc(150*ms, n.wake) },
+		"restart":        func(n *fakeNode) { n.kill(); time.AfterFunc(130*ms, n.restart) },
+		"long pause":     func(n *fakeNode) { n.freeze(); time.AfterFunc(900*ms, n.wake) },
+		"long restart":   func(n *fakeNode) { n.kill(); time.AfterFunc(900*ms, n.restart) },
+		"very slow disk": func(n *fakeNode) { n.on("CAS.SET", func() string { time.Sleep(900 * ms); return ":7" }) },
+		"slow disk":      func(n *fakeNode) { n.on("CAS.SET", func() string { time.Sleep(150 * ms); return "" }) },
 	}
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
@@ -190,5 +196,121 @@ func TestADistantClientGoesRoundACut(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Second)
+	})
+}
+
+// dialsDuring returns how many connections a client opens while it keeps writing for some time.
+func (f *fakeCluster) dialsDuring(c *Client, span time.Duration) (dials int) {
+	f.with(func() { f.dials = 0 })
+	ctx, cancel := context.WithTimeout(f.t.Context(), span)
+	defer cancel()
+	var callers sync.WaitGroup
+	for i := 0; wait.For(ctx, 20*ms); i++ {
+		callers.Go(func() { hold(ctx, c, fmt.Sprint("key", i)) })
+		callers.Go(func() { c.Get(ctx, "warm") })
+	}
+	callers.Wait()
+	f.with(func() { dials = f.dials })
+	return dials
+}
+
+// warmClient has all the connections that it keeps to the leader, and one for questions to each node.
+func (f *fakeCluster) warmClient() *Client {
+	c := f.dial(Options{})
+	hold(f.t.Context(), c, "warm")
+	c.Get(f.t.Context(), "warm")
+	for _, n := range f.nodes {
+		c.poller.ping(c.node(n.addr))
+	}
+	time.Sleep(time.Second)
+	return c
+}
+
+func TestSilenceCostsFewDials(t *testing.T) {
+	for _, story := range []struct {
+		name    string
+		trouble func(f *fakeCluster)
+		span    time.Duration
+		most    int
+	}{
+		{"a pause", func(f *fakeCluster) { f.nodes[0].freeze(); time.AfterFunc(150*ms, f.nodes[0].wake) }, time.Second, 0},
+		{"a slow path", func(f *fakeCluster) { f.with(func() { f.nodes[0].lag = 100 * ms }) }, 150 * ms, 0},
+		{"every node is frozen", func(f *fakeCluster) {
+			for _, n := range f.nodes {
+				n.freeze()
+			}
+		}, 2 * time.Second, 0},
+		{"the leader is frozen, and not replaced", func(f *fakeCluster) { f.nodes[0].freeze() }, 3 * time.Second, maxDetours},
+		{"every login is refused", func(f *fakeCluster) {
+			for _, n := range f.nodes {
+				n.kill()
+				n.on("TUTTI.CLOCK", func() string { return "-LOADING not yet" })
+				n.restart()
+			}
+		}, 10 * time.Second, 3 * 30},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			inCluster(t, func(t *testing.T, f *fakeCluster) {
+				c := f.warmClient()
+				story.trouble(f)
+				if dials := f.dialsDuring(c, story.span); dials > story.most {
+					t.Errorf("%d dials, where %d are allowed", dials, story.most)
+				}
+			})
+		})
+	}
+}
+
+func TestATunnelsRefusalIsNotTakenForTheReplyToACall(t *testing.T) {
+	for _, refusal := range []string{"-ERR a tunnel can lead only to another member", "-WRONGPASS invalid password", "-NOPERM no"} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c, leader := f.warmClient(), f.nodes[0]
+			f.with(func() { leader.cut = true })
+			insist(t, c, "first")
+			middle := f.nodes[1]
+			if c.node(leader.addr).path.Load().via.addr != middle.addr {
+				middle = f.nodes[2]
+			}
+			middle.kill()
+			f.with(func() { middle.tunnelRefusal = refusal })
+			middle.restart()
+			time.Sleep(time.Second)
+			if took := insist(t, c, "second"); took > 350*ms {
+				t.Errorf("after %s, another tunnel took %v", refusal, took)
+			}
+
+			f.with(func() { f.nodes[1].tunnelRefusal, f.nodes[2].tunnelRefusal = refusal, refusal })
+			leader.kill()
+			_, err := c.Get(t.Context(), "first")
+			if _, isReply := errors.AsType[ServerError](err); err == nil || isReply {
+				t.Errorf("with no tunnel left, a read gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAWriteIsAwaitedInATunnelThatTheClientHasLeft(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c, leader := f.warmClient(), f.nodes[0]
+		f.with(func() { leader.cut = true })
+		insist(t, c, "first")
+		n := c.node(leader.addr)
+		leader.on("CAS.SET", func() string { time.Sleep(300 * ms); return ":7" })
+		time.AfterFunc(190*ms, func() {
+			f.with(func() { leader.cut = false })
+			c.switchPath(n, n.path.Load(), new(path))
+		})
+		expect(t, hold(t.Context(), c, "slow"))
+	})
+}
+
+func TestACallForOneNodeGoesRoundACut(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.warmClient()
+		f.with(func() { f.nodes[0].cut = true })
+		ctx, cancel := context.WithTimeout(t.Context(), 500*ms)
+		defer cancel()
+		_, err := c.DoAt(ctx, f.nodes[0].addr, "TUTTI.CLOCK")
+		expect(t, err)
 	})
 }

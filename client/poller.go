@@ -99,6 +99,15 @@ func (p *poller) refresh(n *node) {
 	p.client.sweeper.wake()
 }
 
+// ping has a node say something, unless it owes an answer already.
+func (p *poller) ping(n *node) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n.poll.asked == 0 {
+		p.client.sweeper.resend(p.ask(n, func(any) (*Call, error) { return nil, nil }, "TUTTI.CLOCK"))
+	}
+}
+
 func (p *poller) stalled(slot int, suspect *node, since time.Duration) {
 	p.search(slot, suspect)
 	if since > patience {

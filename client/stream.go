@@ -48,7 +48,7 @@ func (s *stream) start(ctx context.Context, prefix string, dated bool, receive f
 }
 
 func (s *stream) run(ctx context.Context, prefix string, dated bool, receive func([]byte) error) error {
-	l, err := s.client.connect(ctx, s.node, s.path.via)
+	l, err := s.client.connect(ctx, s.node, s.path)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (s *stream) overdue(now instant) time.Duration {
 	if late > giveUpAfter {
 		s.end()
 	}
-	s.client.suspectPath(s.node, now)
+	s.client.suspectPath(s.node, s.path, now)
 	return late
 }
 

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"errors"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -35,36 +33,5 @@ func TestASweepThatBeganDuringDialUsesThePresentRoutes(t *testing.T) {
 	sweeping.Wait()
 	if len(c.sweeper.waiting) != 1 || len(stalled.queue) != 1 {
 		t.Error("a call was moved, although its leader has not changed")
-	}
-}
-
-func TestAWriteIsAwaitedOnASoundPathThatHasLostARace(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	expect(t, err)
-	defer listener.Close()
-	socket, err := net.Dial("tcp", listener.Addr().String())
-	expect(t, err)
-	defer socket.Close()
-	const sent, answeredElsewhere = time.Second, 1230 * ms
-	n := new(node)
-	n.path.Store(new(path))
-	n.race.heard.Store(int64(answeredElsewhere))
-	old := &conn{client: &Client{options: Options{StartWithin: 200 * ms}}, node: n, path: new(path), socket: socket, heard: sent}
-	if until := old.awaitedUntil(); until <= answeredElsewhere {
-		t.Errorf("the write is given up at %v, though its node is talking and nothing was lost", until)
-	}
-}
-
-func TestATunnelsRefusalIsNotTakenForTheReplyToACall(t *testing.T) {
-	ours, theirs := net.Pipe()
-	defer ours.Close()
-	go func() {
-		theirs.Read(make([]byte, 1024))
-		theirs.Write([]byte("-ERR a tunnel can lead only to another member\r\n"))
-	}()
-	l := &link{raw: ours, socket: ours, replies: &replyReader{from: ours}}
-	err := l.greet(&Options{}, &node{addr: "n0:7379"}, &node{addr: "n1:7379"})
-	if _, isReply := errors.AsType[ServerError](err); err == nil || isReply {
-		t.Errorf("the tunnel's refusal gave %v, as a server's reply: %v", err, isReply)
 	}
 }

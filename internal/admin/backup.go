@@ -5,16 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
-	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin/backup"
-	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -25,14 +19,6 @@ const (
 	leadersPath = "/v1/leaders"
 	exportPath  = "/v1/export"
 	importPath  = "/v1/import"
-)
-
-const (
-	// A snapshot keeps alive whatever is overwritten while it is being read. So a node holds
-	// only a few, and drops one whose reader stops: soon, if another is waiting for its place.
-	maxExports         = backup.Parallel
-	exportWriteTimeout = 30 * time.Second
-	exportYieldAfter   = 2 * time.Second
 )
 
 // Leaders is where one node would send a request for each ensemble.
@@ -67,128 +53,6 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 		l.Leaders = append(l.Leaders, index[route.Node])
 	}
 	return l, nil
-}
-
-type snapshotOp struct{ kv.Snapshot }
-
-func (op *snapshotOp) Run(tx *kv.Txn) { op.Snapshot = tx.Snapshot() }
-
-// export streams an ensemble's keys. The snapshot is a read like any other: it is taken under
-// the lease, and sent only once everything in it is committed.
-func (s *Server) export(w http.ResponseWriter, r *http.Request) {
-	leave := s.exports.enter(r.Context(), auth.Source(r.RemoteAddr), roleOf(r))
-	if leave == nil {
-		return
-	}
-	defer leave()
-	var op snapshotOp
-	ensemble, err := strconv.Atoi(r.URL.Query().Get("ensemble"))
-	switch {
-	case err != nil:
-		err = rpc.Refuse("the parameter ensemble must be a number")
-	case s.node.Load().Meta().Cluster.Restoring != 0:
-		err = errRestoring
-	default:
-		err = s.run(r.Context(), ensemble, &op)
-	}
-	if err != nil {
-		rpc.Fail(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = backup.Write(impatientWriter{w, &s.exports.waiting}, op.Snapshot) // the reader can tell a stream that is cut short
-}
-
-// exports bounds how many snapshots are held for backups. All callers share maxExports places. As many
-// more are spares, of which one address may have one, so that readers elsewhere cannot keep it waiting.
-// The admin password has as many spares again, so that nobody without it can keep its backup waiting at all.
-type exports struct {
-	shared  chan struct{}
-	waiting atomic.Int64
-
-	mu                  sync.Mutex
-	spares, adminSpares map[netip.Addr]*spare
-}
-
-// spare is an address's own place. It lasts for as long as any export holds it or waits for it.
-type spare struct {
-	place chan struct{}
-	users int
-}
-
-func newExports() *exports {
-	return &exports{shared: make(chan struct{}, maxExports), spares: map[netip.Addr]*spare{}, adminSpares: map[netip.Addr]*spare{}}
-}
-
-// enter waits for a place, and returns the function that gives it back, or nil if ctx ends first.
-func (e *exports) enter(ctx context.Context, from netip.Addr, role auth.Role) (leave func()) {
-	select {
-	case e.shared <- struct{}{}:
-		return func() { <-e.shared }
-	default:
-	}
-	e.waiting.Add(1)
-	defer e.waiting.Add(-1)
-	own, done := e.spareFor(from, role)
-	select {
-	case own <- struct{}{}:
-		return func() { <-own; done() }
-	case e.shared <- struct{}{}:
-		leave = func() { <-e.shared }
-	case <-ctx.Done():
-	}
-	done()
-	return leave
-}
-
-// spareFor returns an address's own place, or nil if all spares are given out. The caller must call done.
-func (e *exports) spareFor(from netip.Addr, role auth.Role) (place chan struct{}, done func()) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	spares := e.spares
-	if role == auth.Admin {
-		spares = e.adminSpares
-	}
-	s := spares[from]
-	if s == nil {
-		if len(spares) == maxExports {
-			return nil, func() {}
-		}
-		s = &spare{place: make(chan struct{}, 1)}
-		spares[from] = s
-	}
-	s.users++
-	return s.place, func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		if s.users--; s.users == 0 {
-			delete(spares, from)
-		}
-	}
-}
-
-type impatientWriter struct {
-	http.ResponseWriter
-	othersWaiting *atomic.Int64
-}
-
-func (w impatientWriter) Write(b []byte) (int, error) {
-	control := http.NewResponseController(w.ResponseWriter)
-	if err := control.SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
-		return 0, err
-	}
-	written, done := context.WithCancel(context.Background())
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	defer done()
-	watching.Go(func() {
-		for wait.For(written, exportYieldAfter) {
-			if w.othersWaiting.Load() > 0 {
-				_ = control.SetWriteDeadline(time.Now()) // fails only if the connection is closed
-			}
-		}
-	})
-	return w.ResponseWriter.Write(b)
 }
 
 // importRequest is a run of one ensemble's encoded entries. It is safe to repeat.

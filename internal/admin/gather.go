@@ -198,12 +198,8 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 		if n.State == meta.Removed || n.ID == s.cfg.Self.ID {
 			continue
 		}
-		timeout := reportTimeout + time.Duration(len(nodes))*reportTimePerNode
-		if n.Down {
-			timeout = downReportTimeout
-		}
 		group.Go(func() error {
-			if r := s.ask(ctx, n, timeout); r != nil {
+			if r := s.ask(ctx, n, answerTimeout(n, len(nodes))); r != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[n.ID] = r
@@ -213,6 +209,14 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 	}
 	_ = group.Wait() // silence is an answer, not an error
 	return reports
+}
+
+// answerTimeout is how long one node has to answer, when so many are asked at once.
+func answerTimeout(n *meta.Node, asked int) time.Duration {
+	if n.Down {
+		return downReportTimeout
+	}
+	return reportTimeout + time.Duration(asked)*reportTimePerNode
 }
 
 // ask returns a node's report, or nil if that node does not answer. How it fails shows nothing: a pause or a

@@ -70,17 +70,20 @@ type Server struct {
 	front   *resp.Server // set before node
 	leaving atomic.Bool
 	// gathering bounds how many requests for status call every node at once.
-	gathering  chan struct{}
-	refounding sync.Mutex
-	exports    *exports
-	gallery    gallery
+	gathering                   chan struct{}
+	refounding                  sync.Mutex
+	pins                        pins
+	adminsCutter, readersCutter cutter
+	gallery                     gallery
 	// importEpochs has, for an ensemble, an epoch of this node's in which it has caught up with the root.
 	importEpochs sync.Map
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, gathering: make(chan struct{}, 4), exports: newExports()}
+	s := &Server{cfg: cfg, gathering: make(chan struct{}, 4)}
+	s.pins = pins{node: s.node.Load, cuts: map[uint64]*keptCut{}}
+	return s
 }
 
 // Attach gives the server its node, once that belongs to a cluster.
@@ -112,7 +115,10 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+lostPath, auth.Admin, s.asMember(rpc.Post(s.markLost)))
 	handle("POST "+refoundPath, auth.Admin, s.asMember(rpc.Post(s.refoundRoot)))
 	handle("GET "+leadersPath, auth.Read, s.asMember(rpc.Get(s.leaders)))
-	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.export)))
+	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.pins.export)))
+	handle("POST "+cutPath, auth.Read, rpc.Within(s.cluster, rpc.Get(s.makeCut)))
+	handle("POST "+keepCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.keep)))
+	handle("POST "+dropCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.drop)))
 	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.importEntries)))
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())
@@ -132,6 +138,10 @@ func (s *Server) PeerHandler() http.Handler {
 	mux.Handle("GET "+peerReportPath, rpc.Get(func(*http.Request) (*report, error) { return s.report(), nil }))
 	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
 	mux.Handle("POST "+peerRefoundPath, rpc.Post(s.refoundRoot))
+	mux.Handle("POST "+peerReservePath, rpc.Post(s.pins.reserve))
+	mux.Handle("GET "+peerClockPath, rpc.Get(s.pins.readClock))
+	mux.Handle("POST "+peerOrderPath, rpc.Post(s.pins.order))
+	mux.Handle("POST "+peerDropCutPath, rpc.Post(s.pins.drop))
 	return s.asMember(mux)
 }
 

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/rpc"
 )
@@ -35,6 +33,8 @@ type Transfer struct {
 	caller rpc.Caller
 	// turn is held by an import that is being sent again after a stall.
 	turn sync.Mutex
+	// cuts counts those that Cut has returned.
+	cuts int
 
 	mu     sync.Mutex
 	latest *Leaders
@@ -82,39 +82,17 @@ func (t *Transfer) Clock(ctx context.Context) func() time.Time {
 	}
 }
 
-// Export is a backup.Source.
-func (t *Transfer) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
-	return t.withLeader(ctx, ensemble, 0, func(ctx context.Context, leader string, progress func()) error {
-		stream, err := t.caller.Open(ctx, leader, fmt.Sprint(exportPath, "?ensemble=", ensemble), nil)
-		if err != nil {
-			return err
-		}
-		defer stream.Close()
-		return keep(watchedReader{stream, progress})
-	})
-}
-
-type watchedReader struct {
-	io.Reader
-	progress func()
-}
-
-func (r watchedReader) Read(b []byte) (int, error) {
-	r.progress()
-	return r.Reader.Read(b)
-}
-
 // Import is a backup.Target, for the backup that the cluster is restoring.
 func (t *Transfer) Import(ctx context.Context, ensemble int, entries []byte) error {
 	// An upload shows no progress, so many that share a slow link would all be cancelled, every time.
-	return t.withLeader(ctx, ensemble, sharedStall, func(ctx context.Context, leader string, _ func()) error {
+	return t.withLeader(ctx, ensemble, sharedStall, func(ctx context.Context, leader string) error {
 		return t.caller.Call(ctx, leader, importPath, importRequest{t.Restoring, ensemble, entries}, nil)
 	})
 }
 
-// withLeader repeats a call until it succeeds. The call is cancelled if it reports no progress.
-// Unless turnsAfter is zero, those that have stalled for that long are repeated one at a time.
-func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time.Duration, call func(ctx context.Context, leader string, progress func()) error) error {
+// withLeader repeats a call until it succeeds. The call is cancelled if it stalls, and those
+// that have stalled for turnsAfter are repeated one at a time.
+func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time.Duration, call func(ctx context.Context, leader string) error) error {
 	var (
 		known  *Leaders
 		giveUp time.Time
@@ -123,7 +101,7 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time
 	for ctx.Err() == nil {
 		err := errors.New("it has not been created yet")
 		known = t.newerThan(ctx, known)
-		inTurn := turnsAfter != 0 && stall > turnsAfter
+		inTurn := stall > turnsAfter
 		if inTurn {
 			queued := time.Now()
 			t.turn.Lock()
@@ -134,12 +112,12 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time
 		if ensemble < len(known.Leaders) {
 			try, cancel := context.WithCancel(ctx)
 			watchdog := time.AfterFunc(stall, cancel)
-			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP(), func() { watchdog.Reset(stall) })
+			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP())
 			if !watchdog.Stop() {
 				stall *= 2
 				if inTurn {
 					giveUp = time.Now().Add(-time.Second) // The other uploads were not to blame.
-				} else if turnsAfter != 0 {
+				} else {
 					giveUp = time.Now().Add(transferPatience) // It must last until its turn.
 				}
 			}
@@ -154,7 +132,7 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time
 		case giveUp.IsZero():
 			giveUp = time.Now().Add(transferPatience)
 		}
-		if rpc.Refused(err) || backup.Local(err) || time.Now().After(giveUp) {
+		if rpc.Refused(err) || time.Now().After(giveUp) {
 			return fmt.Errorf("ensemble %d: %w", ensemble, err)
 		}
 		wait.For(ctx, retryEvery)

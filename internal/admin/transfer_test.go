@@ -22,7 +22,7 @@ func TestUploadsThatHaveStalledAreSentAgainOneAtATime(t *testing.T) {
 	for range 8 {
 		uploads.Go(func() {
 			first := true
-			err := transfer.withLeader(t.Context(), 0, stallTimeout, func(ctx context.Context, _ string, _ func()) error {
+			err := transfer.withLeader(t.Context(), 0, stallTimeout, func(ctx context.Context, _ string) error {
 				if first {
 					first = false
 					<-ctx.Done()

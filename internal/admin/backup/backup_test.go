@@ -29,6 +29,19 @@ func must(t testing.TB, err error) {
 
 func describe(e kv.Entry) string { return fmt.Sprint(len(e.Value), checksum(e)) }
 
+// fakeCut implements Cut.
+type fakeCut func(ctx context.Context, ensemble int, keep func(io.Reader) error) error
+
+func (f fakeCut) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
+	return f(ctx, ensemble, keep)
+}
+
+func (fakeCut) Release() {}
+
+func cutOf(export fakeCut) Source {
+	return func(context.Context) (Cut, error) { return export, nil }
+}
+
 // save backs up four ensembles, each of whose first stream breaks off, and returns their keys.
 func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]string) {
 	tables, want := make([]kv.Table, 4), map[string]string{}
@@ -48,7 +61,7 @@ func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]strin
 		return keep(&stream)
 	}
 	dir = t.TempDir()
-	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, time.Now, source, func() {}))
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, time.Now, cutOf(source), func(int) {}))
 	return dir, want
 }
 
@@ -165,13 +178,13 @@ func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
 
 // seatSource gives one ensemble with one seat, after calling before.
 func seatSource(owner string, before func()) Source {
-	return func(_ context.Context, _ int, keep func(io.Reader) error) error {
+	return cutOf(func(_ context.Context, _ int, keep func(io.Reader) error) error {
 		var table kv.Table
 		table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte(owner), Version: 1})
 		var stream bytes.Buffer
 		before()
 		return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
-	}
+	})
 }
 
 func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
@@ -190,8 +203,8 @@ func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
 		var secondErr error
 		firstErr := Save(t.Context(), dir, first, time.Now, seatSource("ann", func() {
 			meddle(dir)
-			secondErr = Save(t.Context(), dir, second, time.Now, seatSource("bob", func() {}), func() {})
-		}), func() {})
+			secondErr = Save(t.Context(), dir, second, time.Now, seatSource("bob", func() {}), func(int) {})
+		}), func(int) {})
 		if (firstErr == nil) == (secondErr == nil) {
 			t.Fatalf("%s: the first ends with %v, and the second with %v", name, firstErr, secondErr)
 		}
@@ -205,9 +218,35 @@ func TestOnlyOneBackupIsSavedToADirectory(t *testing.T) {
 	}
 }
 
+func TestABackupHoldsNothingOfACutThatWasLost(t *testing.T) {
+	const ensembles = 4 * Parallel
+	cuts := 0
+	source := func(context.Context) (Cut, error) {
+		cuts++
+		first := cuts == 1
+		return fakeCut(func(_ context.Context, ensemble int, keep func(io.Reader) error) error {
+			if first && ensemble == ensembles-1 {
+				return ErrCutLost
+			}
+			var table kv.Table
+			if first || ensemble == 1 {
+				table.Apply(kv.Entry{Key: []byte("seat"), Version: kv.Seq(cuts)})
+			}
+			var stream bytes.Buffer
+			return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
+		}), nil
+	}
+	dir, m := t.TempDir(), &Manifest{Ensembles: ensembles}
+	must(t, Save(t.Context(), dir, m, time.Now, source, func(int) {}))
+	files, _ := filepath.Glob(filepath.Join(dir, "*.keys"))
+	if total := m.Total(); total.Keys != 1 || total.Newest != 2 || len(files) != 1 {
+		t.Errorf("want the one key of the second cut, got %+v in %d files", total, len(files))
+	}
+}
+
 func TestABackupThatLosesAFileMeanwhileIsNotSaved(t *testing.T) {
 	dir := t.TempDir()
-	lose := func() { must(t, os.Remove(new(File).path(dir))) }
+	lose := func(int) { must(t, os.Remove(new(File).path(dir))) }
 	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, seatSource("ann", func() {}), lose) == nil {
 		t.Error("it is said to be saved")
 	}
@@ -248,11 +287,11 @@ func TestABackupThatFailsRemovesNoFileOfItsSuccessor(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "friday")
 	replaced := readerFunc(func([]byte) (int, error) {
 		must(t, os.RemoveAll(dir))
-		must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, seatSource("bob", func() {}), func() {}))
+		must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, seatSource("bob", func() {}), func(int) {}))
 		return 0, io.EOF
 	})
 	source := func(_ context.Context, _ int, keep func(io.Reader) error) error { return keep(replaced) }
-	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, source, func() {}) == nil {
+	if Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, cutOf(source), func(int) {}) == nil {
 		t.Error("the first backup is said to be saved")
 	}
 	_, err := Open(t.Context(), dir)
@@ -275,11 +314,11 @@ func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
 	// Another program has just made two of the parents, and the backup makes the third.
 	must(t, os.MkdirAll(filepath.Join(top, "backups", "2027"), 0o700))
 	dir := filepath.Join(top, "backups", "2027", "january", "friday")
-	empty := func(_ context.Context, _ int, keep func(io.Reader) error) error {
+	empty := cutOf(func(_ context.Context, _ int, keep func(io.Reader) error) error {
 		var stream bytes.Buffer
 		return errors.Join(Write(&stream, new(kv.Table).Snapshot()), keep(&stream))
-	}
-	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, empty, func() {}))
+	})
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, empty, func(int) {}))
 	for name := filepath.Join(dir, manifestName); name != top; name = filepath.Dir(name) {
 		if !synced[name] {
 			t.Errorf("a power cut could take away %s", name)
@@ -292,7 +331,7 @@ func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
 		}
 		return nil
 	}
-	if Save(t.Context(), dir+"2", &Manifest{Ensembles: 1}, time.Now, empty, func() {}) == nil {
+	if Save(t.Context(), dir+"2", &Manifest{Ensembles: 1}, time.Now, empty, func(int) {}) == nil {
 		t.Error("a backup was saved although a parent could not be synced")
 	}
 }

@@ -31,7 +31,8 @@ type Manifest struct {
 	Cluster   string `json:"cluster"`
 	Ensembles int    `json:"ensembles"`
 	Peers     int    `json:"peers"`
-	// Each ensemble was captured at some instant from Started to Finished, by the cluster's clocks.
+	// Every ensemble was captured at one instant, just before Started, by the cluster's clocks. In format 1,
+	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
 	// Files has one for each ensemble that had keys.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,36 +23,44 @@ import (
 // Parallel is how many ensembles are read at once.
 const Parallel = 8
 
-// Source gives keep the stream of an ensemble's keys. If that fails, it may call keep again
-// with a new stream, which replaces the last.
-type Source func(ctx context.Context, ensemble int, keep func(io.Reader) error) error
+// mostCuts is how often a backup begins, if nodes keep failing under it.
+const mostCuts = 8
 
-// Save copies every ensemble of the cluster that m describes to a new or empty directory, and
-// completes m. It calls saved, on any goroutine, after each ensemble. A restore refuses to begin
+// ErrCutLost means that a part of a cut can no longer be read.
+var ErrCutLost = errors.New("a node has failed during the backup")
+
+// A Cut is the keys of every ensemble at one instant.
+type Cut interface {
+	// Export gives keep the stream of an ensemble's keys. If that fails, it may call keep again
+	// with a new stream, which replaces the last.
+	Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error
+	Release()
+}
+
+// A Source makes a cut, at an instant during the call.
+type Source func(context.Context) (Cut, error)
+
+// Save copies one cut of the cluster that m describes to a new or empty directory, and completes m.
+// It tells progress how many ensembles are left, one call at a time. A restore refuses to begin
 // before the time that now last gave, so that should be the cluster's.
-func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, source Source, saved func()) error {
+func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, source Source, progress func(left int)) error {
 	manifest, err := claim(dir)
 	if err != nil {
 		return err
 	}
 	defer manifest.Close()
-	m.Started, m.Files = now().UTC(), make([]File, m.Ensembles)
-	group, copying := errgroup.WithContext(ctx)
-	group.SetLimit(Parallel)
-	for ensemble := range m.Files {
-		group.Go(func() error {
-			err := source(copying, ensemble, func(stream io.Reader) (err error) {
-				m.Files[ensemble], err = saveFile(dir, ensemble, stream)
-				return err
-			})
-			if err == nil {
-				saved()
-			}
-			return err
-		})
+	for cuts := 1; ; cuts++ {
+		err = m.saveCut(ctx, dir, now, source, progress)
+		if !errors.Is(err, ErrCutLost) || cuts == mostCuts || ctx.Err() != nil {
+			break
+		}
+		// Files of two cuts would be two instants.
+		if err = m.removeFiles(dir, manifest); err != nil {
+			break
+		}
 	}
-	if err = group.Wait(); err == nil {
-		m.Finished, m.Files = now().UTC(), slices.DeleteFunc(m.Files, func(f File) bool { return f.Keys == 0 })
+	if err == nil {
+		m.Finished = now().UTC()
 		err = m.write(dir, manifest)
 	}
 	if err == nil {
@@ -60,6 +70,49 @@ func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, so
 		return fmt.Errorf("the backup in %s is incomplete, and cannot be restored: %w", dir, err)
 	}
 	return nil
+}
+
+// saveCut lists the files that it has written in m, even if it fails.
+func (m *Manifest) saveCut(ctx context.Context, dir string, now func() time.Time, source Source, progress func(left int)) error {
+	cut, err := source(ctx)
+	if err != nil {
+		return err
+	}
+	defer cut.Release()
+	m.Started, m.Files = now().UTC(), nil
+	var mu sync.Mutex
+	left := m.Ensembles
+	group, copying := errgroup.WithContext(ctx)
+	group.SetLimit(Parallel)
+	for ensemble := 0; ensemble < m.Ensembles && copying.Err() == nil; ensemble++ {
+		group.Go(func() error {
+			return cut.Export(copying, ensemble, func(stream io.Reader) error {
+				file, err := saveFile(dir, ensemble, stream)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if file.Keys > 0 {
+					m.Files = append(m.Files, file)
+				}
+				left--
+				progress(left)
+				return nil
+			})
+		})
+	}
+	err = group.Wait()
+	slices.SortFunc(m.Files, func(a, b File) int { return a.Ensemble - b.Ensemble })
+	return cmp.Or(err, ctx.Err())
+}
+
+func (m *Manifest) removeFiles(dir string, claim *os.File) error {
+	err := stillOwn(claim)
+	for i := 0; i < len(m.Files) && err == nil; i++ {
+		err = os.Remove(m.Files[i].path(dir))
+	}
+	return err
 }
 
 // claim makes an empty directory this backup's own, by creating the file that will become its manifest.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -28,14 +27,8 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 		return errors.New("the cluster is being restored, so a backup of it would be incomplete")
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
-	var mu sync.Mutex
-	bar, left := newBar(o, "ensembles", m.Ensembles), m.Ensembles
-	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Export, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		left--
-		bar.show(left)
-	})
+	bar := newBar(o, "ensembles", m.Ensembles)
+	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Cut, bar.show)
 	if bar.end(); err == nil {
 		o.say("Saved %s to %s in %v.", contents(m), dir, m.Finished.Sub(m.Started).Round(time.Millisecond))
 	}

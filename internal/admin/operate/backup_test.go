@@ -2,7 +2,6 @@ package operate_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -258,7 +257,7 @@ func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T)
 	must(t, err)
 	dir, ahead := filepath.Join(t.TempDir(), "backup"), func() time.Time { return time.Now().Add(time.Hour) }
 	m := &backup.Manifest{Cluster: from.Cluster.String(), Ensembles: from.Ensembles, Peers: from.Peers}
-	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Export, func() {}))
+	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Cut, func(int) {}))
 	_, err = launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
 	if err != nil && !strings.Contains(err.Error(), "a clock was ahead when the backup was made") {
 		t.Fatal(err)
@@ -284,77 +283,6 @@ func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
 	if line(old) == line(rehearsal) {
 		t.Error("the rehearsal passes for a successor")
 	}
-}
-
-// startWithStalledReaders starts a node, and asks it for more of an export than the sockets hold.
-func startWithStalledReaders(t *testing.T, readers int) cluster {
-	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	cl, value := c.dial(), strings.Repeat("x", 512<<10)
-	for i := range 24 {
-		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
-	}
-	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
-	must(t, err)
-	defer operator.Close()
-	status, err := operator.Status(devtest.Context(t), false)
-	must(t, err)
-	at := strings.TrimPrefix(c.Node("n0").URL, "http://")
-	for range readers {
-		conn, err := net.Dial("tcp", at)
-		must(t, err)
-		t.Cleanup(func() { conn.Close() })
-		_, err = fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\n\r\n", at, status.Cluster)
-		must(t, err)
-	}
-	return c
-}
-
-// A node holds only a few snapshots at once, and these readers would each keep one for half a minute.
-func TestReadersThatStallDoNotKeepABackupWaiting(t *testing.T) {
-	startWithStalledReaders(t, 32).backup()
-}
-
-func TestKnownU3EnoughReadersThatStallDelayABackup(t *testing.T) {
-	c := startWithStalledReaders(t, 100)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	_, err := c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
-	knownbug.Allow(t, "U3", err)
-}
-
-// These readers have the backup's own address.
-func TestReadersThatStallDoNotDelayABackupWithTheAdminPassword(t *testing.T) {
-	dir := t.TempDir()
-	must(t, auth.Generate(dir, nil, time.Hour))
-	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: dir})
-	writer, err := auth.LoadClient(auth.ClientFiles(dir, auth.Write))
-	must(t, err)
-	cl, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), TLS: writer.TLS, Password: writer.Password})
-	must(t, err)
-	defer cl.Close()
-	value := strings.Repeat("x", 512<<10)
-	for i := range 24 {
-		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "SET", fmt.Sprint(i), value); return err })
-	}
-	reader, err := auth.LoadClient(auth.ClientFiles(dir, auth.Read))
-	must(t, err)
-	operator, err := admin.NewClient(c.Addrs(), reader)
-	must(t, err)
-	defer operator.Close()
-	status, err := operator.Status(devtest.Context(t), false)
-	must(t, err)
-	at := strings.TrimPrefix(c.Node("n0").URL, "https://")
-	for range 200 {
-		conn, err := tls.Dial("tcp", at, reader.TLS)
-		must(t, err)
-		defer conn.NetConn().Close()
-		fmt.Fprintf(conn, "GET /v1/export?ensemble=0 HTTP/1.1\r\nHost: %s\r\nTutti-Cluster: %s\r\nAuthorization: Bearer %s\r\n\r\n", at, status.Cluster, reader.Password)
-	}
-	// Behind all of them, it would wait for over 40 s.
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, err = c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
-	must(t, err)
 }
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.

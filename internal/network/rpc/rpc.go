@@ -76,6 +76,13 @@ func NewCaller(config *tls.Config) Caller {
 	return c
 }
 
+// Apart returns a Caller with connections of its own, which keeps one to every callee until it is closed.
+func (c Caller) Apart() Caller {
+	client, transport := *c.client, c.client.Transport.(*http.Transport).Clone()
+	transport.MaxIdleConns, client.Transport, c.client = 0, transport, &client
+	return c
+}
+
 // Close closes idle connections.
 func (c Caller) Close() { c.client.CloseIdleConnections() }
 

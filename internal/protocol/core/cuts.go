@@ -21,7 +21,7 @@ var (
 )
 
 const (
-	// reservationLife is how long a node waits for the order. It allows for a few calls to a node that is frozen.
+	// reservationLife is how long a node waits for its window, beyond one lease. It allows for a few calls to a node that is frozen.
 	reservationLife = 5 * time.Second
 	// After a cut, a node rests for as long as it was reserved, and for restPerPause times its window. So however
 	// often backups are asked for, half of the time is left to handovers, and 95% to writes.
@@ -69,7 +69,7 @@ func (s *Cuts) Reserve(id uint64, urgent bool) error {
 	} else if other != nil {
 		s.finish()
 	}
-	s.current, s.due = &reservation{id: id, urgent: urgent, since: env.Now}, env.Now.Add(reservationLife)
+	s.current, s.due = &reservation{id: id, urgent: urgent, since: env.Now}, env.Now.Add(reservationLife+env.Leases.Period())
 	env.Still.KeepsLeaders = true
 	return nil
 }
@@ -160,6 +160,9 @@ func (s *Cuts) wakeLeaders() {
 func (s *Cuts) finish() {
 	env, r := &s.core.env, s.current
 	s.restsUntil[r.urgent] = env.Now.Add(env.Now.Sub(r.since) + restPerPause*env.Still.Window.Length())
+	if r.pinned != nil {
+		s.core.cfg.Log.Info("held writes still for a backup", "for", env.Still.Window.Length().Round(10*time.Microsecond), "ensembles", len(r.pinned))
+	}
 	s.current, s.due, env.Still = nil, mono.Never, ensemble.Stillness{}
 	s.wakeLeaders()
 	if r.done != nil {

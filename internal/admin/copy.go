@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/rpc"
+)
+
+// This file is the backup command's side of a cut: it asks for one, keeps it alive, and reads it.
+
+// longestCutPause is the most that passes between two requests for a cut.
+const longestCutPause = 2 * time.Second
+
+// Cut is a backup.Source. It keeps asking, of each node in turn, for as long as an ensemble may go without a leader.
+func (t *Transfer) Cut(ctx context.Context) (backup.Cut, error) {
+	giveUp := time.Now().Add(transferPatience)
+	for pause := retryEvery; ; pause = min(2*pause, longestCutPause) {
+		made := new(madeCut)
+		err := t.client.call(ctx, cutPath, struct{}{}, made)
+		if err == nil {
+			return t.hold(made), nil
+		}
+		// The pause is random, since two backups that ask in step refuse each other.
+		if rpc.Refused(err) || time.Now().After(giveUp) || !wait.For(ctx, pause/2+rand.N(pause)) {
+			return nil, fmt.Errorf("cannot capture every ensemble at one instant: %w", err)
+		}
+		t.client.passOver()
+	}
+}
+
+// heldCut implements backup.Cut.
+type heldCut struct {
+	*madeCut
+	caller rpc.Caller
+	// stall is how long a node may send nothing before it is taken to be frozen.
+	stall   time.Duration
+	release context.CancelFunc
+	keepers sync.WaitGroup
+}
+
+func (t *Transfer) hold(made *madeCut) *heldCut {
+	held, release := context.WithCancel(context.Background())
+	// The node that lost the last cut may only have been slow.
+	c := &heldCut{madeCut: made, caller: t.caller, stall: min(stallTimeout<<t.cuts, exportWriteTimeout), release: release}
+	t.cuts++
+	for _, at := range made.Nodes {
+		tell := func(ctx context.Context, path string, timeout time.Duration) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_ = c.caller.Call(ctx, at.HTTP(), path, made.cutName, nil) // an export finds out what is wrong
+		}
+		c.keepers.Go(func() {
+			for wait.For(held, pinLife/5) {
+				tell(held, keepCutPath, pinLife/2)
+			}
+			tell(context.Background(), dropCutPath, reportTimeout)
+		})
+	}
+	return c
+}
+
+func (c *heldCut) Release() {
+	c.release()
+	c.keepers.Wait()
+}
+
+func (c *heldCut) Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error {
+	node := c.Nodes[c.Holders[ensemble]]
+	stalled, err := c.tryExport(ctx, node.HTTP(), ensemble, keep)
+	// A connection that breaks need not cost the whole backup.
+	if err != nil && !stalled && !backup.Local(err) && wait.For(ctx, retryEvery) {
+		_, err = c.tryExport(ctx, node.HTTP(), ensemble, keep)
+	}
+	if err == nil || backup.Local(err) {
+		return err
+	}
+	return fmt.Errorf("%w: ensemble %d, from %s: %v", backup.ErrCutLost, ensemble, node, err)
+}
+
+func (c *heldCut) tryExport(ctx context.Context, at string, ensemble int, keep func(io.Reader) error) (stalled bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(c.stall, cancel)
+	defer watchdog.Stop()
+	stream, err := c.caller.Open(ctx, at, fmt.Sprintf("%s?cut=%d&ensemble=%d", exportPath, c.ID, ensemble), nil)
+	if err == nil {
+		defer stream.Close()
+		watchdog.Stop()
+		err = keep(watchedReader{stream, watchdog, c.stall})
+	}
+	return ctx.Err() != nil, err
+}
+
+// watchedReader runs a timer while it waits for the node, and not while its caller waits for the disk.
+type watchedReader struct {
+	io.Reader
+	watchdog *time.Timer
+	stall    time.Duration
+}
+
+func (r watchedReader) Read(b []byte) (int, error) {
+	r.watchdog.Reset(r.stall)
+	defer r.watchdog.Stop()
+	return r.Reader.Read(b)
+}

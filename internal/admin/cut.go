@@ -1,0 +1,210 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// This file is the node that coordinates a cut: see package cut. It reserves every node, reads their clocks, chooses
+// an instant, and collects who has pinned what. No node waits for it meanwhile.
+
+const (
+	cutPath     = "/v1/cut"
+	keepCutPath = "/v1/cut/keep"
+	dropCutPath = "/v1/cut/drop"
+
+	peerReservePath = "/member/v1/cut/reserve"
+	peerClockPath   = "/member/v1/cut/clock"
+	peerOrderPath   = "/member/v1/cut/order"
+	peerDropCutPath = "/member/v1/cut/drop"
+
+	// probes is how often each clock is read. The quickest reading counts.
+	probes = 3
+	// The orders get leastNotice to arrive, beyond the time that all probes took. A fifth of the notice is added to the pause.
+	leastNotice = 5 * time.Millisecond
+)
+
+// madeCut says where the keys of a cut are kept.
+type madeCut struct {
+	cutName
+	Nodes []address.Address `json:"nodes"`
+	// Holders has an index into Nodes for each ensemble.
+	Holders []int `json:"holders"`
+}
+
+// cutter makes one cut at a time for admins, and one for others.
+type cutter struct {
+	busy sync.Mutex
+	// lateness doubles the notice, and counts the recent cuts whose orders came too late.
+	lateness int
+}
+
+// cutting is one attempt at a cut.
+type cutting struct {
+	cutClaim
+	node  *node.Node
+	peers rpc.Caller
+	parts []*cutPart
+}
+
+// cutPart is one node's part in an attempt.
+type cutPart struct {
+	*meta.Node
+	probe cut.Probe
+	boot  quorum.Boot
+	cutResult
+	// err is why it has dropped out.
+	err error
+}
+
+func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
+	n, isAdmin, by := s.node.Load(), roleOf(r) == auth.Admin, &s.readersCutter
+	if isAdmin {
+		by = &s.adminsCutter
+	}
+	if n.Meta().Cluster.Restoring != 0 {
+		return nil, rpc.Refuse("%v", errRestoring)
+	}
+	if !by.busy.TryLock() {
+		return nil, fmt.Errorf("node %s: %w", s.cfg.Self.Name, core.ErrCutTooSoon)
+	}
+	defer by.busy.Unlock()
+
+	var id [8]byte
+	rand.Read(id[:])
+	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin}, node: n, peers: s.peers().Apart()}
+	defer c.peers.Close()
+	for _, member := range n.Meta().Nodes() {
+		if member.State != meta.Removed {
+			c.parts = append(c.parts, &cutPart{Node: member})
+		}
+	}
+	made, err := c.attempt(r.Context(), by.lateness)
+	if slices.ContainsFunc(c.parts, func(p *cutPart) bool { return p.Late }) {
+		by.lateness = min(by.lateness+1, 6)
+	} else {
+		by.lateness = max(by.lateness-1, 0)
+	}
+	if err != nil {
+		c.abandon()
+	}
+	return made, err
+}
+
+func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
+	if err := c.reserve(ctx); err != nil {
+		return nil, err
+	}
+	lease := c.node.Meta().Cluster.Lease
+	wait.For(ctx, lease/8) // for the handovers that are under way
+
+	began := c.node.Now()
+	c.each(ctx, 0, c.readClock)
+	notice := min((leastNotice+c.node.Now().Sub(began))<<lateness, lease)
+	instant := c.node.Now().Add(notice)
+	c.each(ctx, notice+3*lease, func(ctx context.Context, p *cutPart) error {
+		err := c.peers.Call(ctx, p.PeerAddr, peerOrderPath, cutOrder{c.ID, p.boot, p.probe.Window(instant)}, &p.cutResult)
+		if p.Late {
+			return core.ErrCutLate
+		}
+		return err
+	})
+	return c.collect()
+}
+
+// reserve fails if any node refuses. One that is silent drops out, since it may lead nothing.
+func (c *cutting) reserve(ctx context.Context) error {
+	c.each(ctx, 0, func(ctx context.Context, p *cutPart) error {
+		return c.peers.Call(ctx, p.PeerAddr, peerReservePath, c.cutClaim, nil)
+	})
+	for _, p := range c.parts {
+		if refusal, ok := errors.AsType[*rpc.Error](p.err); ok && refusal.Code == http.StatusTooManyRequests {
+			return fmt.Errorf("node %s: %v", p.Name, refusal)
+		}
+	}
+	return nil
+}
+
+func (c *cutting) readClock(ctx context.Context, p *cutPart) error {
+	for i := range probes {
+		var reading clockReading
+		asked := c.node.Now()
+		if err := c.peers.Call(ctx, p.PeerAddr, peerClockPath, nil, &reading); err != nil {
+			return err
+		}
+		probe := cut.Probe{Asked: asked, Answered: c.node.Now(), Read: reading.Now}
+		if i == 0 || probe.RoundTrip() < p.probe.RoundTrip() {
+			p.probe, p.boot = probe, reading.Boot
+		}
+	}
+	return nil
+}
+
+// each calls every node that is still in, all at once. A call has the usual time for an answer, and some more.
+func (c *cutting) each(ctx context.Context, more time.Duration, call func(context.Context, *cutPart) error) {
+	var calls sync.WaitGroup
+	for _, p := range c.parts {
+		if p.err == nil {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, answerTimeout(p.Node, len(c.parts))+more)
+				defer cancel()
+				p.err = call(ctx, p)
+			})
+		}
+	}
+	calls.Wait()
+}
+
+func (c *cutting) collect() (*madeCut, error) {
+	made := &madeCut{cutName: cutName{c.ID}, Holders: slices.Repeat([]int{-1}, c.node.Ensembles())}
+	for _, p := range c.parts {
+		if p.err != nil {
+			continue
+		}
+		for _, id := range p.Pinned {
+			made.Holders[id] = len(made.Nodes)
+		}
+		made.Nodes = append(made.Nodes, address.Of(p.Node))
+	}
+	missing := slices.Index(made.Holders, -1)
+	if missing < 0 {
+		return made, nil
+	}
+	if leaders := c.node.Routes().Leaders; missing < len(leaders) {
+		for _, p := range c.parts {
+			if p.ID == leaders[missing].Node && p.err != nil {
+				return nil, fmt.Errorf("node %s, which leads ensemble %d: %v", p.Name, missing, p.err)
+			}
+		}
+	}
+	return nil, fmt.Errorf("ensemble %d has no leader, or is changing it; `tutti status` says why", missing)
+}
+
+// abandon frees the nodes, even if the caller has gone. Those that are silent free themselves later.
+func (c *cutting) abandon() {
+	for _, p := range c.parts {
+		if _, answered := errors.AsType[*rpc.Error](p.err); answered || p.Late || errors.Is(p.err, context.Canceled) {
+			p.err = nil
+		}
+	}
+	c.each(context.Background(), 0, func(ctx context.Context, p *cutPart) error {
+		return c.peers.Call(ctx, p.PeerAddr, peerDropCutPath, cutName{c.ID}, nil)
+	})
+}

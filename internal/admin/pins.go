@@ -1,0 +1,223 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// This file is one node's part in a backup: it pins its keys for a cut, keeps them, and exports them.
+
+const (
+	// Pinned keys keep alive whatever is overwritten meanwhile, which for each cut is at most a copy of the ensembles
+	// that the node led. So a node keeps only a few cuts. Those of admins are counted apart, and nobody else can
+	// keep them waiting.
+	mostCuts, mostCutsOfOneAddress = 3, 2
+	// A cut is dropped when its backup has not been heard from for pinLife.
+	pinLife = 15 * time.Second
+	// exportWriteTimeout frees the place of an export whose reader has stopped.
+	exportWriteTimeout = 30 * time.Second
+)
+
+var (
+	errTooManyCuts = errors.New("it is keeping the keys of other backups that are still running")
+	errCutGone     = rpc.Refuse("the node no longer has the keys of this cut")
+)
+
+// cutClaim says who wants a cut.
+type cutClaim struct {
+	ID     uint64
+	Caller netip.Addr
+	Admin  bool
+}
+
+// clockReading is a node's clock, and the run of the node that it belongs to.
+type clockReading struct {
+	Now  mono.Time
+	Boot quorum.Boot
+}
+
+type cutOrder struct {
+	ID     uint64
+	Boot   quorum.Boot
+	Window cut.Window
+}
+
+type cutResult struct {
+	Pinned []quorum.EnsembleID
+	Late   bool
+}
+
+// cutName is the argument of the calls that keep and drop a cut. Its id is a secret of the backup that asked for it.
+type cutName struct {
+	ID uint64 `json:"id,string"`
+}
+
+// pins is the cuts that a node keeps.
+type pins struct {
+	node func() *node.Node
+
+	mu   sync.Mutex
+	cuts map[uint64]*keptCut
+}
+
+type keptCut struct {
+	cutClaim
+	// keys is nil until the cut has been made. It is guarded by pins.mu.
+	keys    core.Pinned
+	exports chan struct{}
+	expiry  *time.Timer
+	// kept ends when the cut is dropped.
+	kept context.Context
+	drop context.CancelFunc
+}
+
+func (p *pins) reserve(_ context.Context, claim cutClaim) (none struct{}, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.hasPlaceFor(claim) {
+		return none, busy(errTooManyCuts)
+	}
+	if err := p.node().ReserveCut(claim.ID, claim.Admin); err != nil {
+		return none, busy(err)
+	}
+	c := &keptCut{cutClaim: claim, exports: make(chan struct{}, backup.Parallel)}
+	c.kept, c.drop = context.WithCancel(context.Background())
+	c.expiry = time.AfterFunc(pinLife, func() { _, _ = p.drop(c.kept, cutName{claim.ID}) })
+	p.cuts[claim.ID] = c
+	return none, nil
+}
+
+func busy(reason error) error {
+	return &rpc.Error{Code: http.StatusTooManyRequests, Message: reason.Error()}
+}
+
+func (p *pins) hasPlaceFor(claim cutClaim) bool {
+	all, own := 0, 0
+	for _, c := range p.cuts {
+		if c.Admin == claim.Admin {
+			all++
+			if c.Caller == claim.Caller {
+				own++
+			}
+		}
+	}
+	return all < mostCuts && own < mostCutsOfOneAddress
+}
+
+func (p *pins) readClock(*http.Request) (clockReading, error) {
+	n := p.node()
+	return clockReading{n.Now(), n.Incarnation()}, nil
+}
+
+func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err error) {
+	keys, err := p.node().Pin(ctx, o.ID, o.Boot, o.Window)
+	if errors.Is(err, core.ErrCutLate) {
+		return cutResult{Late: true}, nil
+	} else if err != nil {
+		return result, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.cuts[o.ID]
+	if c == nil {
+		return result, core.ErrCutUnreserved
+	}
+	c.keys = keys
+	c.expiry.Reset(pinLife)
+	for id := range keys {
+		result.Pinned = append(result.Pinned, id)
+	}
+	return result, nil
+}
+
+// renew returns a copy of a cut, which then lasts for another pinLife.
+func (p *pins) renew(id uint64) (keptCut, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.cuts[id]
+	if c == nil {
+		return keptCut{}, errCutGone
+	}
+	c.expiry.Reset(pinLife)
+	return *c, nil
+}
+
+func (p *pins) keep(_ context.Context, name cutName) (none struct{}, err error) {
+	_, err = p.renew(name.ID)
+	return none, err
+}
+
+func (p *pins) drop(_ context.Context, name cutName) (none struct{}, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c := p.cuts[name.ID]; c != nil {
+		c.expiry.Stop()
+		c.drop()
+		delete(p.cuts, name.ID)
+		p.node().CancelCut(name.ID)
+	}
+	return none, nil
+}
+
+// export streams the keys that an ensemble had at a cut.
+func (p *pins) export(w http.ResponseWriter, r *http.Request) {
+	id, errCut := strconv.ParseUint(r.FormValue("cut"), 10, 64)
+	ensemble, errEnsemble := strconv.ParseInt(r.FormValue("ensemble"), 10, 32)
+	if errCut != nil || errEnsemble != nil {
+		rpc.Fail(w, rpc.Refuse("an export needs the numbers of a cut and an ensemble: run `tutti backup` of the same release as the nodes"))
+		return
+	}
+	c, _ := p.renew(id)
+	keys, pinned := c.keys[quorum.EnsembleID(ensemble)]
+	if !pinned {
+		rpc.Fail(w, errCutGone)
+		return
+	}
+	select {
+	case c.exports <- struct{}{}:
+		defer func() { <-c.exports }()
+	case <-c.kept.Done():
+		rpc.Fail(w, errCutGone)
+		return
+	case <-r.Context().Done():
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_ = backup.Write(exportWriter{w, c.kept}, keys) // the reader can tell a stream that is cut short
+}
+
+// exportWriter fails when its reader has stopped, or its cut has been dropped.
+type exportWriter struct {
+	http.ResponseWriter
+	kept context.Context
+}
+
+func (w exportWriter) Write(b []byte) (int, error) {
+	control := http.NewResponseController(w.ResponseWriter)
+	if err := errors.Join(w.kept.Err(), control.SetWriteDeadline(time.Now().Add(exportWriteTimeout))); err != nil {
+		return 0, err
+	}
+	interrupted := make(chan struct{})
+	spare := context.AfterFunc(w.kept, func() {
+		defer close(interrupted)
+		_ = control.SetWriteDeadline(time.Now()) // fails only if the connection is closed
+	})
+	n, err := w.ResponseWriter.Write(b)
+	if !spare() {
+		<-interrupted
+	}
+	return n, err
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// ReserveCut is core.Cuts.Reserve.
+func (n *Node) ReserveCut(id uint64, urgent bool) error {
+	n.mu.Lock()
+	defer n.unlock()
+	return n.core.Cuts.Reserve(id, urgent)
+}
+
+// CancelCut is core.Cuts.Cancel.
+func (n *Node) CancelCut(id uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	n.core.Cuts.Cancel(id)
+}
+
+// Pin is core.Cuts.Order, and waits for its result.
+func (n *Node) Pin(ctx context.Context, id uint64, boot quorum.Boot, w cut.Window) (core.Pinned, error) {
+	var pinned core.Pinned
+	if err := n.await(ctx, func(done func(error)) {
+		if err := n.core.Cuts.Order(id, boot, w, func(p core.Pinned) { pinned = p; done(nil) }); err != nil {
+			done(err)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	return pinned, nil
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	cuts "github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// RunBackups is Run with somebody who asks for cuts all the time. Every ensemble that a node pins must be
+// as it was at the cut's instant, whether or not the other nodes do their part.
+func RunBackups(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	w.params = drawParams(w.rand)
+	w.repairLimits = repairLimitsOf(seed)
+	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
+	return w.try(func() {
+		w.found()
+		b := &backups{w: w}
+		b.carryOn()
+		w.suffer()
+		b.over = true
+		w.recoverAndAudit()
+		b.check()
+	})
+}
+
+// backups is the coordinator of cuts, and what it has been given.
+type backups struct {
+	w    *world
+	over bool
+	cuts uint64
+	pins []pinned
+}
+
+type pinned struct {
+	node     *node
+	ensemble quorum.EnsembleID
+	keys     kv.Snapshot
+	// instant is the true time of the cut.
+	instant time.Duration
+}
+
+func (b *backups) carryOn() {
+	w := b.w
+	if b.over {
+		return
+	}
+	w.after(w.upTo(w.leases(3)), b.carryOn)
+	if w.stormy {
+		b.cut(w.nodes, w.upTo(w.leases(1.5)), w.upTo(w.lease/8), pick[time.Duration](w.rand, -maxDrift, 0, maxDrift))
+	}
+}
+
+// cut plays a coordinator whose clock gains drift thousandths, and whose messages take up to delay.
+func (b *backups) cut(nodes []*node, notice, delay, drift time.Duration) {
+	w := b.w
+	b.cuts++
+	id, urgent, instant, covered := b.cuts, w.chance(0.5), w.now+notice, 0
+	read := func(t time.Duration) mono.Time { return mono.Time(t * (1000 + drift) / 1000) }
+	for _, n := range nodes {
+		probe := cuts.Probe{Asked: read(w.now)}
+		take := func(keys core.Pinned) {
+			for _, ensemble := range slices.Sorted(maps.Keys(keys)) {
+				w.note(n, "ensemble pinned", ensemble, instant)
+				b.pins = append(b.pins, pinned{n, ensemble, keys[ensemble], instant})
+				if covered++; covered == w.ensembles {
+					w.reach("whole cut")
+				}
+			}
+		}
+		n.later(w.upTo(delay), func() {
+			if n.core.Cuts.Reserve(id, urgent) != nil {
+				return
+			}
+			boot := n.bootID
+			probe.Read = n.clock.Now()
+			w.after(w.upTo(delay), func() {
+				if probe.Answered = read(w.now); w.now >= instant {
+					n.later(0, func() { n.core.Cuts.Cancel(id) })
+					return
+				}
+				n.later(w.upTo(delay), func() {
+					if n.core.Cuts.Order(id, boot, probe.Window(read(instant)), take) != nil {
+						w.reach("order of a cut refused")
+						n.core.Cuts.Cancel(id)
+					}
+				})
+			})
+		})
+	}
+}
+
+// check needs every ensemble to be serving.
+func (b *backups) check() {
+	final := map[quorum.EnsembleID]map[int]kv.Seq{}
+	for _, p := range b.pins {
+		if final[p.ensemble] == nil {
+			final[p.ensemble] = b.w.readBack(p.ensemble)
+		}
+		b.checkPin(p, final[p.ensemble])
+	}
+}
+
+// checkPin requires just the writes that took effect, and had started by the instant. So whatever a client
+// had been shown by then is in the cut, and nothing that it can have done because of something that is not.
+func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
+	w, receipts := b.w, map[int]bool{}
+	for e := range p.keys.All() {
+		if e.Key[0] == 'r' {
+			receipts[int(binary.BigEndian.Uint32(e.Key[1:]))] = true
+		}
+	}
+	l := w.ledger(p.ensemble)
+	for _, r := range l.requests {
+		if r.version <= kv.FirstSeq(l.views[0].Generation) {
+			continue // Its generation was given up.
+		}
+		_, applied := final[r.id]
+		if before := r.ranAt <= p.instant; receipts[r.id] != (applied && before) {
+			w.fail("cut is not of one instant: %v pinned ensemble %d for %.6fs; %v ran at %.6fs, took effect: %t, is in the cut: %t",
+				p.node, p.ensemble, p.instant.Seconds(), r, r.ranAt.Seconds(), applied, receipts[r.id])
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/core"
+	cuts "github.com/brightgate/tutti/internal/protocol/cut"
+)
+
+func TestBackupSeeds(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, RunBackups, "TraceBackups", 300, []string{"ensemble pinned", "whole cut", "order of a cut refused"})
+}
+
+func TestTraceBackups(t *testing.T) { replay(t, RunBackups) }
+
+// Its successor knows of no window, and writes before the instant.
+func TestALeaderThatIsDeposedInItsSleepPinsNothing(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		old, b := cast[0], &backups{w: s.world}
+		s.write(old, 0)
+		b.cut(cast[:1], s.leases(2), 0, 0)
+		s.pass(s.lease / 100)
+		old.paused = true
+		s.write(s.successor(old), 0)
+		s.pass(s.leases(3))
+		// Its timer goes first, before any news from the others.
+		old.paused = false
+		old.step(old.tick)
+		old.wake()
+		s.pass(s.leases(4))
+		s.require(len(b.pins) == 0, "a deposed leader's keys are in a cut")
+	})
+}
+
+func TestCutsThatAreAskedForWithoutEndLeaveTheTimeToWritesAndToUrgentCuts(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		n, length := cast[0], s.lease/4
+		ask := func(id uint64, urgent bool) (err error) {
+			n.step(func() {
+				if err = n.core.Cuts.Reserve(id, urgent); err == nil {
+					from := n.clock.Now().Add(time.Millisecond)
+					err = n.core.Cuts.Order(id, n.bootID, cuts.Window{From: from, Until: from.Add(length)}, func(core.Pinned) {})
+				}
+			})
+			return err
+		}
+		began, paused := s.now, time.Duration(0)
+		for id := uint64(1); s.now-began < s.leases(50) || paused == 0; id++ {
+			if ask(id, false) == nil {
+				paused += length
+			}
+			s.pass(s.lease / 20)
+		}
+		s.require(paused-length <= (s.now-began)/20, "writes were paused for %v of %v", paused, s.now-began)
+
+		s.await("another cut is under way", func() bool { return ask(0, false) == nil })
+		s.require(ask(1, true) == nil, "an urgent cut has to wait")
+		s.require(errors.Is(ask(2, false), core.ErrCutTooSoon), "an urgent cut gives way")
+	})
+}
+
+// The order is held up until after the instant, and meanwhile the leader writes.
+func TestAnOrderThatComesLatePinsNothing(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		n, pinned := cast[0], false
+		n.step(func() { _ = n.core.Cuts.Reserve(1, false) })
+		from := n.clock.Now().Add(time.Millisecond)
+		s.pass(s.lease / 10)
+		s.write(n, 0)
+		n.step(func() {
+			_ = n.core.Cuts.Order(1, n.bootID, cuts.Window{From: from, Until: from.Add(time.Millisecond)}, func(p core.Pinned) { pinned = len(p) > 0 })
+		})
+		s.pass(s.lease)
+		s.require(!pinned, "a write from after the instant is in a cut")
+	})
+}

@@ -44,6 +44,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [string-commands](string-commands.md), [best-available](best-available.md) | short requests that are much work, and locks beside Redis Cluster; why "sold out" must be cheap, and cannot be cached |
 | [one-budget](one-budget.md) | one rule for sharing memory and time among clients; one kind of script; a `WATCH` that failed |
 | [watches](watches.md) | a live seat map without a log; expiries that name no keys; reconnecting to another gateway |
+| [one-instant](one-instant.md) | a backup of one instant, without a pause that any node can prolong |
 | [tls](tls.md), [backup](backup.md), [console](console.md) | security; versions across a restore; what operators see |
 | [peer-and-http-ports](peer-and-http-ports.md) | floods of connections; descriptors; why passwords need TLS |
 

@@ -111,7 +111,7 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				fmt.Fprintf(conn, "%s\r\n", command)
 				reply, _ = replies.ReadString('\n')
 			}
-			if !strings.HasPrefix(reply, "-MOVED") && !strings.HasPrefix(reply, "-NOTAPPLIED") {
+			if !strings.HasPrefix(reply, "-MOVED") && !strings.Contains(reply, "NOTAPPLIED ") {
 				return nil
 			}
 		}

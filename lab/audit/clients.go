@@ -212,8 +212,12 @@ func (o *Op) record(g *Group, from int64, patience time.Duration) {
 
 type respErr string
 
-func (e respErr) code() string { code, _, _ := strings.Cut(string(e), " "); return code }
-func codeOf(x any) string      { e, _ := x.(respErr); return e.code() }
+// code gives NOTAPPLIED for both forms of that word.
+func (e respErr) code() string {
+	code, _, _ := strings.Cut(strings.TrimPrefix(string(e), "CLUSTERDOWN_"), " ")
+	return code
+}
+func codeOf(x any) string { e, _ := x.(respErr); return e.code() }
 
 type conn struct {
 	net.Conn
@@ -328,6 +332,15 @@ func (c *conn) call(args ...string) any {
 	return out[0]
 }
 
+// watch sends a WATCH. The connection bears the name that permits it only meanwhile, since it carries plain writes too.
+func (c *conn) watch(patience time.Duration, args []string) any {
+	out, err := c.do(patience, []string{"CLIENT", "SETNAME", "keeps-watch"}, args, []string{"CLIENT", "SETNAME", ""})
+	if err != nil {
+		return respErr("conn " + err.Error())
+	}
+	return out[1]
+}
+
 func failureCode(err error) string {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return "gaveup"
@@ -422,10 +435,9 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 	}
 	body, patience := m, w.patience
 	if m[0].Op == "guard" { // WATCH, read the versions, and only then send the transaction
-		out, err := c.do(patience, m[0].args(g.tag))
-		if err != nil || out[0] != "OK" {
+		if reply := c.watch(patience, m[0].args(g.tag)); reply != "OK" {
 			w.hangUp(g.tag, addr)
-			w.learn(g.tag, out[0])
+			w.learn(g.tag, reply)
 			return o
 		}
 		read := w.once(g, "", []Micro{{Op: "casget", K: m[0].K}})

@@ -191,7 +191,8 @@ func shortStalls(c *Cluster, w goClient) {
 	}
 }
 
-// lostWatch needs ioredis, which .ci/install-clients installs. Its gateway restarts between WATCH and EXEC.
+// lostWatch needs ioredis, which .ci/install-clients installs. It follows the advice of the refusal that
+// it would get at its defaults, and its gateway restarts between WATCH and EXEC.
 func lostWatch(c *Cluster, w goClient) {
 	modules, _ := filepath.Abs(filepath.Join(*root, "lab/clients/testdata/node_modules/ioredis"))
 	if _, err := os.Stat(modules); err != nil {
@@ -199,7 +200,7 @@ func lostWatch(c *Cluster, w goClient) {
 		return
 	}
 	g := c.gates[1]
-	cmd := exec.Command("timeout", "30", "node", "-e", `const r = new (require(process.argv[1]))(+process.argv[2]); r.on('error', () => {});
+	cmd := exec.Command("timeout", "30", "node", "-e", `const r = new (require(process.argv[1]))(+process.argv[2], {connectionName: 'keeps-watch'}); r.on('error', () => {});
 		(async () => { await r.watch('seat'); console.log(await r.get('seat')); await new Promise(go => process.stdin.once('data', go));
 		console.log(await r.multi().set('seat', 'ann').exec() ? 'applied' : 'refused'); process.exit() })().catch(() => { console.log('refused'); process.exit() })`, modules, itoa(g.port))
 	in, _ := cmd.StdinPipe()
@@ -218,7 +219,7 @@ func lostWatch(c *Cluster, w goClient) {
 	in.Write([]byte("go\n"))
 	lines.Scan()
 	if checked("P42", "transactions of ioredis across a reconnection", 1); bob == "OK" && lines.Text() == "applied" {
-		excepted("P42", "ioredis reconnected between WATCH and EXEC, and its transaction took a seat that another client had won")
+		broken("P42", "ioredis reconnected between WATCH and EXEC, and its transaction took a seat that another client had won")
 	}
 }
 

@@ -409,7 +409,7 @@ func (l *load) watchedTransactions(id int) {
 		if c == nil {
 			return
 		}
-		watch := c.call([]string{"WATCH", watched, "{another slot}"}[:2+b2i(rand.IntN(10) == 0)]...)
+		watch := c.watch(10*time.Second, []string{"WATCH", watched, "{another slot}"}[:2+b2i(rand.IntN(10) == 0)])
 		if w.learn(tag, watch); codeOf(watch) == "MOVED" && rand.IntN(10) > 0 {
 			c.call("UNWATCH")
 			n--

@@ -23,10 +23,12 @@ import (
 // Together they ask it to buffer about 2 GB of requests and 1,000 GB of replies. The race
 // detector is left out because it multiplies memory.
 func TestAbuse(t *testing.T) {
+	t.Parallel()
 	abuse(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0])
 }
 
 func TestAbuseOfAGateway(t *testing.T) {
+	t.Parallel()
 	gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
 	abuse(t, gateway)

@@ -133,6 +133,7 @@ func awaitSettledLeaders(t *testing.T, c *devcluster.Cluster) {
 }
 
 func TestConsoleFollowsACluster(t *testing.T) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{Nodes: 9, Zones: 3, Ensembles: 4096})
 	var sale sync.WaitGroup
 	defer sale.Wait()
@@ -208,6 +209,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 }
 
 func TestConsoleTakesTheReadPassword(t *testing.T) {
+	t.Parallel()
 	credentials := t.TempDir()
 	devtest.Must(t, auth.Generate(credentials, []string{"127.0.0.1"}, time.Hour))
 	reader, err := auth.LoadClient(auth.ClientFiles(credentials, auth.Read))
@@ -219,6 +221,7 @@ func TestConsoleTakesTheReadPassword(t *testing.T) {
 
 // A thousand nodes do not fit on one machine, so here the page draws a made-up overview.
 func TestConsoleDrawsTheLargestCluster(t *testing.T) {
+	t.Parallel()
 	const nodes = 1000
 	o := admin.Overview{Self: "n0", Every: 100, Moves: []admin.Move{}, Status: &admin.Status{
 		RootLeader: "n0", Peers: 5, Lease: "500ms", Ensembles: admin.Totals{Total: slot.Count, Serving: slot.Count},

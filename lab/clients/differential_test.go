@@ -24,10 +24,12 @@ var seeds = flag.Int("seeds", 20, "how many random sequences TestSameRepliesAsRe
 // TestSameRepliesAsRedis sends the same random pipelines to Tutti and to a real Redis cluster
 // of one node, and compares every reply, down to the text of errors.
 func TestSameRepliesAsRedis(t *testing.T) {
+	t.Parallel()
 	compareWithRedis(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0])
 }
 
 func TestSameRepliesAsRedisThroughAGateway(t *testing.T) {
+	t.Parallel()
 	compareWithRedis(t, startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3})))
 }
 
@@ -39,6 +41,7 @@ func compareWithRedis(t *testing.T, tuttiAddr string) {
 			for _, c := range []rawConn{tutti, redis} {
 				c.do(t, "HELLO", strconv.Itoa(2+seed%2))
 			}
+			tutti.do(t, "CLIENT", "SETINFO", "LIB-NAME", "go-redis") // This lets it watch, and write without a watch, as on Redis.
 			g := newGenerator(seed)
 			var history [][]string
 			for len(history) < 2000 {

@@ -62,6 +62,7 @@ office.tutti.disconnect();
 )
 
 func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
+	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
 	for _, argv := range [][]string{
 		{python, "-c", reusedOrderInPython, gateway},
@@ -106,6 +107,7 @@ office.tutti.disconnect();
 )
 
 func TestALateCopyOfAHoldTakesNoSeat(t *testing.T) {
+	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
 	for _, argv := range [][]string{
 		{python, "-c", lateCopiesInPython, gateway},
@@ -181,6 +183,7 @@ tutti.disconnect();
 )
 
 func TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat(t *testing.T) {
+	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
 	for language, argv := range map[string][]string{
 		"Python":     {python, "-c", veryLateCopiesInPython, gateway},
@@ -257,6 +260,7 @@ tutti.disconnect();
 )
 
 func TestAHoldThatEndsInAnErrorWithdrawsItsOrder(t *testing.T) {
+	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
 	for _, argv := range [][]string{
 		{python, "-c", failedHoldsInPython, gateway},

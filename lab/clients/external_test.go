@@ -26,6 +26,9 @@ import (
 // python is Debian's, which sees python3-redis.
 const python = "/usr/bin/python3"
 
+// withRedisPy7 is the variable with which it sees that version instead.
+const withRedisPy7 = "PYTHONPATH=testdata/redis-py-7"
+
 func init() {
 	libraries = append(libraries,
 		library{"redis-py", driver(python, "testdata/driver.py")},
@@ -146,6 +149,7 @@ func run(t *testing.T, argv ...string) string {
 }
 
 func TestExamples(t *testing.T) {
+	t.Parallel()
 	const story = `Ann holds seats 1 and 2: yes
 Bob holds seats 2 and 3: no
 Ann lets go, and Bob tries again: yes
@@ -171,6 +175,7 @@ Di finds two together as well: no
 // TestRedisTools asks the nodes for their error counts, because redis-benchmark counts an
 // error reply as a success.
 func TestRedisTools(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Lease: 2 * time.Second})
 	first := endpoint(cluster.Addrs()[0])
 	out := run(t, slices.Concat([]string{"redis-benchmark"}, first,

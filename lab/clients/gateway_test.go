@@ -58,6 +58,7 @@ func startGateway(t testing.TB, cluster *devcluster.Cluster) string {
 }
 
 func TestGoLibrariesThroughAGateway(t *testing.T) {
+	t.Parallel()
 	addrs := []string{startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3}))}
 	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, newGoRedis(t, addrs, false)) })
 	t.Run("rueidis", func(t *testing.T) { testRueidis(t, newRueidis(t, addrs, false)) })
@@ -196,6 +197,7 @@ func (f *failovers) through(faultName string, lasting time.Duration) []*counter 
 }
 
 func TestStockClientsRideOutFailoversThroughAGateway(t *testing.T) {
+	t.Parallel()
 	f := newFailovers(t, 32)
 	for _, name := range nodeFaults {
 		f.through(name, time.Second)

@@ -18,6 +18,7 @@ import (
 
 // TestGoLibraries uses the libraries' own typed calls, with default options.
 func TestGoLibraries(t *testing.T) {
+	t.Parallel()
 	// A long lease keeps a busy machine from causing elections, which these calls do not retry.
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second})
 	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, newGoRedis(t, cluster.Addrs()[:1], false)) })

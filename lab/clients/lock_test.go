@@ -42,6 +42,7 @@ type lockStore interface {
 var lockFaults = []string{"kill", "freeze", "cut off"}
 
 func TestALockHasOneHolderThroughFailovers(t *testing.T) {
+	t.Parallel()
 	store := startTuttiLocks(t)
 	for _, how := range lockFaults {
 		verdict := raceForLocks(t, store, how)

@@ -1,195 +1,241 @@
-//go:build clients
-
 package clients
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"net"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
-	"github.com/redis/go-redis/v9"
-
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/lab/devtest"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-// brittlePath returns an address that leads to another, and a function that breaks its connections as a crash would.
-func brittlePath(t *testing.T, to string) (addr string, snap func()) {
-	return brittlePathWith(t, to, func(near, far net.Conn) {
-		go func() { io.Copy(far, near); far.Close() }()
-		go func() { io.Copy(near, far); near.Close() }()
-	})
+// setting is a kind of client, and what it is pointed at.
+type setting struct{ kind, way string }
+
+var (
+	plainAtGateway   = setting{"plain", "gateway"}
+	clusterAtGateway = setting{"cluster", "gateway"}
+	clusterAtNodes   = setting{"cluster", "node"}
+	settings         = []setting{plainAtGateway, clusterAtGateway, clusterAtNodes}
+)
+
+// stall is two nodes, perhaps behind a gateway, and a library that buys seats there.
+type stall struct {
+	t         *testing.T
+	nodes     []*stubNode
+	routes    *meta.Routes
+	handovers uint64
+	// paths are all that the library can connect through.
+	paths []*brittlePath
+	send  sender
+	seats int
 }
 
-// pathThatBreaksAt breaks the first connection on which a word is sent or answered, and loses that message.
-func pathThatBreaksAt(t *testing.T, to, word string) string {
-	var broken atomic.Bool
-	pour := func(dst, src net.Conn) {
-		defer dst.Close()
-		defer src.Close()
-		for buf := make([]byte, 1<<16); ; {
-			n, err := src.Read(buf)
-			if err != nil || bytes.Contains(buf[:n], []byte(word)) && broken.CompareAndSwap(false, true) {
-				return
-			}
-			dst.Write(buf[:n])
+func newStall(t *testing.T, library buyerLibrary, in setting) *stall {
+	s := &stall{t: t, nodes: startStubs(t, 2)}
+	for _, n := range s.nodes {
+		if in.way == "node" {
+			s.paths = append(s.paths, newBrittlePath(t, n.addr))
+			n.addr = s.paths[len(s.paths)-1].addr
 		}
 	}
-	addr, _ := brittlePathWith(t, to, func(near, far net.Conn) {
-		go pour(far, near)
-		go pour(near, far)
-	})
-	return addr
+	s.handOver()
+	if in.way == "gateway" {
+		s.paths = []*brittlePath{newBrittlePath(t, "")}
+		s.replaceGateway()
+	}
+	s.send = library.start(t, s.paths[0].addr, in.kind)
+	return s
 }
 
-func brittlePathWith(t *testing.T, to string, join func(near, far net.Conn)) (addr string, snap func()) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	devtest.Must(t, err)
-	t.Cleanup(func() { l.Close() })
-	var open sync.Map
-	go func() {
-		for {
-			near, err := l.Accept()
-			if err != nil {
-				return
-			}
-			far, err := net.Dial("tcp", to)
-			if err != nil {
-				near.Close()
-				continue
-			}
-			open.Store(near, nil)
-			join(near, far)
-		}
-	}()
-	return l.Addr().String(), func() {
-		for near := range open.Range {
-			near.(net.Conn).Close()
-		}
-	}
-}
-
-// fan takes steps through ioredis until one fails, and reports whether she has bought the seat.
-type fan func(steps ...string) (bought bool)
-
-func newFan(t *testing.T, addr, kind string) fan {
-	send := scriptSender(kind, "node", "testdata/watcher.mjs")(t, addr)
-	return func(steps ...string) bool {
-		var reply any
-		var err error
-		for i := 0; i < len(steps) && err == nil; i++ {
-			reply, err = send(devtest.Context(t), steps[i], "seat")
-		}
-		return err == nil && fmt.Sprint(reply) == "[[<nil> OK]]"
-	}
-}
-
-func TestIoredisRefusesATransactionWhoseWatchWasOnALostConnection(t *testing.T) {
-	addr, snap := brittlePath(t, startStubs(t, 1)[0].wayTo(t, "gateway"))
-	ann := newFan(t, addr, "")
-	if !ann("buy") || !ann("watch", "get", "buy") {
-		t.Fatal("an ordinary transaction failed")
-	}
-	ann("watch", "get")
-	snap()
-	if ann("get", "buy") {
-		t.Error("the transaction applied without its WATCH")
-	}
-	if !ann("watch", "get", "buy") {
-		t.Error("she cannot start again")
-	}
-	snap()
-	if !ann("get", "buy") {
-		t.Error("a transaction that needed no WATCH failed")
-	}
-}
-
-// fanWhoseLeaderChanges has watched the seat, whose ensemble has since moved.
-func fanWhoseLeaderChanges(t *testing.T) fan {
-	nodes := startStubs(t, 2)
-	old, heir := nodes[0], nodes[1]
-	ann := newFan(t, old.addr, "cluster")
-	if !ann("watch", "get", "buy") {
-		t.Fatal("an ordinary transaction failed")
-	}
-	ann("watch")
-	for _, n := range nodes {
+// handOver has the nodes swap their ensembles.
+func (s *stall) handOver() {
+	s.handovers++
+	first := quorum.NodeID(1 + s.handovers%2)
+	s.routes = &meta.Routes{State: stateOf(s.nodes, 2), Leaders: []meta.Route{{Node: first, Epoch: s.handovers}, {Node: 3 - first, Epoch: s.handovers}}}
+	for _, n := range s.nodes {
 		n.with(func() {
-			n.routes = &meta.Routes{State: n.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}
+			n.routes = s.routes
+			n.fate = func(at int) kv.Outcome {
+				if leaderOf(n.routes, at) != n.id {
+					return kv.Moved
+				}
+				return kv.Done
+			}
 		})
 	}
-	old.with(func() { old.fate = func(int) kv.Outcome { return kv.Moved } })
-	return ann
 }
 
-func TestIoredisIsNotRedirectedBetweenWatchAndExec(t *testing.T) {
-	ann := fanWhoseLeaderChanges(t)
-	if ann("get", "buy") {
-		t.Error("the transaction applied without its WATCH")
-	}
-	if !ann("watch", "get", "buy") {
-		t.Error("she cannot start again")
-	}
-}
-
-// The connection breaks just as MULTI and EXEC are sent. The library sends them again on a new one.
-func TestKnownW14IoredisSendsAnUnansweredTransactionAgainWithoutItsWatch(t *testing.T) {
-	n := startStubs(t, 1)[0]
-	ann := newFan(t, pathThatBreaksAt(t, n.addr, "\r\nmulti\r\n"), "")
-	ann("watch", "get")
-	if bob := newFan(t, n.addr, ""); !bob("watch", "get", "buy") {
-		t.Fatal("an ordinary transaction failed")
-	}
-	var err error
-	if ann("buy") {
-		err = errors.New("the seat was sold to both")
-	}
-	knownbug.Expect(t, "W14", err)
-}
-
-// The reply to a write is lost with its connection. The library sends the write again, as it would to Redis.
-func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
-	n := startStubs(t, 1)[0]
-	c := redis.NewClient(&redis.Options{Addr: pathThatBreaksAt(t, n.addr, ":4242\r\n")})
-	defer c.Close()
-	count, err := c.IncrBy(devtest.Context(t), "count", 4242).Result()
-	devtest.Must(t, err)
-	if count != 4242 {
-		err = fmt.Errorf("one INCRBY of 4242 gave %d", count)
-	}
-	knownbug.Expect(t, "W7", err)
-}
-
-// The cluster client has reloaded its map for the sake of another key. What the new leader gets is byte for byte
-// an honest transaction that needs no WATCH.
-func TestKnownW14IoredisClusterLosesAWatchWhenItReloadsItsMap(t *testing.T) {
-	var err error
-	if ann := fanWhoseLeaderChanges(t); ann("elsewhere", "get", "buy") {
-		err = errors.New("the transaction applied without its WATCH")
-	}
-	knownbug.Expect(t, "W14", err)
-}
-
-// The library refuses MULTI, and sends the write all the same.
-func TestKnownW14IoredisSendsAnUnbatchedTransactionsWritesBare(t *testing.T) {
-	n := startStubs(t, 1)[0]
-	addr, snap := brittlePath(t, n.wayTo(t, "gateway"))
-	ann := newFan(t, addr, "")
-	ann("watch", "get")
-	snap()
-	ann("get", "buyUnbatched")
-	var err error
-	n.with(func() {
-		if n.writes > 0 {
-			err = errors.New("the write applied without its WATCH")
-		}
+// replaceGateway puts a gateway that knows nothing of the past at the old one's address.
+func (s *stall) replaceGateway() {
+	path := s.paths[0]
+	g, err := gateway.Start(gateway.Config{Addrs: []string{s.nodes[0].addr}, Listen: "127.0.0.1:0", Advertise: path.addr})
+	devtest.Must(s.t, err)
+	s.t.Cleanup(func() {
+		path.snap() // A watch would prolong the stop.
+		g.Stop()
 	})
-	knownbug.Expect(t, "W14", err)
+	path.to.Store(&g.Addrs()[0])
+	path.snap()
+}
+
+func (s *stall) snap() {
+	for _, path := range s.paths {
+		path.snap()
+	}
+}
+
+// breakAt loses the next message that has a word, which is given in lower case. The empty word loses none.
+func (s *stall) breakAt(word string) {
+	for _, path := range s.paths {
+		path.fatal.Store(nil)
+		if word != "" {
+			path.fatal.Store(new("\r\n" + word + "\r\n"))
+		}
+	}
+}
+
+// step takes a step that may fail.
+func (s *stall) step(words ...string) (any, error) { return s.send(devtest.Context(s.t), words...) }
+
+func (s *stall) must(words ...string) {
+	s.t.Helper()
+	if _, err := s.step(words...); err != nil {
+		s.t.Fatalf("%v: %v", words, err)
+	}
+}
+
+// open makes a new client, and returns a seat that is free.
+func (s *stall) open(name ...string) string {
+	s.t.Helper()
+	s.must(append([]string{"open", "-"}, name...)...)
+	s.seats++
+	return fmt.Sprint("{b}seat", s.seats) // The tag puts it in the ensemble of "f", and in another slot.
+}
+
+// atLeader runs a command for somebody else, and returns the reply.
+func (s *stall) atLeader(words ...string) string {
+	c := dialRaw(s.t, s.nodes[leaderOf(s.routes, slot.Of(words[1]))-1].addr)
+	defer c.Close()
+	return c.do(s.t, words...)[0]
+}
+
+func (s *stall) expectOwner(seat, fan, story string) {
+	s.t.Helper()
+	if owner := s.atLeader("GET", seat); owner != fmt.Sprintf("$%q", fan) {
+		s.t.Errorf("%s, the seat that %s had bought belongs to %s", story, fan, owner)
+	}
+}
+
+// race has Ann watch a seat and read it. Bob buys it, and then she tries to. The mishap comes before one of her steps.
+func (s *stall) race(name []string, story string, mishap func(), before string) {
+	seat := s.open(name...)
+	s.must("watch", "ann", seat)
+	defer s.breakAt("")
+	if before == "get" {
+		mishap()
+	}
+	if _, err := s.step("get", "ann", seat); err != nil {
+		return
+	}
+	if before == "buy" {
+		mishap()
+	}
+	story = fmt.Sprintf("after %s before %q, with the name %v", story, before, name)
+	if reply := s.atLeader("SET", seat, "bob", "NX"); reply != "+OK" {
+		s.t.Fatalf("%s, Bob was told %s", story, reply)
+	}
+	if bought, _ := s.step("buy", "ann", seat); bought == true {
+		s.t.Errorf("%s, Ann was told that she had bought Bob's seat", story)
+	}
+	s.expectOwner(seat, "bob", story)
+}
+
+// expectWatchesKept checks a client that is allowed to watch.
+func (s *stall) expectWatchesKept(in setting, name ...string) {
+	seat := s.open(name...)
+	s.must("watch", "ann", seat)
+	s.must("get", "ann", seat)
+	if bought, err := s.step("buy", "ann", seat); bought != true {
+		s.t.Errorf("with the name %v, an undisturbed purchase failed: %v", name, err)
+	}
+	s.expectOwner(seat, "ann", "undisturbed")
+
+	s.race(name, "nothing", func() {}, "buy")
+	s.race(name, "the loss of MULTI", func() { s.breakAt("multi") }, "buy")
+	for _, before := range []string{"get", "buy"} {
+		s.race(name, "a handover", s.handOver, before)
+		s.race(name, "a handover that another caller met", func() {
+			s.handOver()
+			s.step("browse", "-", "f")
+		}, before)
+		s.race(name, "a reconnection", s.snap, before)
+		if in.way == "gateway" {
+			s.race(name, "a gateway's restart", s.replaceGateway, before)
+		}
+	}
+}
+
+// raceOnOneClient has two callers of one client want the same seat. They go on whatever they are told.
+// It returns what they were told of their watches.
+func (s *stall) raceOnOneClient() (refusals []error) {
+	seat, fans := s.open(), []string{"ann", "bob"}
+	for _, fan := range fans {
+		if _, err := s.step("watch", fan, seat); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	buyers := slices.DeleteFunc(fans, func(fan string) bool {
+		bought, _ := s.step("buy", fan, seat)
+		return bought != true
+	})
+	if len(buyers) > 1 {
+		s.t.Error("two callers of one client have both bought a seat")
+	}
+	return refusals
+}
+
+func TestNoLibrarySellsASeatTwiceWithWatch(t *testing.T) {
+	t.Parallel()
+	// They mostly wait for libraries to reconnect, so they all run side by side.
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, library := range buyerLibraries {
+		for _, in := range settings {
+			running.Go(func() {
+				t.Run(fmt.Sprintf("%s, %s, at a %s", library.name, in.kind, in.way), func(t *testing.T) { testWatches(t, library, in) })
+			})
+		}
+	}
+}
+
+func testWatches(t *testing.T, library buyerLibrary, in setting) {
+	s := newStall(t, library, in)
+	if library.name == "redis-py 4" && in.kind == "cluster" {
+		if _, err := s.step("watch", "ann", s.open()); err == nil {
+			t.Error("this client was thought to have no transactions")
+		}
+		return
+	}
+	refusals := s.raceOnOneClient()
+	if slices.Contains(library.trustedIn, in) {
+		if len(refusals) > 0 {
+			t.Fatal(refusals[0])
+		}
+		s.expectWatchesKept(in)
+		return
+	}
+	if len(refusals) != 2 {
+		t.Fatalf("of two watches, %d were refused", len(refusals))
+	}
+	if text := refusals[0].Error(); !strings.Contains(text, "CAS.SET") || !strings.Contains(text, "CLIENT SETNAME keeps-watch") {
+		t.Errorf("the refusal lacks the remedies: %s", text)
+	}
+	s.expectWatchesKept(in, "keeps-watch")
 }

@@ -17,6 +17,7 @@ import (
 // cluster client on the nodes, and with a plain client and a cluster client on a gateway. The programs
 // that do so are in testdata.
 func TestLocksAndLimiters(t *testing.T) {
+	t.Parallel()
 	// A long lease keeps a busy machine from causing elections, which these programs do not retry.
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second})
 	gateway := startGateway(t, cluster)

@@ -12,13 +12,14 @@ func init() {
 	for _, kind := range []string{"", "cluster"} {
 		add := func(library string, argv ...string) {
 			batchers[strings.TrimSpace(library+" "+kind)] = func(t *testing.T, addr, batch string, commands ...string) {
-				if library == "redis-py" && kind == "cluster" && batch == "transaction" {
-					t.Skip("redis-py's cluster client has no transactions")
+				if batch == "transaction" && (library == "redis-py 7" || library == "redis-py" && kind == "cluster") {
+					t.Skip("version 4's cluster client has no transactions, and nodes abort version 7's if they have no watch")
 				}
 				run(t, slices.Concat(argv, []string{addr, kind, batch}, commands)...)
 			}
 		}
 		add("redis-py", python, "testdata/pipeline.py")
+		add("redis-py 7", "env", withRedisPy7, python, "testdata/pipeline.py")
 		add("ioredis", "node", "testdata/pipeline.mjs", "ioredis")
 		add("node-redis", "node", "testdata/pipeline.mjs", "node-redis")
 	}

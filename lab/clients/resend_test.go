@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // batchers send one "pipeline" or "transaction" through a stock client at its default settings.
@@ -78,17 +80,13 @@ type stubNode struct {
 func startStubs(t *testing.T, count int) []*stubNode {
 	var nodes []*stubNode
 	var listeners []net.Listener
-	ensemble := &meta.Ensemble{}
-	records := []meta.Record{&meta.Cluster{Ensembles: 1}, ensemble}
 	for i := range count {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		devtest.Must(t, err)
 		n := &stubNode{id: quorum.NodeID(i + 1), addr: l.Addr().String(), born: time.Now(), fate: func(int) kv.Outcome { return kv.Done }}
 		nodes, listeners = append(nodes, n), append(listeners, l)
-		ensemble.View.Old = append(ensemble.View.Old, n.id)
-		records = append(records, &meta.Node{ID: n.id, ClientAddr: n.addr})
 	}
-	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	state := stateOf(nodes, 1)
 	for i, n := range nodes {
 		n.routes = &meta.Routes{State: state, Leaders: []meta.Route{{Node: 1, Epoch: 1}}}
 		server := resp.NewServer(resp.Config{Backend: n})
@@ -96,6 +94,25 @@ func startStubs(t *testing.T, count int) []*stubNode {
 		t.Cleanup(func() { server.Shutdown(context.Background()) })
 	}
 	return nodes
+}
+
+// stateOf returns the metadata of a cluster in which all the nodes are peers of each ensemble.
+func stateOf(nodes []*stubNode, ensembles int) *meta.State {
+	records := []meta.Record{&meta.Cluster{Ensembles: ensembles}}
+	var view quorum.View
+	for _, n := range nodes {
+		view.Old = append(view.Old, n.id)
+		records = append(records, &meta.Node{ID: n.id, ClientAddr: n.addr})
+	}
+	for id := range ensembles {
+		records = append(records, &meta.Ensemble{ID: quorum.EnsembleID(id), View: view})
+	}
+	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	return state
+}
+
+func leaderOf(routes *meta.Routes, at int) quorum.NodeID {
+	return routes.Leaders[slot.Ensemble(at, len(routes.Leaders))].Node
 }
 
 func (n *stubNode) with(f func()) {
@@ -131,7 +148,7 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 			}
 			n.writes += min(len(tx.Changes()), 1)
 		}
-		req.Finish(outcome, n.routes.Leaders[0].Node)
+		req.Finish(outcome, leaderOf(n.routes, req.Slot))
 	}
 }
 
@@ -147,6 +164,7 @@ func (n *stubNode) wayTo(t *testing.T, way string) string {
 }
 
 func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
+	t.Parallel()
 	sick := slot.Of("sick")
 	cases := []struct {
 		name, batch string
@@ -196,6 +214,7 @@ func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
 }
 
 func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	for _, c := range callers {
 		// These are the clients that are listed for use without a gateway.
 		if !slices.Contains([]string{"go-redis cluster", "rueidis", "redis-py cluster", "ioredis cluster"}, c.name) {
@@ -218,4 +237,19 @@ func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// The reply to a write is lost with its connection. The library sends the write again, as it would to Redis.
+func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
+	t.Parallel()
+	path := newBrittlePath(t, startStubs(t, 1)[0].addr)
+	path.fatal.Store(new(":4242\r\n"))
+	c := redis.NewClient(&redis.Options{Addr: path.addr})
+	defer c.Close()
+	count, err := c.IncrBy(devtest.Context(t), "count", 4242).Result()
+	devtest.Must(t, err)
+	if count != 4242 {
+		err = fmt.Errorf("one INCRBY of 4242 gave %d", count)
+	}
+	knownbug.Expect(t, "W7", err)
 }

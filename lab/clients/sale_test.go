@@ -19,6 +19,7 @@ import (
 // TestSale has every library race for the same seats through a freeze, a crash and a rebalance.
 // Each must go on selling while the faults last, and every seat must end up with its one buyer.
 func TestSale(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{})
 	s := &sale{t: t, owners: make(map[string]string), sold: make(map[string]int)}
 	ctx, stop := context.WithCancel(t.Context())

@@ -30,6 +30,7 @@ var (
 
 // TestScriptsReplyAsInRedis runs scripts on Tutti and on Redis, in both protocols.
 func TestScriptsReplyAsInRedis(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second})
 	redisAddr := startRedis(t)
 	t.Run("node", func(t *testing.T) { compareScripts(t, cluster.Addrs()[0], redisAddr) })
@@ -75,6 +76,7 @@ func compareScripts(t *testing.T, tuttiAddr, redisAddr string) {
 
 // TestRandomScriptsAgreeWithRedis runs the interpreter in this process, which is faster than through a node.
 func TestRandomScriptsAgreeWithRedis(t *testing.T) {
+	t.Parallel()
 	g, workers := readGrammar(t), runtime.GOMAXPROCS(0)
 	var tally tally
 	t.Cleanup(func() { tally.report(t) })

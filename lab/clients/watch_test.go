@@ -73,6 +73,7 @@ func expectMessage(ctx context.Context, t *testing.T, messages <-chan string, wa
 }
 
 func TestWatchThroughAGateway(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second})
 	gateway, err := cluster.AddGateway(devtest.Context(t))
 	devtest.Must(t, err)

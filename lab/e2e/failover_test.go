@@ -188,7 +188,7 @@ func TestRefusalsWithoutAMajority(t *testing.T) {
 			if strings.HasPrefix(op.Error, "MOVED") {
 				op = conn.Do(c) // Every other refusal sends a stock client to another peer.
 			}
-			if !strings.HasPrefix(op.Error, "NOTAPPLIED too few of the slot's peers") {
+			if !strings.HasPrefix(strings.TrimPrefix(op.Error, "CLUSTERDOWN_"), "NOTAPPLIED too few of the slot's peers") {
 				return fmt.Errorf("want a refusal for want of a majority: %v", op)
 			}
 		}

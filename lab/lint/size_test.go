@@ -18,7 +18,7 @@ var (
 
 		"ensemble.Peer": 128,
 
-		"resp.conn": 74,
+		"resp.conn": 70,
 	}
 	fieldCeilings = map[string]int{
 		"ensemble.Env":        48,
@@ -26,7 +26,7 @@ var (
 
 		"onsale.Config": 26,
 
-		"resp.conn": 46,
+		"resp.conn": 43,
 
 		"store.Store": 30,
 	}

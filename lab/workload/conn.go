@@ -167,9 +167,21 @@ func (c *Conn) transact(keys []string, counter string) *history.Op {
 	return c.transactAs("EXEC", func(plain Command) Command { return plain }, keys, counter)
 }
 
+// watch reports whether the keys are watched. The connection bears the name that permits WATCH for that
+// command alone, since it also carries writes that are in no transaction.
+func (c *Conn) watch(keys []string) bool {
+	c.write("CLIENT", "SETNAME", "keeps-watch")
+	c.write(append([]string{"WATCH"}, keys...)...)
+	c.write("CLIENT", "SETNAME", "")
+	_, named := c.reply()
+	_, watched := c.reply()
+	_, renamed := c.reply()
+	return errors.Join(named, watched, renamed) == nil
+}
+
 // transactAs is transact with each queued command put in another form.
 func (c *Conn) transactAs(name string, form func(Command) Command, keys []string, counter string) *history.Op {
-	watching := c.call(append([]string{"WATCH"}, keys...)...) == nil
+	watching := c.watch(keys)
 	read := c.Do(Read(keys...))
 	if !watching || !read.Answered() || c.call("MULTI") != nil {
 		_ = c.call("UNWATCH")

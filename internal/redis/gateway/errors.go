@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which")
+	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be")
 	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
 	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")

@@ -176,7 +176,7 @@ func setUp(t *testing.T) (*testNode, *Gateway, *testCaller) {
 	n := startNode(t, listenAnywhere(t), nil)
 	g := startGateway(t, Config{Addrs: []string{n.addr}})
 	c := call(t, g)
-	c.script("EXISTS anything => 0")
+	c.script("CLIENT SETINFO LIB-NAME go-redis => OK\nEXISTS anything => 0")
 	return n, g, c
 }
 

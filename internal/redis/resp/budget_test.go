@@ -87,7 +87,7 @@ func TestAConnectionThatCanRepayIsNotClosed(t *testing.T) {
 				f = start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour, Gateway: &fakeGateway{saw: func(*Forwarded) {}}})
 			}
 			f.exhaust(f.resources.store)
-			hoarder := f.dial()
+			hoarder := f.dial().trusted()
 			hoarder.Write(append(encode("INCR", "a"), c.first...))
 			hoarder.reply()
 			f.await("it has borrowed", func() bool { return f.Stats().BufferBytes > 700_000 || f.Stats().Errors[wire.TryAgain] > 0 })
@@ -154,7 +154,7 @@ func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f := start(t, Config{BufferBytes: 1})
 	f.exhaust(f.resources.store)
 	f.exhaust(f.resources.processors)
-	c := f.dial()
+	c := f.dial().trusted()
 	c.script("SET a " + strings.Repeat("v", 2000) + " => OK\nGETRANGE a 0 0 => v\nCAS.SET {a}2 0 x PX 1000 => 2\nSETBIT b 800 1 => 0")
 	c.send("INCR c", "INCR c", "WATCH c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
 	c.expect("1", "2", "OK", "OK", "QUEUED", "[3]", "[3 3...", "[0 [...", "4")
@@ -187,7 +187,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 		"counting every key": {pipeline: [][]string{{"DBSIZE"}}},
 	} {
 		f := start(t, Config{})
-		client := f.dial()
+		client := f.dial().trusted()
 		client.do("SET", "a", long)
 		client.expect("OK")
 		if c.usesProcessors {
@@ -273,7 +273,7 @@ func (f *fixture) changeAfterEachRead(keys ...string) {
 func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 	const source = "return redis.call('get', KEYS[1]) - redis.call('get', KEYS[2])"
 	f := start(t, Config{})
-	c := f.dial()
+	c := f.dial().trusted()
 	f.changeAfterEachRead("a", "{a}2")
 	for _, command := range []string{"EVAL_RO", "EVAL"} {
 		c.do(command, source, "2", "a", "{a}2")
@@ -293,7 +293,7 @@ func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 
 func TestAWatchedKeyThatChangesBeforeTheFreezeStopsTheTransaction(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
+	c := f.dial().trusted()
 	c.script("WATCH {a}watched => OK\nMULTI => OK")
 	c.do("EVAL_RO", "return redis.call('get', KEYS[1])", "1", "a")
 	c.expect("QUEUED")
@@ -421,7 +421,7 @@ func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
 func TestAHoardCannotHideBehindASlowPipeline(t *testing.T) {
 	const limit = 1 << 20
 	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
-	hoarder, polite := f.dial(), f.dial()
+	hoarder, polite := f.dial().trusted(), f.dial().trusted()
 	hoarder.script("WATCH" + strings.Repeat(" a", 4000) + " => OK")
 	f.node.stall(true)
 	hoarder.send("INCR b", "DBSIZE")

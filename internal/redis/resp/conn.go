@@ -77,12 +77,6 @@ type conn struct {
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
-	// noticed is set while notice is at work.
-	notice  notice
-	noticed bool
-	// watchLost, unless nil, is when the client was first told that its watch has lost its leader.
-	watchLost atomic.Pointer[time.Time]
-
 	// cutShort is the digest of the last script, if that ran out of time after it had begun.
 	cutShort string
 	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
@@ -121,14 +115,12 @@ type session struct {
 	name     string
 	resp3    bool
 	hasClock bool // it has read the clock, and so understands GOODBYE
+	greeted  bool // it has sent HELLO
 	smart    bool // it has sent a command that only nodes serve, as no stock client does
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
-	// wantsNotices is set if it has asked to hear of maintenance.
-	wantsNotices bool
-	// One of these is set if it has named its library.
-	ioredis, otherLibrary bool
+	guard    guard
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
@@ -225,7 +217,6 @@ func (c *conn) serve() {
 			runtime.Gosched()
 		}
 	}
-	c.endNotice()
 	if c.stream != nil {
 		c.stream.close()
 	}
@@ -337,7 +328,6 @@ func (c *conn) refuseUnread(err *wire.Error) {
 	c.beginBatch()
 	if len(args) > 0 && isWatch(args) {
 		c.transaction().failedWatches++
-		c.beginNotice()
 	}
 	if c.inMulti() {
 		c.multi.fail()
@@ -364,6 +354,7 @@ func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
 	c.executor.noteInput()
+	c.guard.noteInput()
 	ahead := newLookahead()
 	defer ahead.free()
 	rest := c.input
@@ -458,5 +449,5 @@ func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
 
 func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.putTo(c.audience(), slot, c.arrived, c.mayLoseWatch(slot), err))
+	c.out.Error(c.putTo(c.audienceFor(&c.call), slot, c.arrived, c.mayLoseWatch(slot), err))
 }

@@ -18,12 +18,13 @@ const maxDescribed = 256
 
 var errManyNames = wire.Errorf(wire.Err, "ask about at most %[1]d names at once, of at most %[1]d bytes each", maxDescribed)
 
-// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are.
-func describeCommands(out *wire.Output, args command.Args) *wire.Error {
+// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are. If screensWatch
+// is set, they are told to ask for the keys of each WATCH, and get its refusal when they do.
+func describeCommands(out *wire.Output, args command.Args, screensWatch bool) *wire.Error {
 	if len(args) == 1 || len(args) == 2 && wire.Is(args[1], "info") {
 		out.Array(len(handlerNames))
 		for _, name := range handlerNames {
-			handlers[name].describe(out)
+			handlers[name].describe(out, screensWatch)
 		}
 		return nil
 	}
@@ -41,11 +42,13 @@ func describeCommands(out *wire.Output, args command.Args) *wire.Error {
 		out.Array(len(rest))
 		for _, name := range rest {
 			if h := lookup(name); h != nil {
-				h.describe(out)
+				h.describe(out, screensWatch)
 			} else {
 				out.Null()
 			}
 		}
+	case sub == "getkeys" && len(rest) > 0 && screensWatch && isWatch(rest):
+		return errWatchRefused
 	case sub == "getkeys" && len(rest) > 0:
 		return commandKeys(out, rest)
 	default:
@@ -54,7 +57,7 @@ func describeCommands(out *wire.Output, args command.Args) *wire.Error {
 	return nil
 }
 
-func (h *handler) describe(out *wire.Output) {
+func (h *handler) describe(out *wire.Output, screensWatch bool) {
 	flags := []string{"fast"}
 	switch {
 	case h.Writes:
@@ -64,7 +67,7 @@ func (h *handler) describe(out *wire.Output) {
 	case h.flags&public != 0:
 		flags = append(flags, "no_auth")
 	}
-	if h.Keys.Counted {
+	if h.Keys.Counted || screensWatch && h.Name == "watch" {
 		flags = append(flags, "movablekeys")
 	}
 	none := []string{}

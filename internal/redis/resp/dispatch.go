@@ -88,7 +88,9 @@ func init() {
 	add("readwrite", 1, onOutput(agree), 0)
 	add("asking", 1, onOutput(agree), 0)
 
-	add("command", -1, onOutput(describeCommands), 0)
+	add("command", -1, func(c *conn, args command.Args) *wire.Error {
+		return describeCommands(c.out, args, c.guard.screensClusterClients(c.server.isNode()))
+	}, 0)
 	add("info", -1, onServer((*Server).info), 0)
 	add("config", -2, onOutput(config), 0)
 	add("role", 1, onOutput(replicationRole), 0)
@@ -148,13 +150,9 @@ func (c *conn) handle(args command.Args) {
 	if isWatch(args) {
 		// This comes before every check, so that no way of failing can leave EXEC unguarded.
 		c.transaction().failedWatches++
-		c.beginNotice()
 	}
 	caching := c.caching
 	c.answer(args)
-	if !(c.watching() && c.resp3) && c.endNotice() && c.resp3 {
-		writeMigrated(c.out)
-	}
 	if caching && !c.inMulti() {
 		c.caching = false
 	}
@@ -191,6 +189,8 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
+	case h.Writes && c.guard.declared:
+		return errBareWrite // Its MULTI may have gone out on a connection that has since been lost.
 	case len(c.subscriptions) > 0 && !c.resp3:
 		return pingSubscribed(c.out, args) // No other such command passes the check.
 	case h.flags&lua != 0:

@@ -19,7 +19,7 @@ type executor interface {
 	noteInput()
 	// prefetch is told of the next few requests.
 	prefetch(a *lookahead)
-	// slim lets go of what an unusually large request left behind.
+	// slim is called when that input has been run. It lets go of what an unusually large request left behind.
 	slim()
 
 	// try answers the request in hand on the spot, if it can. If not, the request must be submitted.
@@ -77,6 +77,7 @@ type local struct {
 	// likelyReply is what the reply of a request that is about to be submitted held in its trial run,
 	// apart from its own loan.
 	likelyReply int
+	detours     detours
 	reader
 	submitter
 }
@@ -85,10 +86,15 @@ func newLocal(c *conn) *local {
 	return &local{conn: c, reader: reader{server: c.server}, submitter: submitter{server: c.server, sender: &c.sender}}
 }
 
-func (l *local) noteInput() { l.tx.Arrived = l.conn.server.Backend.Now() }
+func (l *local) noteInput() {
+	l.tx.Arrived = l.conn.server.Backend.Now()
+	l.detours.hold()
+	l.detours.inputs.Add(1)
+}
 
 func (l *local) slim() {
 	const usualChanges = 32
+	l.detours.release()
 	l.tx.Begin(kv.Basis{})
 	if cap(l.tx.Changes()) > usualChanges {
 		l.tx = kv.Txn{}

@@ -1,52 +1,123 @@
 package resp
 
 import (
-	"sync"
+	"bytes"
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// A watch belongs to its connection, but ioredis changes connections without telling its user, and then
-// sends MULTI and EXEC as if nothing had happened. The server that gets those cannot tell that there was
-// a WATCH. So this file has what the server that got the WATCH can do:
-//
-//   - It tells a plain ioredis client that maintenance is under way for as long as the watch lasts. In
-//     that state, and no other, the library refuses the next transaction if the connection is lost.
-//   - It does not redirect a cluster client's commands for the watched slot, until that starts again from WATCH.
-//   - At a shutdown, it lets the transaction finish.
+// A watch belongs to its connection. But many libraries share a connection among their callers, or change
+// it unseen, and a transaction that has lost its watch looks just like one that never had any. So a client
+// may watch only if it is known to keep its watch, or if it can be held to having one.
 
-const (
-	// watchGrace is how long a shutdown waits for the transactions that have begun with WATCH.
-	watchGrace = time.Second
-	// holdBackFor is how long redirects are held back. A client may have left its watch behind, and must then
-	// find the new leader all the same.
-	holdBackFor = 5 * time.Second
-	// noticeEvery is half of the time after which ioredis takes maintenance to be over.
-	noticeEvery = 5 * time.Minute
+// keepsWatch is the name by which a connection declares that it serves one watched transaction at a time.
+const keepsWatch = "keeps-watch"
+
+// watchGrace is how long a shutdown waits for the transactions that have begun with WATCH.
+const watchGrace = time.Second
+
+var (
+	errWatchRefused = wire.Errorf(wire.NoWatch, "WATCH is refused, because this client could lose the watch unseen, and then write unguarded. "+
+		"Use CAS.SET or a script. Or give each transaction a client that nothing else is using, and have that send "+
+		"CLIENT SETNAME "+keepsWatch+" whenever it connects, by its library's option for the connection's name")
+	errNamedLate = wire.Errorf(wire.NoWatch, "a name that is sent by hand is gone when the library reconnects; "+
+		"give "+keepsWatch+" as its option for the connection's name, such as connectionName or clientName")
+	errBareWrite = wire.Errorf(wire.NoWatch, "a connection named "+keepsWatch+" writes only between MULTI and EXEC. "+
+		"If this was part of a transaction, start again from WATCH; send other writes through a client without that name")
+
+	errAfterRefusal = wire.Errorf(wire.ExecAbort, "Transaction discarded because a WATCH on this connection was refused: %s", errWatchRefused.Text)
+	errUnwatched    = wire.Errorf(wire.ExecAbort, "Transaction discarded because this connection has no watch, and its client may have lost one. "+
+		"Start again from WATCH, which every transaction of this client needs.")
+	errWatchLost = wire.Errorf(wire.TryAgain, "the watched keys may have a new leader; send UNWATCH, and start again from WATCH")
 )
 
-var errWatchLost = wire.Errorf(wire.TryAgain, "the watched keys may have a new leader; start again from WATCH")
+// library is what CLIENT SETINFO has told of a client. lab/clients tests those that are trusted.
+type library uint8
+
+const (
+	unnamedLibrary library = iota
+	otherLibrary
+	// goRedis keeps a transaction on one connection, or fails it.
+	goRedis
+	// redisPy does so too, but its cluster client, which gives the same name, moves on to a new connection.
+	redisPy
+)
+
+func libraryNamed(name []byte) library {
+	// What is built on a library adds its own name in brackets.
+	name, _, _ = bytes.Cut(name, []byte("("))
+	switch string(name) {
+	case "go-redis":
+		return goRedis
+	case "redis-py":
+		return redisPy
+	}
+	return otherLibrary
+}
+
+// guard decides whether a connection may watch, and whether it may write without doing so.
+type guard struct {
+	library library
+	// introduced is set once input has come after that which named the library, so its handshake is over.
+	introduced bool
+	// declared is set while the connection is named keepsWatch.
+	declared bool
+	// refusals counts the refused WATCH commands that no MULTI or UNWATCH has followed yet. Callers who share
+	// the connection may all have overlooked theirs, so each costs one transaction.
+	refusals int
+}
+
+func (g *guard) noteInput() { g.introduced = g.library != unnamedLibrary }
+
+func (g *guard) trusted() bool { return g.library == goRedis || g.library == redisPy }
+
+// noteName is told of a new name for the connection, and returns an error if it must not take it.
+func (g *guard) noteName(name string) *wire.Error {
+	declares := name == keepsWatch
+	if declares && !g.declared && g.introduced && !g.trusted() {
+		return errNamedLate
+	}
+	g.declared = declares
+	return nil
+}
+
+// admitWatch returns the refusal of a WATCH, or nil.
+func (s *session) admitWatch() *wire.Error {
+	if s.guard.declared || s.guard.trusted() || s.smart {
+		return nil
+	}
+	s.guard.refusals++
+	return errWatchRefused
+}
+
+// admitTransaction comes at MULTI, and returns the error with which its EXEC must abort, or nil. Only
+// cluster clients go straight to the nodes, so redis-py is held to a watch there.
+func (g *guard) admitTransaction(followsWatch, onNode bool) *wire.Error {
+	switch {
+	case g.refusals > 0:
+		g.refusals--
+		return errAfterRefusal
+	case !followsWatch && (g.declared || g.library == redisPy && onNode):
+		return errUnwatched
+	}
+	return nil
+}
+
+func (g *guard) noteUnwatch() { g.refusals = max(g.refusals-1, 0) }
+
+// screensClusterClients reports whether COMMAND says that only the server can find the keys of a WATCH.
+// At a gateway redis-py's two clients look alike, but the cluster client then asks before each WATCH,
+// and is refused there.
+func (g *guard) screensClusterClients(onNode bool) bool {
+	return g.library == redisPy && !onNode && !g.declared
+}
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
 // mayLoseWatch reports whether a redirect for the slot would part the client from its watch.
 func (s *session) mayLoseWatch(slot int) bool {
-	return s.ioredis && s.multi != nil && s.multi.guarded && s.multi.slot == slot
-}
-
-// holdsBack reports whether such a redirect is to be held back. It may be called on any goroutine.
-func (c *conn) holdsBack() bool {
-	c.watchLost.CompareAndSwap(nil, new(time.Now()))
-	since := c.watchLost.Load()
-	return since == nil || time.Since(*since) < holdBackFor
-}
-
-// noteWatch comes before a WATCH runs. One that follows a refusal starts again, and so may be redirected.
-func (c *conn) noteWatch() {
-	if c.watchLost.Load() != nil {
-		c.watchLost.Store(new(time.Time))
-	}
+	return s.multi != nil && s.multi.guarded && s.multi.slot == slot
 }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
@@ -55,66 +126,4 @@ func (c *conn) graceEnd() time.Time {
 		return time.Time{}
 	}
 	return c.server.closedAt.Load().Add(watchGrace)
-}
-
-// notice keeps a client told that maintenance is under way.
-type notice struct {
-	mu    sync.Mutex
-	timer *time.Timer // nil unless the client has been told so
-}
-
-// heedsNotices reports whether the client has asked to hear of maintenance, and may be ioredis. Other
-// libraries keep a transaction on its connection, and would only relax their timeouts.
-func (s *session) heedsNotices() bool { return s.wantsNotices && s.resp3 && !s.otherLibrary }
-
-// beginNotice comes before the reply to a WATCH.
-func (c *conn) beginNotice() {
-	if !c.heedsNotices() || c.noticed {
-		return
-	}
-	n := &c.notice
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	writeMigrating(c.out)
-	n.timer = time.AfterFunc(noticeEvery, func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if n.timer != nil {
-			out := newOutput()
-			out.RESP3 = true
-			writeMigrating(out)
-			c.replies.publish(out)
-			n.timer.Reset(noticeEvery)
-		}
-	})
-	c.noticed = true
-}
-
-// endNotice reports whether there was one.
-func (c *conn) endNotice() bool {
-	if !c.noticed {
-		return false
-	}
-	c.noticed = false
-	// The timer may be waiting for room, behind commands that have not been started yet.
-	c.executor.submitUnsent()
-	n := &c.notice
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.timer.Stop()
-	n.timer = nil
-	return true
-}
-
-func writeMigrating(out *wire.Output) {
-	out.Push(3)
-	out.Text("MIGRATING")
-	out.Int(0) // the notice's number
-	out.Int(0) // the seconds until it starts
-}
-
-func writeMigrated(out *wire.Output) {
-	out.Push(2)
-	out.Text("MIGRATED")
-	out.Int(0)
 }

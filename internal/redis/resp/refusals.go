@@ -26,6 +26,9 @@ type audience uint8
 const (
 	// stockClient is any client that has not shown itself to be something else.
 	stockClient audience = iota
+	// silentReader is a stock client that has not said what it is, and reads or watches. It may be phpredis's
+	// cluster client, to which an ordinary error is an absent key, or a watch that holds.
+	silentReader
 	// smartClient has sent one of the TUTTI commands, and so knows that a refusal is of one command.
 	smartClient
 	// loggedOut can have had nothing run that would matter.
@@ -42,26 +45,39 @@ func (s *session) audience() audience {
 	return stockClient
 }
 
+// audienceFor returns who reads the error of a call.
+func (s *session) audienceFor(call *command.Call) audience {
+	a := s.audience()
+	if a == stockClient && !s.greeted && s.guard.library == unnamedLibrary && call.Spec != nil && call.Reveals() {
+		return silentReader
+	}
+	return a
+}
+
+func (a audience) isStock() bool { return a == stockClient || a == silentReader }
+
 // putTo returns what is sent for an error of a request for a slot, which the connection may have been watching.
 // It may be called on any goroutine.
 func (c *conn) putTo(a audience, at int, arrived time.Time, watched bool, err *wire.Error) *wire.Error {
-	if a == stockClient && at != command.NoSlot {
-		if err == failures[kv.NoQuorum] {
-			err = cmp.Or(c.referral(at, arrived), err)
-		}
-		if err.Code == wire.Moved && watched && c.holdsBack() {
-			err = errWatchLost
-		}
+	if a.isStock() && at != command.NoSlot && err == failures[kv.NoQuorum] {
+		err = cmp.Or(c.referral(at, arrived), err)
+	}
+	if err.Code == wire.Moved && watched {
+		err = errWatchLost
 	}
 	return a.word(err)
 }
 
 func (a audience) word(err *wire.Error) *wire.Error {
-	misleads := err.Code == wire.ClusterDown && a != smartClient || err.Code == wire.TryAgain && a == stockClient
-	if !misleads {
-		return err
+	misleads := err.Code == wire.ClusterDown && a != smartClient || err.Code == wire.TryAgain && a.isStock()
+	refuses := misleads || err.Code == wire.NoWatch
+	if misleads {
+		err = &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
 	}
-	return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
+	if refuses && a == silentReader {
+		err = &wire.Error{Code: wire.Custom, Text: wire.Loud + err.String()}
+	}
+	return err
 }
 
 // referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.

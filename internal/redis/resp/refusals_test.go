@@ -72,3 +72,14 @@ func TestCommandsThatArrivedTogetherAreReferredAlikeHoweverLongTheyWait(t *testi
 		t.Errorf("they are sent %d ways", len(choices))
 	}
 }
+
+func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
+	f := start(t, Config{})
+	f.node.with(func() { f.node.outcome = kv.Electing })
+	for _, command := range []string{"GET a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
+		f.dial().script(command + " => CLUSTERDOWN_NOTAPPLIED ...")
+		f.dial().script("HELLO 2 => [...\n" + command + " => NOTAPPLIED ...")
+		f.dial().trusted().script(command + " => NOTAPPLIED ...")
+	}
+	f.dial().script("SET a get => NOTAPPLIED ...")
+}

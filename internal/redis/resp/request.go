@@ -24,6 +24,7 @@ type operation struct {
 	budget *budget
 	loan   *fair.Loan
 	terms  terms
+	ticket ticket
 	toll   toll
 
 	err     *wire.Error
@@ -50,6 +51,10 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
 	if o.terms.wouldOvertake() {
 		o.err = errEarlierFirst
+		return false
+	}
+	if _, bound := o.ticket.bound(); bound {
+		o.err = errDetoured
 		return false
 	}
 	if o.toll.begin(tx, o.writes) {
@@ -120,7 +125,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		return true, c.runKeyless(body, writes)
 	}
 	c.setOperation(body, writes)
-	c.op.toll = tollFor(body, &c.call)
+	c.op.toll, c.op.ticket = tollFor(body, &c.call), l.ticketFor(slot)
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
 	behind := slices.ContainsFunc(l.unsent, func(req *kv.Request) bool { return req.Slot == slot })
 	if behind {
@@ -139,6 +144,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 			return true, err
 		}
 	}
+	done = done && c.op.err != errDetoured
 	if !done || behind {
 		copied, shared := c.out.Since(c.op.start)
 		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
@@ -239,6 +245,8 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
 	s = spareSubmitted.Get().(*submitted)
 	s.fill(c, j)
+	s.op.ticket = l.ticketFor(j.slot)
+	s.op.ticket.hold()
 	s.cost += l.likelyReply
 	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)
@@ -376,7 +384,7 @@ var spareSubmitted = sync.Pool{New: func() any {
 func (s *submitted) init() {
 	s.Op, s.op.out = &s.op, &s.reply
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
-		s.outcome, s.leader = outcome, leader
+		s.outcome, s.leader = s.op.ticket.finish(outcome, leader, s.op.err)
 		if outcome == kv.Moved || invitesResend(failures[outcome]) {
 			s.op.terms.refuse()
 		}
@@ -405,7 +413,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.reply.RESP3 = c.resp3
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
-	s.audience = c.audience()
+	s.audience = c.audienceFor(&c.call)
 	s.watched = c.mayLoseWatch(j.slot)
 	s.cost = j.cost + submittedBytes
 }
@@ -476,7 +484,7 @@ var failures = [...]*wire.Error{
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
 	kv.Restoring:  wire.Errorf(wire.ClusterDown, "the cluster is being restored from a backup"),
-	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied; the next successful read tells which"),
+	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
 }
 
 func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {

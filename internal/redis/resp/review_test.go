@@ -16,7 +16,7 @@ func repeated(name, key string, n int) []byte {
 
 func TestAnIdleTransactionGivesItsMemoryBack(t *testing.T) {
 	f := start(t, Config{Patience: 600 * time.Millisecond})
-	queued, watching, small := f.dial(), f.dial(), f.dial()
+	queued, watching, small := f.dial().trusted(), f.dial().trusted(), f.dial().trusted()
 	small.script("WATCH b => OK\nMULTI => OK\nSET b 1 => QUEUED")
 	// Each request is small, so that only the transaction borrows.
 	queued.script("MULTI => OK\n" + strings.Repeat("SET a 1 => QUEUED\n", 100))
@@ -61,7 +61,7 @@ func TestAClientCannotKeepAReplyBySippingAtIt(t *testing.T) {
 
 func TestRepliesAreBounded(t *testing.T) {
 	f := start(t, Config{BufferBytes: 8 << 20, Patience: time.Hour})
-	c, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+	c, value := f.dial().trusted(), strings.Repeat("v", kv.MaxValueBytes)
 	c.Write(encode("SET", "a", value))
 	c.expect("OK")
 	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "NOTAPPLIED ..."} {
@@ -81,7 +81,7 @@ func TestRepliesAreBounded(t *testing.T) {
 }
 
 func TestOneAtomicStepNamesOnlySoManyKeys(t *testing.T) {
-	c := start(t, Config{}).dial()
+	c := start(t, Config{}).dial().trusted()
 	go c.Write(slices.Concat(
 		repeated("EXISTS", "a", command.MaxKeys), repeated("EXISTS", "a", command.MaxKeys+1), repeated("MSET", "a", 2*command.MaxKeys),
 		repeated("WATCH", "a", command.MaxKeys-1), encode("MULTI"), encode("PING"), encode("PING"), encode("EXEC"),

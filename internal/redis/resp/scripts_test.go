@@ -75,7 +75,7 @@ func TestScriptsKeepTheirPlaceInAPipeline(t *testing.T) {
 
 func TestAFailedScriptInATransactionTakesBackOnlyItsOwnChanges(t *testing.T) {
 	f := start(t, Config{})
-	c, rival := f.dial(), f.dial()
+	c, rival := f.dial().trusted(), f.dial().trusted()
 	c.send("MULTI", "SET k 1")
 	c.do("EVAL", "redis.call('incr', KEYS[1]) redis.call('set', '{k}2', 1) return {err = 'NO'}", "1", "k")
 	c.do("EVAL", increment, "1", "k")

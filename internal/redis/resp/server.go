@@ -358,3 +358,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// isNode reports whether the server is a node's, and not a gateway's.
+func (s *Server) isNode() bool { return s.Gateway == nil }

@@ -162,7 +162,7 @@ func TestTopology(t *testing.T) {
 func TestTransactions(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(1)
-	c, rival := f.dial(), f.dial()
+	c, rival := f.dial().trusted(), f.dial().trusted()
 	c.script(`
 		EXEC => ERR EXEC without MULTI
 		MULTI => OK
@@ -198,7 +198,7 @@ func TestTransactions(t *testing.T) {
 
 func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
+	c := f.dial().trusted()
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "nil", kv.Electing: "nil", kv.Overloaded: "nil", kv.Late: "nil", kv.NoQuorum: "nil",
 		kv.Restoring: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",

@@ -36,6 +36,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if c.role == auth.None {
 		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
 	}
+	c.greeted = true
 	c.resp3, c.out.RESP3 = resp3, resp3
 	proto := 2
 	if resp3 {
@@ -78,7 +79,15 @@ func (s *session) setName(name []byte) *wire.Error {
 	if len(name) > maxClientName || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
 	}
+	if err := s.guard.noteName(string(name)); err != nil {
+		return err
+	}
 	s.name = string(name)
+	if s.guard.declared && s.guard.refusals > 0 {
+		// It has read the refusal, and starts afresh.
+		s.guard.refusals = 0
+		s.endTransaction()
+	}
 	return nil
 }
 
@@ -98,14 +107,9 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
 		if wire.Is(args[2], "lib-name") {
-			s.ioredis = bytes.HasPrefix(args[3], []byte("ioredis"))
-			s.otherLibrary = !s.ioredis
+			s.guard.library = libraryNamed(args[3])
 		}
 		out.OK()
-	case sub == "maint_notifications" && n > 0:
-		// Maintenance is never announced in earnest, so no client should count on that.
-		s.wantsNotices = wire.Is(args[2], "on")
-		return errSubcommand(args)
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()
 	case sub == "tracking" && n > 0:

@@ -3,6 +3,7 @@ package resp
 import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -30,6 +31,8 @@ type transaction struct {
 	// failedWatches counts the WATCH requests that have arrived and not succeeded. The client may have
 	// sent EXEC behind one without waiting for its reply, so EXEC replies null unless this is zero.
 	failedWatches int
+	// refusal, unless nil, is the reply to EXEC, because the transaction may have lost a watch.
+	refusal *wire.Error
 
 	split    bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes   bool
@@ -115,6 +118,9 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "WATCH inside MULTI is not allowed")
 	}
+	if err := c.admitWatch(); err != nil {
+		return err
+	}
 	at := slot.Of(args[1])
 	if c.transaction().excludes(at) {
 		return command.ErrCrossSlot
@@ -124,7 +130,6 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if err := t.makeRoom(&c.call); err != nil {
 		return err
 	}
-	c.noteWatch()
 	w := command.NewWatch(args[1:])
 	done, err := c.executor.try(at, w, false)
 	watching := done && err == nil
@@ -139,7 +144,6 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		return err
 	}
 	t.guarded = true
-	c.watchLost.Store(nil)
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)
@@ -149,6 +153,9 @@ func (c *conn) watch(args command.Args) *wire.Error {
 }
 
 func (c *conn) unwatch(command.Args) *wire.Error {
+	if !c.inMulti() {
+		c.guard.noteUnwatch()
+	}
 	c.endTransaction()
 	c.out.OK()
 	return nil
@@ -158,7 +165,13 @@ func (c *conn) begin(command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "MULTI calls can not be nested")
 	}
-	c.transaction().open = true
+	t := c.transaction()
+	t.open = true
+	t.refusal = c.guard.admitTransaction(t.followsWatch(), c.server.isNode())
+	if t.refusal != nil {
+		t.failedWatches++ // This keeps its commands from being redirected to a node that knows of no refusal.
+		t.fail()
+	}
 	c.out.OK()
 	return nil
 }
@@ -200,8 +213,13 @@ func (l *local) checkLeader(at int) *wire.Error {
 		return nil
 	}
 	leader := routes.Leaders[slot.Ensemble(at, len(routes.Leaders))].Node
-	if leader == s.Backend.Self() {
+	t := l.ticketFor(at)
+	if _, bound := t.bound(); !bound && leader == s.Backend.Self() {
 		return nil
+	}
+	outcome, leader := t.turnAway(kv.Moved, leader)
+	if outcome != kv.Moved {
+		return failures[outcome]
 	}
 	return s.redirect(routes.State, at, leader)
 }
@@ -230,6 +248,8 @@ func (c *conn) exec(command.Args) *wire.Error {
 	t := c.multi
 	defer c.endTransaction()
 	switch {
+	case t.refusal != nil:
+		return t.refusal
 	case t.split:
 		return command.ErrCrossSlot
 	case t.expired && t.followsWatch():

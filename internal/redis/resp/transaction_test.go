@@ -33,7 +33,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, Config{BufferBytes: 100 << 10})
 			f.node.giveAway(1)
-			c := f.dial()
+			c := f.dial().trusted()
 			c.script(script)
 			c.expectNothingApplies()
 		})
@@ -42,7 +42,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 
 func TestNoWatchThatTheEnsembleFailedLetsItsTransactionApply(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
+	c := f.dial().trusted()
 	for outcome := kv.Moved; outcome <= kv.Unknown; outcome++ {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.send("WATCH a")

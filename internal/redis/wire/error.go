@@ -29,6 +29,8 @@ const (
 	// TooBig is for gateways: the reply would exceed their limit. Its text is the reply's size.
 	TooBig
 	NoScript
+	// NoWatch is for a client that could lose a watch.
+	NoWatch
 	// Custom is for an error that a script has worded. Its text includes its first word.
 	Custom
 	// Codes is the number of codes.
@@ -37,11 +39,15 @@ const (
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "CUSTOM",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "CUSTOM",
 }
 
 // NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
 const NotApplied = "NOTAPPLIED"
+
+// Loud goes before NotApplied and NoWatch for a client that may be phpredis's cluster client, which throws only on an
+// error that begins with CLUSTERDOWN. The libraries that send a pipeline again after CLUSTERDOWN compare the whole word.
+const Loud = "CLUSTERDOWN_"
 
 func (c Code) String() string { return codeNames[c] }
 

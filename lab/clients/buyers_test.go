@@ -1,0 +1,107 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+)
+
+// buyerLibrary takes the steps of a watched purchase as its own documents show them. A step is one of these:
+//
+//	open - [NAME]   makes a new client at its defaults, or with that name for its connections
+//	watch FAN KEY   begins the fan's transaction
+//	get FAN KEY     reads within it
+//	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
+//	browse - KEY    reads outside any transaction, as another caller of that client would
+type buyerLibrary struct {
+	name string
+	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster".
+	start func(t testing.TB, addr, kind string) sender
+	// trustedIn lists the settings in which it may watch at its defaults.
+	trustedIn []setting
+}
+
+var buyerLibraries = []buyerLibrary{
+	{"go-redis", startGoRedisBuyer, settings},
+	{"rueidis", startRueidisBuyer, nil},
+}
+
+func nameIn(words []string) string {
+	if len(words) < 3 {
+		return ""
+	}
+	return words[2]
+}
+
+func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
+	var c redis.UniversalClient
+	transactions := map[string]*redis.Tx{}
+	return func(ctx context.Context, words ...string) (any, error) {
+		if words[0] == "open" {
+			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: nameIn(words), IsClusterMode: kind == "cluster"})
+			opened := c
+			t.Cleanup(func() { opened.Close() })
+			return nil, nil
+		}
+		fan, key := words[1], words[2]
+		switch tx := transactions[fan]; words[0] {
+		case "watch":
+			// The transaction lasts for as long as the function runs.
+			began, c := make(chan error, 2), c
+			go func() {
+				began <- c.Watch(ctx, func(tx *redis.Tx) error {
+					transactions[fan] = tx
+					began <- nil
+					<-t.Context().Done()
+					return nil
+				}, key)
+			}()
+			return nil, <-began
+		case "get":
+			return valueOrNil(tx.Get(ctx, key).Result())
+		case "buy":
+			_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Set(ctx, key, fan, 0).Err() })
+			return err == nil, err
+		}
+		return valueOrNil(c.Get(ctx, key).Result())
+	}
+}
+
+func valueOrNil(value string, err error) (any, error) {
+	if errors.Is(err, redis.Nil) || rueidis.IsRedisNil(err) {
+		return nil, nil
+	}
+	return value, err
+}
+
+func startRueidisBuyer(t testing.TB, addr, kind string) sender {
+	var c rueidis.Client
+	dedicated := map[string]rueidis.DedicatedClient{}
+	return func(ctx context.Context, words ...string) (any, error) {
+		if words[0] == "open" {
+			var err error
+			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
+			if err == nil {
+				t.Cleanup(c.Close)
+			}
+			return nil, err
+		}
+		fan, key := words[1], words[2]
+		switch own := dedicated[fan]; words[0] {
+		case "watch":
+			own, release := c.Dedicate()
+			t.Cleanup(release)
+			dedicated[fan] = own
+			return nil, own.Do(ctx, c.B().Watch().Key(key).Build()).Error()
+		case "get":
+			return valueOrNil(own.Do(ctx, c.B().Get().Key(key).Build()).ToString())
+		case "buy":
+			err := own.DoMulti(ctx, c.B().Multi().Build(), c.B().Set().Key(key).Value(fan).Build(), c.B().Exec().Build())[2].Error()
+			return err == nil, err
+		}
+		return valueOrNil(c.Do(ctx, c.B().Get().Key(key).Build()).ToString())
+	}
+}

@@ -1,0 +1,68 @@
+package clients
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// brittlePath is an address that leads to another, and whose connections break as they would in a crash.
+type brittlePath struct {
+	addr string
+	to   atomic.Pointer[string]
+	// fatal, unless nil, is a word in lower case. The next message that has it is lost, with its connection.
+	fatal atomic.Pointer[string]
+	open  sync.Map
+}
+
+func newBrittlePath(t *testing.T, to string) *brittlePath {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	devtest.Must(t, err)
+	p := &brittlePath{addr: l.Addr().String()}
+	p.to.Store(&to)
+	t.Cleanup(func() {
+		l.Close()
+		p.snap()
+	})
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", *p.to.Load())
+			if err != nil {
+				near.Close()
+				continue
+			}
+			p.open.Store(near, nil)
+			go p.pour(far, near)
+			go p.pour(near, far)
+		}
+	}()
+	return p
+}
+
+func (p *brittlePath) pour(dst, src net.Conn) {
+	defer dst.Close()
+	defer src.Close()
+	for buf := make([]byte, 1<<16); ; {
+		n, err := src.Read(buf)
+		word := p.fatal.Load()
+		if err != nil || word != nil && bytes.Contains(bytes.ToLower(buf[:n]), []byte(*word)) && p.fatal.CompareAndSwap(word, nil) {
+			return
+		}
+		dst.Write(buf[:n])
+	}
+}
+
+// snap breaks all connections.
+func (p *brittlePath) snap() {
+	for near := range p.open.Range {
+		near.(net.Conn).Close()
+	}
+}

@@ -1,0 +1,95 @@
+// Takes the steps of a watched purchase through a JavaScript library. buyers_test.go describes them.
+
+import { createInterface } from "node:readline";
+
+/**
+ * @typedef {object} Buyer
+ * @property {(key: string) => Promise<unknown>} watch
+ * @property {(key: string) => Promise<unknown>} get
+ * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
+ * @property {(key: string, fan: string) => Promise<unknown>} [buyUnbatched]
+ * @property {() => Promise<unknown>} [unwatch]
+ * @property {() => Promise<unknown>} [nameByHand]
+ */
+
+const [library, address, kind] = process.argv.slice(2);
+const [host, port] = address.split(":");
+const url = `redis://${address}`;
+const ignore = () => {};
+
+/** @type {(name: string | undefined) => Promise<Buyer>} */
+async function openIoredis(connectionName) {
+  /** @type {typeof import("ioredis")} */
+  const { Cluster, Redis } = await import(library);
+  const tutti = kind === "cluster" ? new Cluster([url], { redisOptions: { connectionName } }) : new Redis(url, { connectionName });
+  tutti.on("error", ignore);
+  return {
+    watch: (key) => tutti.watch(key),
+    get: (key) => tutti.get(key),
+    buy: (key, fan) => tutti.multi().set(key, fan).exec(),
+    buyUnbatched: async (key, fan) => {
+      await tutti.multi({ pipeline: false });
+      await tutti.set(key, fan);
+      return tutti.exec();
+    },
+    unwatch: () => tutti.unwatch(),
+    nameByHand: () => tutti.client("SETNAME", "keeps-watch"),
+  };
+}
+
+/** @type {(name: string | undefined) => Promise<Buyer>} */
+async function openNodeRedis(name) {
+  const { createClient, createCluster } = await import("redis");
+  if (kind === "cluster") {
+    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name } }).on("error", ignore).connect();
+    return {
+      watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
+      get: (key) => tutti.get(key),
+      buy: (key, fan) => tutti.multi().set(key, fan).exec(),
+    };
+  }
+  const tutti = await createClient({ url, name }).on("error", ignore).connect();
+  return {
+    watch: (key) => tutti.watch(key),
+    get: (key) => tutti.get(key),
+    buy: (key, fan) => tutti.multi().set(key, fan).exec(),
+    nameByHand: () => tutti.clientSetName("keeps-watch"),
+  };
+}
+
+/** @type {(name: string | undefined) => Promise<Buyer>} */
+async function openGlide(clientName) {
+  const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
+  Logger.init("off");
+  // The default of 250 ms is too short for a busy machine.
+  const options = { addresses: [{ host, port: Number(port) }], clientName, requestTimeout: 5000 };
+  const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
+  return {
+    watch: (key) => tutti.watch([key]),
+    get: (key) => tutti.get(key),
+    buy: (key, fan) =>
+      tutti instanceof GlideClient ? tutti.exec(new Batch(true).set(key, fan), true) : tutti.exec(new ClusterBatch(true).set(key, fan), true),
+  };
+}
+
+const open = { "node-redis": openNodeRedis, "valkey-glide": openGlide }[library] ?? openIoredis;
+/** @type {Buyer} */
+let buyer;
+
+/** @type {(step: string, fan: string, key: string) => Promise<unknown>} */
+async function take(step, fan, key) {
+  if (step === "open") {
+    buyer = await open(key);
+    return null;
+  }
+  const method = /** @type {keyof Buyer} */ (step === "browse" ? "get" : step);
+  const reply = await buyer[method]?.(key, fan);
+  return step.startsWith("buy") ? reply !== null : reply;
+}
+
+for await (const line of createInterface(process.stdin)) {
+  const [step, fan, key] = line.split(" ");
+  const result = await take(step, fan, key).then((reply) => ({ reply }), (error) => ({ error: error.message }));
+  console.log(JSON.stringify(result));
+}
+process.exit();

@@ -1,0 +1,55 @@
+"""Takes the steps of a watched purchase through redis-py. buyers_test.go describes them."""
+
+import json
+import logging
+import sys
+from typing import Any, Optional
+
+import redis
+
+
+class Buyer:
+    """One client, on which each fan has a pipeline of her own."""
+
+    def __init__(self, address: str, kind: str, name: Optional[str]) -> None:
+        client: Any = redis.RedisCluster if kind == "cluster" else redis.Redis
+        self.tutti = client.from_url(f"redis://{address}", decode_responses=True, client_name=name)
+        self.pipelines: dict[str, Any] = {}
+
+    def watch(self, fan: str, key: str) -> None:
+        pipeline = self.tutti.pipeline(transaction=True)
+        pipeline.watch(key)
+        self.pipelines[fan] = pipeline
+
+    def get(self, fan: str, key: str) -> Any:
+        return self.pipelines[fan].get(key)
+
+    def browse(self, _fan: str, key: str) -> Any:
+        return self.tutti.get(key)
+
+    def buy(self, fan: str, key: str) -> bool:
+        if fan not in self.pipelines:
+            return False  # The exception of watch() has ended her attempt.
+        with self.pipelines.pop(fan) as pipeline:
+            pipeline.multi()
+            pipeline.set(key, fan)
+            return bool(pipeline.execute())
+
+
+def main() -> None:
+    logging.disable()
+    address, kind = sys.argv[1:]
+    for line in sys.stdin:
+        step, fan, *keys = line.split()
+        result: dict[str, Any] = {}
+        try:
+            if step == "open":
+                buyer = Buyer(address, kind, keys[0] if keys else None)
+            else:
+                result["reply"] = getattr(buyer, step)(fan, *keys)
+        except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+            result["error"] = str(error)
+        print(json.dumps(result), flush=True)
+
+
+main()

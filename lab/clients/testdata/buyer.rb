@@ -1,0 +1,24 @@
+# Takes the steps of a watched purchase through redis-rb. buyers_test.go describes them.
+
+require "json"
+require "redis"
+
+address, kind = ARGV
+url = "redis://#{address}"
+tutti = nil
+$stdout.sync = true
+$stdin.each_line do |line|
+  step, fan, key = line.split
+  reply =
+    case step
+    when "open"
+      tutti = kind == "cluster" ? Redis.new(cluster: [url], id: key) : Redis.new(url: url, id: key)
+      nil
+    when "watch" then tutti.watch(key)
+    when "get", "browse" then tutti.get(key)
+    when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
+    end
+  puts({ reply: reply }.to_json)
+rescue Redis::BaseError => e
+  puts({ error: e.message }.to_json)
+end

@@ -1083,6 +1083,15 @@ func init() {
 		// Clocks.
 		"ahead":  wrongClocks(time.Hour),
 		"behind": wrongClocks(-time.Hour),
+		"nextyear": func(x *X) { // every clock, for long enough that the fleet follows
+			for _, n := range x.nodes {
+				n.afflict(func(f *faults) { f.WallOffset = 365 * 24 * time.Hour })
+			}
+			x.tries("P8")
+			x.in(12000, 12000)
+			x.healHooks()
+			x.wait(12000, 12000)
+		},
 		"skewed": wrongClocks(700 * time.Millisecond),
 
 		// Moves. These need more than five nodes.

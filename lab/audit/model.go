@@ -17,6 +17,19 @@ const (
 	grace = 1000 * ms // how late a timer may be
 )
 
+// latestEnd returns when a key must be gone that was given a duration between two times. Its clock may be 0.04% slow,
+// and may stand still while its ensemble is out.
+func latestEnd(call, end, duration int64) int64 {
+	running := end + duration + duration/2500 + grace
+	for latest := running; ; {
+		later := running + overlap("outage", "", call, latest)
+		if later == latest {
+			return latest
+		}
+		latest = later
+	}
+}
+
 type Outcome int
 
 const (
@@ -106,7 +119,7 @@ func run(s state, o timed) (state, bool) {
 		k := &s.k[i]
 		k.val, k.ver, k.lo, k.hi, wrote[i] = v, -1, 0, 0, true
 		if px > 0 {
-			k.lo, k.hi = o.Call+px*ms, o.end+px*ms+grace
+			k.lo, k.hi = o.Call+px*ms, latestEnd(o.Call, o.end, px*ms)
 		}
 	}
 	keep := func(i int, v int64, timer key) { put(i, v, 0); s.k[i].lo, s.k[i].hi = timer.lo, timer.hi }
@@ -355,7 +368,7 @@ func blame(ops []*Op, lastRead int64) (ids, why string) {
 		rules
 	}{
 		{"P10", "a hold did not end whole", rules{torn: true}},
-		{"P9", "a key outlived its time by over 1 s", rules{late: true}},
+		{"P9", "a key outlived its time by over 1 s, outages apart", rules{late: true}},
 		{"P33", "a write applied after its sender's hang-up", rules{unsettled: unsettled("direct", HungUp)}},
 		{"P47", "a write applied over 1.5 s after its sender's hang-up", rules{unsettled: unsettled("gateway", HungUp)}},
 		{"B3 P30", "a TIMEOUT was not final", rules{unsettled: unsettled("direct", Final)}},

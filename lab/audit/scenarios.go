@@ -57,7 +57,7 @@ var scenarios = []scenario{
 	{name: "slow", nodes: 5, ens: 32, hooks: true, ease: 2,
 		episodes: "late thin slowdisk lossy starved pauses"},
 	{name: "clocks", nodes: 5, ens: 32, hooks: true, ease: 1,
-		episodes: "ahead+apart behind+apart skewed+kill2 ahead+powercut behind+prefer resume"},
+		episodes: "ahead+apart behind+apart skewed+kill2 ahead+powercut behind+prefer nextyear resume"},
 	{name: "gateways", nodes: 5, ens: 32, hooks: true, tokens: true, ease: 1, tls: true,
 		episodes: "gatewaykill gatewayterm gatewayfreeze gatewayfreeze+kill gatewayfreeze+prefer gatewaykill+freeze slowsyncs+gatewaykill slowsyncs+gatewayfreeze slowsyncs+gatewayterm slowsyncs+term killall"},
 	{name: "hoarders", nodes: 5, ens: 32, ease: 2, flags: "--memory-limit 64MiB", disk: "600m",

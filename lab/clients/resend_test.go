@@ -141,7 +141,7 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 		outcome := n.fate(req.Slot)
 		if outcome == kv.Done || outcome == kv.Unknown {
 			var tx kv.Txn
-			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: 1_800_000_000_000_000})
+			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: kv.Times{Wall: 1_800_000_000_000_000}})
 			req.Op.Run(&tx)
 			for _, change := range tx.Changes() {
 				n.table.Apply(change)

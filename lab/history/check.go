@@ -28,8 +28,10 @@ const (
 type Options struct {
 	// Early is how much too soon a timer may fire: zero, unless clocks run at different rates.
 	Early time.Duration
-	// Late is how long a key may outlive its timer; by default, the one second that is promised.
-	Late time.Duration
+	// Late is how long a key may outlive its timer; by default, the one second that is promised. A duration
+	// may also last 0.04% longer, and stand still during Outages, of which only From and To count.
+	Late    time.Duration
+	Outages []Outage
 	// UnderWay is how long reads may miss a write whose timer has started, while it is being
 	// committed; by default, the 1.5 s within which a request is answered at default settings.
 	UnderWay time.Duration
@@ -49,6 +51,7 @@ type Options struct {
 func Check(ops []*Op, o Options) Verdicts {
 	o.Late, o.Patience = cmp.Or(o.Late, time.Second), cmp.Or(o.Patience, time.Minute)
 	o.UnderWay = cmp.Or(o.UnderWay, 1500*time.Millisecond)
+	o.Outages = slices.SortedFunc(slices.Values(o.Outages), func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
 	j := newJudge()
 	j.count(ops)
 	for _, t := range timelines(ops, o.Early) {

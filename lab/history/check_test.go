@@ -227,6 +227,26 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestOnlyDurationsStandStillDuringAnOutage(t *testing.T) {
+	outages := []Outage{{From: 9000 * ms, To: 20_000 * ms}, {From: 500 * ms, To: 3000 * ms}, {From: 2000 * ms, To: 4000 * ms}}
+	for name, c := range map[string]struct {
+		write  Access
+		seenAt time.Duration
+		sound  bool
+	}{
+		"a duration, in time":     {hold("a", "ann", 100), 4600, true},
+		"a duration, too late":    {hold("a", "ann", 100), 4602, false},
+		"a long one, in time":     {hold("a", "ann", 600_000), 615_740, true},
+		"a long one, too late":    {hold("a", "ann", 600_000), 615_742, false},
+		"a time of day, too late": {until("a", "ann", 100), 1400, false},
+	} {
+		ops := []*Op{op(0, 1, Done, c.write), op(c.seenAt, c.seenAt+1, Done, saw("a", "ann"))}
+		if err := Check(ops, Options{Outages: outages}).Err(); (err == nil) != c.sound {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestRunningOutOfTimeIsNoPass(t *testing.T) {
 	var ops []*Op
 	for i := range 40 {

@@ -299,6 +299,20 @@ func (r rules) change(s state, c *cell, a *Access, op *Op) bool {
 	return op.Version == 0 || c.learn(op.Version)
 }
 
+// slowestClock is the most that a duration may be stretched: by one part in so many.
+const slowestClock = 2500
+
+// afterOutages puts off the end of a duration by every outage that comes while it runs. Outages may overlap.
+func (r rules) afterOutages(start, end time.Duration) time.Duration {
+	for _, o := range r.Outages {
+		if o.From < end && o.To > start {
+			end += o.To - max(o.From, start)
+			start = o.To
+		}
+	}
+	return end
+}
+
 func (r rules) newTimer(a *Access, op *Op, stampedFrom time.Duration) timer {
 	if a.TTL == 0 {
 		return timer{}
@@ -310,6 +324,9 @@ func (r rules) newTimer(a *Access, op *Op, stampedFrom time.Duration) timer {
 	t := timer{setBy: op, ttl: a.TTL, endsAt: a.EndsAt, mayEnd: soonest - r.Early, mustEnd: forever}
 	if op.latest() != forever && r.Late != forever {
 		t.mustEnd = latest + r.Late
+		if a.EndsAt == 0 {
+			t.mustEnd = r.afterOutages(op.Start, t.mustEnd+a.TTL/slowestClock)
+		}
 	}
 	if r.keysEndApart {
 		t.key = a.Key

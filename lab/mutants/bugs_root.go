@@ -73,8 +73,6 @@ var rootBugs = []mutant{
 		[]edit{{"protocol/ensemble", "!p.leader.Less(p.rumour) && p.members.Has(p.heir)", "true"}}},
 	{"endless-round-of-ticks", "a node ticks all its peers in one hold of its lock",
 		[]edit{{"protocol/core", "c.cfg.Clock.Now().Sub(now) >= longestRound", "false"}}},
-	{"lost-time-left-to-ticks", "a leader that does not tick while the time is withdrawn ends its holds by the corrected one",
-		[]edit{{"protocol/core", "if news.told && !told {", "if false {"}}},
 	{"stalled-move-passed-round", "leaders pass a move that stands still round, and none waits long enough to report it",
 		[]edit{{"protocol/ensemble", "if p.reachedUnder == p.View.Version {", "if false {"}}},
 	{"refounding-keeps-version", "a founding view is given another list under the same version",

@@ -5,7 +5,7 @@ var watchBugs = []mutant{
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",
 		[]edit{{"protocol/ensemble", "l.feed.Commit(l.committed)", "l.feed.Commit(l.committed + 1)"}}},
 	{"watch-snapshot-too-soon", "a snapshot that holds uncommitted writes passes for the committed state",
-		[]edit{{"protocol/ensemble", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq)", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, l.committed)"}}},
+		[]edit{{"protocol/ensemble", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq,", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, l.committed,"}}},
 	{"watch-without-lease", "a leader without a lease starts a watch",
 		[]edit{{"protocol/ensemble", "if !p.serving(p.env.Clock()) {", "if p.lead == nil {"}}},
 	{"mark-without-lease", "a leader without a lease tells subscribers that they are up to date",

@@ -19,6 +19,7 @@ var catalog = slices.Concat(
 	progressBugs,
 	replyBugs,
 	timeBugs,
+	elapsedBugs,
 	rootBugs,
 	historyBugs,
 	commandBugs,

@@ -49,6 +49,7 @@ type request struct {
 	expect   []kv.Seq
 	value    []byte
 	ttl      time.Duration
+	timer    timerKind
 	// mayPass is set if it comes from a connection with no write outstanding.
 	mayPass bool
 	// hangsUp is set if it comes from a stock client, which sends no deadline and times out by
@@ -68,8 +69,10 @@ type request struct {
 	seenValues []int
 	version    kv.Seq
 	ranAt      time.Duration
-	wrote      bool
-	receipts   map[int]kv.Seq
+	// clockLost is timekeeping.lost as of then.
+	clockLost time.Duration
+	wrote     bool
+	receipts  map[int]kv.Seq
 
 	node *node
 	link clientLink
@@ -99,7 +102,9 @@ func receiptName(id int) []byte { return binary.BigEndian.AppendUint32([]byte{'r
 // Run implements kv.Op.
 func (r *request) Run(tx *kv.Txn) {
 	r.seen, r.left, r.seenValues, r.version = r.seen[:0], r.left[:0], r.seenValues[:0], tx.Version()
-	r.ranAt = r.node.w.now
+	w, l := r.node.w, r.node.w.ledger(r.ensemble)
+	w.noteLag(r.node, l)
+	r.ranAt, r.clockLost = w.now, l.lost
 	entries := r.look(tx)
 	for _, e := range entries {
 		writer := 0
@@ -119,11 +124,7 @@ func (r *request) Run(tx *kv.Txn) {
 			tx.Replace(keyName(key), r.value, entries[i])
 			r.left = append(r.left, r.version)
 		default:
-			var expiry kv.Wall
-			if r.ttl != 0 {
-				expiry = tx.Now() + kv.Wall(r.ttl.Microseconds())
-			}
-			tx.Set(keyName(key), r.value, expiry)
+			tx.Set(keyName(key), r.value, r.stamp(tx))
 			r.left = append(r.left, r.version)
 		}
 	}
@@ -214,6 +215,9 @@ func (w *world) shop() {
 		}
 		r := w.newRequest(n, id, a, w.rand.Perm(w.keys)[:1+w.rand.IntN(min(w.keys, 3))]...)
 		r.mayPass = r.id%2 == 0
+		if a == hold {
+			r.timer = pick(w.rand, duration, duration, duration, duration, date, oldTimer)
+		}
 		r.keepsTimers = w.holds && a != hold && r.id%7 < 2
 		if w.holds && a == get && r.id%5 == 0 {
 			r.lens = lens(r.id / 5 % int(lenses))
@@ -232,7 +236,7 @@ func (w *world) shop() {
 		}
 		w.send(r, delay, timeout)
 		if a == hold && w.chance(0.3) {
-			w.after(delay+r.ttl, func() { w.watchEnd(r) })
+			w.after(delay+longest(r.ttl), func() { w.watchEnd(r) })
 		}
 	}
 }
@@ -251,8 +255,8 @@ func (w *world) settleDoubt(write *request) {
 	w.send(r, w.upTo(w.latency), 0)
 }
 
-// watchEnd looks at a hold's keys one by one, from when its time is up until the next leader's
-// allowance for skew would be over. Often the leader is struck as soon as the first has been looked
+// watchEnd looks at a hold's keys one by one, for half a second from when its time is up.
+// Often the leader is struck as soon as the first has been looked
 // at. Faults and requests at random times would seldom meet there.
 func (w *world) watchEnd(hold *request) {
 	if !hold.done() || hold.left[0] != hold.version {
@@ -275,7 +279,7 @@ func (w *world) watchEnd(hold *request) {
 		}
 	})
 	for range 3 {
-		w.after(w.upTo(time.Duration(kv.SkewAllowance)*time.Microsecond), func() { look(pick(w.rand, hold.keys...)) })
+		w.after(w.upTo(time.Second/2), func() { look(pick(w.rand, hold.keys...)) })
 	}
 }
 

@@ -29,6 +29,8 @@ type clock struct {
 	step, bias time.Duration
 	// steadyDrift is -1 or 1: the steady clock is as slow, or as fast, as it may be.
 	steadyDrift time.Duration
+	// stalled is how long the oscillator has stood still.
+	stalled time.Duration
 	// interrupt, if set, happens once, between the next reading of the clock and its use.
 	interrupt func()
 }
@@ -49,12 +51,23 @@ func (c *clock) Now() mono.Time {
 	return now
 }
 
+func (c *clock) steady() time.Duration { return c.w.now + c.w.now*c.steadyDrift/(mono.DriftDivisor+1) }
+
+// oscillator trails the steady clock by anything up to the most that it may.
+func (c *clock) oscillator() time.Duration { return (c.steady() - c.stalled).Truncate(mono.Trail) }
+
+// Awake implements core.Clock.
+func (c *clock) Awake() (mono.Time, time.Duration) {
+	oscillator := c.oscillator()
+	return c.Now(), oscillator
+}
+
 // Read implements core.Clock.
 func (c *clock) Read() wallclock.Reading {
-	now := c.w.now
+	steady := c.steady()
 	return wallclock.Reading{
 		Now:    c.Now(),
-		Steady: now + now*c.steadyDrift/(wallclock.DriftDivisor+1),
+		Steady: steady,
 		System: c.w.timeOfDay() + kv.Wall((c.step + c.bias).Microseconds()),
 	}
 }
@@ -95,6 +108,26 @@ func (w *world) timeOfDay() kv.Wall { return dawn + kv.Wall(w.now.Microseconds()
 
 // second returns the true Unix second.
 func (w *world) second() uint32 { return uint32(w.timeOfDay() / 1e6) }
+
+// scrambleClocks sets every system clock, again and again until the storm ends: to one wrong time, or each to its own.
+func (w *world) scrambleClocks() {
+	const year = 365 * 24 * time.Hour
+	w.anyTime = true
+	scramble := func() {
+		w.note(nil, "every clock jumps")
+		draw := func() time.Duration {
+			return w.upTo(2*year) >> pick(w.rand, 0, 0, 12, 24) * pick[time.Duration](w.rand, -1, 1)
+		}
+		shared, alike := draw(), w.chance(0.6)
+		for _, n := range w.nodes {
+			if n.clock.step = shared; !alike {
+				n.clock.step = draw()
+			}
+		}
+	}
+	scramble()
+	w.every(w.storm/3, scramble)
+}
 
 // stepClock sets one node's time of day wrong for a while.
 func (n *node) stepClock() { n.w.mislead([]*node{n}) }
@@ -188,12 +221,17 @@ func (n *node) outvoted() bool {
 // checkTime holds the time that a node tells against the true one, which no node can read.
 func (w *world) checkTime(n *node) {
 	// A fleet that shrinks under wrong clocks leaves what is assumed, so they are set right first.
-	if w.misleads && n.outvoted() {
+	if w.misleads && !w.anyTime && n.outvoted() {
 		for _, o := range w.nodes {
 			o.clock.step = 0
 		}
 	}
 	w.compareTime(n, w.timeOfDay())
+}
+
+// knowsTrueTime reports whether a node knows the time, and is right.
+func (n *node) knowsTrueTime() bool {
+	return microseconds(n.core.TimeOfDay()-n.w.timeOfDay()).Abs() <= wallclock.MaxError
 }
 
 func (w *world) compareTime(n *node, truth kv.Wall) {

@@ -46,11 +46,16 @@ func reboot(nodes ...*node) {
 }
 
 // holdFor asks the leader for a hold on key 0, and reports whether it was won.
-func (s *story) holdFor(ttl time.Duration) bool {
+func (s *story) holdFor(ttl time.Duration) bool { return s.holdWith(duration, ttl) }
+
+// holdUntil is holdFor with a time of day, which is so far ahead.
+func (s *story) holdUntil(ttl time.Duration) bool { return s.holdWith(date, ttl) }
+
+func (s *story) holdWith(timer timerKind, ttl time.Duration) bool {
 	s.await("there is a leader", func() bool { return s.leader(0) != nil })
 	r := s.newRequest(s.leader(0), 0, hold, 0)
 	r.expect[0] = 0
-	r.ttl = ttl
+	r.timer, r.ttl = timer, ttl
 	s.send(r, 0, 0)
 	s.await("the hold is answered", func() bool { return r.ended != 0 })
 	return r.done() && r.wrote && r.left[0] == r.version
@@ -89,15 +94,15 @@ func TestWrongClocksCutOffTogether(t *testing.T) {
 						s.pass(censusTime)
 						s.require(wrong[0].core.Status().Clock.SystemError/by >= 0, "the error has the wrong sign")
 						s.require(wrong[0].core.Status().Clock.SystemError != 0, "the wrong clock is not noticed")
-						s.require(s.holdFor(10*time.Minute), "a quorum with wrong clocks grants no hold")
-						s.require(!s.holdFor(time.Minute), "a second fan wins the seat in the partition")
+						s.require(s.holdUntil(10*time.Minute), "a quorum with wrong clocks grants no hold")
+						s.require(!s.holdUntil(time.Minute), "a second fan wins the seat in the partition")
 
 						reboot(wrong...)
 						s.never(30, "a minority knows the time by itself", func() bool { return slices.ContainsFunc(wrong, (*node).knowsTime) })
 						s.mend(cut)
 						s.require(s.within(s.lease, s.allKnowTime), "the time does not come back within a lease")
 						s.pass(s.leases(10))
-						s.require(!s.holdFor(time.Minute), "a second fan wins the seat after the partition")
+						s.require(!s.holdUntil(time.Minute), "a second fan wins the seat after the partition")
 						setClocks(0, wrong...)
 						s.recoverAndAudit()
 					})
@@ -118,12 +123,12 @@ func TestTwoWrongClocksCannotOutvoteTheThirdOfAQuorum(t *testing.T) {
 			s.pass(censusTime)
 			setClocks(by, s.nodes[:2]...)
 			s.pass(2 * censusTime)
-			s.require(s.holdFor(10*time.Minute), "the quorum grants no hold")
+			s.require(s.holdUntil(10*time.Minute), "the quorum grants no hold")
 			for _, c := range cuts {
 				s.mend(c)
 			}
 			s.pass(2 * censusTime)
-			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
+			s.require(!s.holdUntil(time.Minute), "a second fan wins the seat")
 			setClocks(0, s.nodes...)
 			s.recoverAndAudit()
 		})
@@ -265,7 +270,7 @@ func TestTheTimeIsCarriedUntilDriftHasUsedUpTheError(t *testing.T) {
 	})
 }
 
-func TestHoldsGoOnWithoutTheRoot(t *testing.T) {
+func TestTheTimeIsKeptWithoutTheRoot(t *testing.T) {
 	t.Parallel()
 	p := calm(5, 1)
 	p.lease = 5 * time.Second
@@ -275,12 +280,11 @@ func TestHoldsGoOnWithoutTheRoot(t *testing.T) {
 		s.move(0, other)
 		s.root().crash()
 		s.pass(20 * time.Minute)
-		s.require(s.holdFor(time.Minute), "no hold is granted")
+		s.require(other.knowsTime(), "the time is given up")
 	})
 }
 
-// A time daemon that follows a wrong server slews the monotonic clock too. The time that the node
-// tells must then be corrected again and again, and no correction may shorten a hold.
+// The time that the node tells must be corrected again and again.
 func TestCorrectionsOfASlewedClockShortenNoHold(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
@@ -323,32 +327,8 @@ type opFunc func(*kv.Txn)
 
 func (f opFunc) Run(tx *kv.Txn) { f(tx) }
 
-// A script reads the time long before its write starts. If the time has been put forward in between,
-// its timer would pass for one of the present clock's, and end early by that much.
-func TestADraftDoesNotOutliveACorrectionOfTheTime(t *testing.T) {
-	t.Parallel()
-	onStage(t, 3, 3, func(s *story, cast []*node) {
-		leader := cast[0]
-		peek := func(op kv.Op) { leader.core.Read(0, new(kv.Txn), op) }
-		ahead := func() kv.Wall { return leader.core.TimeOfDay() - kv.Wall(leader.clock.Now()/1000) }
-		leader.clock.setDrift(-maxDrift)
-		// The first correction may also move Inherited. The second, with no write between, does not.
-		for range 2 {
-			var draft kv.Draft
-			s.require(draft.Start(peek), "%v does not lead", leader)
-			draft.Set([]byte("seat"), nil, draft.Now()+60_000_000)
-			before := ahead()
-			s.await("the time is put forward", func() bool { return leader.serves(0) && ahead() > before+1000 })
-			peek(opFunc(func(tx *kv.Txn) {
-				s.require(!draft.ApplyTo(tx), "a timer from before the correction is accepted")
-			}))
-		}
-		leader.clock.setDrift(0)
-	})
-}
-
 // All five peers are back after a power cut, but most of the fleet is not, so nobody knows the time.
-func TestAHoldThatCannotStartHoldsUpNoOtherRequest(t *testing.T) {
+func TestARequestThatNeedsTheTimeHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	tell(t, calm(11, 1), func(s *story) {
 		s.settle()
@@ -356,10 +336,11 @@ func TestAHoldThatCannotStartHoldsUpNoOtherRequest(t *testing.T) {
 		s.move(0, peers...)
 		s.powerCut(s.nodes, s.nodesWhere(func(n *node) bool { return !ids(peers...).Has(n.id) })...)
 		leader := s.awaitLeader()
-		refused := s.start(leader, hold, 0)
+		s.require(s.holdUntil(time.Minute), "the key is not set")
+		refused := s.start(leader, get, 0)
 		s.pass(time.Millisecond)
 		read := s.call(leader, 0, get, 1)
-		s.require(refused.outcome == kv.Electing, "the hold is %s", outcomeNames[refused.outcome])
-		s.require(read.done() && read.endedAt == read.beganAt, "a read waits %v behind the hold", read.endedAt-read.beganAt)
+		s.require(refused.outcome == kv.Electing, "the read of a key with a date is %s", outcomeNames[refused.outcome])
+		s.require(read.done() && read.endedAt == read.beganAt, "a read waits %v behind it", read.endedAt-read.beganAt)
 	})
 }

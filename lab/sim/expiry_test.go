@@ -46,7 +46,7 @@ func TestAHoldEndsWholeThroughAChangeOfLeader(t *testing.T) {
 			onStage(t, 3, 3, func(s *story, cast []*node) {
 				const ttl = 50 * time.Millisecond
 				s.holdPair(cast[0], ttl)
-				s.pass(ttl)
+				s.pass(longest(ttl))
 				s.require(!s.sees(cast[0], l, 0), "the hold outlives its time")
 				cast[0].crash()
 				next := s.successor(cast[0])
@@ -68,7 +68,7 @@ func TestAHoldIsNotSeenEndedUntilThatIsCommitted(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = 50 * time.Millisecond
 		s.holdPair(cast[0], ttl)
-		s.pass(ttl)
+		s.pass(longest(ttl))
 		lost := s.drop(all(messages, from(cast[0])))
 		s.start(cast[0], get, 0)
 		s.pass(time.Millisecond)
@@ -84,17 +84,15 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl = time.Second
 		heir := cast[1]
+		began := s.now
 		s.holdPair(cast[0], ttl)
-		end := s.now + ttl
-		// The heir cannot know how far its time is ahead of the one that stamped the hold.
-		allowanceEnds := end + time.Duration(kv.SkewAllowance)*time.Microsecond - 10*time.Millisecond
 		s.handOver(heir)
 		rewrite := s.newRequest(heir, 0, set, 0)
 		rewrite.keepsTimers = true
 		s.finishRequest(rewrite)
 
 		const short = 20 * time.Millisecond
-		for s.now < end+maxLateness {
+		for s.now < began+ttl+short {
 			submit(heir, bulk{count: 1, ttl: short}, map[kv.Outcome]int{})
 			s.pass(short - time.Millisecond)
 			s.require(s.countBulk(heir, 1) == 1, "a short timer ends early")
@@ -102,16 +100,16 @@ func TestANewLeadersTimersAreExactAndEndNoOthers(t *testing.T) {
 			s.require(s.countBulk(heir, 1) == 0, "a short timer ends late")
 			read := s.call(heir, 0, get, 0, 1)
 			whole := read.seen[0] != 0 && read.seen[1] != 0
-			s.require(whole || s.now >= allowanceEnds, "the inherited hold ends %v before its skew allowance", allowanceEnds-s.now)
+			s.require(whole || s.now >= began+ttl, "the inherited hold ends %v early", began+ttl-s.now)
 		}
-		s.require(!s.sees(heir, byName, 0), "the inherited hold never ends")
+		s.require(!s.sees(heir, byName, 0), "the inherited hold ends late")
 	})
 }
 
-func TestLatenessDoesNotAddUpOverChangesOfLeader(t *testing.T) {
+func TestHandoversMakeAHoldLittleLater(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
-		const ttl = 2 * time.Second
+		const ttl, maxLateness = 2 * time.Second, 10 * time.Millisecond
 		s.holdPair(cast[0], ttl)
 		end := s.now + ttl
 		for turn := 1; s.now < end+maxLateness; turn++ {
@@ -125,7 +123,7 @@ func TestLatenessDoesNotAddUpOverChangesOfLeader(t *testing.T) {
 			s.call(leader, 0, get, 0, 1)
 			s.pass(s.lease / 2)
 		}
-		s.require(!s.sees(s.leader(0), byName, 0), "the hold is over a second late")
+		s.require(!s.sees(s.leader(0), byName, 0), "the hold is late")
 	})
 }
 
@@ -164,12 +162,13 @@ func TestAHalfSweptHoldStaysEndedThroughRepair(t *testing.T) {
 		s.drop(all(kind(ensemble.Poll), from(witness)))
 		s.await("the sweep has begun", func() bool { return witness.peer(0).Keys.ClientKeys() < keys })
 		leader.crash()
-		allowanceEnds := s.now + time.Duration(kv.SkewAllowance)*time.Microsecond
 		s.await("the peer that is behind leads", func() bool { return heir.serves(0) })
 		s.require(heir.peer(0).Keys.ClientKeys() > keys/2, "the sweep was not cut short")
-		present := s.countBulk(heir, keys)
-		s.require(s.now < allowanceEnds-ttl/2, "the election took so long that the keys would have ended anyway")
-		s.require(present == 0, "%d of the hold's %d keys are left", present, keys)
+		// Its own clock would end them too, so only the horizon can show that they have ended already.
+		stored := heir.peer(0).Keys.Snapshot()
+		for e := range stored.All() {
+			s.require(e.Expiry == 0 || !stored.Present(e), "the key %q is left of the hold", e.Key)
+		}
 		s.cuts = nil
 	})
 }

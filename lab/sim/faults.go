@@ -35,6 +35,9 @@ var faults = map[string]func(*node){
 func (w *world) suffer() {
 	w.pass(w.calmFirst)
 	w.stormy, w.ambushes = true, 12
+	if w.wildClocks {
+		w.scrambleClocks()
+	}
 	w.every(w.requestGap, w.shop)
 	w.every(w.taskGap, w.operate)
 	if w.resumeAfter != 0 && w.chance(0.5) {

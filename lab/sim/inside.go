@@ -43,6 +43,7 @@ func (w *world) checkStep(n *node) {
 			w.checkElection(n, l.id)
 		}
 		w.checkMark(n, l)
+		w.checkElapsed(n, l)
 		w.checkNewProof(n, l)
 		n.noteProof(l.id)
 		w.checkBinding(n, l)
@@ -50,6 +51,7 @@ func (w *world) checkStep(n *node) {
 		w.checkCommit(n, l)
 		if n.serves(l.id) {
 			w.checkLease(n, l)
+			w.noteLag(n, l)
 		}
 	}
 }

@@ -191,9 +191,27 @@ func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
 	knownbug.Expect(t, "A14", failure)
 }
 
-// In this seed links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
-// It gives way, but too late for the seeds' bound on an outage.
-func TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate(t *testing.T) {
+// Links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
+func TestKnownR7ALeaderThatIsStuckJustAfterACongestionGivesWayLate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "R7", Run(2027724455, nil).Err)
+	var failure error
+	onFive(t, func(s *story, cast []*node) {
+		stuck := s.drop(all(data, from(cast[0])))
+		for _, n := range cast {
+			lags["thin link with a fair queue"](n)
+		}
+		submit(cast[0], bulk{count: 1, value: make([]byte, 64<<10)}, map[kv.Outcome]int{})
+		s.pass(s.leases(5))
+		for _, n := range cast {
+			n.limp = limp{}
+		}
+		healedAt := s.now
+		s.successor(cast[0])
+		if took := s.now - healedAt; took > 2*time.Second {
+			failure = fmt.Errorf("the next leader came %v after the links had healed", took)
+		}
+		s.mend(stuck)
+		s.sitOutProbations()
+	})
+	knownbug.Expect(t, "R7", failure)
 }

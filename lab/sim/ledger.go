@@ -10,6 +10,7 @@ import (
 
 // ledger is what the checkers know of one ensemble.
 type ledger struct {
+	timekeeping
 	// digests has the state that each mark has been seen to name.
 	digests map[ensemble.Mark]kv.Digest
 
@@ -27,6 +28,7 @@ type ledger struct {
 
 // peerLedger is what the checkers know of one node's peer of one ensemble.
 type peerLedger struct {
+	clock clockCopy
 	// mark is the last that it was seen to have.
 	mark ensemble.Mark
 

@@ -19,9 +19,9 @@ type bulk struct {
 }
 
 func (b bulk) Run(tx *kv.Txn) {
-	var expiry kv.Wall
+	var expiry kv.Timer
 	if b.ttl != 0 {
-		expiry = tx.Now() + kv.Wall(b.ttl.Microseconds())
+		expiry = tx.After(b.ttl.Microseconds())
 	}
 	for i := range b.count {
 		tx.Set(binary.BigEndian.AppendUint32([]byte{'b'}, uint32(b.first+i)), b.value, expiry)
@@ -66,7 +66,7 @@ func TestSweepFreesHoldsThatNobodyAsksFor(t *testing.T) {
 	})
 }
 
-func TestSweepGivesInheritedHoldsTheSkewAllowance(t *testing.T) {
+func TestPromptSweepsEndNoInheritedHoldEarly(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const ttl, step = 5 * time.Second, 10 * time.Millisecond
@@ -75,7 +75,7 @@ func TestSweepGivesInheritedHoldsTheSkewAllowance(t *testing.T) {
 		submit(cast[0], bulk{first: 1, count: 10, ttl: ttl}, map[kv.Outcome]int{})
 		s.pass(step)
 		cast[0].crash()
-		for waited := step; waited < ttl+time.Duration(kv.SkewAllowance)*time.Microsecond; waited += step {
+		for waited := step; waited < ttl; waited += step {
 			// A read that meets an expired key makes sweeps prompt. Otherwise they would come too late to show anything.
 			switch waited {
 			case ttl - time.Second:

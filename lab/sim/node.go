@@ -131,7 +131,7 @@ func (n *node) serves(id quorum.EnsembleID) bool {
 	if p == nil || p.Committed().IsZero() {
 		return false
 	}
-	_, serving := p.Inspect(n.clock.Now(), 0)
+	_, serving := p.Inspect(ensemble.Instant{Now: n.clock.Now()})
 	return serving
 }
 

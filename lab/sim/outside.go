@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -170,9 +169,6 @@ func (a *audit) matches(r *request, state []*request) bool {
 	return a.brokenTimer(r, state) == ""
 }
 
-// maxLateness is how long a hold may outlive its time.
-const maxLateness = time.Second
-
 // brokenTimer names the promise about timers that a request has broken if it saw a state, if any.
 // Sweeps leave no receipts, so a hold may be absent once its time is up; but then all of it must
 // be absent, and stay so.
@@ -182,8 +178,9 @@ func (a *audit) brokenTimer(r *request, state []*request) string {
 		if hold == nil {
 			continue
 		}
+		soonest, latest := a.w.span(hold, r)
 		if r.seen[i] == 0 {
-			if r.endedAt < hold.ranAt+shortest(hold.ttl) {
+			if r.endedAt < soonest {
 				return "early expiry"
 			}
 			continue
@@ -191,7 +188,7 @@ func (a *audit) brokenTimer(r *request, state []*request) string {
 		if shown := a.endShownBy[hold]; shown != nil && shown.ended < r.began {
 			return "hold outlives its end"
 		}
-		if r.beganAt > hold.ranAt+longest(hold.ttl)+maxLateness {
+		if r.beganAt > latest {
 			return "late expiry"
 		}
 		for j, other := range r.keys {
@@ -202,12 +199,6 @@ func (a *audit) brokenTimer(r *request, state []*request) string {
 	}
 	return ""
 }
-
-// longest returns how long a time to live lasts on the slowest clock.
-func longest(ttl time.Duration) time.Duration { return ttl * 1000 / (1000 - maxDrift) }
-
-// shortest returns how long a time to live lasts on the fastest clock.
-func shortest(ttl time.Duration) time.Duration { return ttl*1000/(1000+maxDrift) - 5*time.Microsecond }
 
 // diagnose names the promise that a request which fits no state has broken.
 func (a *audit) diagnose(r *request, first int) string {

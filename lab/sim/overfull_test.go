@@ -15,7 +15,7 @@ type oldHold struct{}
 
 func (oldHold) Run(tx *kv.Txn) {
 	timer := (tx.Now()+kv.Wall(time.Hour.Microseconds()))&^3 + 2
-	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Expiry: timer})
+	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Expiry: kv.Timer(timer)})
 }
 
 func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) {

@@ -35,6 +35,8 @@ type params struct {
 	inOrder                       bool
 	loss, duplication, straggling float64
 	drift                         bool
+	// wildClocks sets every system clock at random during the storm. Nothing is then promised of when dates end.
+	wildClocks bool
 
 	// faults and tasks name the kinds that are turned on.
 	faults, tasks []string
@@ -64,6 +66,7 @@ func drawParams(r *rand.Rand) params {
 	if r.IntN(50) == 0 {
 		p.valueBytes, p.keys, p.ensembles, p.requestGap = 48<<10, 24, 1, p.storm/50
 	}
+	p.wildClocks = r.IntN(2) == 0
 	p.faults, p.tasks = some(r, faults), some(r, tasks)
 	return p
 }

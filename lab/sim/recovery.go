@@ -30,6 +30,9 @@ func (w *world) endFaults() {
 	}
 	for _, n := range w.nodes {
 		n.limp = limp{}
+		if w.wildClocks {
+			n.clock.step = 0
+		}
 		n.boot()
 		n.wake()
 		n.step(func() { n.core.SetDiskRoom(room.Plenty) })
@@ -84,6 +87,8 @@ func (w *world) unhealed(mayBeAside func(*node) bool) string {
 			return fmt.Sprintf("%v is still set aside", n)
 		case !n.core.Status().Clock.Known:
 			return fmt.Sprintf("%v does not know the time", n)
+		case w.wildClocks && !n.knowsTrueTime():
+			return fmt.Sprintf("%v still goes by a wrong time", n)
 		case rec.Down:
 			return fmt.Sprintf("%v is recorded as down", n)
 		case n.clock.step != 0 || n.stalledUntil > w.now || n.core.Status().Leaving || n.core.Status().Full:

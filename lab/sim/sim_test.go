@@ -22,6 +22,7 @@ var (
 	seedCount   = flag.Uint64("seeds", 0, "how many seeds to run, instead of the fixed slice")
 	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
 	replaySeed  = flag.Uint64("seed", 0, "a seed for TestReplay to trace")
+	holdSeeds   = flag.Uint64("holds", 0, "how many ten-minute holds to time")
 	traceScript = flag.Bool("story", false, "trace the scripts")
 )
 
@@ -38,7 +39,7 @@ var rare = []string{
 	"still proven after a restart", "disk swapped for one that diverged", "elected without a missing peer",
 	"resuming turned off", "learner promoted", "reboot during a move beside a dead node", "read passes a write",
 	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "command acknowledged", "accept loss", "refound root",
-	"wrong clocks cut off together", "wrong clock restarts", "clocks creep",
+	"wrong clocks cut off together", "wrong clock restarts", "clocks creep", "every clock jumps",
 	"read on the fast path", "hold expired", "hold seen ended under two leaders", "timed-out write took effect", "timed-out write never took effect",
 	"set aside", "found slow", string(requestsLost), string(repliesLost), string(slowLink), string(resetLink),
 	"done", "moved", "electing", "late", "no quorum", "full", "unknown",

@@ -197,12 +197,16 @@ func (s *subscriber) receive(f frame.Frame) {
 }
 
 func entryOf(e frame.Entry) kv.Entry {
-	return kv.Entry{Key: e.Key, Value: e.Value, Version: kv.Seq(e.Version), Expiry: kv.Wall(e.Expiry)}
+	return kv.Entry{Key: e.Key, Value: e.Value, Version: kv.Seq(e.Version), Expiry: kv.Timer(e.Expiry)}
 }
 
 func (s *subscriber) apply(e kv.Entry) {
 	old, present := s.keys[string(e.Key)]
 	if !e.Deletes() {
+		// A write may reach the subscriber late, and the time of day is only a guess while it is unknown.
+		if off := microseconds(kv.Wall(e.Expiry) - s.w.timeOfDay()); e.Expiry != 0 && !s.w.wildClocks {
+			s.w.require(off.Abs() < 2*time.Hour, "%v is told that %q ends in %v", s, e.Key, off)
+		}
 		s.keys[string(e.Key)] = e
 		return
 	}
@@ -301,8 +305,7 @@ func (a *audit) checkStreams(id quorum.EnsembleID) {
 // checkSubscribersArrive checks that once writes have stopped, every subscriber has its leader's state.
 // Nobody reads, so only the leader's own accord ends the last holds.
 func (w *world) checkSubscribersArrive() {
-	const promptly = 100 * time.Millisecond
-	w.pass(w.leases(8) + maxLateness + promptly)
+	w.pass(w.leases(8) + time.Second + 100*time.Millisecond)
 	// A move or a handover that the root had put off may have begun meanwhile.
 	w.settle()
 	for _, s := range w.subscribers {

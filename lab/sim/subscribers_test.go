@@ -103,7 +103,7 @@ func TestAWatchedSnapshotLeavesOutWhatHasEnded(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.holdPair(cast[0], time.Second)
-		s.pass(time.Second)
+		s.pass(longest(time.Second))
 		s.require(!s.sees(cast[0], byName, 0), "the hold outlives its time")
 		_, stored := cast[0].peer(0).Keys.Get(keyName(1))
 		s.require(stored, "the hold was swept too soon for this script")

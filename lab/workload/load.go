@@ -166,6 +166,10 @@ func (l *Load) Audit(ctx context.Context) history.Verdicts {
 	inParallel(l.probes, func(tag string) {
 		_, _ = l.Insist(ctx, func() Command { return Put(tag+"last", l.Unique("p")) })
 	})
+	// An ensemble's elapsed clock may stand still while it is out. The checker's own second covers a failover.
+	for _, gap := range l.Gaps(time.Second, since) {
+		l.rules.Outages = append(l.rules.Outages, history.Outage{From: gap.From, To: gap.To})
+	}
 	verdicts := l.audit(ctx, since)
 	if len(l.cfg.Gateways) > 0 {
 		verdicts = append(verdicts, l.locks.Verdict())

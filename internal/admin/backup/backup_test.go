@@ -46,7 +46,7 @@ func cutOf(export fakeCut) Source {
 func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]string) {
 	tables, want := make([]kv.Table, 4), map[string]string{}
 	for i := range keys {
-		e := kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, valueBytes>>(i%21)), Version: kv.Seq(i + 1), Expiry: kv.Wall(i % 2 * i)}
+		e := kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, valueBytes>>(i%21)), Version: kv.Seq(i + 1), Expiry: kv.Timer(i % 2 * i)}
 		tables[slot.Ensemble(slot.Of(e.Key), len(tables))].Apply(e)
 		want[string(e.Key)] = describe(e)
 	}

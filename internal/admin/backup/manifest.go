@@ -21,7 +21,8 @@ const (
 	manifestName = "manifest.json"
 	// claimName is the manifest's name while the backup is being made.
 	claimName = "unfinished"
-	format    = 1
+	// Format 1 lacks only the timers that are durations, so it is read as it is.
+	format = 2
 )
 
 // Manifest describes a backup. It is written last, so a directory without one is incomplete.

@@ -29,7 +29,7 @@ var errMismatch = errors.New("its keys do not match their digest")
 
 func checksum(e kv.Entry) kv.Digest { return kv.Hasher{}.Digest(e) }
 
-// Write sends the keys that are present in a snapshot to w, a chunk at a time.
+// Write sends the keys that are live in a leader's snapshot to w, a chunk at a time.
 func Write(w io.Writer, s kv.Snapshot) error {
 	chunk := make([]byte, lengthBytes)
 	flush := func() error {
@@ -41,7 +41,8 @@ func Write(w io.Writer, s kv.Snapshot) error {
 	var digest, sum kv.Digest
 	for e := range s.All() {
 		digest += s.Hasher().Digest(e)
-		if !s.Present(e) {
+		e, live := s.Portable(e)
+		if !live {
 			continue
 		}
 		sum += checksum(e)

@@ -127,6 +127,8 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 		_, err := c.dial().Do(devtest.Context(t), "SET", key, "ann", "PXAT", fmt.Sprint(at.UnixMilli()))
 		must(t, err)
 	}
+	_, err := c.dial().Do(devtest.Context(t), "SET", "timed", "ann", "EX", "3600")
+	must(t, err)
 	dir := c.backup()
 	// After the backup, the old cluster gives up data and so begins a new generation.
 	c.load()
@@ -145,6 +147,11 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 			t.Errorf("the seat is %q at version %d; %d has been used", seat.Value, seat.Version, used)
 		}
 		used = c.sell("{seat}later")
+		// A duration has the time that it had left, counted from the restore.
+		left, err := c.dial().Do(devtest.Context(t), "PTTL", "timed")
+		if must(t, err); left.(int64) > time.Hour.Milliseconds() || left.(int64) < time.Until(ends).Milliseconds() {
+			t.Errorf("a duration of an hour has %d ms left", left)
+		}
 		// The time left would depend on the node's time of day, which may be a little off just after a start.
 		at, err := c.dial().Do(devtest.Context(t), "PEXPIRETIME", "hold")
 		if must(t, err); at.(int64) != ends.UnixMilli() {

@@ -7,9 +7,16 @@ import (
 	"time"
 )
 
-// Time is nanoseconds on one node's monotonic clock, which keeps counting while the
-// machine is suspended. It is always positive, and means nothing to another node or boot.
+// Time is nanoseconds on one node's monotonic clock: its machine's oscillator, which nothing sets or slews,
+// plus any time suspended. It is always positive, and means nothing to another node or boot.
 type Time int64
+
+const (
+	// DriftDivisor is how good a machine's oscillator must be: it gains or loses one part in so many at most.
+	DriftDivisor = 5000
+	// Trail is how far a reading may be behind the oscillator. It is never ahead.
+	Trail = 48 * time.Microsecond
+)
 
 // Never is later than every reading of a clock.
 const Never Time = math.MaxInt64

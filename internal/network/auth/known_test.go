@@ -44,7 +44,7 @@ func TestKnownS18AClockThatIsAheadRefusesANodeThatIsNotYetRenewed(t *testing.T) 
 	})
 }
 
-// Every clock is right, and nobody has renewed anything.
+// Every clock is right, and nobody has renewed anything. The node has just started, and has yet to learn the fleet's time.
 func TestKnownS18ANodeWhoseCertificateHasEndedAcceptsAnotherThatHasEnded(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

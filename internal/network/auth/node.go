@@ -162,10 +162,15 @@ func (n Node) IsCurrent() bool {
 	return !now.Before(own.NotBefore) && now.Before(own.NotAfter)
 }
 
-// timeFor returns the time by which to check another node's certificates. The system clock may be wrong in any
-// way, and must not cut the node off. So it is believed only within the life of the node's own certificate.
-// Otherwise the time is the latest start that the authority has signed.
+// timeFor returns the time by which to check another node's certificates. That is the fleet's, if it is known.
+// The system clock may be wrong in any way, and must not cut the node off. So it is believed only within the life of the node's
+// own certificate. Otherwise the time is the latest start that the authority has signed.
 func (n Node) timeFor(chain []*x509.Certificate) time.Time {
+	if n.FleetTime != nil {
+		if now, known := n.FleetTime(); known {
+			return now
+		}
+	}
 	if n.IsCurrent() {
 		return time.Now()
 	}
@@ -197,13 +202,6 @@ func (n Node) goodUntil(shown []*x509.Certificate) (end time.Time, err error) {
 		options.Intermediates.AddCert(cert)
 	}
 	chains, err := leaf.Verify(options)
-	if err != nil && n.FleetTime != nil {
-		// A clock can be wrong within the life of its own certificate too, and refuse one of another age.
-		if now, known := n.FleetTime(); known {
-			options.CurrentTime = now
-			chains, err = leaf.Verify(options)
-		}
-	}
 	if err != nil {
 		return end, err
 	}

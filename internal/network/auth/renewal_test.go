@@ -180,3 +180,21 @@ func TestTheFleetsTimeOverrulesAWrongClockDuringARenewal(t *testing.T) {
 		}
 	})
 }
+
+// By its system clock, each of these nodes would take the other certificate: the first because its own has ended too.
+func TestTheFleetsTimeRefusesACertificateThatHasEnded(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		replaced := generated(t, dir, year)
+		time.Sleep(year / 2)
+		n := generated(t, dir, year)
+		right := time.Now().Add(2 * year)
+		n.FleetTime = func() (time.Time, bool) { return right, true }
+		for range 2 {
+			if n.accepts(replaced) == nil {
+				t.Errorf("with a clock that is %v behind, it is accepted", right.Sub(time.Now()))
+			}
+			time.Sleep(2 * year)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -32,9 +33,12 @@ import (
 // ErrNoCluster means that the disk holds no metadata yet.
 var ErrNoCluster = errors.New("this node is not part of a cluster yet")
 
-// Clock tells the time. Now may be called on any goroutine.
+// Clock tells the time. Any goroutine may call it.
 type Clock interface {
 	Now() mono.Time
+	// Awake is Now, and also the machine's oscillator alone. That leaves out any time suspended, which
+	// may have been measured by a clock that can be set.
+	Awake() (now mono.Time, oscillator time.Duration)
 	// Read reads all of the machine's clocks, within a millisecond of each other.
 	Read() wallclock.Reading
 }
@@ -96,12 +100,19 @@ type hosted struct {
 	reporting
 }
 
+// clocks is what a node makes of its machine's.
+type clocks struct {
+	wall     *wallclock.Clock
+	wallNews wallNews
+	// Odometer is for checkers to look at.
+	Odometer odometer
+}
+
 // Core is the state of one node.
 type Core struct {
 	cfg    Config
 	env    ensemble.Env
 	gossip *gossip.Gossip
-	wall   *wallclock.Clock
 	hasher kv.Hasher
 
 	peers  []atomic.Pointer[hosted] // indexed by id+1
@@ -113,14 +124,14 @@ type Core struct {
 	regroup bool
 	needs   needs
 
+	clocks
 	outbox
 	fitness
 	reporter
 	witness
-	Cuts     Cuts
-	monitor  monitor
-	term     *term
-	wallNews wallNews
+	Cuts    Cuts
+	monitor monitor
+	term    *term
 
 	// What other goroutines may read.
 	state     atomic.Pointer[meta.State]
@@ -141,12 +152,14 @@ func New(cfg Config, image *Image) (*Core, error) {
 	if cfg.Token == nil {
 		cfg.Token = new(Token)
 	}
-	now := cfg.Clock.Now()
+	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
 	c.Cuts = newCuts(c)
+	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, awake)}
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
-		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Now: now, Clock: cfg.Clock.Now, Lost: image.lost,
+		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Instant: ensemble.Instant{Now: now, Mileage: image.mileage}, Clock: cfg.Clock.Now, RoughTime: c.roughTime,
+		Lost:    image.lost,
 		Cluster: uint64(state.Cluster.ID),
 		Leases:  lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
@@ -164,12 +177,13 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.state.Store(state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
 	c.env.SyncTime = c.monitor.syncTime
-	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime,
-		Save: c.writeOutvoted, Saved: image.outvoted}, wallclock.RosterOf(state, image.lost))
+	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
+		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
 	c.adoptToken(image, state)
 	if image.layout < layoutVersion {
 		c.set([]byte{layoutTag}, appendLayout(nil, image.secret))
+		cfg.Disk.Delete([]byte{outvotedTag})
 	}
 	stillProven := 0
 	for _, p := range image.peers() {
@@ -210,6 +224,7 @@ func (c *Core) WaitingBytes() int { return c.env.WaitingBytes }
 func (c *Core) Tick() {
 	c.begin()
 	env := &c.env
+	c.Odometer.tick()
 	c.tickWitness()
 	if c.regroup {
 		c.regroup = false
@@ -243,15 +258,15 @@ func (c *Core) Due() mono.Time {
 // begin starts an event.
 func (c *Core) begin() {
 	env := &c.env
-	now := c.cfg.Clock.Now()
+	at := c.instant()
+	now := at.Now
 	// Heartbeats make several events in every period, so a whole one without any is a pause.
 	if period := env.Leases.Period(); now.Sub(env.Now) > period {
 		c.cfg.Log.Warn("this node was paused", "for", now.Sub(env.Now).Round(time.Millisecond))
 		env.WokeUntil = now.Add(period / 2)
 	}
-	env.Now = now
+	env.Instant = at
 	env.Leases.Advance(now)
-	env.Wall = c.wall.At(now)
 	if env.Wall == 0 {
 		c.wallNews.lapsed = true
 	}

@@ -8,23 +8,24 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
-	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
 // The disk is an ordered map:
 //
 //	a                 the version of this layout, and the cluster's secret, without which no key can be loaded
+//	d                 the odometer
 //	e <id> k <key>    a key's version, expiry and value
-//	e <id> m          a peer's mark, and the digest of its keys
+//	e <id> m          a peer's mark, the digest of its keys and, from layout 6 on, its elapsed clock
 //	e <id> o <key>    a key's original: what it is under the mark, where version zero means absent
 //	e <id> s          a peer's standing: promised and view
 //	l                 the lost nodes
 //	m <record's key>  a record of the metadata
-//	o                 the clocks that the fleet last outvoted
+//	o                 only in layout 5: lists of wrong clocks, which are of no use any more
 //	r                 the metadata's revision
 //	t                 the stamp of the last batch; see Token
 //
@@ -32,11 +33,12 @@ import (
 // originals laid over them, the state that its mark names. So a repair of any size is saved in small
 // batches, and takes effect in one more, which sets the mark and deletes the range of originals.
 const (
-	layoutVersion = 5
+	layoutVersion = 6
 	// oldestLayout lacks only what later ones have added, so it is read as it is, and then given the new number.
 	oldestLayout = 4
 
 	layoutTag   = 'a'
+	odometerTag = 'd'
 	peerTag     = 'e'
 	lostTag     = 'l'
 	recordTag   = 'm'
@@ -72,7 +74,7 @@ func (c *Core) writeStanding(id quorum.EnsembleID, d *ensemble.Durable) {
 
 func (c *Core) writeMark(h *hosted) {
 	h.markDirty = false
-	c.key, c.buf = peerKey(c.key[:0], h.id, markTag), codec.AppendFixed(h.Mark.Append(c.buf[:0]), h.Keys.Digest())
+	c.key, c.buf = peerKey(c.key[:0], h.id, markTag), h.Clock.Append(codec.AppendFixed(h.Mark.Append(c.buf[:0]), h.Keys.Digest()))
 	c.set(c.key, c.buf)
 }
 
@@ -91,7 +93,7 @@ func (c *Core) writeEntry(id quorum.EnsembleID, tag byte, e kv.Entry) {
 }
 
 func readEntry(k, r *codec.Reader) kv.Entry {
-	e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Wall(r.Int()), Value: r.Rest()}
+	e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Timer(r.Int()), Value: r.Rest()}
 	r.Require(len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes)
 	return e
 }
@@ -106,8 +108,6 @@ func (c *Core) deleteEntries(id quorum.EnsembleID, tag byte) {
 	c.cfg.Disk.DeleteRange(peerKey(nil, id, tag), peerKey(nil, id, tag+1))
 	c.open.saved++
 }
-
-func (c *Core) writeOutvoted(o wallclock.Lists) { c.set([]byte{outvotedTag}, o.Append(nil)) }
 
 func appendLayout(b []byte, secret meta.Secret) []byte {
 	return codec.AppendBytes(codec.AppendUint(b, layoutVersion), secret[:])
@@ -141,7 +141,7 @@ type Image struct {
 	secret    meta.Secret
 	meta      meta.Delta
 	lost      quorum.List
-	outvoted  wallclock.Lists
+	mileage   elapsed.Mileage
 	stamp     uint64
 	// parts groups the peers by the first byte of their ids, as written in keys.
 	parts [slot.Count>>8 + 1][]*peerImage
@@ -185,7 +185,9 @@ func (im *Image) Load(key, value []byte) error {
 	case lostTag:
 		im.lost = quorum.ReadList(&r, meta.MaxNodes)
 	case outvotedTag:
-		im.outvoted = wallclock.ReadLists(&r)
+		r.Rest()
+	case odometerTag:
+		im.mileage = elapsed.Mileage(r.Int())
 	case recordTag:
 		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
 	case stampTag:
@@ -232,6 +234,9 @@ func (im *Image) loadPeer(k, r *codec.Reader) {
 		p.Keys.Apply(e)
 	case markTag:
 		p.Mark, p.digest = ensemble.ReadMark(r), kv.Digest(r.Fixed())
+		if r.More() {
+			p.Clock = elapsed.ReadClock(r)
+		}
 	case standingTag:
 		p.Promised, p.View = quorum.ReadEpoch(r), quorum.ReadView(r)
 	default:

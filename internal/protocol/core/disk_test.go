@@ -33,8 +33,9 @@ func (d mapDisk) load() (*Image, error) {
 
 type stoppedClock struct{}
 
-func (stoppedClock) Now() mono.Time            { return mono.Time(time.Hour) }
-func (c stoppedClock) Read() wallclock.Reading { return wallclock.Reading{Now: c.Now()} }
+func (stoppedClock) Now() mono.Time                      { return mono.Time(time.Hour) }
+func (c stoppedClock) Awake() (mono.Time, time.Duration) { return c.Now(), 0 }
+func (c stoppedClock) Read() wallclock.Reading           { return wallclock.Reading{Now: c.Now()} }
 
 // The disks of 47501fc have layout 4. That release cannot read what this one adds, so it must be told by the number.
 func TestADiskOfTheLastLayoutIsReadAndRenumbered(t *testing.T) {

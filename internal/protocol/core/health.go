@@ -143,10 +143,10 @@ func (c *Core) checkHealth() bool {
 	health.Aside = c.monitor.standing.Aside()
 	health.Resigning = c.monitor.standing.Resigning(env.Now)
 	self := c.Meta().Node(c.cfg.Self)
-	health.Fit = c.wall.Status().Known && !health.Stalled && health.Room == room.Plenty && !c.leaving &&
+	health.Fit = !health.Stalled && health.Room == room.Plenty && !c.leaving &&
 		env.Now >= env.Leases.QuietUntil() && self != nil && self.State == meta.Active
 	health.Fit = health.Fit && !health.Aside
-	mayStandIn := c.wall.Status().Known && !health.Stalled && health.Room <= room.Full && !c.leaving && !health.Aside &&
+	mayStandIn := !health.Stalled && health.Room <= room.Full && !c.leaving && !health.Aside &&
 		self != nil && self.State < meta.Lost
 	if !health.Stalled {
 		env.StalledBytes = 0

@@ -110,6 +110,7 @@ func (c *Core) Cut() {
 		c.writeMark(h)
 	}
 	c.dirtyMarks = c.dirtyMarks[:0]
+	c.Odometer.save()
 	c.stampBatch()
 	c.open, c.syncing, c.cutAt = c.syncing, c.open, c.cfg.Clock.Now()
 }

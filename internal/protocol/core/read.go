@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -18,8 +19,12 @@ func (c *Core) Read(id quorum.EnsembleID, tx *kv.Txn, op kv.Op) bool {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := c.cfg.Clock.Now()
-	return h.Read(now, c.wall.At(now), tx, op)
+	return h.Read(c.instant(), tx, op)
+}
+
+func (c *Core) instant() ensemble.Instant {
+	now, awake := c.cfg.Clock.Awake()
+	return ensemble.Instant{Now: now, Mileage: c.Odometer.At(awake), Wall: c.wall.At(now)}
 }
 
 // Meta returns this node's metadata. All of it is on disk.

@@ -92,7 +92,7 @@ func (c *Core) tickRoot() {
 	if t.due = mono.Never; t.writing {
 		return
 	}
-	basis, serving := h.Inspect(now, 0)
+	basis, serving := h.Inspect(c.env.Instant)
 	// After a refounding, gossip must first bring what the refounding node knew.
 	if !serving || !basis.Settled || c.Meta().Ensemble(quorum.Root).View.Generation < h.View.Generation {
 		return

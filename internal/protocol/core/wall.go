@@ -32,7 +32,7 @@ type wallNews struct {
 // TimeOfDay returns the fleet's time, or zero if it is not known. Any goroutine may call it.
 func (c *Core) TimeOfDay() kv.Wall { return c.wall.At(c.cfg.Clock.Now()) }
 
-// Timekeepers returns the nodes, other than lost ones, by whose clocks this one goes, for checkers to look at.
+// Timekeepers returns the nodes by whose clocks this one goes, for checkers to look at.
 func (c *Core) Timekeepers() quorum.List { return c.wall.Members() }
 
 // UnixSecond returns TimeOfDay in the unit of generations, or ErrTimeUnknown.
@@ -45,7 +45,7 @@ func (c *Core) UnixSecond() (uint32, error) {
 }
 
 // roughTime is the time of day for display, where a guess is better than nothing.
-func (c *Core) roughTime() kv.Wall { return cmp.Or(c.env.Wall, c.cfg.Clock.Read().System) }
+func (c *Core) roughTime() kv.Wall { return cmp.Or(c.TimeOfDay(), c.cfg.Clock.Read().System) }
 
 // tickWall brings Env.Wall up to date, and reports whether the peers must tick because of it.
 func (c *Core) tickWall() bool {
@@ -55,14 +55,6 @@ func (c *Core) tickWall() bool {
 	c.env.KnowsTime = c.wall.Status().Known
 	told := c.env.Wall != 0
 	changed := told != news.told || (told && news.lapsed)
-	if news.told && !told {
-		// This cannot be left to their ticks, since a round that is broken off may outlast the pause.
-		for _, h := range c.hosted {
-			h.mu.Lock()
-			h.LoseTime()
-			h.mu.Unlock()
-		}
-	}
 	news.told = told
 	news.lapsed = false
 	c.logWall()
@@ -75,7 +67,7 @@ func (c *Core) logWall() {
 		news.unknownSince = cmp.Or(news.unknownSince, c.env.Now)
 		if !news.warnedUnknown && c.env.Now.Sub(news.unknownSince) >= unknownPatience {
 			news.warnedUnknown = true
-			log.Warn("this node does not know the time, so it can neither start nor end a hold: half of the fleet must be in reach, with clocks that agree")
+			log.Warn("this node does not know the time, so it refuses commands that need it, such as those on keys with EXAT or PXAT: half of the fleet must be in reach, with clocks that agree")
 		}
 		return
 	}
@@ -101,8 +93,7 @@ func (c *Core) updateRoster() {
 	c.env.Wall = c.wall.At(c.env.Now)
 }
 
-func (c *Core) heardRoster(from quorum.NodeID, version uint64) {
-	c.wall.Heard(c.env.Now, from)
+func (c *Core) heardRoster(version uint64) {
 	c.wall.HeardRoster(c.env.Now, version, c.Confirmed())
 	c.env.Wall = c.wall.At(c.env.Now)
 }

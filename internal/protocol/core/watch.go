@@ -23,7 +23,7 @@ func (c *Core) Join(q *watch.Query) bool {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.Join(c.cfg.Clock.Now(), q)
+	return h.Join(c.instant(), q)
 }
 
 // Leased reports whether the leader that made a feed still has it, and has a lease. Like Read, it

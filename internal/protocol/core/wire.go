@@ -74,7 +74,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			c.inbox.forget(len(messages))
 		case tagBeat:
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
-				c.heardRoster(from, roster)
+				c.heardRoster(roster)
 				c.env.Leases.Receive(c.env.Now, from, b)
 				c.env.NoteHeadroom(from, note.Short, note.Headroom, note.Sharers)
 				c.monitor.onNote(from, note)

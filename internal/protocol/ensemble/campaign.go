@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -50,6 +51,7 @@ type ballot struct {
 	proven  bool
 	excuses bool
 	mark    Mark
+	clock   elapsed.Clock
 	summary repair.Summary
 	// firstRound is the first round of confirming that can count this promise, and confirmed the
 	// last that the peer has answered.
@@ -197,7 +199,7 @@ func (p *Peer) onVote(from quorum.NodeID, m *Message) {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
 		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
-			mark: m.Mark, summary: m.Summary, firstRound: c.round + 1}
+			mark: m.Mark, clock: m.clock(env), summary: m.Summary, firstRound: c.round + 1}
 	case m.Kind == Confirmed && c.phase >= confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
 		b.confirmed = max(b.confirmed, m.Round)
@@ -356,7 +358,7 @@ func (c *campaign) takeHighest() {
 		p.clearKeys()
 	}
 	if c.source == p.env.Self || best.summary.Digest == p.Keys.Digest() {
-		c.win(best.mark.Seq)
+		c.win(best.mark)
 		return
 	}
 	if p.declinesFetch(best.summary) {
@@ -376,14 +378,14 @@ func (c *campaign) onState(m *Message) {
 	c.progressAt = p.env.Now
 	if p.catchUp(c.source, m) {
 		c.dropLatePromises()
-		c.win(m.Mark.Seq)
+		c.win(m.Mark)
 	} else if p.lacksRoomToCopy(m.Summary, true) {
 		c.giveWay()
 	}
 }
 
 // win seals this peer, whose keys are now the chosen state, and starts on the rest.
-func (c *campaign) win(seq kv.Seq) {
+func (c *campaign) win(chosen Mark) {
 	p := c.peer
 	if p.paidToken {
 		p.env.campaigns.Refund()
@@ -392,9 +394,28 @@ func (c *campaign) win(seq kv.Seq) {
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()
-	p.setMark(Mark{c.epoch, max(seq, kv.FirstSeq(p.View.Generation))})
+	p.setMark(Mark{c.epoch, max(chosen.Seq, kv.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
 	p.lead = newLeadership(p, c)
 	p.lead.underNewView()
+}
+
+// clockOf returns the best copy of the elapsed clock that the voters have for the chosen state. That of any
+// other mark may be higher, but knows nothing of the timers in which the two differ.
+func (c *campaign) clockOf(chosen Mark) elapsed.Clock {
+	p := c.peer
+	if chosen.IsZero() {
+		return elapsed.Copy(0, p.env.Mileage)
+	}
+	best := c.ballots[c.source].clock
+	for _, b := range c.ballots {
+		if b.mark == chosen {
+			best = elapsed.Higher(best, b.clock)
+		}
+	}
+	if p.Mark == chosen {
+		best = elapsed.Higher(best, p.Clock) // Its own ballot has waited for the disk.
+	}
+	return best
 }
 
 // onOutbid handles word that a peer has promised more than this one's epoch.

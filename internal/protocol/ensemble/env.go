@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -23,7 +24,7 @@ type Effects interface {
 
 	// SaveStanding saves a peer's Promised and View.
 	SaveStanding(id quorum.EnsembleID, d *Durable)
-	// SaveMark notes that a peer's Mark has changed.
+	// SaveMark notes that a peer's Mark or Clock has changed.
 	SaveMark(id quorum.EnsembleID)
 	SaveKey(id quorum.EnsembleID, change kv.Entry)
 	DropKeys(id quorum.EnsembleID)
@@ -62,6 +63,14 @@ const (
 	FounderMissing
 )
 
+// Instant is what a node's clocks showed at one moment.
+type Instant struct {
+	Now     mono.Time
+	Mileage elapsed.Mileage
+	// Wall is zero if the node does not know the time of day.
+	Wall kv.Wall
+}
+
 // Env is what all the peers of one node share. The node keeps it current.
 type Env struct {
 	Effects
@@ -71,12 +80,12 @@ type Env struct {
 	// Cluster is the id of the cluster.
 	Cluster uint64
 
-	// Now is when the current event began. Wall is the time of day then, or zero if the
-	// clock is not trusted.
-	Now  mono.Time
-	Wall kv.Wall
-	// KnowsTime is set if Wall is zero only for a moment, while the time is being corrected.
+	// Instant is when the current event began.
+	Instant
+	// KnowsTime is set if Wall is zero only for a moment, until the node's next tick.
 	KnowsTime bool
+	// RoughTime returns the time of day for display, where a guess is better than nothing. Any goroutine may call it.
+	RoughTime func() kv.Wall
 	// Clock reads the time afresh.
 	Clock func() mono.Time
 

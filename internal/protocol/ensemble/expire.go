@@ -36,21 +36,15 @@ const (
 type expiring struct {
 	lead *leadership
 
-	// stamped is the last seq whose timer another clock may have stamped.
-	stamped kv.Seq
-	// steadySince is when this leadership began, or was last without the time of day.
-	steadySince mono.Time
 	// horizon is the one in the peer's keys, and committedHorizon the last that is committed.
 	// uncommittedHorizons lists all that come after the latter, oldest first.
 	horizon, committedHorizon *kv.Horizon
 	uncommittedHorizons       []*kv.Horizon
 
 	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
-	nextExpiry kv.Wall
-	// cursor is how far that pass has come, and sparedSome whether it has met a key whose time is
-	// up but for the skew allowance.
-	cursor     int
-	sparedSome bool
+	nextExpiry kv.Times
+	// cursor is how far that pass has come.
+	cursor int
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
 	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
@@ -65,22 +59,13 @@ type expiring struct {
 func newExpiring(l *leadership) expiring {
 	p := l.peer
 	horizon := p.Keys.Horizon()
-	return expiring{lead: l, stamped: p.Mark.Seq, steadySince: p.env.Now,
-		horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
-}
-
-// LoseTime must be called when the time of day is withdrawn, before another is told. That one may be
-// later, so a leader has to treat the timers that it has set as another clock's.
-func (p *Peer) LoseTime() {
-	if l := p.lead; l != nil {
-		l.expiry.stamped, l.expiry.steadySince = p.Mark.Seq, p.env.Now
-	}
+	return expiring{lead: l, horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
 }
 
 // noteChange follows every change that the leader makes, other than a delete.
 func (x *expiring) noteChange(change kv.Entry) {
 	if change.Expiry != 0 {
-		x.nextExpiry = min(x.nextExpiry, change.Expiry)
+		x.nextExpiry = kv.Earliest(x.nextExpiry, change.Expiry.Due())
 		x.debt = min(x.debt+workPerTimer, tickWork+debtLimit)
 	} else if kv.IsHorizon(change.Key) {
 		x.horizon = kv.ReadHorizon(change)
@@ -99,20 +84,20 @@ func (x *expiring) noteCommit(committed kv.Seq) {
 
 // sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
 // rush of holds they would all sweep in the same moment, again and again.
-func (x *expiring) sweepDelay() kv.Wall {
+func (x *expiring) sweepDelay() time.Duration {
 	l := x.lead
 	p := l.peer
 	if p.env.Now < x.promptUntil || l.feed.Wanted() {
 		return 0
 	}
-	return 500_000 + kv.Wall(uint32(p.id)*0x9e3779b9>>12)
+	return time.Duration(500_000+uint32(p.id)*0x9e3779b9>>12) * time.Microsecond
 }
 
 // nextSweep returns when a sweep is due.
 func (x *expiring) nextSweep() mono.Time {
 	l := x.lead
 	p, env := l.peer, l.peer.env
-	if env.Wall == 0 || l.handover.heir != 0 || x.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
+	if l.handover.heir != 0 || x.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
 		return mono.Never
 	}
 	// A sweep is a delete like any other, and the last of the room is kept for elections.
@@ -120,8 +105,12 @@ func (x *expiring) nextSweep() mono.Time {
 		return mono.Never
 	}
 	const minute = 60_000_000
-	wait := x.nextExpiry - (env.Wall - x.sweepDelay())
-	return env.Now.Add(time.Duration(min(max(wait, 0), minute)) * time.Microsecond)
+	now := p.times(env.Instant)
+	wait := min(int64(x.nextExpiry.Elapsed-now.Elapsed), minute)
+	if now.Wall != 0 {
+		wait = min(wait, int64(x.nextExpiry.Wall-now.Wall))
+	}
+	return env.Now.Add(max(time.Duration(max(wait, -minute))*time.Microsecond+x.sweepDelay(), 0))
 }
 
 func (x *expiring) tick() mono.Time {
@@ -157,24 +146,19 @@ func (x *expiring) payDebt() {
 func (x *expiring) sweep(allowed int) (work int) {
 	l := x.lead
 	p, env := l.peer, l.peer.env
-	basis := l.basis(env.Wall)
+	basis := l.basis(env.Instant)
 	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
 	var ending, ended []kv.Entry
-	collect := func(e kv.Entry) (deleted bool) {
-		switch {
-		case x.committedHorizon.Ends(e):
+	collect := func(e kv.Entry) {
+		if x.committedHorizon.Ends(e) {
 			ended = append(ended, kv.Entry{Key: e.Key})
-		case x.horizon.Ends(e) || basis.Due(e):
+		} else {
 			ending = append(ending, kv.Entry{Key: e.Key})
-		default:
-			x.sparedSome = true
-			return false
 		}
 		work++
-		return true
 	}
 	for complete := false; !complete && work < allowed; complete = x.cursor == 0 {
-		x.cursor = p.Keys.Expired(env.Wall, x.cursor, collect)
+		x.cursor = p.Keys.Expired(basis.Now, x.cursor, collect)
 		work += searchWork
 	}
 	if len(ending)+len(ended) > 0 {
@@ -189,11 +173,6 @@ func (x *expiring) sweep(allowed int) (work int) {
 	}
 	if x.cursor == 0 {
 		x.nextExpiry = p.Keys.NextExpiry()
-		if x.sparedSome {
-			// The next pass looks at all of those again, so it must not come at the next tick.
-			x.nextExpiry = max(x.nextExpiry, env.Wall) + kv.Wall(x.sparedFor().Microseconds())
-		}
-		x.sparedSome = false
 	}
 	return work
 }

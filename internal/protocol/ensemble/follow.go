@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/succession"
@@ -187,9 +188,13 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 			}
 			return
 		}
-		p.setMark(Mark{m.Epoch, m.Seq})
+		p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env))
 	} else {
 		p.endLeftoverRepair()
+		// This is how a peer makes up the time that it has lost in a restart, or by a message that came late.
+		if clock := elapsed.Higher(p.Clock, m.clock(p.env)); m.Seq == p.Mark.Seq && clock != p.Clock && p.Keys.HasDurations() {
+			p.setMark(p.Mark, clock)
+		}
 	}
 	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {
@@ -216,7 +221,7 @@ func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
 		for _, change := range m.Changes {
 			p.change(change)
 		}
-		p.setMark(Mark{m.Epoch, m.Seq})
+		p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env))
 	}
 	if p.repair != nil {
 		// The write came after the seal that described it, and no other seal may follow.

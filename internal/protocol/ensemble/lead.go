@@ -215,12 +215,12 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	p, env := l.peer, l.peer.env
 	m := &env.write
 	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
-		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes}
+		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes, Elapsed: p.Clock.At(env.Mileage)}
 	bytes := sizeOf(changes)
 	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
 	if watched {
-		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore)
+		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore, l.shownTimes(env.Instant))
 	}
 	for _, change := range changes {
 		l.remember(m.Seq, bytes, change.Key)
@@ -244,7 +244,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 			env.Send(f.id, m)
 		}
 	}
-	p.setMark(Mark{l.epoch, m.Seq})
+	p.setMark(Mark{l.epoch, m.Seq}, p.Clock)
 	p.acknowledge(env.Self, m)
 	m.Changes = nil
 	p.writes++
@@ -429,9 +429,6 @@ func (l *leadership) tick() mono.Time {
 		// If its releases get through, its followers need not wait for the term to end.
 		p.stop(0)
 		return env.Now
-	}
-	if env.Wall == 0 {
-		p.LoseTime()
 	}
 	if l.leased(env.Now) {
 		l.worriedAt = 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -118,6 +119,8 @@ type Message struct {
 	Excuses bool
 
 	Mark Mark
+	// Elapsed is the sender's reading of the elapsed clock. It goes with Mark, or with the leader's keys as of Seq.
+	Elapsed elapsed.Time
 	// Summary describes the sender's keys.
 	Summary repair.Summary
 	// Request and Reply are one step of a repair. Urgent is set when the ensemble is waiting for the
@@ -143,21 +146,22 @@ const (
 	fReply // Reply, Urgent
 	fExcuses
 	fMember // Member, Finding
+	fElapsed
 )
 
 var fieldsOf = [kinds]fields{
 	Poll:      fSender | fReleased,
-	Willing:   fSender | fPromised | fMark | fSummary | fExcuses,
+	Willing:   fSender | fPromised | fMark | fElapsed | fSummary | fExcuses,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
-	Promise:   fSender | fMark | fSummary | fExcuses,
+	Promise:   fSender | fMark | fElapsed | fSummary | fExcuses,
 	Confirm:   fRound | fVouch,
 	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
-	State:     fMark | fSummary | fReply,
-	Seal:      fRound | fVouch | fSerial | fSummary | fReply,
+	State:     fMark | fElapsed | fSummary | fReply,
+	Seal:      fRound | fVouch | fSerial | fElapsed | fSummary | fReply,
 	Pull:      fSerial | fRequest,
-	Write:     fRound | fChanges,
+	Write:     fRound | fChanges | fElapsed,
 	Ack:       fSender | fRound,
 	Gap:       fRound,
 	Refuse:    fPromised,
@@ -167,6 +171,9 @@ var fieldsOf = [kinds]fields{
 	Reached:   fMember,
 	SitsOut:   fSender | fRound,
 }
+
+// clock returns a copy of the sender's elapsed clock, for a message that has just arrived.
+func (m *Message) clock(env *Env) elapsed.Clock { return elapsed.Copy(m.Elapsed, env.Mileage) }
 
 // HasLists reports whether the message carries its view whole.
 func (m *Message) HasLists() bool { return len(m.View.Old)+len(m.View.New) > 0 }
@@ -210,6 +217,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	if f&fMark != 0 {
 		b = m.Mark.Append(b)
+	}
+	if f&fElapsed != 0 {
+		b = codec.AppendUint(b, uint64(m.Elapsed))
 	}
 	if f&fSummary != 0 {
 		b = m.Summary.Append(b)
@@ -264,6 +274,10 @@ func (m *Message) Read(r *codec.Reader) {
 	}
 	if f&fMark != 0 {
 		m.Mark = ReadMark(r)
+	}
+	if f&fElapsed != 0 {
+		m.Elapsed = elapsed.Time(r.Uint())
+		r.Require(m.Elapsed >= 0)
 	}
 	if f&fSummary != 0 {
 		m.Summary = repair.ReadSummary(r)

@@ -14,7 +14,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -26,6 +28,8 @@ type Durable struct {
 	Promised quorum.Epoch
 	View     quorum.View
 	Mark     Mark
+	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
+	Clock elapsed.Clock
 	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
 	Keys kv.Table
 	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
@@ -211,7 +215,7 @@ func (p *Peer) adopt(v quorum.View) {
 	case p.retired() || outdated:
 		// Promised and View stay (F8), and so does the binding to the last leader.
 		p.clearKeys()
-		p.setMark(Mark{})
+		p.setMark(Mark{}, elapsed.Clock{})
 		p.setProven(false)
 	case p.lead != nil:
 		p.lead.underNewView()
@@ -265,9 +269,16 @@ func (p *Peer) stop(heir quorum.NodeID) {
 	}
 }
 
-func (p *Peer) setMark(m Mark) {
-	p.Mark = m
+// setMark follows every change of Keys. The clock must come from a peer that had those very keys, under that mark.
+func (p *Peer) setMark(m Mark, clock elapsed.Clock) {
+	invariant.Check(p.lead == nil || clock == p.Clock, "a leader's elapsed clock is never set")
+	p.Mark, p.Clock = m, clock
 	p.env.SaveMark(p.id)
+}
+
+// times returns the clocks by which the peer's timers end.
+func (p *Peer) times(at Instant) kv.Times {
+	return kv.Times{Wall: at.Wall, Elapsed: p.Clock.At(at.Mileage)}
 }
 
 // change applies a change to Keys, and to any Draft too, since they share the key's record on disk.
@@ -296,7 +307,7 @@ func (p *Peer) clearKeys() {
 
 // send sends a message with this peer's whole view.
 func (p *Peer) send(to quorum.NodeID, m *Message) {
-	m.Ensemble, m.View = p.id, p.View
+	m.Ensemble, m.View, m.Elapsed = p.id, p.View, p.Clock.At(p.env.Mileage)
 	p.env.Send(to, m)
 }
 
@@ -306,7 +317,7 @@ func (p *Peer) reply(to quorum.NodeID, request, m *Message) {
 	if request.View.Version >= p.View.Version {
 		m.View = quorum.View{Version: p.View.Version}
 	}
-	m.Boot, m.Proven = p.env.Boot, p.proven
+	m.Boot, m.Proven, m.Elapsed = p.env.Boot, p.proven, p.Clock.At(p.env.Mileage)
 	p.env.Answer(to, m)
 }
 

@@ -39,7 +39,7 @@ func NewPin(p *Peer) (Pin, bool) {
 	if p.lead == nil || p.id == quorum.Root {
 		return Pin{}, false
 	}
-	return Pin{Keys: p.Keys.Snapshot(), lead: p.lead, seq: p.Mark.Seq}, true
+	return Pin{Keys: p.lead.basis(p.env.Instant).Snapshot(), lead: p.lead, seq: p.Mark.Seq}, true
 }
 
 // Confirmed reports whether the keys are committed, and no other peer can have led during the window, which must

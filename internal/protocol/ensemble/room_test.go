@@ -8,7 +8,7 @@ import (
 )
 
 func TestWhichWritesAFullNodeRefuses(t *testing.T) {
-	entry := func(key string, valueBytes int, expiry kv.Wall) kv.Entry {
+	entry := func(key string, valueBytes int, expiry kv.Timer) kv.Entry {
 		return kv.Entry{Key: []byte(key), Value: make([]byte, valueBytes), Version: 1, Expiry: expiry}
 	}
 	var p Peer

@@ -42,11 +42,12 @@ func (w waiter) deadline() mono.Time {
 // Read runs an op and reports whether that settled it: this peer has a lease, and the op
 // changed nothing and saw only committed writes. The times must have been read after the
 // caller excluded other calls, so that reading the keys and checking the lease are one instant.
-func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
+func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
+	now := at.Now
 	if len(p.parked) > 0 || !p.serving(now) {
 		return false
 	}
-	basis := p.lead.basis(wall)
+	basis := p.lead.basis(at)
 	if tx.MayPass && !basis.Settled {
 		basis.Replaced = p.lead.undo.passable(now, p.lead.committed)
 	}
@@ -65,11 +66,11 @@ func (p *Peer) Read(now mono.Time, wall kv.Wall, tx *kv.Txn, op kv.Op) bool {
 
 // Inspect returns the leader's state, if this peer is serving. The same rule for times holds
 // as for Read.
-func (p *Peer) Inspect(now mono.Time, wall kv.Wall) (kv.Basis, bool) {
-	if !p.serving(now) {
+func (p *Peer) Inspect(at Instant) (kv.Basis, bool) {
+	if !p.serving(at.Now) {
 		return kv.Basis{}, false
 	}
-	return p.lead.basis(wall), true
+	return p.lead.basis(at), true
 }
 
 // Submit takes on a request, and returns by when Tick must be called. Requests run in the order
@@ -99,11 +100,10 @@ func (p *Peer) serving(now mono.Time) bool {
 	return p.lead != nil && p.lead.leased(now) && (!p.View.Founding() || p.id == quorum.Root)
 }
 
-func (l *leadership) basis(wall kv.Wall) kv.Basis {
+func (l *leadership) basis(at Instant) kv.Basis {
 	p := l.peer
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Cluster: p.env.Cluster, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
-		Next: p.Mark.Seq + 1, Now: wall, SteadySince: l.expiry.steadySince, Inherited: l.expiry.stamped,
-		Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
+		Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.
@@ -124,7 +124,7 @@ func (p *Peer) start(w waiter) bool {
 		return false
 	}
 	tx := &env.txn
-	tx.Begin(l.basis(env.Wall))
+	tx.Begin(l.basis(env.Instant))
 	w.Op.Run(tx)
 	changes := tx.Changes()
 	if !tx.Valid() && !env.KnowsTime {

@@ -49,7 +49,8 @@ func (p *Peer) wouldBeProvenBy(source ballot) bool {
 // copyProof takes in the state of the source that seekProof has chosen.
 func (c *campaign) copyProof(m *Message) {
 	p, env := c.peer, c.peer.env
-	if b := c.ballots[c.source]; m.Mark != b.mark || !p.wouldBeProvenBy(b) {
+	b := c.ballots[c.source]
+	if m.Mark != b.mark || !p.wouldBeProvenBy(b) {
 		return
 	}
 	// A mark never goes backwards. One that is as high already needs no copy.
@@ -66,7 +67,7 @@ func (c *campaign) copyProof(m *Message) {
 			return
 		}
 		p.promise(m.Mark.Epoch)
-		p.setMark(m.Mark)
+		p.setMark(m.Mark, b.clock)
 	}
 	p.setProven(true)
 }

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
-// watchedLateness is how long a watched ensemble may put off looking for keys whose time is up.
-const watchedLateness = 25 * time.Millisecond
+// passingAdvanceGap is the least time between two advances in passing of a watched ensemble's horizon.
+const passingAdvanceGap = 50 * time.Millisecond
 
 // Watch starts a query or refuses it, and returns by when Tick must be called. It takes a lease, so
 // that the state at which a query starts is no older than any that its client has seen.
@@ -20,24 +21,32 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 	if !p.lead.feed.Wanted() {
 		p.lead.feed = p.env.Hub.NewFeed(p.id)
 	}
-	p.lead.admitQuery(q)
+	p.lead.admitQuery(p.env.Instant, q)
 	return p.nextWatchedSweep()
 }
 
 // Join starts a query if the ensemble is served and watched already, and reports whether it did. That
 // changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
-func (p *Peer) Join(now mono.Time, q *watch.Query) bool {
-	joins := p.serving(now) && p.lead.feed.Wanted()
+func (p *Peer) Join(at Instant, q *watch.Query) bool {
+	joins := p.serving(at.Now) && p.lead.feed.Wanted()
 	if joins {
-		p.lead.admitQuery(q)
+		p.lead.admitQuery(at, q)
 	}
 	return joins
 }
 
-func (l *leadership) admitQuery(q *watch.Query) {
+func (l *leadership) admitQuery(at Instant, q *watch.Query) {
 	p := l.peer
-	l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq)
+	l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq, l.shownTimes(at))
 	l.publish()
+}
+
+// shownTimes returns the clocks by which subscribers are told when a duration will end.
+func (l *leadership) shownTimes(at Instant) kv.Times {
+	if at.Wall == 0 {
+		at.Wall = l.peer.env.RoughTime()
+	}
+	return l.peer.times(at)
 }
 
 // Leased reports whether feed is that of a leader with a lease. The same rule for times holds as for Read.
@@ -67,16 +76,6 @@ func (p *Peer) nextWatchedSweep() mono.Time {
 	return p.lead.expiry.nextSweep()
 }
 
-// sparedFor is the pause after a pass that met keys which only the skew allowance keeps alive.
-func (x *expiring) sparedFor() time.Duration {
-	l := x.lead
-	p := l.peer
-	if l.feed.Wanted() {
-		return min(p.env.retry(), watchedLateness)
-	}
-	return p.env.retry()
-}
-
 // advancesInPassing reports whether a sweep that has found only keys that ended earlier should advance
 // the horizon all the same. That ends keys which the pass has yet to reach. But each advance of a
 // watched ensemble has the hub search all that is not swept yet, so there it is done sparingly.
@@ -86,7 +85,7 @@ func (x *expiring) advancesInPassing() bool {
 	if !l.feed.Wanted() {
 		return true
 	}
-	if p.env.Now < x.passingAdvanceAt.Add(2*watchedLateness) {
+	if p.env.Now < x.passingAdvanceAt.Add(passingAdvanceGap) {
 		return false
 	}
 	x.passingAdvanceAt = p.env.Now

@@ -119,5 +119,5 @@ func (l *leadership) withdraw() {
 	for _, r := range slices.Backward(l.tail.replaced) {
 		l.peer.change(r.old)
 	}
-	l.peer.setMark(Mark{l.epoch, l.committed})
+	l.peer.setMark(Mark{l.epoch, l.committed}, l.peer.Clock)
 }

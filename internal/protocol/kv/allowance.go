@@ -11,11 +11,11 @@ const (
 
 // unreservedBit is set in the expiry of a key that got its timer when there was no room to reserve
 // ConfirmBytes. Otherwise timers could be set and taken away in turn, to grow a value without end.
-const unreservedBit Wall = 2
+const unreservedBit = 2
 
 // ConfirmAllowance returns how much longer e's value may get when it loses its timer.
 func (e Entry) ConfirmAllowance() int {
-	if e.Expiry == 0 || e.Expiry&unreservedBit != 0 {
+	if e.Expiry == 0 || e.Expiry.bits()&unreservedBit != 0 {
 		return 0
 	}
 	return ConfirmBytes
@@ -23,8 +23,8 @@ func (e Entry) ConfirmAllowance() int {
 
 // ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it.
 func (e *Entry) ForgoConfirmAllowance() {
-	if e.Expiry != 0 {
-		e.Expiry |= unreservedBit
+	if e.ConfirmAllowance() > 0 {
+		e.Expiry ^= unreservedBit
 	}
 }
 

@@ -29,7 +29,7 @@ func (m goMap) Apply(e Entry) {
 // seat returns entry n, which has 100 bytes and is valid until the next call.
 func seat(buf *[100]byte, n int) Entry {
 	key := strconv.AppendInt(append(buf[:0], "seat:"...), 1e10+int64(n), 10)
-	return Entry{Key: key, Value: buf[len(key):], Version: Seq(1 + n), Expiry: 1.8e15 + Wall(n)}
+	return Entry{Key: key, Value: buf[len(key):], Version: Seq(1 + n), Expiry: newTimer(1e12+int64(n), 0)}
 }
 
 func liveHeap() float64 {
@@ -97,7 +97,7 @@ func BenchmarkPauses(b *testing.B) {
 	slowest("µs/insert", keys, func(n int) { t.Apply(seat(&buf, n)) })
 	slowest("µs/fork", 10, func(int) { t.Fork() })
 	slowest("µs/expired", 10, func(n int) {
-		t.Expired(seat(&buf, n).Expiry, 0, func(Entry) bool { return false })
+		t.Expired(Times{Elapsed: seat(&buf, 4*n).Expiry.Due().Elapsed}, 0, func(Entry) {})
 	})
 	slowest("µs/delete", keys-100, func(n int) { t.Apply(Entry{Key: seat(&buf, n).Key}) })
 	b.ReportMetric((liveHeap()-empty)/1024, "KiB-for-last-100")

@@ -35,7 +35,7 @@ func (d *Draft) Detach() { d.peek = nil }
 type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {
-	d.basis = Basis{Next: tx.basis.Next, Now: tx.basis.Now, SteadySince: tx.basis.SteadySince, Inherited: tx.basis.Inherited}
+	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now}
 	d.led = true
 }
 
@@ -90,19 +90,15 @@ func (d *Draft) ApplyTo(tx *Txn) bool {
 }
 
 func (d *Draft) holdsIn(tx *Txn) bool {
-	// Inherited decided which of the timers that the draft has kept are marked as another clock's.
-	if !d.led || d.basis.Inherited != tx.basis.Inherited {
+	// Another epoch has another copy of the elapsed clock, by which the draft's timers could end early.
+	if !d.led || d.basis.Epoch != tx.basis.Epoch {
 		return false
 	}
 	if d.showedVersion && d.basis.Next != tx.basis.Next {
 		return false
 	}
-	// A timer from before a correction would pass for one of the present clock's, and could end early.
-	if d.needsClock && d.basis.SteadySince != tx.basis.SteadySince {
-		return false
-	}
-	// While the clock is not trusted, asking for it makes tx wait, as any transaction does.
-	if d.needsClock && tx.Now() != 0 && d.basis.Now == 0 {
+	// While the time of day is unknown, asking for it makes tx wait, as any transaction does.
+	if d.needsWall && tx.Now() != 0 && d.basis.Now.Wall == 0 {
 		return false
 	}
 	for _, then := range d.reads {

@@ -4,7 +4,7 @@ import "testing"
 
 func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 	seat, free, other := []byte("seat"), []byte("free"), []byte("other")
-	held := Entry{Key: seat, Value: []byte("ann"), Version: 90, Expiry: 1000}
+	held := Entry{Key: seat, Value: []byte("ann"), Version: 90, Expiry: Date(1000)}
 	read := func(d *Draft) {
 		d.Get(seat)
 		d.Get(free)
@@ -20,9 +20,9 @@ func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 		{"a key that it only writes is written", read, func(b *Basis) { b.Keys.Apply(Entry{Key: other, Version: 100}); b.Next++ }, true},
 		{"an absent key appears", read, func(b *Basis) { b.Keys.Apply(Entry{Key: free, Version: 100}) }, false},
 		{"a key is deleted", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat}) }, false},
-		{"a key ends", read, func(b *Basis) { b.Now = 2000 }, false},
-		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat, Version: 90, Expiry: 1000}) }, false},
-		{"leadership has been elsewhere", read, func(b *Basis) { b.Inherited = 99 }, false},
+		{"a key ends", read, func(b *Basis) { b.Now.Wall = 2000 }, false},
+		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat, Version: 90, Expiry: Date(1000)}) }, false},
+		{"leadership has been elsewhere", read, func(b *Basis) { b.Epoch++ }, false},
 		{"the version that it told of is taken", func(d *Draft) { d.Version() }, func(b *Basis) { b.Next++ }, false},
 		{"the version that it read back is taken", func(d *Draft) { read(d); d.Get(other) }, func(b *Basis) { b.Next++ }, false},
 	} {
@@ -52,9 +52,9 @@ func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 // A script's error may tell what it read, so that must be committed first, and an end that it saw must last.
 func TestADraftThatIsRolledBackKeepsWhatItRead(t *testing.T) {
 	uncommitted := Entry{Key: []byte("a"), Version: 99}
-	due := Entry{Key: []byte("b"), Version: 5, Expiry: 2}
+	due := Entry{Key: []byte("b"), Version: 5, Expiry: Date(2)}
 	basis := newBasis(uncommitted, due)
-	basis.Now = 10
+	basis.Now.Wall = 10
 	var tx Txn
 	var draft Draft
 	draft.Start(func(op Op) {

@@ -19,12 +19,12 @@ type Ending struct {
 // one. Like Snapshot, it counts as a change of the table.
 func (t *Table) Ending(before, after *Horizon) *Ending {
 	latest := after.latest()
-	if t.NextExpiry() > latest {
+	if !latest.Reaches(t.NextExpiry()) {
 		return nil
 	}
 	ending := &Ending{before: before, doubtful: Snapshot{horizon: after}}
 	for i := range t.pages {
-		if p := &t.pages[i]; p.soonest <= latest {
+		if p := &t.pages[i]; latest.Reaches(p.soonest) {
 			p.shared = true
 			ending.doubtful.pages = append(ending.doubtful.pages, *p)
 		}
@@ -46,7 +46,7 @@ func (e *Ending) Size() int {
 type Searched struct {
 	// soonest is the first timer in each page that had not ended. A page that is shared copies its slots
 	// before it changes, so their address stands for its contents.
-	soonest map[*slot]Wall
+	soonest map[*slot]Times
 }
 
 // fewPages is how many pages are quicker to search again than to remember.
@@ -60,7 +60,7 @@ func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
 	known := searched.soonest
 	searched.soonest = nil
 	if len(e.doubtful.pages) > fewPages {
-		searched.soonest = make(map[*slot]Wall, len(e.doubtful.pages))
+		searched.soonest = make(map[*slot]Times, len(e.doubtful.pages))
 	}
 	latest := e.doubtful.horizon.latest()
 	for i := range e.doubtful.pages {
@@ -69,7 +69,7 @@ func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
 			continue
 		}
 		soonest := known[&p.slots[0]]
-		if soonest <= latest {
+		if latest.Reaches(soonest) {
 			soonest = e.search(p, visit)
 		}
 		if searched.soonest != nil {
@@ -79,14 +79,14 @@ func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
 }
 
 // search returns the first timer in the page that has still not ended.
-func (e *Ending) search(p *page, visit func(key []byte)) Wall {
+func (e *Ending) search(p *page, visit func(key []byte)) Times {
 	soonest := NoExpiry
 	for _, slot := range p.slots {
 		entry := p.entry(slot)
 		switch {
 		case entry.Expiry == 0:
 		case !e.doubtful.horizon.Ends(entry):
-			soonest = min(soonest, entry.Expiry)
+			soonest = Earliest(soonest, entry.Expiry.Due())
 		case !e.before.Ends(entry):
 			visit(entry.Key)
 		}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // Keys that have ended pile up, unswept, while others are written and end. Each must be found just once.
@@ -16,7 +18,7 @@ func TestEndingsFindEachKeyOnce(t *testing.T) {
 	seq, now := Seq(0), Wall(1_000_000)
 	write := func(life Wall) {
 		seq++
-		table.Apply(Entry{Key: fmt.Append(nil, random.IntN(4000)), Version: seq, Expiry: now + 2*life})
+		table.Apply(Entry{Key: fmt.Append(nil, random.IntN(4000)), Version: seq, Expiry: newTimer(int64(now+2*life), random.Int64N(2))})
 	}
 	for range 4000 {
 		write(Wall(1 + 500*random.IntN(2)))
@@ -28,7 +30,7 @@ func TestEndingsFindEachKeyOnce(t *testing.T) {
 		}
 		seq++
 		now += 20
-		advance := (&Basis{Now: now, Next: seq, Horizon: horizon}).Advance()
+		advance := (&Basis{Now: Times{now, elapsed.Time(now)}, Next: seq, Horizon: horizon}).Advance()
 		table.Apply(advance)
 		after := ReadHorizon(advance)
 		var got, want []string

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // run runs a function as one transaction, and commits what it wrote.
@@ -20,21 +23,19 @@ func present(b *Basis, key []byte) (ok bool) {
 	return ok
 }
 
-// Leaders come and go, with clocks as far apart as trusted ones can be.
+// Leaders come and go. The elapsed clock loses time, and the time of day does anything at all.
 func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 	type hold struct {
-		keys   [2][]byte
-		end    Wall // in true time
-		leader int
-		ended  bool
+		keys  [2][]byte
+		timer Timer
+		// ended is set once a key has been seen absent, and wasDue once the clocks have been at its time.
+		ended, wasDue bool
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBasis()
+		b.Now = Times{1e15, 1e9}
 		var holds []*hold
-		var leader int
-		var offset Wall
-		now := Wall(1e15)
-		b.Now = now
+		steps := func(t *rapid.T, from, to int64) int64 { return 50_000 * rapid.Int64Range(from, to).Draw(t, "steps") }
 		anyKey := func(t *rapid.T) (*hold, []byte) {
 			if len(holds) == 0 {
 				t.Skip("there is no hold yet")
@@ -44,22 +45,21 @@ func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"wait": func(t *rapid.T) {
-				now += 50_000 * Wall(rapid.IntRange(1, 8).Draw(t, "steps"))
-				b.Now = now + offset
+				wait := steps(t, 1, 8)
+				b.Now = Times{b.Now.Wall + Wall(wait), b.Now.Elapsed + elapsed.Time(wait)}
 			},
 			"change of leader": func(t *rapid.T) {
-				leader++
-				offset = SkewAllowance / 2 * Wall(rapid.IntRange(-1, 1).Draw(t, "offset"))
-				b.Now = now + offset
-				b.Inherited = b.Next - 1
+				b.Now = Times{b.Now.Wall + Wall(steps(t, -20, 20)), b.Now.Elapsed - elapsed.Time(steps(t, 0, 4))}
 			},
 			"hold": func(t *rapid.T) {
-				ttl := 50_000 * Wall(rapid.IntRange(1, 12).Draw(t, "ttl"))
-				h := &hold{keys: [2][]byte{fmt.Append(nil, "a", len(holds)), fmt.Append(nil, "b", len(holds))}, end: now + ttl, leader: leader}
+				ttl := steps(t, 1, 12)
+				h := &hold{keys: [2][]byte{fmt.Append(nil, "a", len(holds)), fmt.Append(nil, "b", len(holds))}}
 				holds = append(holds, h)
 				run(&b, func(tx *Txn) {
+					end := tx.Now() + Wall(ttl)
+					h.timer = rapid.SampledFrom([]Timer{tx.After(ttl), Date(end), Timer(end)}).Draw(t, "timer")
 					for _, key := range h.keys {
-						tx.Set(key, nil, tx.Now()+ttl)
+						tx.Set(key, nil, h.timer)
 					}
 				})
 			},
@@ -75,72 +75,111 @@ func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 			},
 			"read": func(t *rapid.T) {
 				h, key := anyKey(t)
-				mustEnd := h.end
-				if h.leader != leader {
-					mustEnd += 2 * SkewAllowance
-				}
 				switch found := present(&b, key); {
 				case found && h.ended:
 					t.Fatalf("%s outlives the end of its hold", key)
-				case found && now >= mustEnd:
-					t.Fatalf("%s is %d µs late", key, now-h.end)
-				case !found && now < h.end:
-					t.Fatalf("%s ends %d µs early", key, h.end-now)
+				case found && b.Now.Reaches(h.timer.Due()):
+					t.Fatalf("%s is late", key)
+				case !found && !h.wasDue:
+					t.Fatalf("%s ends early", key)
 				case !found:
 					h.ended = true
+				}
+			},
+			"": func(*rapid.T) {
+				for _, h := range holds {
+					h.wasDue = h.wasDue || b.Now.Reaches(h.timer.Due())
 				}
 			},
 		})
 	})
 }
 
-func TestAHorizonForgetsEarlierLeaders(t *testing.T) {
+func TestAHorizonStaysSmallWithoutTheTimeOfDay(t *testing.T) {
 	b := newBasis()
-	const term = 100_000
-	for b.Now = 1e15; b.Next < 1000; b.Now += term {
-		b.Inherited = b.Next - 1
+	for b.Now.Wall = 1e15; b.Next < 1000; b.Now = (Times{Elapsed: b.Now.Elapsed + 1000}) {
 		run(&b, (*Txn).advance)
 	}
-	if cutoffs := len(b.Horizon.cutoffs); cutoffs > int(SkewAllowance/term)+2 {
+	if cutoffs := len(b.Horizon.cutoffs); cutoffs != 2 {
 		t.Errorf("it has %d cutoffs", cutoffs)
 	}
 }
 
-func TestAHoldRestoredUnderTwoLeadersEndsWhole(t *testing.T) {
-	const end = 10_000_000
-	first := Entry{Key: []byte("a"), Version: 1, Expiry: end}
-	second := Entry{Key: []byte("b"), Version: 1, Expiry: end}
-	for name, firstEnded := range map[string]bool{"both in time": false, "the second too late": true} {
-		b := newBasis()
-		run(&b, func(tx *Txn) { tx.Restore(first) })
-		if firstEnded {
-			b.Now = end + SkewAllowance
-			present(&b, first.Key)
+// Release 0.2 has ended the timers up to 9 s, and those that the leader who inherited write 20 had stamped, up to 9.5 s.
+func TestAnOldHorizonKeepsItsMeaning(t *testing.T) {
+	cutoff := func(until Wall, ownOnly bool, inherited Seq) []byte {
+		return codec.AppendUint(codec.AppendBool(codec.AppendUint(codec.AppendInt(nil, until), Seq(50)), ownOnly), inherited)
+	}
+	b := newBasis(Entry{Key: horizonKey, Value: append(cutoff(9_500_000, true, 20), cutoff(9_000_000, false, 0)...), Version: 50})
+	b.Horizon = b.Keys.Horizon()
+	for range 2 {
+		for _, c := range []struct {
+			version Seq
+			timer   Timer
+			ended   bool
+		}{
+			{10, 9_000_000, true}, {10, 9_000_004, false},
+			{30, 9_500_000 | unreservedBit, true}, {30, 9_500_004, false}, {30, 9_400_000 | foreignClockBit, false},
+			{60, 4, false}, {60, Date(4), false},
+		} {
+			if ended := b.Horizon.Ends(Entry{Version: c.version, Expiry: c.timer}); ended != c.ended {
+				t.Errorf("ended is %v for %+v", ended, c)
+			}
 		}
-		b.Inherited = b.Next - 1
-		b.Now = end
-		run(&b, func(tx *Txn) { tx.Restore(second) })
-		if present(&b, first.Key) == firstEnded || present(&b, second.Key) == firstEnded {
-			t.Errorf("%s: the keys end apart, or without the allowance for another clock", name)
+		run(&b, (*Txn).advance) // by a clock that is far behind
+	}
+}
+
+// The backup is restored in two writes, on a clock that runs meanwhile.
+func TestARestoredHoldHasItsTimeLeftAndEndsWhole(t *testing.T) {
+	const left = 10_000_000
+	a, c := []byte("a"), []byte("c")
+	old := newBasis()
+	old.Now.Elapsed = 1e12
+	run(&old, func(tx *Txn) {
+		tx.Set(a, nil, tx.After(3*left))
+		tx.Set(c, nil, tx.After(3*left))
+		tx.Set([]byte("over"), nil, tx.After(left))
+	})
+	old.Now.Elapsed += 2 * left
+	var saved []Entry
+	snapshot := old.Snapshot()
+	for e := range snapshot.All() {
+		if e, live := snapshot.Portable(e); live {
+			saved = append(saved, e)
+		}
+	}
+	if len(saved) != 2 {
+		t.Fatalf("the backup has %v", saved)
+	}
+	for _, between := range []elapsed.Time{left, left + elapsed.Grain} {
+		b := newBasis()
+		run(&b, func(tx *Txn) { tx.Restore(saved[0]) })
+		b.Now.Elapsed = between
+		lives := present(&b, saved[0].Key)
+		b.Now.Elapsed = left / 2 // under another leader
+		run(&b, func(tx *Txn) { tx.Restore(saved[1]) })
+		if lives != (between == left) || present(&b, a) != lives || present(&b, c) != lives {
+			t.Errorf("after %d µs the keys end apart, or at the wrong time", between)
 		}
 	}
 }
 
 func TestWatchingAnEndedKey(t *testing.T) {
 	key := []byte("seat")
-	b := newBasis(Entry{Key: key, Version: 10, Expiry: 1000})
+	b := newBasis(Entry{Key: key, Version: 10, Expiry: Date(1000)})
 	stamp := func() (s Seq) {
 		run(&b, func(tx *Txn) { s = tx.Stamp(key) })
 		return s
 	}
-	b.Now = 1000
+	b.Now.Wall = 1000
 	present(&b, key)
 	ended := stamp()
 	if _, stored := b.Keys.Get(key); stored || stamp() != ended {
 		t.Error("the key is left for a sweep, or its stamp changes by itself")
 	}
-	run(&b, func(tx *Txn) { tx.Set(key, nil, 2000) })
-	b.Now = 2000
+	run(&b, func(tx *Txn) { tx.Set(key, nil, Date(2000)) })
+	b.Now.Wall = 2000
 	if stamp() == ended {
 		t.Error("a hold came and went without changing the stamp")
 	}
@@ -148,13 +187,10 @@ func TestWatchingAnEndedKey(t *testing.T) {
 
 func TestSweepingATableLeavesItsForkAlone(t *testing.T) {
 	table := new(Table)
-	table.Apply(Entry{Key: []byte("seat"), Version: 1, Expiry: 2})
+	table.Apply(Entry{Key: []byte("seat"), Version: 1, Expiry: Date(4)})
 	for _, table := range []*Table{table, table.Fork()} {
 		found := false
-		table.Expired(2, 0, func(Entry) bool {
-			found = true
-			return true
-		})
+		table.Expired(Times{Wall: 4}, 0, func(Entry) { found = true })
 		if !found {
 			t.Error("the expired key is not found")
 		}

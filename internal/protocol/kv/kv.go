@@ -3,7 +3,6 @@ package kv
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 )
@@ -27,19 +26,11 @@ type Seq uint64
 // stay below 2^53.
 func FirstSeq(generation uint32) Seq { return Seq(generation) << 21 }
 
-// Wall is a time of day, in microseconds since 1970. It decides when holds end, and
-// nothing else.
-type Wall int64
-
-// NoExpiry is later than every expiry.
-const NoExpiry Wall = math.MaxInt64
-
 // Entry is one key as it is stored. Its slices are never modified.
 type Entry struct {
 	Key, Value []byte
 	Version    Seq
-	// Expiry is when the key ends, or zero if it does not.
-	Expiry Wall
+	Expiry     Timer
 }
 
 // Append encodes e.
@@ -50,7 +41,7 @@ func (e Entry) Append(b []byte) []byte {
 
 // ReadEntry decodes what Entry.Append wrote. The result aliases the input.
 func ReadEntry(r *codec.Reader) Entry {
-	return Entry{Key: r.Bytes(), Value: r.Bytes(), Version: Seq(r.Uint()), Expiry: Wall(r.Int())}
+	return Entry{Key: r.Bytes(), Value: r.Bytes(), Version: Seq(r.Uint()), Expiry: Timer(r.Int())}
 }
 
 // Equal reports whether two entries are the same in every field.

@@ -31,7 +31,7 @@ type page struct {
 	first   tag
 	depth   Depth
 	live    int // bytes of records that have a slot
-	soonest Wall
+	soonest Times
 	parts   *[1 << partBits]part
 	large   []largeEntry
 	// footprint is the memory that the page took when its table last counted it.
@@ -72,7 +72,7 @@ func (e Entry) isLarge() bool { return len(e.Key)+len(e.Value) > largeBytes }
 // as fine as a repair looks, unless the values are large or the other table is bigger.
 type part struct {
 	digest  Digest
-	soonest Wall
+	soonest Times
 }
 
 const partBits = 4
@@ -163,7 +163,8 @@ func (p *page) fill(i int, e Entry, digest Digest) {
 	part := p.partOf(s.tag)
 	part.digest += digest
 	if e.Expiry != 0 {
-		part.soonest, p.soonest = min(part.soonest, e.Expiry), min(p.soonest, e.Expiry)
+		due := e.Expiry.Due()
+		part.soonest, p.soonest = Earliest(part.soonest, due), Earliest(p.soonest, due)
 	}
 }
 
@@ -236,26 +237,25 @@ func (p *page) take(h Hasher, from *page, slots []slot) {
 
 // expired is Table.Expired for one page. It reads only the parts that may have something to
 // visit, and returns how many entries that was.
-func (p *page) expired(now Wall, visit func(Entry) (deletes bool)) (read int) {
+func (p *page) expired(now Times, visit func(Entry)) (read int) {
 	p.unshare()
 	p.soonest = NoExpiry
 	for i := range p.parts {
 		part := &p.parts[i]
-		if part.soonest <= now {
+		if now.Reaches(part.soonest) {
 			part.soonest = NoExpiry
 			first := p.firstOfPart(i)
 			for _, s := range p.between(first, first.last(p.depth+partBits)) {
 				read++
 				e := p.entry(s)
-				if e.Expiry == 0 {
-					continue
-				}
-				if e.Expiry > now || !visit(e) {
-					part.soonest = min(part.soonest, e.Expiry)
+				if due := e.Expiry.Due(); now.Reaches(due) {
+					visit(e)
+				} else {
+					part.soonest = Earliest(part.soonest, due)
 				}
 			}
 		}
-		p.soonest = min(p.soonest, part.soonest)
+		p.soonest = Earliest(p.soonest, part.soonest)
 	}
 	return read
 }

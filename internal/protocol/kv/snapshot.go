@@ -12,6 +12,8 @@ type Snapshot struct {
 	pages   []page
 	digest  Digest
 	horizon *Horizon
+	// now is zero unless a leader took the snapshot, with Basis.Snapshot.
+	now Times
 }
 
 // Snapshot counts as a change of the table. It copies no entry: a page's records are never
@@ -20,12 +22,19 @@ func (t *Table) Snapshot() Snapshot {
 	for i := range t.pages {
 		t.pages[i].shared = true
 	}
-	return Snapshot{t.hasher, slices.Clone(t.pages), t.digest, t.Horizon()}
+	return Snapshot{hasher: t.hasher, pages: slices.Clone(t.pages), digest: t.digest, horizon: t.Horizon()}
+}
+
+// Snapshot returns the leader's keys together with its clocks. It writes nothing, so keys whose time is up may be Present.
+func (b Basis) Snapshot() Snapshot {
+	s := b.Keys.Snapshot()
+	s.now = b.Now
+	return s
 }
 
 // Snapshot returns the table, without this transaction's own changes.
 func (tx *Txn) Snapshot() Snapshot {
-	s := tx.basis.Keys.Snapshot()
+	s := tx.basis.Snapshot()
 	s.horizon = tx.readEverything()
 	return s
 }
@@ -36,7 +45,7 @@ func (tx *Txn) Freeze() Basis {
 	s, b := tx.Snapshot(), &tx.basis
 	keys := *b.Keys
 	keys.pages = s.pages
-	return Basis{Keys: &keys, Settled: true, Next: b.Next, Now: b.Now, SteadySince: b.SteadySince, Inherited: b.Inherited,
+	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now,
 		Horizon: s.horizon, CommittedHorizon: s.horizon}
 }
 
@@ -45,8 +54,8 @@ func (tx *Txn) Freeze() Basis {
 func (tx *Txn) readEverything() *Horizon {
 	b := &tx.basis
 	tx.depends = b.Next - 1
-	soonest := b.Keys.NextExpiry()
-	if soonest == NoExpiry || tx.Now() < soonest&^flagBits {
+	tx.needsWall = tx.needsWall || b.Keys.dates > 0
+	if !b.Now.Reaches(b.Keys.NextExpiry()) {
 		return b.Horizon
 	}
 	tx.advance()
@@ -88,11 +97,11 @@ func (tx *Txn) Census() Census {
 	t := tx.basis.Keys
 	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: tx.readEverything()}}
 	latest := c.doubtful.horizon.latest()
-	if t.NextExpiry() > latest {
+	if !latest.Reaches(t.NextExpiry()) {
 		return c
 	}
 	for i := range t.pages {
-		if p := &t.pages[i]; p.soonest <= latest {
+		if p := &t.pages[i]; latest.Reaches(p.soonest) {
 			p.shared = true
 			c.doubtful.pages = append(c.doubtful.pages, *p)
 		}

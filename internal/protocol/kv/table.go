@@ -34,9 +34,11 @@ type Table struct {
 	// footprint is the sum of the pages' footprints, and of what large entries take.
 	footprint int
 	copied    int
-	// soonest, here and in pages and parts, is a time before which none of their keys expires.
+	// soonest, here and in pages and parts, is times before which none of their keys is due.
 	// Writes lower it, and Expired raises it.
-	soonest Wall
+	soonest Times
+	// durations and dates count the timers on each clock.
+	durations, dates int
 }
 
 // NewTable returns an empty table.
@@ -91,7 +93,7 @@ func (t *Table) Apply(change Entry) {
 		digest := t.hasher.digest(change, hash)
 		p.fill(i, change, digest)
 		t.count(change, digest, +1)
-		t.soonest = min(t.soonest, p.soonest)
+		t.soonest = Earliest(t.soonest, p.soonest)
 	}
 	p.trim()
 	t.recount(p)
@@ -123,14 +125,21 @@ func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
 	return next
 }
 
-// NextExpiry returns a time before which no key expires. Keys that are gone may hold it back
-// until Expired has next come to its end.
-func (t *Table) NextExpiry() Wall {
-	if t.keys == 0 {
-		return NoExpiry
+// NextExpiry returns times before which no key is due. While a clock has any timer, keys that are
+// gone may hold its time back until Expired has next come to its end.
+func (t *Table) NextExpiry() Times {
+	next := NoExpiry
+	if t.dates > 0 {
+		next.Wall = t.soonest.Wall
 	}
-	return t.soonest
+	if t.durations > 0 {
+		next.Elapsed = t.soonest.Elapsed
+	}
+	return next
 }
+
+// HasDurations reports whether any stored key's timer is on the elapsed clock.
+func (t *Table) HasDurations() bool { return t.durations > 0 }
 
 // One call of Expired stops after reading this many entries, or passing this many pages.
 const (
@@ -138,12 +147,12 @@ const (
 	expiredPages   = 1024
 )
 
-// Expired visits some of the entries whose expiry is at or before now, and returns the cursor from
+// Expired visits some of the entries that are due by now, and returns the cursor from
 // which to go on, or zero at the end. A pass from zero to zero visits them all, unless the table
-// shrinks meanwhile; NextExpiry then shows that some are left. If visit returns true, the caller
-// must delete that key. A call counts as a change of the table.
-func (t *Table) Expired(now Wall, cursor int, visit func(Entry) (deletes bool)) (next int) {
-	if now < t.NextExpiry() {
+// shrinks meanwhile; NextExpiry then shows that some are left. The caller must delete
+// every key that is visited. A call counts as a change of the table.
+func (t *Table) Expired(now Times, cursor int, visit func(Entry)) (next int) {
+	if !now.Reaches(t.NextExpiry()) {
 		return 0
 	}
 	read := 0
@@ -151,13 +160,13 @@ func (t *Table) Expired(now Wall, cursor int, visit func(Entry) (deletes bool)) 
 		if read >= expiredEntries || i-cursor >= expiredPages {
 			return i
 		}
-		if p := &t.pages[i]; p.soonest <= now {
+		if p := &t.pages[i]; now.Reaches(p.soonest) {
 			read += p.expired(now, visit)
 		}
 	}
 	t.soonest = NoExpiry
 	for i := range t.pages {
-		t.soonest = min(t.soonest, t.pages[i].soonest)
+		t.soonest = Earliest(t.soonest, t.pages[i].soonest)
 	}
 	return 0
 }
@@ -165,6 +174,11 @@ func (t *Table) Expired(now Wall, cursor int, visit func(Entry) (deletes bool)) 
 func (t *Table) count(e Entry, digest Digest, sign int) {
 	t.digest += digest * Digest(sign)
 	t.keys += sign
+	if e.Expiry.IsDuration() {
+		t.durations += sign
+	} else if e.Expiry != 0 {
+		t.dates += sign
+	}
 	if e.isLarge() {
 		t.footprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
 	}

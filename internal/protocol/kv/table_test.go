@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/brightgate/tutti/internal/base/codec/codectest"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // model is a Table and the map that it must resemble.
@@ -30,7 +31,7 @@ func same(a, b Entry) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version && a.Expiry == b.Expiry
 }
 
-func (m *model) set(n, size int, expiry Wall) {
+func (m *model) set(n, size int, expiry Timer) {
 	m.seq++
 	entry := func() Entry { return Entry{keyOf(n), bytes.Repeat([]byte{byte(m.seq)}, size), m.seq, expiry} }
 	m.want[string(keyOf(n))] = entry()
@@ -54,7 +55,7 @@ func (m *model) churn(t *rapid.T, from, to int) {
 		if size < 0 {
 			m.delete(keyOf(n))
 		} else {
-			m.set(n, random.IntN(size), Wall(random.IntN(2)*random.IntN(1000)))
+			m.set(n, random.IntN(size), Timer(random.IntN(2))*newTimer(random.Int64N(1000), random.Int64N(2)))
 		}
 	}
 }
@@ -82,7 +83,7 @@ func (m *model) check(t rapid.TB) {
 		if got, ok := m.Get(want.Key); !ok || !same(got, want) {
 			t.Fatalf("Get(%q) is wrong", want.Key)
 		}
-		if want.Expiry != 0 && want.Expiry < next {
+		if Earliest(want.Expiry.Due(), next) != next {
 			t.Fatalf("%q expires at %d, before %d", want.Key, want.Expiry, next)
 		}
 		size, digest = size+len(want.Key)+len(want.Value), digest+m.hasher.Digest(want)
@@ -129,25 +130,20 @@ func TestTableMatchesAMap(t *testing.T) {
 				m.checkBuckets(t, rapid.IntRange(0, keys).Draw(t, "key"))
 			},
 			"expire": func(t *rapid.T) {
-				now := Wall(rapid.IntRange(0, 1000).Draw(t, "now"))
-				pass := func(deletes bool) (visited []Entry) {
-					visit := func(e Entry) bool {
-						visited = append(visited, e)
-						return deletes
-					}
+				now := Times{Wall(rapid.IntRange(0, 1000).Draw(t, "time of day")), elapsed.Time(rapid.IntRange(0, 1000).Draw(t, "elapsed"))}
+				pass := func() (visited []Entry) {
+					visit := func(e Entry) { visited = append(visited, e) }
 					for cursor := m.Expired(now, 0, visit); cursor != 0; {
 						cursor = m.Expired(now, cursor, visit)
 					}
 					return visited
 				}
-				pass(false)
-				m.check(t)
-				expired := pass(true)
-				m.expect(t, "Expired", slices.Values(expired), func(e Entry) bool { return e.Expiry != 0 && e.Expiry <= now })
+				expired := pass()
+				m.expect(t, "Expired", slices.Values(expired), func(e Entry) bool { return now.Reaches(e.Expiry.Due()) })
 				for _, e := range expired {
 					m.delete(e.Key)
 				}
-				if pass(false) != nil || m.NextExpiry() <= now {
+				if pass() != nil || now.Reaches(m.NextExpiry()) {
 					t.Fatalf("nothing is left to expire at %d, but NextExpiry is %d", now, m.NextExpiry())
 				}
 			},
@@ -190,7 +186,7 @@ func TestALargeTableGrowsAndEmpties(t *testing.T) {
 	a, b := newModel(), newModel()
 	for _, m := range []*model{a, b} {
 		for n := range 2 * keys {
-			m.set(n%keys, n%100, Wall(n%7))
+			m.set(n%keys, n%100, Timer(n%7))
 		}
 		m.set(1, MaxValueBytes, 0)
 	}

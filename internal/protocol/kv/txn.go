@@ -25,12 +25,8 @@ type Basis struct {
 	Replaced []Entry
 	// Next is the seq that the transaction's write will get.
 	Next Seq
-	// Now is the time of day, or zero if this node's clock cannot be trusted.
-	Now Wall
-	// SteadySince is when this leader's time of day last began or was corrected.
-	SteadySince mono.Time
-	// Inherited is the last seq whose timer another clock may have stamped.
-	Inherited Seq
+	// Now is what the leader's clocks show.
+	Now Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
 
@@ -67,15 +63,15 @@ type Txn struct {
 	// leaves it alone too.
 	Arrived mono.Time
 
-	basis      Basis
-	changes    []Entry
-	index      map[string]int // of changes, once there are too many to search
-	depends    Seq
-	needsClock bool
-	advances   bool
-	bytesSet   int
-	work       int
-	forgone    int
+	basis     Basis
+	changes   []Entry
+	index     map[string]int // of changes, once there are too many to search
+	depends   Seq
+	needsWall bool
+	advances  bool
+	bytesSet  int
+	work      int
+	forgone   int
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
 	// draft is nil unless this is the Txn of a Draft.
@@ -122,9 +118,10 @@ func (tx *Txn) ended(e Entry) bool {
 	case b.CommittedHorizon.Ends(e):
 	case b.Horizon.Ends(e):
 		tx.depends = max(tx.depends, b.Horizon.Seq)
-	case tx.Now() != 0 && b.Due(e):
+	case b.Now.Reaches(e.Expiry.Due()):
 		tx.advance()
 	default:
+		tx.needsWall = tx.needsWall || !e.Expiry.IsDuration()
 		return false
 	}
 	return true
@@ -176,30 +173,21 @@ func (tx *Txn) stamp(key []byte) Seq {
 	return absent | erased
 }
 
-// Set writes a key. The slices must stay unchanged until the request finishes. The expiry is
-// rounded up to a multiple of four microseconds.
-func (tx *Txn) Set(key, value []byte, expiry Wall) {
-	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: (expiry + flagBits) &^ flagBits})
+// Set writes a key. The slices must stay unchanged until the request finishes.
+func (tx *Txn) Set(key, value []byte, expiry Timer) {
+	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry})
 }
 
 // Replace is Set with the timer of old, which is what Get returned for the key.
-func (tx *Txn) Replace(key, value []byte, old Entry) {
-	if old.Expiry != 0 && isForeign(old, tx.basis.Inherited) {
-		old.Expiry |= foreignClockBit
-	}
-	tx.change(Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: old.Expiry})
-}
+func (tx *Txn) Replace(key, value []byte, old Entry) { tx.Set(key, value, old.Expiry) }
 
 // Epoch returns the number of the epoch in which the op is running.
 func (tx *Txn) Epoch() uint64 { return tx.basis.Epoch }
 
-// Restore writes a key from a backup, unless it is present. Another clock stamped its timer.
+// Restore writes a key from a backup, unless it is present. The ensemble must have been founded since the backup.
 func (tx *Txn) Restore(e Entry) {
 	if _, present := tx.Get(e.Key); present || IsHorizon(e.Key) {
 		return
-	}
-	if e.Expiry != 0 {
-		e.Expiry |= foreignClockBit
 	}
 	// The other keys of its hold may have come in an earlier batch, and have ended since.
 	if tx.basis.Horizon.Ends(Entry{Expiry: e.Expiry}) {
@@ -253,11 +241,11 @@ func (tx *Txn) Version() Seq {
 	return tx.basis.Next
 }
 
-// Now returns the time of day. Call it only when the result matters: on a node whose clock
-// is not trusted it returns zero, and the run is thrown away.
+// Now returns the time of day. Call it only when the result matters: on a node that does not
+// know the time it returns zero, and the run is thrown away.
 func (tx *Txn) Now() Wall {
-	tx.needsClock = true
-	return tx.basis.Now
+	tx.needsWall = true
+	return tx.basis.Now.Wall
 }
 
 // Changes returns the transaction's write, at most one change for each key.
@@ -274,7 +262,7 @@ func (tx *Txn) Advances() bool { return tx.advances }
 func (tx *Txn) Passed() int { return tx.basis.passed }
 
 // Valid reports whether the run had everything that it asked for.
-func (tx *Txn) Valid() bool { return !tx.needsClock || tx.basis.Now != 0 }
+func (tx *Txn) Valid() bool { return !tx.needsWall || tx.basis.Now.Wall != 0 }
 
 func (tx *Txn) find(key []byte) int {
 	if tx.index != nil {

@@ -20,7 +20,7 @@ func commit(b *Basis, tx *Txn) {
 }
 
 func newBasis(entries ...Entry) Basis {
-	b := Basis{Keys: new(Table), Erasures: new(Erasures), Next: 100, Now: 1}
+	b := Basis{Keys: new(Table), Erasures: new(Erasures), Next: 100, Now: Times{Wall: 1}}
 	for _, e := range entries {
 		b.Keys.Apply(e)
 	}
@@ -75,40 +75,4 @@ func TestTransactionsMatchAMap(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestExpiry(t *testing.T) {
-	const end = 5_000_000
-	hold := Entry{Key: []byte("seat"), Version: 10, Expiry: end}
-	for name, c := range map[string]struct {
-		now       Wall
-		inherited Seq
-		lives     bool
-	}{
-		"just before":                         {end - 1, 9, true},
-		"on time":                             {end, 9, false},
-		"another clock, within the allowance": {end + SkewAllowance - 1, 10, true},
-		"another clock, after the allowance":  {end + SkewAllowance, 10, false},
-		"no clock":                            {0, 9, true},
-	} {
-		b := newBasis(hold)
-		b.Now, b.Inherited = c.now, c.inherited
-		var tx Txn
-		tx.Begin(b)
-		_, lives := tx.Get(hold.Key)
-		ended := len(tx.Changes()) == 1 && ReadHorizon(tx.Changes()[0]).Ends(hold)
-		if lives != c.lives || ended == lives || tx.Valid() != (c.now != 0) || tx.Depends() != hold.Version {
-			t.Errorf("%s: lives %v, ended %v, valid %v, depends on %d", name, lives, ended, tx.Valid(), tx.Depends())
-		}
-	}
-}
-
-func TestOnlyExpiriesNeedTheClock(t *testing.T) {
-	b := newBasis(Entry{Key: []byte("sold"), Version: 1})
-	b.Now = 0
-	var tx Txn
-	tx.Begin(b)
-	if _, ok := tx.Get([]byte("sold")); !ok || !tx.Valid() {
-		t.Error("a key without an expiry needed the clock")
-	}
 }

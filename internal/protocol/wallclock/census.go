@@ -9,58 +9,31 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// Roster is the nodes whose clocks count: all that are not removed.
+// Roster is the nodes whose clocks count: all that are neither lost nor removed.
 type Roster struct {
 	members quorum.List // ordered by id
-	// lost is the members that are recorded as lost. They may be running all the same; see lost.go.
-	lost quorum.List
-	// heirs has, for a node that is lost or removed, the member that has since joined under its name.
-	heirs map[quorum.NodeID]quorum.NodeID
 	// version rises with every join, loss and removal that a node learns of.
 	version uint64
-	// digest differs between any two rosters. Nodes talk only if theirs are the same.
+	// digest differs between any two lists of members. Nodes talk only if theirs are the same.
 	digest uint64
 }
 
 // RosterOf returns the roster of a node with the given metadata, and list of lost nodes.
 func RosterOf(state *meta.State, lost quorum.List) Roster {
-	roster := Roster{heirs: heirsOf(state)}
+	var roster Roster
 	for _, n := range state.Nodes() {
-		if n.State == meta.Removed {
+		switch {
+		case n.State == meta.Removed:
 			roster.version += 3
-			continue
-		}
-		roster.version++
-		roster.members = append(roster.members, n.ID)
-		roster.mix(n.ID)
-		if n.State == meta.Lost || lost.Has(n.ID) {
+		case n.State == meta.Lost || lost.Has(n.ID):
+			roster.version += 2
+		default:
 			roster.version++
-			roster.lost = append(roster.lost, n.ID)
+			roster.members = append(roster.members, n.ID)
 			roster.mix(n.ID)
 		}
 	}
-	// A fleet that has grown and shrunk again has the same members, but lists may have been made in between.
-	roster.mix(quorum.NodeID(roster.version))
-	roster.digest &^= borrowsBit
 	return roster
-}
-
-func heirsOf(state *meta.State) map[quorum.NodeID]quorum.NodeID {
-	former := map[string]quorum.List{}
-	for _, n := range state.Nodes() {
-		if n.State >= meta.Lost {
-			former[n.Name] = append(former[n.Name], n.ID)
-		}
-	}
-	heirs := map[quorum.NodeID]quorum.NodeID{}
-	for _, n := range state.Nodes() {
-		if n.State < meta.Lost {
-			for _, id := range former[n.Name] {
-				heirs[id] = n.ID
-			}
-		}
-	}
-	return heirs
 }
 
 func (r *Roster) mix(id quorum.NodeID) {
@@ -111,17 +84,12 @@ type census struct {
 	// own is this node's sample, if watching is set.
 	own      sample
 	watching bool
-	// startedAt is when the watching began.
-	startedAt time.Duration
 	// recount is set if a census might find something new.
 	recount bool
 }
 
 // watch extends this node's own sample or, if its system clock has moved, starts another.
 func (c *Clock) watch(r Reading) {
-	if !c.watching {
-		c.startedAt, c.borrowedAt = r.Steady, r.Steady
-	}
 	offset := r.system() - r.Steady
 	extended := interval{min(c.own.earliest, offset), max(c.own.latest, offset)}
 	if c.watching && extended.useful() && extended.width() <= wobble {
@@ -140,19 +108,8 @@ func (c *Clock) watch(r Reading) {
 // back, so it never follows a mistake that the fleet's clocks make for less than that.
 func (c *Clock) takeCensus(steady time.Duration) {
 	for age := c.roster.window(); age >= ageUnit/2; age /= 2 {
-		learn := func(truth interval, withoutLost bool) {
-			if truth, enough := c.corroborate(truth, steady, age); enough {
-				c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age, withoutLost: withoutLost})
-			}
-		}
-		if truth, enough := c.countAll(steady, age); enough {
-			learn(truth, false)
-		}
-		c.tally(steady, age)
-		if c.doesWithoutLost() {
-			if truth, enough := count(c.samplesWithoutLost(), steady, age); enough {
-				learn(truth, true)
-			}
+		if truth, enough := count(c.samples, steady, age); enough {
+			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
 		}
 		if !c.hurried() {
 			return

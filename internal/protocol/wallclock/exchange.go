@@ -1,7 +1,6 @@
 package wallclock
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -65,7 +64,7 @@ func (c *Clock) ask(r Reading) {
 }
 
 func (c *Clock) question(r Reading) Question {
-	return Question{Boot: c.cfg.Boot, Sent: r.Steady, Roster: c.roster.digest, borrows: len(c.borrowed) > 0}
+	return Question{Boot: c.cfg.Boot, Sent: r.Steady, Roster: c.roster.digest}
 }
 
 // drawContacts replaces the oldest contact now and then. It is slow even in a hurry, since each
@@ -99,19 +98,8 @@ func (c *Clock) Answer(r Reading, q Question) *Answer {
 	c.observe(r)
 	a := &Answer{Question: q, knows: c.knows, samples: make([]quoted, len(c.samples))}
 	if c.knows {
-		a.withoutLost = c.known.withoutLost
 		a.truth = c.known.shifted(r.Steady)
 		a.censusAge = r.Steady - max(c.known.countedAt, longAgo)
-	}
-	if c.worthTelling(c.roster, q) {
-		carried := c.carried
-		carried.advance(r.Steady)
-		a.memory = &quotedMemory{carries: true, bounds: carried.shifted(r.Steady), tallyAge: r.Steady - max(c.talliedAt, longAgo),
-			Outvoted: c.Outvoted, counted: c.roster.mark(c.counted), sameRoster: c.sameRoster}
-	}
-	if len(c.borrowed) > 0 {
-		a.memory = cmp.Or(a.memory, &quotedMemory{})
-		a.memory.borrowed, a.memory.borrowedAge = c.listsToTell(), r.Steady-max(c.borrowedAt, longAgo)
 	}
 	window := c.roster.window()
 	for i, s := range c.samples {
@@ -142,19 +130,13 @@ func (c *Clock) Receive(r Reading, a *Answer) {
 		if !s.exists() || !s.useful() {
 			continue
 		}
-		c.Heard(r.Now.Add(-min(q.ended(), window)), c.roster.members[i])
 		if old := c.samples[i]; !old.exists() || s.cost(r.Steady, window) < old.cost(r.Steady, window) {
 			c.samples[i] = s
 		}
 	}
 	c.observe(r)
-	if m := a.memory; m != nil {
-		c.recall(memory{carried: knowledge{interval: arrived(m.bounds), asOf: r.Steady}, carries: m.carries,
-			Outvoted: m.Outvoted, talliedAt: r.Steady - m.tallyAge - roundTrip, counted: c.roster.marked(m.counted), sameRoster: m.sameRoster,
-			borrowed: m.borrowed, borrowedAt: r.Steady - m.borrowedAge - roundTrip})
-	}
 	if a.knows {
-		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip, withoutLost: a.withoutLost})
+		c.learn(knowledge{interval: arrived(a.truth), asOf: r.Steady, countedAt: r.Steady - a.censusAge - roundTrip})
 	}
 	c.recount = true
 	c.due = 0

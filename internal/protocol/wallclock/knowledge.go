@@ -3,6 +3,8 @@ package wallclock
 import (
 	"math"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 // interval is a range of times of day. One that is kept has the steady clock's reading taken off
@@ -25,7 +27,7 @@ func (i interval) covering(o interval) interval {
 func (i interval) useful() bool { return i.width() >= 0 && i.width() <= 2*MaxError }
 
 // drift returns the most that a steady clock can gain or lose in a time.
-func drift(d time.Duration) time.Duration { return (d + DriftDivisor - 1) / DriftDivisor }
+func drift(d time.Duration) time.Duration { return (d + mono.DriftDivisor - 1) / mono.DriftDivisor }
 
 // longAgo is before any reading of a steady clock, but not so far that sums overflow.
 const longAgo time.Duration = math.MinInt64 / 4
@@ -37,8 +39,6 @@ type knowledge struct {
 	asOf time.Duration
 	// countedAt is no later than the instant of the newest census that they rest on.
 	countedAt time.Duration
-	// withoutLost is set if any census that they rest on left out the lost nodes.
-	withoutLost bool
 }
 
 func (k *knowledge) advance(steady time.Duration) {
@@ -48,10 +48,7 @@ func (k *knowledge) advance(steady time.Duration) {
 
 // learn takes in bounds that hold as of the last observe.
 func (c *Clock) learn(news knowledge) {
-	if !news.useful() || news.withoutLost && (!c.doesWithoutLost() || c.contradictsCarried(news)) {
-		return
-	}
-	if c.contradictsCarried(news) && c.binds(c.roster) {
+	if !news.useful() {
 		return
 	}
 	both := interval{max(c.known.earliest, news.earliest), min(c.known.latest, news.latest)}
@@ -62,14 +59,8 @@ func (c *Clock) learn(news knowledge) {
 	case both.width() >= 0:
 		c.known.interval = both
 		c.known.countedAt = max(c.known.countedAt, news.countedAt)
-		c.known.withoutLost = c.known.withoutLost || news.withoutLost
-	case c.known.withoutLost && !news.withoutLost:
-		c.known = news
 	case news.countedAt > c.known.countedAt:
 		// Both cannot be true, so most of the fleet's clocks have been set since the older census.
 		c.known = news
-	}
-	if !c.known.withoutLost {
-		c.carry(c.known)
 	}
 }

@@ -1,6 +1,8 @@
 // Package wallclock works out the time of day from the system clocks of the whole fleet, so that
 // no minority of wrong clocks can mislead any node, however the network is cut.
 //
+// Only timers that were given as times of day depend on it. Durations are measured by package elapsed.
+//
 // It has three parts.
 //
 //   - Each node watches its own system clock, and keeps a sample of it. Nodes pass on all the
@@ -10,14 +12,13 @@
 //     widens them for that clock's drift. Bounds are passed on too, so a node that has just
 //     started needs only one answer from a node that has them (exchange.go).
 //   - A node tells a time only while the bounds prove it to be within MaxError of the truth. It
-//     tells it as the monotonic clock plus a constant, so the time never jumps (this file).
+//     tells it as the monotonic clock plus a constant (this file).
 //
 // docs/guarantees.md lists the assumptions.
 package wallclock
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,16 +32,12 @@ const (
 	MaxError = 250 * time.Millisecond
 	// Tolerance is how far from the true time a system clock may be, and still count as right.
 	Tolerance = 50 * time.Millisecond
-	// DriftDivisor is how good a steady clock must be: it gains or loses one part in so many at most.
-	DriftDivisor = 5000
 
-	// monoDriftDivisor is the same for the monotonic clock, which a time daemon may slew by a
-	// twelfth. It is a little less than the leases allow, to cover the steady clock as well.
+	// monoDriftDivisor is how good the monotonic clock must be: it gains or loses one part in so many at most.
+	// It is a little less than the leases allow, to cover the steady clock as well.
 	monoDriftDivisor = 8
 	// leastSlack is the part of MaxError that is kept for that drift between two ticks.
 	leastSlack = 10 * time.Millisecond
-	// pause is how long no time is told, before a different one is.
-	pause = 5 * time.Millisecond
 )
 
 // Reading is a machine's three clocks at one moment.
@@ -64,9 +61,6 @@ type Config struct {
 	Rand  *rand.Rand
 	// Ask sends a question to another node, which is to be given to its Answer.
 	Ask func(to quorum.NodeID, q Question)
-	// Save puts the outvoted clocks on disk, and Saved is what it last put there before this start.
-	Save  func(Lists)
-	Saved Lists
 }
 
 // Clock is what one node knows of the time of day. Calls must not overlap, except those of At.
@@ -74,11 +68,6 @@ type Clock struct {
 	cfg Config
 	census
 	partners
-	lostWatch
-	memory
-	// saved is what Config.Save was last given, and saveAt when it may next be called.
-	saved  Lists
-	saveAt mono.Time
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
 	known knowledge
@@ -86,13 +75,10 @@ type Clock struct {
 	// outdatedUntil is in the future while a neighbour has a later roster than this node.
 	outdatedUntil mono.Time
 
-	// offset is the time that is told less the monotonic clock, or zero if none is told. It never
-	// goes from one value to another without being zero from one tick to a later one.
+	// offset is the time that is told less the monotonic clock, or zero if none is told.
 	offset atomic.Int64
 	// goodUntil is the mono.Time up to which offset is certain to be within MaxError.
 	goodUntil atomic.Int64
-	// pausedUntil is when a time may be told again, or mono.Never if the pause has yet to start.
-	pausedUntil mono.Time
 
 	status Status
 	due    mono.Time
@@ -100,7 +86,7 @@ type Clock struct {
 
 // Status is what a node can say of its clocks.
 type Status struct {
-	// Known is set if the node knows the time. It stays set through the pause before a correction.
+	// Known is set if the node knows the time.
 	Known bool
 	// Uncertainty is how far the time that it tells may be from the truth.
 	Uncertainty time.Duration
@@ -113,19 +99,15 @@ type Status struct {
 // system clock's.
 func New(cfg Config, roster Roster) *Clock {
 	c := &Clock{cfg: cfg}
-	c.talliedAt = longAgo
-	if len(cfg.Saved) > 0 {
-		c.Outvoted, c.borrowed = cfg.Saved[0], slices.DeleteFunc(slices.Clone(cfg.Saved), Outvoted.empty)
-	}
-	c.saved = c.lists()
 	c.SetRoster(roster, false)
 	return c
 }
 
 // At returns the time of day at an instant, or zero if it is not known. Any goroutine may call it.
 func (c *Clock) At(now mono.Time) kv.Wall {
-	offset := c.offset.Load()
-	if offset == 0 || int64(now) >= c.goodUntil.Load() {
+	// In this order, an old offset never gets the lifetime of a new one.
+	goodUntil, offset := c.goodUntil.Load(), c.offset.Load()
+	if offset == 0 || int64(now) >= goodUntil {
 		return 0
 	}
 	return kv.Wall((int64(now) + offset) / int64(time.Microsecond))
@@ -146,29 +128,18 @@ func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	if sameMembers {
 		return
 	}
-	c.Outvoted = c.inherited(roster.heirs)
-	for i, o := range c.borrowed {
-		c.borrowed[i] = o.inherited(roster.heirs)
-	}
 	c.samples = make([]sample, len(roster.members))
 	c.contacts = nil
 	c.due = 0
-	c.graceGiven, c.lostSilent, c.sameRoster = false, false, false
-	c.known.withoutLost = c.known.withoutLost && len(roster.lost) > 0
 	// Any census of the new roster outranks those of the old.
 	c.known.countedAt = longAgo
 	if !confirmed {
-		c.dropBounds()
+		c.forget()
 	}
 }
 
-// Members returns the nodes whose clocks count, other than lost ones. Do not modify the result.
-func (c *Clock) Members() quorum.List {
-	if len(c.roster.lost) == 0 {
-		return c.roster.members
-	}
-	return c.roster.members.Without(c.roster.lost...)
-}
+// Members returns the nodes whose clocks count. Do not modify the result.
+func (c *Clock) Members() quorum.List { return c.roster.members }
 
 // RosterVersion returns what a heartbeat must carry, for the receiver's HeardRoster.
 func (c *Clock) RosterVersion() uint64 { return c.roster.version }
@@ -181,24 +152,15 @@ func (c *Clock) HeardRoster(now mono.Time, version uint64, confirmed bool) {
 	}
 	c.outdatedUntil = now.Add(c.cfg.Lease)
 	if !confirmed {
-		c.dropBounds()
+		c.forget()
 	}
 }
 
 func (c *Clock) forget() {
 	if c.knows {
-		c.knows = false
-		c.withdraw()
+		c.knows, c.due = false, 0
+		c.offset.Store(0)
 	}
-}
-
-// withdraw stops telling the time. The pause before the next one starts at a tick, so that whoever
-// ticks this clock sees it.
-func (c *Clock) withdraw() {
-	if c.offset.Swap(0) != 0 {
-		c.pausedUntil = mono.Never
-	}
-	c.due = 0
 }
 
 // Tick does whatever is due. It may be called at any time.
@@ -212,7 +174,6 @@ func (c *Clock) Tick(r Reading) {
 		c.recount = false
 		c.takeCensus(r.Steady)
 	}
-	c.saveOutvoted(r)
 	// A time that is told needs a tick every second, and a question without a hurry can wait for one.
 	c.due = c.tell(r)
 	if c.hurried() {
@@ -223,7 +184,6 @@ func (c *Clock) Tick(r Reading) {
 // observe takes in a reading of this node's own clocks.
 func (c *Clock) observe(r Reading) {
 	c.watch(r)
-	c.watchLost(r.Now)
 	c.known.advance(r.Steady)
 	if c.known.width() > 2*MaxError {
 		c.forget()
@@ -236,31 +196,22 @@ func (c *Clock) tell(r Reading) mono.Time {
 	truth := c.known.shifted(r.Steady)
 	offset := time.Duration(c.offset.Load())
 	told := time.Duration(r.Now) + offset
-	// A time that is good enough is kept, since every correction makes holds last longer.
+	// A time that is good enough is kept, so that it seldom jumps.
 	goodEnough := offset != 0 && slack(told, truth) >= leastSlack && truth.widened(Tolerance).holds(told)
 	if !goodEnough {
-		c.withdraw()
 		told = choose(r.system(), truth)
 	}
-	if c.pausedUntil == mono.Never {
-		c.pausedUntil = r.Now.Add(pause)
-	}
-	if !c.knows {
-		return mono.Never
-	}
-	if !goodEnough && slack(told, truth) < 2*leastSlack {
+	if !c.knows || !goodEnough && slack(told, truth) < 2*leastSlack {
+		c.offset.Store(0)
 		return mono.Never
 	}
 	c.status = Status{Known: true, Uncertainty: MaxError - slack(told, truth)}
 	if !truth.widened(Tolerance).holds(r.system()) {
 		c.status.SystemError = r.system() - told
 	}
-	if r.Now < c.pausedUntil {
-		return c.pausedUntil
-	}
 	lasts := slack(told, truth) * monoDriftDivisor
-	c.goodUntil.Store(int64(r.Now.Add(lasts)))
 	c.offset.Store(int64(told - time.Duration(r.Now)))
+	c.goodUntil.Store(int64(r.Now.Add(lasts)))
 	return r.Now.Add(lasts / 2)
 }
 

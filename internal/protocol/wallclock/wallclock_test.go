@@ -42,7 +42,7 @@ func (m *machine) read() Reading {
 	now := m.fleet.now
 	return Reading{
 		Now:    mono.Time(time.Hour + now),
-		Steady: now + now*m.drift/(DriftDivisor+1),
+		Steady: now + now*m.drift/(mono.DriftDivisor+1),
 		System: kv.Wall((dawn + now + m.wrong).Microseconds()),
 	}
 }
@@ -58,7 +58,7 @@ func newFleet(t testing.TB, size int, step time.Duration) *fleet {
 	roster := RosterOf(state, nil)
 	for i, id := range roster.members {
 		m := &machine{fleet: f, drift: time.Duration(i%2*2 - 1)}
-		m.Clock = New(Config{Self: id, Boot: 1, Lease: 350 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(i), 1)), Ask: m.ask, Save: func(Lists) {}}, roster)
+		m.Clock = New(Config{Self: id, Boot: 1, Lease: 350 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(i), 1)), Ask: m.ask}, roster)
 		var neighbours quorum.List
 		for distance := 1; distance <= 8; distance++ {
 			neighbours = append(neighbours, roster.members[(i+distance)%size], roster.members[(i+8*size-distance)%size])
@@ -109,7 +109,7 @@ func (f *fleet) advance() (telling int) {
 
 func TestTheSkewAllowanceCoversAnyTwoTimes(t *testing.T) {
 	if allowance := time.Duration(kv.SkewAllowance) * time.Microsecond; allowance < 2*MaxError {
-		t.Errorf("two times may be %v apart, and a hold is allowed only %v for that", 2*MaxError, allowance)
+		t.Errorf("two times may be %v apart, and an old timer is allowed only %v for that", 2*MaxError, allowance)
 	}
 }
 

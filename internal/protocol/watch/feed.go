@@ -49,6 +49,7 @@ type record struct {
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
+	takenAt  kv.Times     // of that snapshot
 	small    bool         // of that snapshot
 	pin      pin          // of that snapshot
 	differs  bool         // for a wait that starts: it is over already
@@ -77,23 +78,23 @@ func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, h
 func (f *Feed) Wanted() bool { return f != nil && f.queries.Load() > 0 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
-// not be committed yet, so the query waits in line with the writes.
-func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq) {
+// not be committed yet, so the query waits in line with the writes. Now is as for dated.
+func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, now kv.Times) {
 	f.queries.Add(1)
 	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
 	if q.isWait() {
 		r.differs = q.differs(keys, horizon)
 	} else {
 		snapshot := keys.Snapshot()
-		r.snapshot = &snapshot
+		r.snapshot, r.takenAt = &snapshot, now
 		r.small = keys.Bytes() <= chunkBytes
 		r.pin = pin{bytes: keys.Len() * snapshotBytesPerKey, most: keys.Footprint()}
 	}
 	f.uncommitted = append(f.uncommitted, r)
 }
 
-// Write notes a write that is about to be applied to keys, whose horizon is given.
-func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv.Horizon) {
+// Write notes a write that is about to be applied to keys, whose horizon is given. Now is as for dated.
+func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv.Horizon, now kv.Times) {
 	const perEntry = 24
 	// Applied takes off what the table then holds, which leaves the entries that were replaced.
 	size, retires := 0, keys.Bytes()
@@ -105,10 +106,16 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 	encoded := make([]byte, 0, size)
 	for _, change := range changes {
 		if isVisible(change, keys, horizon) {
-			encoded = change.Append(encoded)
+			encoded = dated(change, now).Append(encoded)
 		}
 	}
 	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, changes: encoded, retires: retires})
+}
+
+// dated returns an entry as a frame has it, with a time of day for its timer. Now must have one, if only a guess.
+func dated(e kv.Entry, now kv.Times) kv.Entry {
+	e.Expiry = kv.Timer(e.Expiry.EndsAt(now))
+	return e
 }
 
 // isVisible reports whether clients could tell that a change was made. They cannot see the horizon,

@@ -278,7 +278,7 @@ func (h *Hub) start(r *record) {
 		h.withRecent = append(h.withRecent, t)
 	}
 	if t.recent == nil || t.recent.seq != r.seq {
-		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, small: r.small}
+		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, takenAt: r.takenAt, small: r.small}
 	}
 	q.pin = &pin{most: r.pin.bytes + r.pin.most}
 	f.pinning = append(f.pinning, q)

@@ -77,6 +77,7 @@ type snapshot struct {
 	seq      kv.Seq
 	prefix   string
 	keys     *kv.Snapshot
+	takenAt  kv.Times
 
 	// A small snapshot is encoded whole, once for all the subscribers that start at it.
 	small   bool
@@ -409,7 +410,7 @@ func (c *chunker) addSnapshot(s *snapshot) {
 	if s.small {
 		s.encode.Do(func() {
 			for e := range s.keys.WithPrefix(s.prefix) {
-				c.entries = e.Append(c.entries)
+				c.entries = dated(e, s.takenAt).Append(c.entries)
 			}
 			whole := frame.Frame{Kind: frame.SnapshotEnd, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}
 			s.encoded = whole.Append(make([]byte, 0, len(c.entries)+frame.Overhead))
@@ -430,7 +431,7 @@ func (c *chunker) addSnapshot(s *snapshot) {
 		if !c.makeRoom(&c.entries, len(e.Key)+len(e.Value)+frame.Overhead) {
 			return
 		}
-		c.entries = e.Append(c.entries)
+		c.entries = dated(e, s.takenAt).Append(c.entries)
 		if len(c.entries) >= chunkBytes {
 			emit(frame.SnapshotPart)
 		}

@@ -24,14 +24,14 @@ func newLeader() *leader {
 }
 
 func (l *leader) admit(q *Query) {
-	l.feed.Admit(q, &l.keys, nil, l.seq)
+	l.feed.Admit(q, &l.keys, nil, l.seq, kv.Times{})
 	l.feed.Commit(l.seq)
 }
 
 func (l *leader) write(key string, size int) (taken bool) {
 	l.seq++
 	change := kv.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
-	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil)
+	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil, kv.Times{})
 	l.keys.Apply(change)
 	l.feed.Applied(&l.keys, nil, nil)
 	return l.feed.Commit(l.seq)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -19,7 +20,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: 1000 * second}}
+	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: kv.Times{Wall: 1000e6, Elapsed: 20e6}}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.
@@ -41,6 +42,9 @@ func (l *leader) run(line string) string {
 	if (err == nil) == (len(reply) == 0) {
 		l.t.Fatalf("%s: replied %q, with error %v", line, reply, err)
 	}
+	if !tx.Valid() {
+		return "needs the time"
+	}
 	for _, change := range tx.Changes() {
 		if (err != nil || !call.Spec.Writes) && !kv.IsHorizon(change.Key) {
 			l.t.Fatalf("%s: changed %s, with error %v", line, change.Key, err)
@@ -54,14 +58,24 @@ func (l *leader) run(line string) string {
 	return strings.Join(slices.DeleteFunc(strings.Fields(string(reply)), func(s string) bool { return s[0] == '$' || s[0] == '*' }), " ")
 }
 
-// play runs lines of the form "command => reply", "wait duration" and "failover".
+// wait lets both clocks run, if both are known.
+func (l *leader) wait(d time.Duration) {
+	l.Now.Elapsed += elapsed.Time(d.Microseconds())
+	if l.Now.Wall != 0 {
+		l.Now.Wall += kv.Wall(d.Microseconds())
+	}
+}
+
+// play runs lines of the form "command => reply", "wait duration", and "time duration", which sets the time of day
+// to so long after 1970. At zero it is unknown. A duration is due elapsed.Grain, which is 50us, after its time.
 func (l *leader) play(script string) {
 	for line := range strings.Lines(strings.TrimSpace(script)) {
 		request, want, _ := strings.Cut(strings.TrimSpace(line), " => ")
-		if d, err := time.ParseDuration(strings.TrimPrefix(request, "wait ")); err == nil {
-			l.Now += kv.Wall(d.Microseconds())
-		} else if request == "failover" {
-			l.Inherited = l.Next - 1
+		verb, amount, _ := strings.Cut(request, " ")
+		if d, _ := time.ParseDuration(amount); verb == "wait" {
+			l.wait(d)
+		} else if verb == "time" {
+			l.Now.Wall = kv.Wall(d.Microseconds())
 		} else if got := l.run(request); want != "" && got != want {
 			l.t.Errorf("%s: got %q, want %q", request, got, want)
 		}
@@ -80,7 +94,7 @@ var scripts = map[string]string{
 		CAS.SET {r}a 1 sold => :2
 		CAS.DEL {r}a 2 {r}b 2 => :0
 		CAS.GET {r}a {r}b {r}c => sold :2 ann :1 _ :0
-		wait 500ms
+		wait 500.05ms
 		CAS.SET {r}b 1 sold => _
 		CAS.DEL {r}a 2 {r}b 0 => :1
 		CAS.SET px 0 px => :5`,
@@ -113,7 +127,7 @@ var scripts = map[string]string{
 		PTTL {r}a => :100`,
 	"expiry": `
 		SET a 1 PX 100 => +OK
-		wait 99999us
+		wait 100049us
 		GET a => 1
 		wait 1us
 		INCR a => :1
@@ -131,74 +145,73 @@ var scripts = map[string]string{
 		PERSIST a => :1
 		EXPIREAT a 0 => :1
 		EXISTS a => :0`,
-	"skew allowance": `
-		SET a 1 PX 100 => +OK
-		SET b 1 PX 100 => +OK
-		SET c 1 PXAT 999999 => +OK
-		failover
-		GET c => _
-		wait 300ms
-		PTTL a => :0
-		INCR b => :2
-		wait 299ms
-		GET a => 1
-		GET b => 2
-		wait 1ms
+	"durations take no notice of the time of day": `
+		SET a 1 EX 600 => +OK
+		SET d 1 EXAT 1600 => +OK
+		time 8760h
+		PTTL a => :600000
+		GET d => _
+		time 1s
+		wait 599s
+		TTL a => :1
+		EXPIRETIME a => :601
+		wait 1.001s
+		GET a => _`,
+	"without the time of day": `
+		SET d 1 EXAT 1600 => +OK
+		time 0s
+		CAS.SET a 0 ann PX 100 => :2
+		PEXPIRE a 200 GT => :1
+		PEXPIRE a 300 LT => :0
+		GETEX a PX 150 => ann
+		PTTL a => :150
+		PEXPIRETIME a => needs the time
+		PEXPIREAT a 5000000 GT => needs the time
+		SET b 1 PXAT 5000000 => needs the time
+		GET d => needs the time
+		wait 151ms
 		GET a => _
-		GET b => _`,
-	"the allowance is given once": `
-		SET a 1 PX 100 => +OK
-		SET b 1 PX 100 => +OK
-		failover
-		INCR a => :2
-		SET b 2 KEEPTTL => +OK
-		failover
-		INCR a => :3
-		SET b 3 KEEPTTL => +OK
-		INCR a => :4
-		PTTL a => :100
-		wait 599ms
-		GET a => 4
-		PEXPIRE b 10 => :1
-		wait 1ms
-		GET a => _
-		wait 9ms
-		GET b => _`,
+		SET a 1 EX 5 => +OK
+		EXPIRE a 0 => :1
+		EXISTS a => :0`,
+	"durations and dates are compared by the time that they have left": `
+		SET a 1 EX 100 => +OK
+		EXPIREAT a 1099 GT => :0
+		EXPIREAT a 1101 LT => :0
+		EXPIREAT a 1101 GT => :1
+		TTL a => :101
+		EXPIRE a 100 GT => :0
+		EXPIRE a 102 LT => :0
+		EXPIRE a 100 LT => :1
+		EXPIRETIME a => :1100
+		EXPIRE a -1 GT => :0
+		EXPIRE a -1 LT => :1
+		EXISTS a => :0`,
 	"a hold ends whole": `
 		CAS.SET {r}a 0 ann {r}b 0 ann PX 100 => :1
 		MSETEX 2 {r}c 1 {r}d 1 PX 100 => :1
 		INCR {r}c => :2
-		wait 100ms
+		wait 100.05ms
 		GET {r}b => _
-		failover
 		wait -400ms
 		MGET {r}a {r}b {r}c {r}d => _ _ _ _
 		PEXPIRE {r}a 1000 => :0
 		SET {r}c 3 IFEQ 2 => _
 		PTTL {r}d => :-2`,
-	"a new leader's timers are exact, and end no others": `
-		MSETEX 2 {r}a 1 {r}b 1 PX 100 => :1
-		failover
-		INCR {r}a => :2
-		SET c 1 PX 200 => +OK
+	"a date is exact, and ends no other timer": `
+		MSETEX 2 {r}a 1 {r}b 1 PX 300 => :1
+		SET c 1 PXAT 999999 => +OK
+		GET c => _
 		SET d 1 PXAT 1000200 => +OK
 		wait 199ms
-		PTTL c => :1
+		PTTL d => :1
+		PEXPIRETIME d => :1000200
 		wait 1ms
-		GET c => _
-		MGET {r}a {r}b => 2 1
-		failover
 		GET d => _
-		MGET {r}a {r}b => 2 1
-		PEXPIREAT {r}a 1000100 LT => :0
-		wait 400ms
-		GET {r}a => _
-		failover
-		wait -500ms
-		GET {r}b => _`,
+		MGET {r}a {r}b => 1 1`,
 	"a timer that is moved or kept stays with its group": `
-		MSETEX 7 {r}a 1 {r}b 1 {r}c 1 {r}d 1 {r}e 1 {r}f 1 {r}g 1 PX 100 => :1
-		failover
+		MSETEX 8 {r}a 1 {r}b 1 {r}c 1 {r}d 1 {r}e 1 {r}f 1 {r}g 1 {r}h 1 PX 100 => :1
+		wait 50ms
 		RENAME {r}a {r}moved => +OK
 		COPY {r}moved {r}copied => :1
 		RENAMENX {r}b {r}b2 => :1
@@ -207,18 +220,15 @@ var scripts = map[string]string{
 		SETBIT {r}e 6 1 => :0
 		BITFIELD {r}f INCRBY u8 0 1 => :50
 		INCRBYFLOAT {r}g 0.5 => 1.5
-		SET own 1 PX 200 => +OK
-		RENAME own {own}2 => +OK
-		wait 200ms
-		GET {own}2 => _
-		wait 399ms
-		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g => 1 1 1 12 3 3 2 1.5
+		SET {r}h 2 KEEPTTL => +OK
 		PEXPIRETIME {r}copied => :1000100
-		wait 1ms
+		time 8760h
+		wait 50.049ms
+		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g {r}h => 1 1 1 12 3 3 2 1.5 2
+		wait 1us
 		RENAME {r}moved {r}a => ERR no such key
-		failover
 		wait -500ms
-		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g => _ _ _ _ _ _ _ _`,
+		MGET {r}moved {r}copied {r}b2 {r}c {r}d {r}e {r}f {r}g {r}h => _ _ _ _ _ _ _ _ _`,
 	"values stay within their limit": `
 		SETRANGE {r}a 1048575 x => :1048576
 		APPEND {r}a y => ERR string exceeds maximum allowed size (a value may hold at most 1048576 bytes)
@@ -286,7 +296,7 @@ func FuzzCommands(f *testing.F) {
 		for line := range strings.Lines(script) {
 			request, _, _ := strings.Cut(line, " => ")
 			l.run(request)
-			l.Now += 30 * millisecond
+			l.wait(30 * time.Millisecond)
 		}
 	})
 }

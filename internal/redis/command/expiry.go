@@ -8,12 +8,10 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
+// Timers count in microseconds.
 const (
-	millisecond kv.Wall = 1000
-	second              = 1000 * millisecond
-	// latestEnd is in the year 293,000 or so, and stands for any later time that Redis accepts. It leaves
-	// room to add the skew allowance.
-	latestEnd kv.Wall = 9_200_000_000_000_000_000
+	millisecond int64 = 1000
+	second            = 1000 * millisecond
 )
 
 // lifetime is one of the ways to say when a key ends.
@@ -29,15 +27,15 @@ const (
 )
 
 // expiry returns when a new value ends, or zero if the lifetime has no amount.
-func (l lifetime) expiry(tx *kv.Txn, name, amount []byte) (kv.Wall, *wire.Error) {
+func (l lifetime) expiry(tx *kv.Txn, name, amount []byte) (kv.Timer, *wire.Error) {
 	if l == forever || l == asBefore {
 		return 0, nil
 	}
 	return l.end(tx, name, amount, true)
 }
 
-// end returns the time that an amount stands for. It is never zero, which means no expiry.
-func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Wall, *wire.Error) {
+// end returns the timer that an amount stands for. It is never zero, which means no expiry.
+func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Timer, *wire.Error) {
 	n, ok := wire.ParseInt(amount)
 	if !ok {
 		return 0, ErrInteger
@@ -46,51 +44,42 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Wall, 
 	if l == inSeconds || l == atSecond {
 		unit = second
 	}
-	var start kv.Wall
-	if l == inSeconds || l == inMilliseconds {
-		start = tx.Now()
+	isDuration, most := l == inSeconds || l == inMilliseconds, kv.LatestEnd/unit
+	// Redis refuses only a time that overflows its count of milliseconds since 1970.
+	var start int64
+	if isDuration && n > most {
+		start = int64(tx.Now()) / millisecond
 	}
-	// Redis refuses only a time that overflows its count of milliseconds.
-	scale := int64(unit / millisecond)
-	overflows := n > (math.MaxInt64-int64(start/millisecond))/scale || n < math.MinInt64/scale
-	tooSoon := positive && n <= 0
-	switch {
-	case overflows || tooSoon:
+	scale := unit / millisecond
+	if n > (math.MaxInt64-start)/scale || n < math.MinInt64/scale || positive && n <= 0 {
 		return 0, wire.Errorf(wire.Err, "invalid expire time in '%s' command", bytes.ToLower(name))
-	case n > int64((latestEnd-start)/unit):
-		return latestEnd, nil
-	case n <= -int64(start/unit)-1:
-		return 1, nil
 	}
-	return max(start+kv.Wall(n)*unit, 1), nil
+	microseconds := min(max(n, 0), most) * unit
+	if isDuration {
+		return tx.After(microseconds), nil
+	}
+	return kv.Date(kv.Wall(microseconds)), nil
 }
 
 // put sets a key, or deletes it if its time has already come. Stored, it could come back to
-// life in the skew allowance that the next leader gives.
-func put(tx *kv.Txn, key, value []byte, expiry kv.Wall) {
-	if expiry != 0 && expiry <= tx.Now() {
+// life under a leader whose clock is a little behind.
+func put(tx *kv.Txn, key, value []byte, expiry kv.Timer) {
+	if expiry != 0 && tx.Left(expiry) <= 0 {
 		tx.Delete(key)
 	} else {
 		tx.Set(key, value, expiry)
 	}
 }
 
-func ttl(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
-	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-		switch e, ok := tx.Get(args[1]); {
-		case !ok:
-			out.Int(-2)
-		case e.Expiry == 0:
-			out.Int(-1)
-		default:
-			// A key in its skew allowance has no time left, but is still there.
-			out.Int(int64((max(e.ExpiresAt()-tx.Now(), 0) + unit/2) / unit))
-		}
-		return nil
-	}
+func ttl(unit int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
+	return tellTimer(unit, func(tx *kv.Txn, t kv.Timer) int64 { return max(tx.Left(t), 0) })
 }
 
-func expiretime(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
+func expiretime(unit int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
+	return tellTimer(unit, func(tx *kv.Txn, t kv.Timer) int64 { return int64(tx.EndsAt(t)) })
+}
+
+func tellTimer(unit int64, microseconds func(*kv.Txn, kv.Timer) int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		switch e, ok := tx.Get(args[1]); {
 		case !ok:
@@ -98,7 +87,7 @@ func expiretime(unit kv.Wall) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 		case e.Expiry == 0:
 			out.Int(-1)
 		default:
-			out.Int(int64((e.ExpiresAt() + unit/2) / unit))
+			out.Int((microseconds(tx, e.Expiry) + unit/2) / unit)
 		}
 		return nil
 	}
@@ -132,11 +121,11 @@ func parseExpireOptions(args Args) (o expireOptions, err *wire.Error) {
 	return o, err
 }
 
-func (o expireOptions) allow(old, next kv.Wall) bool {
+func (o expireOptions) allow(tx *kv.Txn, old, next kv.Timer) bool {
 	if old == 0 {
 		return !o.xx && !o.gt
 	}
-	return !o.nx && (!o.gt || next > old) && (!o.lt || next < old)
+	return !o.nx && (!o.gt || tx.Compare(next, old) > 0) && (!o.lt || tx.Compare(next, old) < 0)
 }
 
 func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
@@ -150,7 +139,7 @@ func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 			return err
 		}
 		e, ok := tx.Get(args[1])
-		if ok = ok && o.allow(e.ExpiresAt(), end); ok {
+		if ok = ok && o.allow(tx, e.Expiry, end); ok {
 			put(tx, args[1], e.Value, end)
 		}
 		out.Flag(ok)

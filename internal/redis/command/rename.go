@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// These commands hand a timer to another key. They do it with Txn.Replace, which keeps not only the
-// time but also whose clock stamped it. So the new key ends with the rest of its group, and not before.
+// These commands hand a timer to another key. It is the very same timer, so the new key ends with the
+// rest of its group, and not before.
 
 var (
 	errNoKey    = wire.Errorf(wire.Err, "no such key")

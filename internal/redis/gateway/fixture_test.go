@@ -121,7 +121,7 @@ func (n *testNode) Submit(requests []*kv.Request) {
 func (n *testNode) apply(req *kv.Request) {
 	table := &n.tables[slot.Ensemble(req.Slot, testEnsembles)]
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: table, Erasures: &n.erasures, Next: n.seq + 1, Now: 1_800_000_000_000_000})
+	tx.Begin(kv.Basis{Keys: table, Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: 1_800_000_000_000_000}})
 	req.Op.Run(&tx)
 	for _, change := range tx.Changes() {
 		n.seq = tx.Version()

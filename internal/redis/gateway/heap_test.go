@@ -64,7 +64,7 @@ func (n *watchedNode) Hub() *watch.Hub { return n.hub }
 func (n *watchedNode) Watch(q *watch.Query) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.feed.Admit(q, n.table, nil, n.seq)
+	n.feed.Admit(q, n.table, nil, n.seq, kv.Times{})
 	n.feed.Commit(n.seq)
 }
 
@@ -77,7 +77,7 @@ func (n *watchedNode) put(name any, value []byte) {
 	if value != nil {
 		change.Value, change.Version = value, n.seq
 	}
-	n.feed.Write(n.seq, []kv.Entry{change}, n.table, nil)
+	n.feed.Write(n.seq, []kv.Entry{change}, n.table, nil, kv.Times{})
 	n.table.Apply(change)
 	n.feed.Applied(n.table, nil, nil)
 	n.feed.Commit(n.seq)

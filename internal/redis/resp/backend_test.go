@@ -102,7 +102,7 @@ func (n *fakeNode) Routes() (r *meta.Routes) {
 }
 
 func (n *fakeNode) basis(ensemble int) kv.Basis {
-	return kv.Basis{Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: fakeTimeOfDay}
+	return kv.Basis{Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: fakeTimeOfDay}}
 }
 
 func (n *fakeNode) Prefetch([]kv.Hint) {}

@@ -32,7 +32,7 @@ func (n *watchedNode) Hub() *watch.Hub { return n.hub }
 
 func (n *watchedNode) Watch(q *watch.Query) {
 	n.with(func() {
-		n.feed.Admit(q, &n.tables[watchedEnsemble], nil, n.seq)
+		n.feed.Admit(q, &n.tables[watchedEnsemble], nil, n.seq, kv.Times{})
 		n.feed.Commit(n.seq)
 		n.hub.Deliver()
 	})
@@ -42,7 +42,7 @@ func (n *watchedNode) put(key string, value []byte) {
 	n.with(func() {
 		n.seq++
 		table, change := &n.tables[watchedEnsemble], kv.Entry{Key: []byte(key), Value: value, Version: n.seq}
-		n.feed.Write(n.seq, []kv.Entry{change}, table, nil)
+		n.feed.Write(n.seq, []kv.Entry{change}, table, nil, kv.Times{})
 		table.Apply(change)
 		n.feed.Applied(table, nil, nil)
 		n.feed.Commit(n.seq)

@@ -29,7 +29,7 @@ type store struct {
 }
 
 func (s *store) begin(tx *kv.Txn) {
-	tx.Begin(kv.Basis{Keys: &s.table, Erasures: &s.erasures, Settled: true, Next: s.seq + 1, Now: 1_800_000_000_000_042})
+	tx.Begin(kv.Basis{Keys: &s.table, Erasures: &s.erasures, Settled: true, Next: s.seq + 1, Now: kv.Times{Wall: 1_800_000_000_000_042}})
 }
 
 // run returns a script's encoded reply.

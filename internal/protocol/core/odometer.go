@@ -1,0 +1,41 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
+
+// odometerSaveGap is the most running time that a restart can take off the elapsed clocks of a node's peers.
+const odometerSaveGap = time.Second
+
+// odometer keeps the node's elapsed.Odometer on disk. That is one record, however many peers the node has.
+type odometer struct {
+	elapsed.Odometer
+	core   *Core
+	saveAt mono.Time
+}
+
+// save must go with every batch, so that no clock starts again from less than its mark was saved with.
+func (o *odometer) save() {
+	c := o.core
+	c.key, c.buf = append(c.key[:0], odometerTag), codec.AppendInt(c.buf[:0], c.env.Mileage)
+	c.set(c.key, c.buf)
+	o.saveAt = c.env.Now.Add(odometerSaveGap)
+}
+
+// tick saves the odometer of a node that has nothing else to save, unless no timer depends on it. Heartbeats
+// make a tick several times in each lease.
+func (o *odometer) tick() {
+	c := o.core
+	if c.env.Now < o.saveAt {
+		return
+	}
+	o.saveAt = c.env.Now.Add(odometerSaveGap)
+	if slices.ContainsFunc(c.hosted, func(h *hosted) bool { return h.Keys.HasDurations() }) {
+		o.save()
+	}
+}

@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// Scripts about the elapsed clock. After every step, checkElapsed holds each peer's copy of it against true time.
+
+const year = 365 * 24 * time.Hour
+
+// timeHold takes a hold and plays a script. It then waits for the hold to end, and returns how late that was.
+func (s *story) timeHold(ttl time.Duration, script func()) (late time.Duration) {
+	s.await("there is a leader", func() bool { return s.leader(0) != nil })
+	s.holdPair(s.leader(0), ttl)
+	requests := s.ledger(0).requests
+	end := requests[len(requests)-1].ranAt + ttl
+	script()
+	s.require(s.now < end, "the script outlasts the hold")
+	s.pass(end - s.now - ms)
+	for {
+		if leader := s.leader(0); leader != nil {
+			if r := s.call(leader, 0, get, 0); r.done() && r.seen[0] == 0 {
+				s.require(r.ranAt >= end, "the hold ends %v early", end-r.ranAt)
+				return r.ranAt - end
+			}
+		}
+		s.pass(min(max(ms, (s.now-end)/100), 20*ms))
+	}
+}
+
+func (s *story) requireLate(late, least, most time.Duration) {
+	s.require(least <= late && late <= most, "the hold ends %v late, and should by %v to %v", late, least, most)
+}
+
+func TestEveryClockJumpsByAYear(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{-year, year} {
+		tell(t, calm(5, 5), func(s *story) {
+			s.settle()
+			s.anyTime = true
+			s.requireLate(s.timeHold(time.Minute, func() {
+				setClocks(by, s.nodes...)
+				s.pass(2 * censusTime)
+				s.require(!s.leader(0).knowsTrueTime(), "the fleet has not followed its clocks")
+				s.leader(0).restart()
+			}), 0, 30*ms)
+		})
+	}
+}
+
+func TestHoldsStartAndEndWithoutTheTimeOfDay(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(5, 5), func(s *story) {
+		// A clock that is never steady gives no sample.
+		var creep func()
+		creep = func() {
+			setClocks(10*s.now, s.nodes...)
+			s.after(5*ms, creep)
+		}
+		creep()
+		s.pass(censusTime)
+		leader := s.leader(0)
+		s.requireLate(s.timeHold(5*time.Second, func() {}), 0, 5*ms)
+		s.require(s.leader(0) == leader && !slices.ContainsFunc(s.nodes, (*node).knowsTime), "the leader has changed, or the time is known")
+	})
+}
+
+// Nothing is written meanwhile, so only seals can make up what each reboot loses.
+func TestRebootsOneAfterAnotherMakeAHoldNoLater(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(5, 5), func(s *story) {
+		s.settle()
+		s.requireLate(s.timeHold(time.Minute, func() {
+			for _, n := range s.nodes {
+				n.crash()
+				s.pass(5 * time.Second)
+				n.boot()
+				s.pass(5 * time.Second)
+			}
+		}), 0, 30*ms)
+	})
+}
+
+// The follower has rebooted, and is the first to stand. No leader has sealed it since.
+func TestANewLeaderThatHasRebootedTakesAnothersReading(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		s.requireLate(s.timeHold(20*time.Second, func() {
+			leader, heir := cast[0], cast[1]
+			s.pass(s.lease)
+			heir.crash()
+			s.pass(5 * time.Second)
+			unsealed := s.drop(all(messages, from(leader)))
+			silenced := s.drop(all(kind(ensemble.Poll), not(from(heir))))
+			heir.boot()
+			s.pass(s.leases(2))
+			leader.crash()
+			s.require(s.successor(leader) == heir, "another peer is elected")
+			s.mend(unsealed)
+			s.mend(silenced)
+		}), 0, 15*ms)
+	})
+}
+
+func TestAPowerCutPausesAHold(t *testing.T) {
+	t.Parallel()
+	const dark = 20 * time.Second
+	for name, before := range map[string]func(s *story){
+		"when idle": func(s *story) { s.pass(10 * time.Second) },
+		"after a reboot of each node": func(s *story) {
+			for _, n := range s.nodes {
+				n.crash()
+				s.pass(3 * time.Second)
+				n.boot()
+				s.pass(2 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, calm(3, 3), func(s *story) {
+				s.settle()
+				s.requireLate(s.timeHold(time.Minute, func() {
+					before(s)
+					for _, n := range s.nodes {
+						n.crash()
+					}
+					s.pass(dark)
+					reboot(s.nodes...)
+				}), dark-30*ms, dark+1100*ms)
+			})
+		})
+	}
+}
+
+func TestAPowerCutUnderLoadLosesOnlyItsOwnTime(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		s.requireLate(s.timeHold(20*time.Second, func() {
+			for range 5 {
+				s.pass(1700 * ms)
+				s.require(s.outcomeOf(bulk{count: 1}) == kv.Done, "a write fails")
+				reboot(s.nodes...)
+			}
+		}), 0, 20*ms)
+	})
+}
+
+// What the machine says of a suspend may come from a clock that can be set.
+func TestASuspendDoesNotCountTowardsAHold(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(1, 1), func(s *story) {
+		s.settle()
+		s.anyTime = true
+		s.requireLate(s.timeHold(time.Minute, func() { s.nodes[0].clock.reading += year }), 0, 30*ms)
+	})
+}
+
+// The followers' clocks run on while the leader's stands still, and are then ahead of the one that stamps the hold.
+func TestAStallOfTheLeadersClockShortensNoLaterHold(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		leader := s.leader(0)
+		s.holdPair(leader, time.Minute)
+		leader.pause(s.lease / 4)
+		s.pass(s.lease/4 - 1)
+		leader.clock.stalled += s.lease/4 - ms
+		s.pass(s.lease)
+		s.require(leader.serves(0), "the leader has changed")
+		s.requireLate(s.timeHold(5*time.Second, leader.crash), 0, 5*ms)
+	})
+}
+
+// A script reads the clock long before its write starts. By then its node may lead again, with a reading that has lost less.
+func TestADraftDoesNotOutliveItsEpoch(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		leader := cast[0]
+		peek := func(op kv.Op) { leader.core.Read(0, new(kv.Txn), op) }
+		var draft kv.Draft
+		s.require(draft.Start(peek), "%v does not lead", leader)
+		draft.Set([]byte("seat"), nil, draft.After(60_000_000))
+		s.crown(cast[1])
+		s.crown(leader)
+		accepted := true
+		peek(opFunc(func(tx *kv.Txn) { accepted = draft.ApplyTo(tx) }))
+		s.require(!accepted, "a timer from another epoch is accepted")
+	})
+}
+
+func TestAnIdleNodeSavesOnlyItsOdometer(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.ensembles = 16
+	tell(t, p, func(s *story) {
+		syncsInTenSeconds := func() uint64 {
+			s.settle()
+			before := s.nodes[0].core.Stats().Syncs
+			s.pass(10 * time.Second)
+			return s.nodes[0].core.Stats().Syncs - before
+		}
+		syncs := syncsInTenSeconds()
+		s.require(syncs == 0, "%d syncs without any timer", syncs)
+		for _, l := range s.ledgers[1:] {
+			r := s.newRequest(s.leader(l.id), l.id, hold, 0)
+			r.ttl = time.Hour
+			s.finishRequest(r)
+		}
+		syncs = syncsInTenSeconds()
+		s.require(syncs <= 10, "%d syncs with a timer in each ensemble", syncs)
+	})
+}
+
+// minorityFaults is what befalls one or two of an ensemble's five peers for a while. Each returns its cure.
+var minorityFaults = []func(s *story, n *node) (cure func()){
+	func(_ *story, n *node) func() { n.crash(); return n.boot },
+	func(_ *story, n *node) func() { n.crash(); n.loseMemory(); return n.boot },
+	func(s *story, n *node) func() { n.step(n.core.Leave); s.pass(s.lease); n.crash(); return n.boot },
+	func(_ *story, n *node) func() { n.paused = true; return n.wake },
+	func(s *story, n *node) func() { c := s.hold(apart(n)); return func() { s.mend(c) } },
+	func(s *story, n *node) func() {
+		c := s.hold(all(from(n), not(heartbeats)))
+		return func() { s.mend(c) }
+	},
+	func(s *story, n *node) func() {
+		n.stalledUntil = s.now + 3*time.Second
+		return func() {}
+	},
+}
+
+// Each seed has some twenty episodes, most of them with the leader. With -v and -holds, this measures the lateness.
+func TestATenMinuteHoldIsUnderASecondLateWhileOnlyAMinorityFails(t *testing.T) {
+	t.Parallel()
+	var lateness []time.Duration
+	for seed := range cmp.Or(*holdSeeds, 6) {
+		s := &story{newWorld(*firstSeed+seed, nil)}
+		s.params = calm(5, 5)
+		s.ensembles, s.lease, s.tokens = 1, 350*ms, seed%2 == 0
+		s.latency, s.syncTime = pick(s.rand, ms/5, 2*ms), pick(s.rand, ms/5, 4*ms)
+		if err := s.try(func() {
+			s.found()
+			s.settle()
+			late := s.timeHold(10*time.Minute, func() { s.failInMinorities(9*time.Minute, seed%3 != 0) })
+			s.requireLate(late, 0, time.Second)
+			lateness = append(lateness, late)
+		}).Err; err != nil {
+			t.Errorf("seed %d: %v", *firstSeed+seed, err)
+		}
+	}
+	if slices.Sort(lateness); len(lateness) > 0 {
+		at := func(percent int) time.Duration { return lateness[(len(lateness)-1)*percent/100].Round(ms) }
+		t.Log(fmt.Sprint(len(lateness), " holds are late by ", at(0), " at least, ", at(50), " at the median, ", at(99), " at p99 and ", at(100), " at most"))
+	}
+}
+
+func (s *story) failInMinorities(span time.Duration, writes bool) {
+	end := s.now + span
+	var write func()
+	write = func() {
+		if leader := s.leader(0); leader != nil {
+			submit(leader, bulk{count: 1, ttl: time.Minute}, map[kv.Outcome]int{})
+		}
+		if s.now < end {
+			s.after(s.upTo(200*ms), write)
+		}
+	}
+	if writes {
+		write()
+	}
+	for s.now < end {
+		victims := slices.Compact([]*node{cmp.Or(pick(s.rand, s.leader(0), s.leader(0), nil), s.nodes[0]), pick(s.rand, s.nodes...)})
+		var cures []func()
+		for _, n := range victims[:1+s.rand.IntN(len(victims))] {
+			cures = append(cures, pick(s.rand, minorityFaults...)(s, n))
+			s.pass(s.upTo(2 * s.lease))
+		}
+		s.pass(s.upTo(pick(s.rand, s.lease, 20*time.Second)))
+		for _, cure := range cures {
+			cure()
+		}
+		s.pass(20 * time.Second)
+	}
+}

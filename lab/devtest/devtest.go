@@ -2,12 +2,16 @@
 // A package that uses it declares:
 //
 //	func TestMain(m *testing.M) { devtest.Main(m) }
+//
+// A test's first call of this package waits until the machine has room for another cluster, and keeps that room
+// until the test ends. So call t.Parallel before it, or the room stays taken while the test is paused.
 package devtest
 
 import (
 	"context"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,13 +30,19 @@ import (
 // hangs, not to measure, so it allows for a small and busy machine.
 const Patience = 2 * time.Minute
 
+// binaryVariable names a binary that is built already, so that many packages need not each link their own.
+const binaryVariable = "TUTTI_TEST_BINARY"
+
 var binDir string
 
 // Main runs a package's tests, and removes the binary that they built.
 func Main(m *testing.M) {
-	var err error
+	err := machine.open()
+	if err != nil {
+		log.Fatal(err)
+	}
 	if binDir, err = os.MkdirTemp("", "tutti-bin-"); err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
 	defer os.RemoveAll(binDir)
 	m.Run()
@@ -44,12 +54,16 @@ func Binary(t testing.TB) string {
 	if binDir == "" {
 		t.Fatal("call devtest.Main from TestMain")
 	}
+	machine.take(t)
 	path, err := build()
 	Must(t, err)
 	return path
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path, nil
+	}
 	gomod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
@@ -79,6 +93,8 @@ func raceEnabled() bool {
 
 // Context ends with the test, or after Patience.
 func Context(t testing.TB) context.Context {
+	t.Helper()
+	machine.take(t) // That wait must not use up the patience.
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx

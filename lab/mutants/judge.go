@@ -99,8 +99,9 @@ func (j *judge) test(ctx context.Context, m mutant, suite string, args ...string
 	defer kill()
 	cmd := exec.CommandContext(ctx, "go", args...)
 	cmd.Dir = j.root
-	// Through GOFLAGS, the bug also gets into any binary that a test builds.
-	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TMPDIR="+dir, fmt.Sprint("GOMAXPROCS=", j.cores))
+	// Through GOFLAGS, the bug also gets into any binary that a test builds, so none may be given to it.
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TUTTI_TEST_BINARY=",
+		"TMPDIR="+dir, fmt.Sprint("GOMAXPROCS=", j.cores))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	var stderr bytes.Buffer

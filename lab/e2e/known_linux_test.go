@@ -1,4 +1,4 @@
-//go:build clients
+//go:build long
 
 // The flood here would disturb the tests that run beside it, so it has the tag that keeps it out of go test ./...
 

@@ -1,4 +1,4 @@
-//go:build clients
+//go:build long
 
 package operate_test
 

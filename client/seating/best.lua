@@ -115,27 +115,26 @@ if firstRow > rows then
 end
 
 -- A hold that runs out frees its seats without a write, and so without a version. A note must
--- therefore end before any hold that its searches have met.
-local time = redis.call('TIME')
-local now = time[1] * 1000 + math.floor(time[2] / 1000)
-local noteEnds = believesNote and redis.call('PEXPIRETIME', block) or now + noteMilliseconds
+-- therefore end before any hold that its searches have met. Both are durations, so no system clock comes into it.
+local noteLasts = believesNote and redis.call('PTTL', block) or noteMilliseconds
+local keepsTimer = believesNote
 
 local function noteNoRoomBefore(row)
-  if sharesSearches and row ~= firstRow and noteEnds > now then
+  if sharesSearches and row ~= firstRow and noteLasts > 0 then
     local finding = ' ' .. wanted .. '='
-    local others = string.gsub(findings, finding .. '%d+', '')
-    redis.call('SET', block, shape .. ' since ' .. since .. ':' .. others .. finding .. row, 'PXAT', noteEnds)
+    local text = shape .. ' since ' .. since .. ':' .. string.gsub(findings, finding .. '%d+', '') .. finding .. row
+    redis.call('SET', block, text, unpack(keepsTimer and {'KEEPTTL'} or {'PX', noteLasts}))
   end
 end
 
 -- Returns the last seat from low to high that is taken, or nil.
 local function lastTaken(rowPrefix, low, high)
   for seat = high, low, -1 do
-    local ends = redis.call('PEXPIRETIME', rowPrefix .. seat) -- -2 if free, -1 if it has no timer
-    if ends > 0 and ends <= noteEnds then
-      noteEnds = ends - 1
+    local left = redis.call('PTTL', rowPrefix .. seat) -- -2 if free, -1 if it has no timer
+    if left >= 0 and left <= noteLasts then
+      noteLasts, keepsTimer = left - 1, false -- PTTL may have rounded up.
     end
-    if ends ~= -2 then
+    if left ~= -2 then
       return seat
     end
   end

@@ -123,6 +123,7 @@ func (n *stubNode) with(f func()) {
 
 func (n *stubNode) Self() quorum.NodeID           { return n.id }
 func (n *stubNode) Now() mono.Time                { return mono.Time(time.Since(n.born)) + 1 }
+func (n *stubNode) TimeOfDay() kv.Wall            { return 1_800_000_000_000_000 }
 func (n *stubNode) Incarnation() quorum.Boot      { return quorum.Boot(n.id) }
 func (n *stubNode) Meta() *meta.State             { return n.Routes().State }
 func (n *stubNode) Confirmed() bool               { return true }

@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
@@ -60,6 +63,22 @@ func TestEveryClockJumpsByAYear(t *testing.T) {
 	jump(year)
 	awaitEnd("{row}dated") // That shows that the fleet has followed its clocks.
 	stillHeld("a year ahead")
+
+	// TIME is the fleet's, not that of the machine that answers: here, a gateway's, whose clock is right.
+	gateway, err := c.AddGateway(ctx)
+	devtest.Must(t, err)
+	for _, addr := range []string{gateway.Addr, c.Addrs()[0]} {
+		rdb := redis.NewClient(&redis.Options{Addr: addr})
+		defer rdb.Close()
+		devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
+			told, err := rdb.Time(ctx).Result()
+			second, scriptErr := rdb.Eval(ctx, "return redis.call('TIME')[1]", nil).Int64()
+			if off := max(time.Until(told.Add(-year)).Abs(), time.Until(time.Unix(second, 0).Add(-year)).Abs()); off > time.Minute {
+				return errors.Join(err, scriptErr, fmt.Errorf("%s tells a time that is %v from the fleet's", addr, off))
+			}
+			return nil
+		}))
+	}
 
 	place, err := c.Locate(ctx, "{row}held")
 	devtest.Must(t, err)

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"math"
+	"strconv"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -91,6 +92,13 @@ func tellTimer(unit int64, microseconds func(*kv.Txn, kv.Timer) int64) func(*kv.
 		}
 		return nil
 	}
+}
+
+// WriteTime writes the reply to TIME.
+func WriteTime(out *wire.Output, now kv.Wall) {
+	out.Array(2)
+	out.Text(strconv.FormatInt(int64(now)/second, 10))
+	out.Text(strconv.FormatInt(int64(now)%second, 10))
 }
 
 // expireOptions are the conditions that EXPIRE takes.

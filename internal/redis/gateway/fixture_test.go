@@ -95,6 +95,7 @@ func (n *testNode) seen() int {
 
 func (n *testNode) Self() quorum.NodeID           { return testNodeID }
 func (n *testNode) Now() mono.Time                { return mono.Time(time.Since(n.born)) + 1 }
+func (n *testNode) TimeOfDay() kv.Wall            { return 1_800_000_000_000_000 }
 func (n *testNode) Incarnation() quorum.Boot      { return 1 }
 func (n *testNode) Meta() *meta.State             { return n.routes.State }
 func (n *testNode) Confirmed() bool               { return true }

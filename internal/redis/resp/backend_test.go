@@ -93,6 +93,7 @@ func (n *fakeNode) pending() (count int) {
 
 func (n *fakeNode) Self() quorum.NodeID      { return self }
 func (n *fakeNode) Now() mono.Time           { return fakeNow + mono.Time(n.passed.Load()) }
+func (n *fakeNode) TimeOfDay() kv.Wall       { return fakeTimeOfDay }
 func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
 func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
 

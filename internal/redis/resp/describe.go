@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -161,11 +160,5 @@ func config(out *wire.Output, args command.Args) *wire.Error {
 
 func replicationRole(out *wire.Output, _ command.Args) *wire.Error {
 	writeArray(out, "master", 0, []string{})
-	return nil
-}
-
-func tellTime(out *wire.Output, _ command.Args) *wire.Error {
-	now := time.Now()
-	writeArray(out, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 	return nil
 }

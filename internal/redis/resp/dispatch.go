@@ -94,7 +94,7 @@ func init() {
 	add("info", -1, onServer((*Server).info), 0)
 	add("config", -2, onOutput(config), 0)
 	add("role", 1, onOutput(replicationRole), 0)
-	add("time", 1, onOutput(tellTime), 0)
+	add("time", 1, tellTime, 0)
 	add("cluster", -2, func(c *conn, args command.Args) *wire.Error { return describeCluster(c.executor, c.out, args) }, 0)
 	add("scan", -2, (*conn).scan, 0)
 	add("dbsize", 1, func(c *conn, _ command.Args) *wire.Error { return c.executor.dbsize() }, 0)

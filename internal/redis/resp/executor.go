@@ -43,6 +43,8 @@ type executor interface {
 	dbsize() *wire.Error
 	scan(cursor uint64, o scanOptions, options command.Args) *wire.Error
 	subscribe(args command.Args) *wire.Error
+	// timeOfDay returns the fleet's.
+	timeOfDay() (kv.Wall, *wire.Error)
 	// wait returns the keys' entries, for answerWait, once one of them differs, or nil if none does at the end.
 	wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
 	answerWait(entries []kv.Entry) *wire.Error

@@ -42,6 +42,8 @@ type Upstream interface {
 	Forward(requests []*Forwarded)
 	// MayWrite reports whether the cluster lets these credentials write.
 	MayWrite() (bool, *wire.Error)
+	// TimeOfDay returns the fleet's.
+	TimeOfDay(arrived time.Time) (kv.Wall, *wire.Error)
 
 	// The other methods are called only when every request has finished.
 

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -441,6 +442,9 @@ func (s *scripted) run() *wire.Error {
 	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Pause: s.pause}
 	s.attempt = a
 	s.garbage = 0
+	if s.slot == command.NoSlot {
+		a.session.TimeOfDay = sync.OnceValues(c.executor.timeOfDay)
+	}
 	if s.slot != command.NoSlot {
 		a.session.Draft = &a.draft
 		if !a.draft.Start(s.peek) {

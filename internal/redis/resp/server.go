@@ -35,6 +35,8 @@ type Backend interface {
 	// Now reads a clock that starts afresh in each Incarnation, which is one run of one node.
 	Now() mono.Time
 	Incarnation() quorum.Boot
+	// TimeOfDay returns the fleet's, or zero if it is not known.
+	TimeOfDay() kv.Wall
 	Meta() *meta.State
 	// Confirmed reports whether Meta, read afterwards, is known not to come from an old disk.
 	// Until then neither its views nor its revision may be shown.

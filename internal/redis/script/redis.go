@@ -5,9 +5,7 @@ import (
 	"encoding/hex"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -99,9 +97,13 @@ func (c call) runCommand() (lua.Value, *wire.Error) {
 	}
 	out.Rewind(wire.Mark{})
 	out.RESP3 = c.resp3
+	var err *wire.Error
 	if request.Spec == timeSpec {
-		c.writeTime(out)
-	} else if err := c.execute(request, out); err != nil {
+		err = c.writeTime(out)
+	} else {
+		err = c.execute(request, out)
+	}
+	if err != nil {
 		return lua.Nil, err
 	}
 	// The reply holds long values by reference, so it is paid for before they are copied.
@@ -203,18 +205,15 @@ func (c call) admit(request *command.Call) *wire.Error {
 	return errOtherSlot
 }
 
-func (c call) writeTime(out *wire.Output) {
-	const microsecondsPerSecond = 1_000_000
-	var now int64
+func (c call) writeTime(out *wire.Output) (err *wire.Error) {
+	var now kv.Wall
 	if draft := c.session.Draft; draft != nil {
-		now = int64(draft.Now())
-	} else {
-		// Without keys a script belongs to no ensemble, and can store nothing. It is told what TIME tells.
-		now = time.Now().UnixMicro()
+		now = draft.Now()
+	} else if now, err = c.session.TimeOfDay(); err != nil {
+		return err
 	}
-	out.Array(2)
-	out.Text(strconv.FormatInt(now/microsecondsPerSecond, 10))
-	out.Text(strconv.FormatInt(now%microsecondsPerSecond, 10))
+	command.WriteTime(out, now)
+	return nil
 }
 
 // isOneString reports whether the arguments are right for status_reply and error_reply. If they are

@@ -14,6 +14,8 @@ type Session struct {
 	// Draft is nil if Slot is command.NoSlot. The scripts can then use no keys.
 	Draft *kv.Draft
 	Slot  int
+	// TimeOfDay takes the place of the Draft's if there is none. It must always give the same answer.
+	TimeOfDay func() (kv.Wall, *wire.Error)
 	// MayWrite is false for a client whose credentials are read-only.
 	MayWrite bool
 	// Pause is called after each Slice and before much memory is taken, and may block. If it returns an error, the script fails with it.

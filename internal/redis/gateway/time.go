@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// TimeOfDay implements resp.Upstream. It asks a node.
+func (c *caller) TimeOfDay(arrived time.Time) (now kv.Wall, failure *wire.Error) {
+	failure = c.survey(arrived, func(cluster surveyed) *wire.Error {
+		ctx, cancel := context.WithDeadline(context.Background(), cluster.deadline)
+		defer cancel()
+		reply, err := cluster.Do(ctx, "TIME")
+		if err != nil {
+			return cmp.Or(lastingError(err), notApplied(err))
+		}
+		var seconds, microseconds kv.Wall
+		if _, err := fmt.Sscanf(fmt.Sprintf("%s", reply), "[%d %d]", &seconds, &microseconds); err != nil {
+			return errMalformed
+		}
+		now = seconds*1e6 + microseconds
+		return nil
+	})
+	return now, failure
+}

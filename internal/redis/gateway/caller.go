@@ -60,7 +60,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// may be answered, but this goroutine is the only one that could change the account.
 	cluster, now := c.account.client.Load(), time.Now()
 	for _, l := range c.opened {
-		if cluster != nil && l.findPlace(cluster) && l.prepare(now) {
+		if cluster != nil && l.clear() == nil && l.findPlace(cluster) && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()
@@ -97,12 +97,11 @@ func (c *caller) refill(l *line) bool {
 // a system call for each write.
 const senderTrust = time.Millisecond
 
-// mayWrite returns why a write must not be sent now, or nil.
-func (c *caller) mayWrite(f *resp.Forwarded, now time.Time) *wire.Error {
+// mayWrite returns why a write must not be sent now, or nil. The caller must have been seen since the given time.
+func (c *caller) mayWrite(f *resp.Forwarded, since mono.Time, now time.Time) *wire.Error {
 	pauses := c.gateway.pauses
-	// Zero is "never seen", so the clock starts well above it.
-	instant := mono.Time(now.Sub(pauses.start) + time.Second)
-	if !c.sender.SeenAfter(instant.Add(-senderTrust)) && !c.sender.Connected(instant) {
+	instant := pauses.instant(now)
+	if !c.sender.SeenAfter(max(since, instant.Add(-senderTrust))) && !c.sender.Connected(instant) {
 		return errHungUp
 	}
 	if pauses.sleptOn(f.Received, now) {

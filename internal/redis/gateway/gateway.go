@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
@@ -63,6 +64,7 @@ type Gateway struct {
 	pauses    *pauseWatch
 	mirrors   *mirrors
 	places    places
+	flights   flights
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 
@@ -84,6 +86,7 @@ func Start(cfg Config) (*Gateway, error) {
 	}
 	ledger := fair.NewLedger()
 	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
+	g.flights.now = func() mono.Time { return g.pauses.instant(time.Now()) }
 	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
 	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
 	g.listeners, err = listen(cfg)

@@ -55,6 +55,10 @@ type line struct {
 	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
 	costly bool
 	place  place
+	// cleared is set from when the waiting commands are known to be behind no orphan until the next run is prepared.
+	// Meanwhile the line takes no arrivals, or a stream of orphans could hold it up for ever.
+	cleared bool
+	flight  flight
 
 	call    client.Call
 	encoded []byte
@@ -111,7 +115,7 @@ func (l *line) deadline(f *resp.Forwarded) time.Time {
 
 // advance sends the next run, or ends the line if it is empty.
 func (l *line) advance() {
-	for l.caller.refill(l) {
+	for l.cleared || l.caller.refill(l) {
 		// The line has a command, so the caller's account cannot change.
 		account, now := l.caller.account, time.Now()
 		cluster := account.client.Load()
@@ -122,10 +126,15 @@ func (l *line) advance() {
 		if cluster == nil || len(l.waiting) == 0 {
 			l.caller.leave(&l.place, 0)
 		}
-		switch {
-		case len(l.waiting) == 0:
+		if len(l.waiting) == 0 {
+			l.cleared = false
 			continue
+		}
+		switch orphans := l.clear(); {
+		case orphans != nil:
+			go l.awaitOrphans(orphans)
 		case cluster == nil:
+			l.cleared = false
 			time.AfterFunc(retryAfter, l.advance)
 		case !l.findPlace(cluster):
 			go l.awaitPlace(cluster)
@@ -136,6 +145,22 @@ func (l *line) advance() {
 		return
 	}
 	l.free()
+}
+
+// clear returns the orphans that the waiting commands must follow, or nil.
+func (l *line) clear() (ahead orphans) {
+	if !l.cleared {
+		ahead = l.caller.gateway.flights.orphansIn(l.slot)
+		l.cleared = ahead == nil
+	}
+	return ahead
+}
+
+func (l *line) awaitOrphans(ahead orphans) {
+	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
+	defer cancel()
+	l.cleared = ahead.await(ctx)
+	l.advance()
 }
 
 // isCostly only saves a trip. It is the node that decides what is ordinary.
@@ -209,6 +234,11 @@ func (l *line) prepare(now time.Time) bool {
 	}
 	relay.Commands, relay.Writes = l.length, l.writes
 	l.call.Relay(relay)
+	l.cleared = false
+	if l.writes > 0 {
+		l.flight.sender = l.caller.sender
+		l.caller.gateway.flights.list(l.slot, &l.flight)
+	}
 	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands
 	return true
 }
@@ -234,7 +264,9 @@ func runAtHead(commands []*resp.Forwarded) (length, writes int) {
 }
 
 // Waiting implements client.Sender. The first write of a run is its oldest.
-func (l *line) Waiting(now time.Time) bool { return l.caller.mayWrite(l.waiting[0], now) == nil }
+func (l *line) Waiting(now time.Time) bool {
+	return l.caller.mayWrite(l.waiting[0], l.flight.listedAt, now) == nil
+}
 
 // Prefetch implements client.Sender.
 func (l *line) Prefetch() {
@@ -255,8 +287,10 @@ func (l *line) ended() {
 	}
 	switch err := l.call.Err; {
 	case err == nil:
+		l.land()
 		l.gotReplies(l.call.Replies)
 	case errors.Is(err, client.ErrNotApplied):
+		l.land()
 		l.notSent(err)
 	case errors.Is(err, client.ErrUnknown):
 		l.timedOut()
@@ -266,8 +300,11 @@ func (l *line) ended() {
 	}
 }
 
+func (l *line) land() { l.caller.gateway.flights.land(l.slot, &l.flight) }
+
 // timedOut ends the writes of a run, which have applied or never will. Its reads are sent again.
 func (l *line) timedOut() {
+	l.land()
 	for _, f := range l.waiting[:l.writes] {
 		f.Fail(errUnknown)
 	}
@@ -352,7 +389,7 @@ func (l *line) notSent(err error) {
 		if !f.Writes {
 			return nil
 		}
-		return l.caller.mayWrite(f, now)
+		return l.caller.mayWrite(f, 0, now)
 	})
 	if errors.Is(err, client.ErrBusy) {
 		time.AfterFunc(retryAfter, l.advance)

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
 )
 
 const (
@@ -26,6 +28,9 @@ type pauseWatch struct {
 }
 
 func newPauseWatch(log *slog.Logger) *pauseWatch { return &pauseWatch{log: log, start: time.Now()} }
+
+// instant puts a time on the clock that callers' senders go by. To them zero is "never", so it starts well above that.
+func (p *pauseWatch) instant(t time.Time) mono.Time { return mono.Time(t.Sub(p.start) + time.Second) }
 
 func (p *pauseWatch) run(ctx context.Context) {
 	ticker := time.NewTicker(pulseEvery)

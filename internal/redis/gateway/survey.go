@@ -45,6 +45,9 @@ func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire
 		}
 		time.Sleep(retryAfter)
 	}
+	if !c.gateway.flights.allOrphans().await(ctx) {
+		return errNoReply
+	}
 	err := errBusy
 	c.inTurn(ctx, c.gateway.surveys, func() {
 		cluster := surveyed{Client: c.account.client.Load(), deadline: deadline}

@@ -100,6 +100,9 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 	if refusal != nil {
 		return nil, refusal
 	}
+	if !c.gateway.flights.orphansIn(slot.Of(seen[0].Key)).await(ctx) {
+		return nil, errNoReply
+	}
 	items := make([]client.Item, len(seen))
 	for i, s := range seen {
 		items[i] = client.Item{Key: s.Key, Version: client.Version(s.Version)}

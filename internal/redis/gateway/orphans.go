@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// A stock client ends its wait for a write by hanging up, and may then read the key on another connection. If the
+// write is under way by then, it is an orphan: nobody waits for it, yet it may still apply. So every command waits for
+// the orphans of its slot, and the client's own timeout is as final as the gateway's.
+//
+// A write is listed before its caller is last asked whether it is still there. So a command that comes after
+// a hang-up either finds the write listed, or the write is never sent.
+
+// flight is a run with writes, from before it is sent until they have applied or never will.
+type flight struct {
+	sender *kv.Sender
+	// listedAt is a time by which it was listed, or zero while it is not.
+	listedAt mono.Time
+	// These are under the lock of its slot. landed is nil until somebody waits for it to be closed.
+	previous, next *flight
+	landed         chan struct{}
+}
+
+// flights lists a gateway's flights by slot.
+type flights struct {
+	now func() mono.Time
+	// counts spares most commands the lock, and is apart from it so as to stay in the processor's cache.
+	counts [slot.Count]atomic.Int32
+	slots  [slot.Count]struct {
+		sync.Mutex
+		first *flight
+	}
+}
+
+func (fs *flights) list(at int, f *flight) {
+	s := &fs.slots[at]
+	s.Lock()
+	f.previous, f.next = nil, s.first
+	if f.next != nil {
+		f.next.previous = f
+	}
+	s.first = f
+	fs.counts[at].Add(1)
+	s.Unlock()
+	f.listedAt = fs.now()
+}
+
+// land takes a flight off its list, if it is on it.
+func (fs *flights) land(at int, f *flight) {
+	if f.listedAt == 0 {
+		return
+	}
+	s := &fs.slots[at]
+	s.Lock()
+	defer s.Unlock()
+	if f.next != nil {
+		f.next.previous = f.previous
+	}
+	if f.previous != nil {
+		f.previous.next = f.next
+	} else {
+		s.first = f.next
+	}
+	fs.counts[at].Add(-1)
+	if f.landed != nil {
+		close(f.landed)
+	}
+	*f = flight{}
+}
+
+// orphans are closed as their writes are settled.
+type orphans []<-chan struct{}
+
+// orphansIn returns the flights of a slot whose callers have hung up by now.
+func (fs *flights) orphansIn(at int) (found orphans) {
+	if fs.counts[at].Load() == 0 {
+		return nil
+	}
+	since := fs.now()
+	s := &fs.slots[at]
+	s.Lock()
+	defer s.Unlock()
+	now := fs.now()
+	for f := s.first; f != nil; f = f.next {
+		if f.sender.SeenAfter(since) || f.sender.Connected(now) {
+			continue
+		}
+		if f.landed == nil {
+			f.landed = make(chan struct{})
+		}
+		found = append(found, f.landed)
+	}
+	return found
+}
+
+// allOrphans is orphansIn for every slot.
+func (fs *flights) allOrphans() (found orphans) {
+	for at := range slot.Count {
+		found = append(found, fs.orphansIn(at)...)
+	}
+	return found
+}
+
+// await reports whether all were settled before ctx ended.
+func (o orphans) await(ctx context.Context) bool {
+	for _, landed := range o {
+		select {
+		case <-landed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
+)
+
+// slowWay is a node that the next request reaches only when it is let through.
+type slowWay struct {
+	*testNode
+	holdsNext atomic.Bool
+	held      chan []*kv.Request
+}
+
+func (n *slowWay) Submit(requests []*kv.Request) {
+	if len(requests) > 0 && n.holdsNext.Swap(false) {
+		n.held <- append([]*kv.Request(nil), requests...)
+		return
+	}
+	n.testNode.Submit(requests)
+}
+
+// writeSlowly returns a gateway, a caller whose write is under way there, and the function that lets that write through.
+func writeSlowly(t *testing.T) (*Gateway, *testCaller, func()) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := &slowWay{testNode: newTestNode(l), held: make(chan []*kv.Request, 1)}
+	server := resp.NewServer(resp.Config{Backend: n})
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	g := startGateway(t, Config{Addrs: []string{n.addr}})
+	writer := call(t, g)
+	writer.script("EXISTS k => 0")
+	n.holdsNext.Store(true)
+	writer.send("SET k late")
+	held := <-n.held
+	return g, writer, func() { n.testNode.Submit(held) }
+}
+
+func TestACommandWaitsForAWriteWhoseCallerHasHungUp(t *testing.T) {
+	for command, reply := range map[string]string{"GET k": "late", "SET k next GET": "late", "CAS.WAIT 0 k 0": "[[late 1]]", "DBSIZE": "1"} {
+		for way, hangUp := range map[string]func(*net.TCPConn){
+			"a close": func(c *net.TCPConn) { c.Close() },
+			"a reset": func(c *net.TCPConn) { c.SetLinger(0); c.Close() },
+		} {
+			t.Run(command+" after "+way, func(t *testing.T) {
+				g, writer, letThrough := writeSlowly(t)
+				next := call(t, g)
+				hangUp(writer.Conn.(*net.TCPConn))
+				next.send(command)
+				time.AfterFunc(100*time.Millisecond, letThrough)
+				next.expect(reply)
+			})
+		}
+	}
+}
+
+func TestNoCommandWaitsForAWriteWhoseCallerIsStillThere(t *testing.T) {
+	g, writer, letThrough := writeSlowly(t)
+	call(t, g).Close()
+	// The Go client may send the read on the write's connection, where its reply has to wait. So this asks the lists.
+	if ahead := g.flights.allOrphans(); ahead != nil {
+		t.Errorf("a command would wait for %d writes", len(ahead))
+	}
+	letThrough()
+	writer.expect("OK")
+}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
@@ -89,6 +90,10 @@ func Start(cfg Config) (*Gateway, error) {
 	g.flights.now = func() mono.Time { return g.pauses.instant(time.Now()) }
 	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
 	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
+	g.flights.crowd, err = tcp.NewCrowd()
+	if err != nil {
+		return nil, err
+	}
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err
@@ -151,7 +156,8 @@ func (g *Gateway) answerBy(from time.Time) time.Time {
 type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
-func (d door) Open(sender *kv.Sender, charged *fair.Account) resp.Upstream {
+func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
+	d.flights.crowd.Add(socket)
 	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, charged: charged}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -30,11 +31,15 @@ type flight struct {
 // flights lists a gateway's flights by slot.
 type flights struct {
 	now func() mono.Time
+	// crowd has the callers' sockets. While all are there, a busy slot's callers need not be asked one by one.
+	crowd *tcp.Crowd
 	// counts spares most commands the lock, and is apart from it so as to stay in the processor's cache.
 	counts [slot.Count]atomic.Int32
 	slots  [slot.Count]struct {
 		sync.Mutex
 		first *flight
+		// suspect is set, under the lock, while a flight may be of a socket that is closed, and so no longer in the crowd.
+		suspect atomic.Bool
 	}
 }
 
@@ -82,8 +87,12 @@ func (fs *flights) orphansIn(at int) (found orphans) {
 	if fs.counts[at].Load() == 0 {
 		return nil
 	}
-	since := fs.now()
 	s := &fs.slots[at]
+	// A slot is suspect before the socket leaves the crowd, so the order of these matters.
+	if fs.crowd.AllThere() && !s.suspect.Load() {
+		return nil
+	}
+	since := fs.now()
 	s.Lock()
 	defer s.Unlock()
 	now := fs.now()
@@ -96,7 +105,23 @@ func (fs *flights) orphansIn(at int) (found orphans) {
 		}
 		found = append(found, f.landed)
 	}
+	if found == nil {
+		s.suspect.Store(false)
+	}
 	return found
+}
+
+// CutOff implements resp.Upstream.
+func (c *caller) CutOff() {
+	c.sender.Leave()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for at := range c.lines {
+		s := &c.gateway.flights.slots[at]
+		s.Lock()
+		s.suspect.Store(true)
+		s.Unlock()
+	}
 }
 
 // allOrphans is orphansIn for every slot.

@@ -61,6 +61,21 @@ func TestACommandWaitsForAWriteWhoseCallerHasHungUp(t *testing.T) {
 	}
 }
 
+// The gateway has closed the socket, as it does when a reply to an earlier command cannot be sent.
+func TestACommandWaitsForAWriteWhoseCallerWasCutOff(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, Config{Addrs: []string{startNode(t, listenAnywhere(t), nil).addr}})
+	c := &caller{gateway: g, sender: &kv.Sender{HungUp: func() bool { return false }}, lines: map[int]*line{7: nil}}
+	f := &flight{sender: c.sender}
+	g.flights.list(7, f)
+	c.CutOff()
+	for range 2 {
+		if len(g.flights.orphansIn(7)) != 1 {
+			t.Error("the write is overlooked")
+		}
+	}
+}
+
 func TestNoCommandWaitsForAWriteWhoseCallerIsStillThere(t *testing.T) {
 	g, writer, letThrough := writeSlowly(t)
 	call(t, g).Close()

@@ -134,7 +134,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
-		c.executor = &forwarder{conn: c, upstream: s.Gateway.Open(&c.sender, c.budget.account)}
+		c.executor = &forwarder{conn: c, upstream: s.Gateway.Open(socket, &c.sender, c.budget.account)}
 		c.replies.gathers = true
 	} else {
 		c.executor = newLocal(c)
@@ -163,6 +163,7 @@ func (c *conn) drop() {
 // cutOff closes the socket at once, without a word. It may be called on any goroutine.
 func (c *conn) cutOff() {
 	c.counters.dropped.Store(true)
+	c.executor.cutOff()
 	tcp.Underlying(c.socket).Close()
 }
 

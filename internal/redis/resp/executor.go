@@ -57,6 +57,8 @@ type executor interface {
 	// logout is for RESET, and close for the end of the connection, after its last reply.
 	logout()
 	close()
+	// cutOff comes before the socket is closed early. It alone may be called on any goroutine.
+	cutOff()
 
 	clusterView
 }
@@ -111,5 +113,6 @@ func (l *local) mayWrite() (bool, *wire.Error) { return l.conn.role >= auth.Writ
 
 // A node keeps no credentials apart from the session's role, and runs scripts from its own cache.
 func (*local) logout()               {}
+func (*local) cutOff()               {}
 func (*local) close()                {}
 func (*local) spellOut() *wire.Error { return nil }

@@ -27,7 +27,7 @@ import (
 // Gateway stands in for the Backend.
 type Gateway interface {
 	// Open returns the way to the cluster for a new connection.
-	Open(sender *kv.Sender, charged *fair.Account) Upstream
+	Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) Upstream
 	// ChecksPasswords reports whether the cluster does, so that callers must log in.
 	ChecksPasswords() bool
 	// Address returns where a cluster client on this socket should connect.
@@ -44,6 +44,8 @@ type Upstream interface {
 	MayWrite() (bool, *wire.Error)
 	// TimeOfDay returns the fleet's.
 	TimeOfDay(arrived time.Time) (kv.Wall, *wire.Error)
+	// CutOff comes before the socket is closed with requests unfinished. It alone may be called on any goroutine.
+	CutOff()
 
 	// The other methods are called only when every request has finished.
 
@@ -362,7 +364,8 @@ func (g *forwarder) logout() {
 	g.upstream.Logout()
 }
 
-func (g *forwarder) close() { g.upstream.Logout() }
+func (g *forwarder) cutOff() { g.upstream.CutOff() }
+func (g *forwarder) close()  { g.upstream.Logout() }
 
 // mayWrite asks the cluster, since no node would see the command and check the caller's role.
 func (g *forwarder) mayWrite() (bool, *wire.Error) {

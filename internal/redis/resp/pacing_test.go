@@ -99,10 +99,11 @@ type fakeGateway struct {
 	saw func(*Forwarded)
 }
 
-func (g *fakeGateway) Open(*kv.Sender, *fair.Account) Upstream { return g }
-func (g *fakeGateway) ChecksPasswords() bool                   { return false }
-func (g *fakeGateway) Address(net.Conn) (string, int)          { return "", 0 }
-func (g *fakeGateway) Logout()                                 {}
+func (g *fakeGateway) Open(net.Conn, *kv.Sender, *fair.Account) Upstream { return g }
+func (g *fakeGateway) ChecksPasswords() bool                             { return false }
+func (g *fakeGateway) Address(net.Conn) (string, int)                    { return "", 0 }
+func (g *fakeGateway) CutOff()                                           {}
+func (g *fakeGateway) Logout()                                           {}
 
 func (g *fakeGateway) Wait(ctx context.Context, end time.Time, _ []watch.Seen) ([]kv.Entry, *wire.Error) {
 	wait.For(ctx, time.Until(end))

@@ -304,6 +304,7 @@ func (r *replies) Write(b []byte) (int, error) {
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.counters.dropped.Store(true)
 		}
+		c.executor.cutOff()
 		c.socket.Close()
 	}
 	return n, err

@@ -1,4 +1,4 @@
-// A box office: hold a group of seats, or the best that are left, then confirm or release it.
+// A box office: hold a group of seats, or the best that are left, then extend, confirm or release it.
 //
 //	go run ./examples/go 127.0.0.1:7379
 package main
@@ -24,6 +24,11 @@ type Hold struct {
 	Order   string
 	Seats   []string
 	Version client.Version
+}
+
+// marked returns a value that can come only from this very hold, since it has the first version and the count in it.
+func (h Hold) marked(state string) string {
+	return fmt.Sprintf("%s:%s:%d:%d", state, h.Order, h.Version, len(h.Seats))
 }
 
 // BoxOffice sells the seats of one block, which share a {hash tag}. After an error that is not a
@@ -54,21 +59,52 @@ func (b BoxOffice) HoldBest(ctx context.Context, order string, count int) (Hold,
 	return Hold{order, b.block.Seats(best), best.Version}, nil
 }
 
+// Extend makes a hold last for ttl from now, or returns client.ErrRefused if it has ended.
+func (b BoxOffice) Extend(ctx context.Context, h Hold, ttl time.Duration) error {
+	if ttl <= 0 {
+		return errors.New("a hold must be extended by a positive time") // With zero it would never end.
+	}
+	return b.whileHeld(ctx, h, func(version client.Version) error {
+		_, err := b.tutti.CompareAndSet(ctx, ttl, items(h.Seats, version, h.marked("hold"))...)
+		return err
+	})
+}
+
 // Confirm makes a hold permanent, or returns client.ErrRefused if it has ended.
 func (b BoxOffice) Confirm(ctx context.Context, h Hold) error {
-	// With the version and the count in it, this value can come only from a confirm of this very hold.
-	sold := fmt.Sprintf("sold:%s:%d:%d", h.Order, h.Version, len(h.Seats))
-	_, err := b.swap(ctx, h.Seats, h.Version, sold, 0)
-	return err
+	return b.whileHeld(ctx, h, func(version client.Version) error {
+		_, err := b.swap(ctx, h.Seats, version, h.marked("sold"), 0)
+		return err
+	})
 }
 
 // Release frees the seats, unless the hold has ended. If it fails, the hold still expires.
 func (b BoxOffice) Release(ctx context.Context, h Hold) error {
-	err := b.tutti.CompareAndDelete(ctx, items(h.Seats, h.Version, "")...)
+	err := b.whileHeld(ctx, h, func(version client.Version) error {
+		return b.tutti.CompareAndDelete(ctx, items(h.Seats, version, "")...)
+	})
 	if errors.Is(err, client.ErrRefused) {
 		return nil
 	}
 	return err
+}
+
+// whileHeld tries a write at the hold's version, which each extension changes, until it applies or the hold has ended.
+func (b BoxOffice) whileHeld(ctx context.Context, h Hold, write func(client.Version) error) error {
+	for version := h.Version; ; {
+		err := write(version)
+		if !errors.Is(err, client.ErrRefused) {
+			return err
+		}
+		found, readErr := b.tutti.MGet(ctx, h.Seats...)
+		if readErr != nil {
+			return fmt.Errorf("the hold may have been extended, so repeat the step: %w", readErr)
+		}
+		if !setTogether(found, h.marked("hold")) {
+			return err
+		}
+		version = found[0].Version
+	}
 }
 
 func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version, value string, ttl time.Duration, more ...client.Item) (client.Version, error) {
@@ -129,6 +165,7 @@ func main() {
 	check(office.Release(ctx, ann))
 	bob, err := office.Hold(ctx, "bob-2", two, three)
 	fmt.Println("Ann lets go, and Bob tries again:", check(err))
+	fmt.Println("Bob gets more time:", check(office.Extend(ctx, bob, holdFor)))
 	fmt.Println("Bob buys:", check(office.Confirm(ctx, bob)))
 	fmt.Println("Ann buys after all:", check(office.Confirm(ctx, ann)))
 	cy, err := office.HoldBest(ctx, "cy-1", 2)

@@ -13,15 +13,48 @@ import (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-// lab/clients tells the same story to the examples in Python and JavaScript.
-func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
+func openOffice(t *testing.T) BoxOffice {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
-	ctx := devtest.Context(t)
-	tutti, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute})
 	devtest.Must(t, err)
-	defer tutti.Close()
-	block := seating.Block{Name: "{stalls}", Rows: 1, RowSeats: 2}
-	office, one, two := BoxOffice{tutti, block}, block.Seat(1, 1), block.Seat(1, 2)
+	t.Cleanup(func() { tutti.Close() })
+	return BoxOffice{tutti, seating.Block{Name: "{stalls}", Rows: 1, RowSeats: 2}}
+}
+
+// lab/clients tells these stories to the examples in Python and JavaScript too.
+func TestAnExtendedHoldCanBeReleasedAndConfirmed(t *testing.T) {
+	office, ctx := openOffice(t), devtest.Context(t)
+	lasts := func(h Hold) time.Duration {
+		ms, err := office.tutti.Do(ctx, "PTTL", h.Seats[1])
+		devtest.Must(t, err)
+		return time.Duration(ms.(int64)) * time.Millisecond
+	}
+	ann, err := office.HoldBest(ctx, "ann", 2)
+	devtest.Must(t, err)
+	devtest.Must(t, office.Extend(ctx, ann, time.Hour))
+	devtest.Must(t, office.Extend(ctx, ann, 2*time.Hour))
+	if left := lasts(ann); left <= time.Hour {
+		t.Errorf("after its second extension the hold has %v left", left)
+	}
+	devtest.Must(t, office.Release(ctx, ann))
+	bob, err := office.Hold(ctx, "bob", ann.Seats...)
+	devtest.Must(t, err)
+	devtest.Must(t, office.Extend(ctx, bob, time.Hour))
+	if !errors.Is(office.Extend(ctx, ann, time.Hour), client.ErrRefused) || !errors.Is(office.Confirm(ctx, ann), client.ErrRefused) {
+		t.Error("a hold that was released has passed for Bob's")
+	}
+	devtest.Must(t, office.Confirm(ctx, bob))
+	devtest.Must(t, office.Confirm(ctx, bob))
+	if err := office.Extend(ctx, bob, time.Hour); !errors.Is(err, client.ErrRefused) || lasts(bob) != -time.Millisecond {
+		t.Errorf("the extension of a sale gave %v, and left it %v", err, lasts(bob))
+	}
+}
+
+func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
+	office, ctx := openOffice(t), devtest.Context(t)
+	tutti, block := office.tutti, office.block
+	one, two := block.Seat(1, 1), block.Seat(1, 2)
 	hold := func(order string, seats ...string) Hold {
 		h, err := office.Hold(ctx, order, seats...)
 		devtest.Must(t, err)
@@ -41,7 +74,7 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 
 	pair := hold("ann", one, two)
 	devtest.Must(t, office.Release(ctx, pair))
-	_, err = office.Hold(ctx, "ann", one, two)
+	_, err := office.Hold(ctx, "ann", one, two)
 	wantRefused("a copy of a hold that was released", err)
 	released := reuse("ann", one)
 	devtest.Must(t, office.Release(ctx, released))

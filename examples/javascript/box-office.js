@@ -1,4 +1,4 @@
-// A box office on ioredis, through a gateway: hold a group of seats, or the best that are left, then confirm or release it.
+// A box office on ioredis, through a gateway: hold a group of seats, or the best that are left, then extend, confirm or release it.
 //
 //   npm install && node box-office.js 127.0.0.1:6379
 
@@ -9,6 +9,14 @@ import { Redis, ReplyError } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
 const BEST = readFileSync(new URL("../../client/seating/best.lua", import.meta.url), "utf8");
+
+/** @typedef {{ order: string, seats: string[], version: number }} Hold */
+
+/**
+ * With the first version and the count in it, this value can come only from this very hold.
+ * @type {(state: string, hold: Hold) => string}
+ */
+const marked = (state, { order, version, seats }) => `${state}:${order}:${version}:${seats.length}`;
 
 /** Gives a reply, or else an error such as OOM, after which no earlier copy of the request may apply. */
 async function outcome(request) {
@@ -59,16 +67,40 @@ export class BoxOffice {
     return { order, seats: Array.from({ length: count }, (_, i) => this.seat(row, first + i)), version };
   }
 
-  /** Makes a hold permanent, or returns false if it has ended. */
-  async confirm({ order, seats, version }) {
-    // With the version and the count in it, this value can come only from a confirm of this very hold.
-    const sold = `sold:${order}:${version}:${seats.length}`;
-    return Boolean((await this.#swap(seats, version, sold)) || (await this.#find(seats, sold)));
+  /**
+   * Makes a hold last that long from now, or returns false if it has ended.
+   * @param {Hold} hold
+   */
+  extend(hold, ms = HOLD_MS) {
+    return this.#whileHeld(hold, (version) => this.#swap(hold.seats, version, marked("hold", hold), "PX", ms));
   }
 
-  /** Frees the seats, unless the hold has ended. */
-  async release({ seats, version }) {
-    await this.tutti.call("CAS.DEL", ...seats.flatMap((seat) => [seat, version]));
+  /**
+   * Makes a hold permanent, or returns false if it has ended.
+   * @param {Hold} hold
+   */
+  async confirm(hold) {
+    const sold = marked("sold", hold);
+    return (await this.#whileHeld(hold, (version) => this.#swap(hold.seats, version, sold))) || Boolean(await this.#find(hold.seats, sold));
+  }
+
+  /**
+   * Frees the seats, unless the hold has ended.
+   * @param {Hold} hold
+   */
+  async release(hold) {
+    await this.#whileHeld(hold, (version) => this.tutti.call("CAS.DEL", ...hold.seats.flatMap((seat) => [seat, version])));
+  }
+
+  /**
+   * Tries a write at the hold's version, which each extension changes, until it applies or the hold has ended.
+   * @param {Hold} hold
+   * @param {(version: number) => Promise<unknown>} write
+   */
+  async #whileHeld(hold, write) {
+    let { version } = hold;
+    while (version && !(await write(version))) version = await this.#find(hold.seats, marked("hold", hold));
+    return Boolean(version);
   }
 
   #orderKey(order) {
@@ -112,6 +144,7 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
   say("Bob holds seats 2 and 3", await office.hold("bob-1", [two, three]));
   await office.release(ann);
   const bob = say("Ann lets go, and Bob tries again", await office.hold("bob-2", [two, three]));
+  say("Bob gets more time", await office.extend(bob));
   say("Bob buys", await office.confirm(bob));
   say("Ann buys after all", await office.confirm(ann));
   const cy = say("Cy holds the best two that are left", await office.holdBest("cy-1", 2));

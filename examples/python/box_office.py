@@ -1,4 +1,4 @@
-"""A box office on redis-py, through a gateway: hold a group of seats, or the best that are left, then confirm or release it.
+"""A box office on redis-py, through a gateway: hold a group of seats, or the best that are left, then extend, confirm or release it.
 
     python3 examples/python/box_office.py 127.0.0.1:6379
 """
@@ -6,6 +6,7 @@
 import sys
 import uuid
 from collections import namedtuple
+from collections.abc import Callable
 from pathlib import Path
 
 import redis
@@ -16,12 +17,17 @@ BEST = Path(__file__).resolve().parents[2] / "client" / "seating" / "best.lua"
 Hold = namedtuple("Hold", "order seats version")
 
 
+def _marked(state: str, hold: Hold) -> str:
+    """With the first version and the count in it, this value can come only from this very hold."""
+    return f"{state}:{hold.order}:{hold.version}:{len(hold.seats)}"
+
+
 def _outcome(send, *args):
     """Returns a reply, or else an error such as OOM, after which no earlier copy of the request may apply."""
     try:
         return send(*args), None
     except redis.ResponseError as error:
-        if str(error).startswith(("TIMEOUT", "NOTAPPLIED")):
+        if str(error).startswith(("TIMEOUT", "NOTAPPLIED", "CLUSTERDOWN_NOTAPPLIED")):
             raise
         return None, error
 
@@ -66,15 +72,25 @@ class BoxOffice:
         row, first, version = best
         return Hold(order, [self.seat(row, first + i) for i in range(count)], version)
 
-    def confirm(self, hold):
-        """Makes a hold permanent, or returns False if it has ended."""
-        # With the version and the count in it, this value can come only from a confirm of this very hold.
-        sold = f"sold:{hold.order}:{hold.version}:{len(hold.seats)}"
-        return bool(self._swap(hold.seats, hold.version, sold) or self._find(hold.seats, sold))
+    def extend(self, hold: Hold, ms: int = HOLD_MS) -> bool:
+        """Makes a hold last that long from now, or returns False if it has ended."""
+        return self._while_held(hold, lambda version: self._swap(hold.seats, version, _marked("hold", hold), "PX", ms))
 
-    def release(self, hold):
+    def confirm(self, hold: Hold) -> bool:
+        """Makes a hold permanent, or returns False if it has ended."""
+        sold = _marked("sold", hold)
+        return self._while_held(hold, lambda version: self._swap(hold.seats, version, sold)) or bool(self._find(hold.seats, sold))
+
+    def release(self, hold: Hold) -> None:
         """Frees the seats, unless the hold has ended."""
-        self.tutti.execute_command("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, hold.version)))
+        self._while_held(hold, lambda version: self.tutti.execute_command("CAS.DEL", *(arg for seat in hold.seats for arg in (seat, version))))
+
+    def _while_held(self, hold: Hold, write: Callable[[int], object]) -> bool:
+        """Tries a write at the hold's version, which each extension changes, until it applies or the hold has ended."""
+        version = hold.version
+        while version and not write(version):
+            version = self._find(hold.seats, _marked("hold", hold))
+        return bool(version)
 
     def _order_key(self, order):
         return f"order:{self.block}:{order}"
@@ -112,6 +128,7 @@ if __name__ == "__main__":
     say("Bob holds seats 2 and 3", office.hold("bob-1", [two, three]))
     office.release(ann)
     bob = say("Ann lets go, and Bob tries again", office.hold("bob-2", [two, three]))
+    say("Bob gets more time", office.extend(bob))
     say("Bob buys", office.confirm(bob))
     say("Ann buys after all", office.confirm(ann))
     cy = say("Cy holds the best two that are left", office.hold_best("cy-1", 2))

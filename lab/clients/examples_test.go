@@ -271,3 +271,45 @@ func TestAHoldThatEndsInAnErrorWithdrawsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+// These tell the story of the Go example's TestAnExtendedHoldCanBeReleasedAndConfirmed.
+const (
+	extensionsInPython = `
+import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from box_office import BoxOffice
+office, hour = BoxOffice(sys.argv[1], "{python}", 1, 2), 3600000
+ann = office.hold_best("ann", 2)
+answers = [office.extend(ann, hour), office.extend(ann, 2 * hour), office.tutti.pttl(ann.seats[1]) > hour]
+office.release(ann)
+bob = office.hold("bob", ann.seats)
+answers += [office.extend(bob), office.extend(ann), office.confirm(ann), office.confirm(bob), office.confirm(bob), office.extend(bob)]
+print(*("yes" if answer else "no" for answer in answers), office.tutti.pttl(bob.seats[1]))
+`
+	extensionsInJavaScript = `
+import { BoxOffice } from "../../examples/javascript/box-office.js";
+const [office, hour] = [new BoxOffice(process.argv[1], "{javascript}", 1, 2), 3600000];
+const ann = await office.holdBest("ann", 2);
+const answers = [await office.extend(ann, hour), await office.extend(ann, 2 * hour), (await office.tutti.pttl(ann.seats[1])) > hour];
+await office.release(ann);
+const bob = await office.hold("bob", ann.seats);
+answers.push(await office.extend(bob), await office.extend(ann), await office.confirm(ann));
+answers.push(await office.confirm(bob), await office.confirm(bob), await office.extend(bob));
+console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "), await office.tutti.pttl(bob.seats[1]));
+office.tutti.disconnect();
+`
+)
+
+func TestAnExtendedHoldCanBeReleasedAndConfirmed(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{
+		{python, "-c", extensionsInPython, gateway},
+		{"node", "--input-type=module", "-e", extensionsInJavaScript, gateway},
+	} {
+		if out := run(t, argv...); out != "yes yes yes yes no no yes yes no -1\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
+	}
+}

@@ -153,6 +153,7 @@ func TestExamples(t *testing.T) {
 	const story = `Ann holds seats 1 and 2: yes
 Bob holds seats 2 and 3: no
 Ann lets go, and Bob tries again: yes
+Bob gets more time: yes
 Bob buys: yes
 Ann buys after all: no
 Cy holds the best two that are left: yes

@@ -88,4 +88,4 @@ class BoxOffice:
 def _is_passing(error):
     if isinstance(error, (ClusterError, TryAgainError)) or not isinstance(error, ResponseError):
         return True
-    return str(error).startswith(("TIMEOUT", "NOTAPPLIED"))
+    return str(error).startswith(("TIMEOUT", "NOTAPPLIED", "CLUSTERDOWN_NOTAPPLIED"))

@@ -152,7 +152,7 @@ func (c *Call) Do(args ...string) {
 		c.invalid = fmt.Errorf("%s would hold up a shared connection: use Client.Wait or Client.Watch", name)
 		return
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
-		"TUTTI.BY", "TUTTI.RELAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
+		"TUTTI.BY", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return

@@ -29,10 +29,14 @@ import (
 
 // Options configure a Client. Only Addrs is required.
 type Options struct {
-	// Addrs lists some of the cluster's nodes as HOST:PORT. One that answers is enough, provided that
-	// most are still members. The client keeps to the cluster that most of them lead to at first,
-	// until that has stopped and they lead to one that has taken its place, as after a restore.
+	// Addrs is the cluster's address, NAME@HOST:PORT,HOST:PORT, whole or split at its commas. `tutti init` and
+	// `tutti status` print it. One host that answers is enough. The client never uses a cluster of another name,
+	// so it does not follow a restore. On loopback the name may be left out, and is that of the first node to answer.
 	Addrs []string
+	// Replay has the client served by keys that are closed until `tutti open`. That takes the admin password, if there
+	// are any. It gains no speed, and is off because an application could sell those seats again. Set it only in the
+	// program that puts sales back after a restore or a loss. See journal/names.md.
+	Replay bool
 	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new
 	// client uses whichever cluster that one does, and ignores Addrs.
 	SameCluster *Client
@@ -84,17 +88,12 @@ const never instant = 1<<63 - 1
 
 // Client is a set of connections to one cluster.
 type Client struct {
-	options    Options
-	customDial bool
-	born       time.Time
-	dialBy     instant         // when Dial gives up
-	life       context.Context // ends at Close
-	end        context.CancelFunc
+	options Options
+	born    time.Time
+	life    context.Context // ends at Close
+	end     context.CancelFunc
 
 	home *home
-	// cluster is the one that the routes are of, and breaks counts its changes that no watch outlives.
-	cluster atomic.Pointer[identity]
-	breaks  atomic.Int64
 
 	routes  atomic.Pointer[routes]
 	poller  poller
@@ -115,35 +114,31 @@ type Client struct {
 // the deadline of ctx, or else for Options.Timeout. Later, ctx has no effect on the client.
 func Dial(ctx context.Context, o Options) (*Client, error) {
 	if len(o.Addrs) == 0 && o.SameCluster == nil {
-		return nil, errors.New("tutti: no address given: set Options.Addrs to one or more nodes")
+		return nil, errors.New("tutti: no address given: set Options.Addrs to the cluster's")
 	}
 	if o.Password != "" && o.TLS == nil && o.Dial == nil {
 		return nil, errors.New("tutti: refusing to send a password in clear: set Options.TLS")
 	}
-	c := &Client{options: o.withDefaults(), customDial: o.Dial != nil, born: time.Now(), nodes: map[string]*node{}}
+	c := &Client{options: o.withDefaults(), born: time.Now(), nodes: map[string]*node{}}
+	var err error
+	if o.SameCluster != nil {
+		c.home = o.SameCluster.home
+	} else if c.home, err = newHome(o.Addrs); err != nil {
+		return nil, err
+	}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.detours = make(chan struct{}, maxDetours)
 	c.poller.init(c)
-	if c.home = newHome(o.Addrs); o.SameCluster != nil {
-		c.home = o.SameCluster.home
-	}
 	for _, addr := range c.home.addrs() {
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			c.end()
-			return nil, fmt.Errorf("tutti: addresses must be HOST:PORT: %w", err)
-		}
 		c.node(addr)
 	}
-	c.dialBy = c.deadline(ctx)
 	c.sweeper.start(c)
 
-	ctx, cancel := context.WithDeadline(ctx, c.born.Add(c.dialBy))
+	ctx, cancel := context.WithDeadline(ctx, c.born.Add(c.deadline(ctx)))
 	defer cancel()
-	var err error
 	select {
 	case err = <-c.poller.first:
 		if err == nil {
-			go c.patrol()
 			return c, nil
 		}
 	case <-ctx.Done():

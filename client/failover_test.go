@@ -84,7 +84,7 @@ func TestAWriteWaitsForAFormerLeaderThatStillTalks(t *testing.T) {
 				time.AfterFunc(ms, func() { f.elect(1, 2, 0, 1, 2) })
 				go func() { // This stands for the reads of the ensembles that it still leads.
 					for ; time.Since(began) < story.talks && t.Context().Err() == nil; time.Sleep(20 * ms) {
-						c.poller.refresh(c.node(old.addr))
+						go c.DoAt(t.Context(), old.addr, "TUTTI.MAP")
 					}
 					old.on("TUTTI.CLOCK", func() string { time.Sleep(story.answers); return "" })
 				}()

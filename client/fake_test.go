@@ -32,7 +32,7 @@ type fakeCluster struct {
 type fakeNode struct {
 	cluster *fakeCluster
 	addr    string
-	who     identity // of the cluster that it says it belongs to
+	who     string // the name of its cluster
 	boot    time.Time
 	rate    float64 // of its clock
 	leader  int
@@ -58,7 +58,7 @@ func inCluster(t *testing.T, test func(t *testing.T, f *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeCluster{t: t, items: map[string]Item{}}
 		for i := range 3 {
-			f.nodes = append(f.nodes, &fakeNode{cluster: f, addr: fmt.Sprintf("n%d:7379", i), rate: 1, epoch: 1,
+			f.nodes = append(f.nodes, &fakeNode{cluster: f, addr: fmt.Sprintf("n%d:7379", i), who: ours, rate: 1, epoch: 1,
 				boot: time.Now().Add(-time.Duration(i+1) * time.Hour), seen: map[string]int{}})
 		}
 		test(t, f)
@@ -80,6 +80,7 @@ func (f *fakeCluster) options(o Options) Options {
 	for _, n := range f.nodes {
 		o.Addrs = append(o.Addrs, n.addr)
 	}
+	o.Addrs[0] = ours + "@" + o.Addrs[0]
 	o.Dial = f.connect
 	return o
 }
@@ -284,15 +285,17 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	for i, peer := range f.nodes {
 		addr := peer.addr
 		if peer.who != n.who {
-			addr = fmt.Sprintf("%s-%d:7379", n.who.id, i) // Another machine has its place in the list.
+			addr = fmt.Sprintf("%s-%d:7379", n.who, i) // Another machine has its place in the list.
 		}
 		addrs += "\r\n" + bulk(addr)
 	}
 	switch {
 	case args[0] == "TUTTI.CLOCK":
 		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
+	case args[0] == "TUTTI.CLUSTER" && len(args) > 2 && args[2] != n.who:
+		return "-CLUSTERDOWN wrong cluster: this node does not belong to " + args[2]
 	case args[0] == "TUTTI.CLUSTER":
-		return "*3\r\n" + bulk(n.who.id) + "\r\n" + bulk(n.who.line) + fmt.Sprint("\r\n:", n.who.generation)
+		return bulk(n.who)
 	case args[0] == "TUTTI.PEERS":
 		return addrs
 	case args[0] == "TUTTI.MAP":

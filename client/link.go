@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"strings"
 
 	"github.com/brightgate/tutti/internal/network/direct"
 )
@@ -17,8 +16,7 @@ type link struct {
 	socket  net.Conn // raw, under TLS if that is used
 	replies *replyReader
 	// clock is the node's, as it was read at the login. The caller must note when it arrived.
-	clock   nodeClock
-	cluster identity
+	clock nodeClock
 }
 
 // connect returns a link to a node of the client's cluster.
@@ -26,7 +24,7 @@ func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
 	if err := p.redials.await(ctx); err != nil {
 		return nil, err
 	}
-	l, err := c.login(ctx, n, p.via, c.admit)
+	l, err := c.login(ctx, n, p.via)
 	if err == nil {
 		p.heard.Store(int64(c.now()))
 	}
@@ -41,9 +39,8 @@ func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
 }
 
 // login dials a node, or has via open a tunnel to it, and then logs in and reads its clock. A frozen
-// node still accepts connections, so waiting for the clock also keeps writes away from one. Unless it is
-// nil, admit has the last word.
-func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Context, *node, *link) error) (*link, error) {
+// node still accepts connections, so waiting for the clock also keeps writes away from one.
+func (c *Client) login(ctx context.Context, n, via *node) (*link, error) {
 	o := &c.options
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
@@ -65,10 +62,7 @@ func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Con
 	}
 	l.replies = &replyReader{from: l.socket}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	err = l.greet(o, n, via)
-	if err == nil && admit != nil {
-		err = admit(ctx, n, l)
-	}
+	err = l.greet(o, c.home, n, via)
 	if !stop() {
 		err = errSilent
 	}
@@ -79,46 +73,58 @@ func (c *Client) login(ctx context.Context, n, via *node, admit func(context.Con
 	return l, nil
 }
 
-func (l *link) greet(o *Options, n, via *node) error {
+func (l *link) greet(o *Options, h *home, n, via *node) error {
 	if via != nil {
-		if _, err := l.ask(o.User, o.Password, "TUTTI.TUNNEL", n.addr); err != nil {
+		if _, err := l.askAll(append(o.auth(), []string{"TUTTI.TUNNEL", n.addr})); err != nil {
 			// Only the text is kept, or the calls that wait for this path would take it for their own node's verdict.
 			return fmt.Errorf("through %s: %v", via.addr, err)
 		}
 	}
-	replies, err := l.askAll(o.User, o.Password, []string{"TUTTI.CLUSTER"}, []string{"TUTTI.CLOCK"})
-	if refusal, ok := err.(ServerError); ok && strings.HasPrefix(string(refusal), "ERR unknown command") {
-		return fmt.Errorf("it does not say which cluster it belongs to, so it is not a Tutti node, or one that must be upgraded first: %w", err)
+	// The name goes first, so that no other cluster judges the password. Only a login may ask what it is.
+	commands, nameAt := append(o.auth(), []string{"TUTTI.CLUSTER", n.addr}), len(o.auth())
+	if name := h.name.Load(); name != nil {
+		commands, nameAt = append([][]string{{"TUTTI.CLUSTER", n.addr, *name}}, o.auth()...), 0
 	}
-	if err == nil {
-		l.cluster, err = parseIdentity(replies[0])
+	if o.Replay {
+		commands = append(commands, []string{"TUTTI.REPLAY"})
 	}
-	if err == nil {
-		l.clock, err = parseClock(replies[1])
+	replies, err := l.askAll(append(commands, []string{"TUTTI.CLOCK"}))
+	if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" && len(replies) == nameAt {
+		return fmt.Errorf("it does not check the cluster's name, so it is not a Tutti node, or one that must be upgraded first: %v", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	p := parser{rest: replies[nameAt]}
+	name := string(p.bulk())
+	if l.clock, err = parseClock(replies[len(replies)-1]); err != nil || p.bad {
+		return errMalformed
+	}
+	return h.pin(name)
 }
 
-// ask sends a command, after a login if there is a password, and waits for its reply.
-func (l *link) ask(user, password string, args ...string) ([]byte, error) {
-	replies, err := l.askAll(user, password, args)
+// auth returns the commands that log in, which are none without a password.
+func (o *Options) auth() [][]string {
+	switch {
+	case o.Password == "":
+		return nil
+	case o.User == "":
+		return [][]string{{"AUTH", o.Password}}
+	}
+	return [][]string{{"AUTH", o.User, o.Password}}
+}
+
+// ask sends a command, and waits for its reply.
+func (l *link) ask(args ...string) ([]byte, error) {
+	replies, err := l.askAll([][]string{args})
 	if err != nil {
 		return nil, err
 	}
 	return replies[0], nil
 }
 
-// askAll is ask for several commands in one packet. The first refusal is its error.
-func (l *link) askAll(user, password string, commands ...[]string) ([][]byte, error) {
+// askAll is ask for several commands in one packet. The first refusal is its error, and comes with the replies before it.
+func (l *link) askAll(commands [][]string) ([][]byte, error) {
 	var request []byte
-	owed := len(commands)
-	if password != "" {
-		owed++
-		request = appendCommand(nil, "AUTH", password)
-		if user != "" {
-			request = appendCommand(nil, "AUTH", user, password)
-		}
-	}
 	for _, args := range commands {
 		request = appendCommand(request, args...)
 	}
@@ -130,10 +136,10 @@ func (l *link) askAll(user, password string, commands ...[]string) ([][]byte, er
 		got, err := l.replies.read()
 		for _, reply := range got {
 			if refusal, ok := replyError(reply); ok {
-				return nil, refusal
+				return replies, refusal
 			}
-			if replies = append(replies, bytes.Clone(reply)); len(replies) == owed {
-				return replies[owed-len(commands):], nil
+			if replies = append(replies, bytes.Clone(reply)); len(replies) == len(commands) {
+				return replies, nil
 			}
 		}
 		if err != nil {

@@ -165,7 +165,7 @@ func (c *Client) awaitReturn(n *node, tunnel *path, prompt time.Duration) {
 			asked := c.now()
 			l.raw.SetDeadline(time.Now().Add(giveUpAfter))
 			good++
-			if _, err = l.ask("", "", "TUTTI.CLOCK"); err != nil || c.now()-asked > prompt {
+			if _, err = l.ask("TUTTI.CLOCK"); err != nil || c.now()-asked > prompt {
 				good = 0
 			}
 		}

@@ -48,8 +48,7 @@ type poller struct {
 	began               instant      // the present run of searches
 	last                instant
 	err                 error
-	refusals            map[*node]error // of the credentials or the certificate, during Dial
-	moves               int             // from one cluster to another
+	refusals            map[*node]error // of the name, the credentials or the certificate, during Dial
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -72,12 +71,9 @@ func (p *poller) init(c *Client) {
 func (p *poller) lastError() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.client.home.present.Load() == nil {
-		if err := p.client.home.undecided.Load(); err != nil {
-			return *err
-		}
+	if p.client.routes.Load() == nil {
 		for _, err := range p.refusals {
-			return err // Nothing else has answered.
+			return err // That says more than the silence of the rest.
 		}
 	}
 	return p.err
@@ -88,14 +84,6 @@ func (p *poller) redirected(slot int, to *node) {
 	defer p.mu.Unlock()
 	p.named[to] = true
 	p.doubted[p.client.routes.Load().ensemble(slot)] = true
-	p.client.sweeper.wake()
-}
-
-// refresh has a node asked for its map, and so for the list of members.
-func (p *poller) refresh(n *node) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.named[n] = true
 	p.client.sweeper.wake()
 }
 
@@ -236,13 +224,12 @@ func pick(nodes []*node, suspect *node) (picked *node) {
 func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...string) *Call {
 	now := p.client.now()
 	n.poll.asked = max(now, 1)
-	moves := p.moves
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
 		n.poll.asked = 0
 		var next *Call
 		err := q.Err
-		if err == nil && moves == p.moves { // or else it may be the earlier cluster that has answered
+		if err == nil {
 			next, err = handle(q.Reply)
 		}
 		if err != nil {
@@ -263,18 +250,15 @@ func (p *poller) failed(n *node, err error) {
 	if p.err = err; p.guide == n {
 		p.guide = nil
 	}
-	if !incurable(err) || p.client.routes.Load() != nil {
+	refusal, answered := errors.AsType[ServerError](err)
+	if !incurable(err) && !refusal.foreign() || p.client.routes.Load() != nil {
 		return
 	}
-	// An address may lead to another cluster, which has other credentials. So Dial gives up only on the
-	// word of a member, or of most of the first few addresses.
-	const few = 5
-	h := p.client.home
+	// A node judges the password only once it has accepted the name, so it speaks for the cluster. Any other
+	// refusal may come from an address that has passed to another.
 	p.refusals[n] = err
-	if h.isMember(n.addr) || 2*len(p.refusals) > min(len(p.client.allNodes()), few) {
+	if answered && !refusal.foreign() || len(p.refusals) == len(p.client.allNodes()) {
 		p.settleDial(err)
-	} else if h.present.Load() != nil {
-		p.err = errors.New(err.Error()) // It is no verdict on the credentials.
 	}
 }
 
@@ -312,7 +296,7 @@ func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
 		etag, members, offered, err := p.parseMap(reply)
 		if err == nil {
 			n.poll.etag = etag
-			p.client.home.noteMembers(p.client.cluster.Load(), members)
+			p.client.home.noteMembers(members)
 			p.merge(n, offered)
 		}
 		return nil, err

@@ -53,7 +53,7 @@ func (s *stream) run(ctx context.Context, prefix string, dated bool, receive fun
 		return err
 	}
 	context.AfterFunc(ctx, func() { l.raw.Close() })
-	if _, err := l.ask("", "", "TUTTI.STREAM", prefix); err != nil {
+	if _, err := l.ask("TUTTI.STREAM", prefix); err != nil {
 		return err
 	}
 	go s.write(ctx, l, dated)

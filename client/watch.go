@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -105,8 +106,7 @@ func (e Event) Position(ensemble int, since time.Time) (Version, bool) {
 // The watch follows leaders as they change, and takes a new snapshot whenever it may have missed
 // something. That includes when the loop's body is so slow that a node cuts it off: no write ever
 // waits for a watch. It ends only with the loop, or with an error: that of ctx, ErrClosed, or a
-// refusal that will last, such as NOPERM or ErrNewCluster. It outlives a restore that keeps the number of
-// ensembles. Each watch has its own connection to each leader.
+// refusal that will last, such as NOPERM or ErrRenamed. Each watch has its own connection to each leader.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return c.WatchWithin(ctx, prefix, func(int) bool { return true })
 }
@@ -147,9 +147,8 @@ type watcher struct {
 	arrivals  chan arrival
 	// unsettled is set if some ensemble may not be live.
 	unsettled bool
-	// count is how many ensembles the cluster had when the watch began, and breaks is the client's at that time.
-	count  int
-	breaks int64
+	// count is how many ensembles the cluster has.
+	count int
 }
 
 // watched is a watch's progress in one ensemble.
@@ -212,10 +211,8 @@ type decoded struct {
 
 func newWatcher(life context.Context, c *Client, prefix string) *watcher {
 	w := &watcher{client: c, life: life, prefix: prefix, sources: map[*node]*source{}, arrivals: make(chan arrival, 16), unsettled: true}
-	c.poller.mu.Lock()
 	table := c.routes.Load()
-	w.count, w.breaks = len(*table), c.breaks.Load()
-	c.poller.mu.Unlock()
+	w.count = len(*table)
 	if at, tagged := slot.OfTagged(prefix); tagged != "" {
 		w.ensembles = []watched{{id: table.ensemble(at)}}
 		return w
@@ -226,10 +223,6 @@ func newWatcher(life context.Context, c *Client, prefix string) *watcher {
 	}
 	return w
 }
-
-// outdated reports whether the client has moved to a cluster in which this watch cannot go on. It does so
-// before any route or frame of that cluster can be seen.
-func (w *watcher) outdated() bool { return w.client.breaks.Load() != w.breaks }
 
 // ensemble returns nil for one that is not watched.
 func (w *watcher) ensemble(id uint64) *watched {
@@ -247,13 +240,10 @@ func (w *watcher) run() error {
 	defer review.Stop()
 	progress := time.NewTicker(frame.MarkEvery)
 	defer progress.Stop()
-	for !w.outdated() {
+	for {
 		select {
 		case a := <-w.arrivals:
-			if w.outdated() {
-				break
-			}
-			if incurable(a.err) {
+			if incurable(a.err) || errors.Is(a.err, ErrRenamed) {
 				w.doubtRoutesTo(a.source)
 				return failure(ErrNotApplied, a.err)
 			}
@@ -277,7 +267,6 @@ func (w *watcher) run() error {
 			return errClosed
 		}
 	}
-	return errNewCluster
 }
 
 // doubtRoutesTo has the routes renewed for the next watch. They may be so old that the source's address has
@@ -406,9 +395,6 @@ func (w *watcher) review(now instant) time.Duration {
 	}
 	w.unsettled = false
 	table := *w.client.routes.Load()
-	if w.outdated() {
-		return tick
-	}
 	requests := map[*source][]*watched{}
 	var troubled []*watched
 	for i := range w.ensembles {

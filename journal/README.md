@@ -15,6 +15,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [root](root.md), [placement](placement.md), [gossip](gossip.md) | plans and their pace; copysets; one number and a push |
 | [election-storms](election-storms.md) | why a node paces its campaigns, unless it wins them |
 | [identity](identity.md) | what a node is; `init` and joining |
+| [names](names.md) | the cluster's name in its address; closed ensembles; what a cluster survives |
 | [lost-by-mistake](lost-by-mistake.md) | nodes that start before their volumes are mounted; wiping a node that is leaving |
 | [restarts](restarts.md) | showing that a disk is current; going on after a power cut with a machine missing |
 | [learners](learners.md) | why an incoming peer is proven before the joint view; five smaller stalls |

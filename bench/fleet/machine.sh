@@ -4,12 +4,13 @@
 #   SERVERS, GENERATORS   host names, separated by spaces
 #   STORE, RESULTS        directories for a node's data, and for logs and results
 #   READS, WRITES, TICK   the load over all generators, and the grain of its schedule
+#   NAME                  the cluster's name, once init has printed it
 # Nothing is encrypted or authenticated, so use a private network.
 set -eu
 : "${READS:=1500000}" "${WRITES:=63000}" "${TICK:=20ms}" "${WORKERS:=1}" "${RECORDS:=/var/tmp/records}"
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
-seeds=${servers[0]}:7379,${servers[1]}:7379,${servers[2]}:7379
+seeds=${NAME:+$NAME@}${servers[0]}:7379,${servers[1]}:7379,${servers[2]}:7379
 
 at() { local port=$1; shift; printf "%s:$port " "$@"; }
 

@@ -20,17 +20,34 @@ type connection struct {
 }
 
 func (c *connection) addFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&c.addrs, "addr", []string{defaultAddr}, "HOST:PORT of some of the cluster's nodes, comma-separated")
+	addAddrFlag(flags, &c.addrs)
 	// --ca turns on TLS, without which no password is sent; its cost to a command was not measured. It is off because a
 	// cluster without credentials does not speak TLS. Give it whenever the nodes have --credentials. See journal/tls.md.
 	flags.StringVar(&c.ca, "ca", "", "connect with TLS, trusting the certificate authority in this `file`")
 	flags.StringVar(&c.passwordFile, "password-file", "", "`file` with the password; TUTTI_PASSWORD may hold the password instead")
 }
 
+// addAddrFlag leaves the commas to address.ParseCluster. A StringSlice would read the value as CSV, and drop all but its first line.
+func addAddrFlag(flags *pflag.FlagSet, addr *[]string) {
+	flags.StringArrayVar(addr, "addr", []string{defaultAddr}, "the cluster's `address`, NAME@HOST:PORT,HOST:PORT; on loopback, and for init and restore, without NAME@")
+}
+
 func (c *connection) credentials() (auth.Client, error) { return auth.LoadClient(c.ca, c.passwordFile) }
 
 // operatorCommand gives cmd the flags of a connection, and has it run with a client of that cluster.
-func operatorCommand(cmd *cobra.Command, run func(context.Context, operate.Operator, []string) error) *cobra.Command {
+func operatorCommand(cmd *cobra.Command, run operation) *cobra.Command {
+	return namelessCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error {
+		if err := o.Client.Given().CheckName(); err != nil {
+			return err
+		}
+		return run(ctx, o, args)
+	})
+}
+
+type operation func(ctx context.Context, o operate.Operator, args []string) error
+
+// namelessCommand is operatorCommand for the commands from which a name comes.
+func namelessCommand(cmd *cobra.Command, run operation) *cobra.Command {
 	var conn connection
 	conn.addFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -33,7 +33,7 @@ Like a node, it refuses a command whose keys are in different slots.`,
 	f := cmd.Flags()
 	f.IntVar(&cfg.Nodes, "nodes", 5, "number of nodes")
 	f.IntVar(&cfg.Ensembles, "ensembles", admin.DefaultEnsembles, "number of ensembles")
-	f.IntVar(&cfg.Peers, "peers", admin.DefaultPeers, "peers in each ensemble")
+	f.IntVar(&cfg.Peers, "peers", admin.DefaultPeers, "peers in each ensemble; by default, no more than --nodes")
 	f.DurationVar(&cfg.Lease, "lease", 0, "length of a lease (default: that of tutti init)")
 	// --zones gives the nodes the --zone of "tutti serve"; there is no gain to measure. It is off because one machine is
 	// one zone. Turn it on to try out placement. See journal/placement.md.
@@ -44,7 +44,7 @@ Like a node, it refuses a command whose keys are in different slots.`,
 	// --credentials turns on TLS and passwords, which took 17% off the peak of requests. It is off because this cluster is
 	// on loopback. Turn it on to test a client's security settings. See journal/tls.md.
 	f.StringVar(&cfg.Credentials, "credentials", "", "use TLS and passwords, from this `directory` made by \"tutti certs\"")
-	f.StringVar(&cfg.Backup, "restore", "", "create the cluster from the backup in this `directory`")
+	f.StringVar(&cfg.Backup, "restore", "", "create the cluster from the backup in this `directory`, and open it")
 	f.StringArrayVar(&cfg.ServeArgs, "serve-arg", nil, "add this argument to every tutti serve, such as --serve-arg=--pprof")
 	return cmd
 }
@@ -57,7 +57,9 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config, gatewayAddr string) error
 	if held, _ := os.ReadDir(cfg.Dir); cfg.Backup != "" && len(held) > 0 {
 		return fmt.Errorf("%s is not empty: --restore needs a new --dir", cfg.Dir)
 	}
-	cfg.Rehearsal = true
+	if !cmd.Flags().Changed("peers") {
+		cfg.Peers = min(cfg.Peers, cfg.Nodes)
+	}
 	hint := time.AfterFunc(20*time.Second, func() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "not every ensemble is serving yet; `tutti status` says why, and the logs are in %s\n", cfg.Dir)
 	})

@@ -38,7 +38,7 @@ It has no password of its own. On a cluster with credentials, give it --ca; each
 then logs in with one of the cluster's passwords, and has just that password's rights.
 
 SIGTERM answers the commands that have been read before the gateway exits.`,
-		Example: "  tutti gateway --addr 10.0.0.1:7379,10.0.0.2:7379,10.0.0.3:7379 --ca /etc/tutti/ca.crt",
+		Example: "  tutti gateway --addr 5f3a9c0e71b2d486@10.0.0.1:7379,10.0.0.2:7379,10.0.0.3:7379 --ca /etc/tutti/ca.crt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if f.Socket != "" && !cmd.Flags().Changed("listen") {
@@ -60,7 +60,11 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.Addrs, "addr", []string{defaultAddr}, "HOST:PORT of some of the cluster's nodes, comma-separated")
+	addAddrFlag(flags, &f.Addrs)
+	// --replay lets any Redis client put sales back after a restore or a loss; there is no gain to measure. It is off
+	// because an application behind it could sell those seats again. Turn it on for a gateway of its own, which only the
+	// replay uses, and stop that before "tutti open". See journal/names.md.
+	flags.BoolVar(&f.Replay, "replay", false, "serve keys that are closed until \"tutti open\"; with passwords, only to the admin's")
 	// --ca, and --cert with --key, turn on TLS towards the cluster and towards callers. Its cost was measured only for
 	// nodes: 17% of the peak. They are off because they need certificates. Turn on the first if the nodes have
 	// --credentials, and the others if callers come from other machines. See journal/tls.md.

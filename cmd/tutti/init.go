@@ -12,13 +12,17 @@ import (
 
 func initCommand() *cobra.Command {
 	req := admin.InitRequest{Ensembles: admin.DefaultEnsembles, Peers: admin.DefaultPeers}
-	cmd := operatorCommand(&cobra.Command{
+	cmd := namelessCommand(&cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster, once, from nodes that are waiting",
 		Long: `Create a cluster, and return when every ensemble is serving.
 
 The founders are the nodes in --addr, the nodes in their --join lists, and the nodes that
-are waiting to join any of those. If init is interrupted, it is safe to run it again.`,
+are waiting to join any of those. There must be as many as --peers.
+If init is interrupted, it is safe to run it again.
+
+It prints the cluster's address, NAME@HOST:PORT,HOST:PORT, which every gateway, Go client
+and command then needs. The name is drawn at random, so no other cluster ever has it.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error { return o.Init(ctx, req) })
 	addInitFlags(cmd.Flags(), &req)

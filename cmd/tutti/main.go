@@ -57,6 +57,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		setCommand(),
 		backupCommand(),
 		restoreCommand(),
+		openCommand(),
 		benchCommand(),
 		certsCommand(),
 		demoCommand(),

@@ -25,7 +25,8 @@ out of reach, it says what to make sure of, and changes nothing without --yes.
 
 --accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
 their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,
-and changes nothing without --yes.`,
+and changes nothing without --yes. The cluster then has a new name. Those slots are closed
+until "tutti open", and are refused for good to clients that have the old name.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error {
 		if acceptLoss {

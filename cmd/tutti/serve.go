@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -61,7 +63,7 @@ Exit status 78 means that starting it again will not help; the message says what
 	flags.StringVar(&f.advertise, "advertise", "", "`address` at which others reach this node, for its whole life (default --listen)")
 	flags.Uint16Var(&f.peerPort, "peer-port", 0, "`port` for other nodes, instead of PORT+1")
 	flags.Uint16Var(&f.httpPort, "http-port", 0, "`port` for HTTP, instead of PORT+2")
-	flags.StringSliceVar(&f.join, "join", nil, "`addresses` of other nodes, comma-separated")
+	flags.StringArrayVar(&f.join, "join", nil, "`addresses` of other nodes, comma-separated; after NAME@, the node joins only that cluster and founds none")
 	// With --zone, peers are spread so that the loss of one zone leaves a majority, if there are three zones or more with
 	// enough nodes in each. That gain was not measured against a fleet without zones. It is off because a node cannot find
 	// out where it stands. Set it whenever machines share racks or power. See journal/placement.md.
@@ -95,8 +97,10 @@ func (f *serveFlags) resolve() (err error) {
 	if f.Advertise, err = f.ownAddress(cmp.Or(f.advertise, f.listen)); err != nil {
 		return err
 	}
-	if f.Join, err = address.ParseAll(f.join); err != nil {
-		return err
+	if strings.Join(f.join, "") != "" {
+		if f.Join, err = address.ParseCluster(f.join...); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
 	}
 	if f.Credentials, err = auth.LoadNode(f.credentials); err != nil {
 		return err

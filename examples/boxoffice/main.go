@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	addrs = flag.String("addr", "", "`addresses` of a Tutti cluster, with commas (default: start a temporary one)")
+	addrs = flag.String("addr", "", "`address` of a Tutti cluster, as tutti status prints it (default: start a temporary one)")
 	// -postgres lets processes on several machines share the sales. Its speed was not compared with SQLite's. It is off so
 	// that the example runs with only Go installed. Turn it on to run the parts as a real shop would. See
 	// journal/box-office.md.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -30,14 +29,7 @@ func (m *Mirror) Follow(ctx context.Context, tutti *client.Client, interval time
 	work func(keys map[string]client.Change, asOf time.Time)) error {
 	m.ensembles = map[int]map[string]client.Change{}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		for {
-			if err := m.watch(ctx, tutti); !errors.Is(err, client.ErrNewCluster) {
-				return err
-			}
-			m.forget()
-		}
-	})
+	group.Go(func() error { return m.watch(ctx, tutti) })
 	for sleep(ctx, interval) {
 		work(m.copy())
 	}
@@ -52,14 +44,6 @@ func (m *Mirror) watch(ctx context.Context, tutti *client.Client) error {
 		m.apply(event)
 	}
 	return nil
-}
-
-// forget empties the copy, whose cluster has been replaced by one that is laid out differently.
-func (m *Mirror) forget() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	clear(m.ensembles)
-	m.asOf = time.Time{}
 }
 
 func (m *Mirror) apply(event client.Event) {

@@ -23,10 +23,12 @@ const (
 
 // Leaders is where one node would send a request for each ensemble.
 type Leaders struct {
-	Cluster   meta.ClusterID `json:"cluster,string"`
-	Ensembles int            `json:"ensembles"`
-	Peers     int            `json:"peers"`
-	// These are as in meta.Cluster. Earlier releases leave the three durations out.
+	Cluster meta.ClusterID `json:"cluster,string"`
+	// Generation completes its meta.Name.
+	Generation uint32 `json:"generation,omitzero"`
+	Ensembles  int    `json:"ensembles"`
+	Peers      int    `json:"peers"`
+	// These are as in meta.Cluster.
 	Lease       time.Duration     `json:"lease_ns"`
 	HealAfter   time.Duration     `json:"heal_after_ns"`
 	ResumeAfter time.Duration     `json:"resume_after_ns"`
@@ -43,6 +45,7 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	routes := node.Routes()
 	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
 	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
+	l.Generation = routes.State.Name().Generation
 	l.Lease, l.HealAfter, l.ResumeAfter = c.Lease, c.HealAfter, c.ResumeAfter
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {

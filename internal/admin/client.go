@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -26,26 +25,26 @@ const (
 	retryEvery  = 200 * time.Millisecond
 )
 
-// Client calls a cluster through whichever of its nodes answers. It keeps to the cluster that most of
-// its addresses lead to, though some may be another's. It is not safe for concurrent use.
+// Client calls a cluster through whichever of its nodes answers. It keeps to the cluster that its
+// address names or, without a name, to the first that answers. It is not safe for concurrent use.
 type Client struct {
 	caller rpc.Caller
+	given  address.Cluster
 	addrs  []address.Address
 	// seen is the newest revision of any plan, and no older one is returned after it.
 	seen meta.Revision
 }
 
-// NewClient returns a client for the cluster that has nodes at the given addresses.
-func NewClient(addrs []string, credentials auth.Client) (*Client, error) {
-	parsed, err := address.ParseAll(addrs)
+// NewClient returns a client for the cluster at an address, which may be split at its commas. Whether that may
+// lack a name is for the caller to check, since init and restore have none yet.
+func NewClient(addr []string, credentials auth.Client) (*Client, error) {
+	given, err := address.ParseCluster(addr...)
 	if err != nil {
 		return nil, err
 	}
-	if len(parsed) == 0 {
-		return nil, errors.New("give the address of at least one node")
-	}
-	c := &Client{caller: rpc.NewCaller(credentials.TLS), addrs: parsed}
+	c := &Client{caller: rpc.NewCaller(credentials.TLS), given: given, addrs: slices.Clone(given.Nodes)}
 	c.caller.Password = credentials.Password
+	c.caller.Cluster, c.caller.Generation = given.Name.Cluster, given.Name.Generation
 	return c, nil
 }
 
@@ -54,6 +53,9 @@ func (c *Client) Close() { c.caller.Close() }
 
 // Init creates a cluster from the client's nodes, waiting a while for the first to start.
 func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, err error) {
+	if c.given.Named() {
+		return result, rpc.Refuse("--addr names cluster %s, but a new cluster gets a new name. If a new one is what you want, on these nodes, give only their hosts", c.given.Name)
+	}
 	req.Addrs = slices.Clone(c.addrs)
 	starting, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
@@ -134,14 +136,6 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 	if err := c.choose(ctx, true); err != nil {
 		return err
 	}
-	if c.caller.Cluster == 0 && len(c.addrs) > 1 {
-		if err := c.settle(ctx); err != nil {
-			return err
-		}
-		if err := c.choose(ctx, true); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := c.caller.Call(ctx, c.addrs[0].HTTP(), path, in, out)
@@ -149,13 +143,6 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 		c.passOver()
 	}
 	return err
-}
-
-// keepTo has every later call refused by any cluster but the one that is named, if one is.
-func (c *Client) keepTo(cluster string) {
-	if id, err := strconv.ParseUint(cluster, 16, 64); err == nil && c.caller.Cluster == 0 {
-		c.caller.Cluster = meta.ClusterID(id)
-	}
 }
 
 // learn adds a node to those that may be asked.
@@ -184,6 +171,7 @@ func (c *Client) choose(ctx context.Context, member bool) error {
 	}
 	answers := make(chan answer, len(c.addrs))
 	var failure error
+	strangers := 0
 	for asked, failed := 0, 0; failed < len(c.addrs); {
 		var next <-chan time.Time
 		if asked < len(c.addrs) {
@@ -199,15 +187,23 @@ func (c *Client) choose(ctx context.Context, member bool) error {
 				return nil
 			}
 			failed++
+			if errors.Is(a.err, errStranger) {
+				strangers++
+			}
 			saysMore := errors.Is(a.err, errInvited) || errors.Is(a.err, errNoCluster) && !errors.Is(failure, errInvited)
-			if failure == nil || saysMore {
+			if failure == nil || saysMore || errors.Is(a.err, errStranger) && !errors.Is(failure, errInvited) {
 				failure = a.err
 			}
 		case <-next:
 		}
 	}
+	if strangers == len(c.addrs) {
+		return rpc.Refuse("%v", failure)
+	}
 	return failure
 }
+
+var errStranger = errors.New("belongs to another cluster")
 
 func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bool) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -218,6 +214,8 @@ func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bo
 	switch {
 	case answered && answer.Code == http.StatusBadRequest:
 		return fmt.Errorf("node %s uses TLS, so give --ca: %w", at, err)
+	case answered && answer.Code == http.StatusMisdirectedRequest:
+		return fmt.Errorf("node %s %w, not to %s: check --addr", at, errStranger, caller.Cluster)
 	case err != nil:
 		return fmt.Errorf("cannot reach node %s: %w", at, err)
 	case member && h.Invited:

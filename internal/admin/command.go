@@ -49,16 +49,13 @@ type InitRequest struct {
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
 	Restoring       uint64 `json:"restoring,string,omitzero"`
-	// RestoredFrom is the cluster that was backed up.
-	RestoredFrom meta.ClusterID `json:"restored_from,string,omitzero"`
-	// Rehearsal has a restore leave RestoredFrom out, so that no client takes the result for its cluster's successor.
-	Rehearsal bool `json:"-"`
 }
 
 // InitResult describes a new cluster.
 type InitResult struct {
-	Cluster string `json:"cluster"`
-	Nodes   int    `json:"nodes"`
+	Cluster string          `json:"cluster"`
+	Address address.Cluster `json:"address"`
+	Nodes   int             `json:"nodes"`
 	// Absent lists the addresses, from --join lists, that did not answer and were left out.
 	Absent []address.Address `json:"absent"`
 }
@@ -93,6 +90,7 @@ const (
 	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of ResumeAfter 0.
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
+	Open             Verb = "open"
 	// catchUp changes nothing. A node that asks for it has all that the root had decided by then.
 	catchUp Verb = "catch-up"
 )
@@ -108,7 +106,7 @@ type Command struct {
 	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
 	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
-	// Generation is, for AcceptLoss, the newest that the operator saw among the ensembles.
+	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
 	// Spared is, for AcceptLoss, the nodes whose copies are kept even if they are recorded as lost:
 	// all but those that the operator saw to be both lost and silent.
@@ -152,6 +150,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
+	case Open:
+		return root.Open(c.Generation)
 	case catchUp:
 		return func(*meta.State) ([]meta.Record, error) { return nil, nil }
 	case SetResumeAfter:

@@ -67,6 +67,7 @@ type lead struct {
 	Reads, Writes uint64         `json:",omitzero"`
 	Behind        quorum.List    `json:",omitzero"`
 	Debts         ensemble.Debts `json:",omitzero"`
+	Closed        bool           `json:",omitzero"`
 }
 
 type unsettled struct {
@@ -101,7 +102,7 @@ func (s *Server) report() *report {
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:
-			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts})
+			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts, status.Closed[p.ID]})
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
 			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}

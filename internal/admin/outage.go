@@ -19,6 +19,7 @@ const (
 	Electing   Reason = "electing"
 	Creating   Reason = "creating"
 	Restoring  Reason = "restoring"
+	Closed     Reason = "closed"
 	NoTime     Reason = "no-time"
 	Stalled    Reason = "stalled"
 	CutOff     Reason = "cut-off"
@@ -250,6 +251,9 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 		return "being created by the root", "Wait a moment."
 	case reason == Restoring:
 		return "closed to clients until a backup has been loaded in full", "If tutti restore has stopped, run it again with the same backup."
+	case reason == Closed:
+		return "closed to clients, because these keys have been restored from a backup or have lost data, so sales may be missing",
+			"Put back from your own records what was sold, through `tutti gateway --replay`. Only then: tutti open"
 	case reason == NoTime:
 		remedy = "If this lasts, check the nodes' clocks, and the network."
 		if len(nodes) > 0 {

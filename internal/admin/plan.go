@@ -21,6 +21,8 @@ type Plan struct {
 	Nodes     []Load        `json:"nodes"`
 	// Ordered rises whenever an operator cancels the moves, or changes a setting.
 	Ordered meta.Revision `json:"ordered,omitzero"`
+	// Closed counts the ensembles that wait for an operator to open them.
+	Closed int `json:"closed,omitzero"`
 	// MaxMoves is as in meta.Cluster.
 	MaxMoves int `json:"max_moves,omitzero"`
 	// DiskStalled says that the node takes in no metadata for now, so that later news must come from another.
@@ -57,6 +59,11 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
 	p.Cluster, p.Ordered, p.MaxMoves = state.Cluster.ID.String(), state.Cluster.Revision, state.Cluster.MaxMoves
+	for e := range state.Ensembles() {
+		if e.Closed {
+			p.Closed++
+		}
+	}
 	for _, l := range s.Nodes {
 		p.Nodes = append(p.Nodes, Load{
 			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),

@@ -129,7 +129,7 @@ func (s *Server) Handler() http.Handler {
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
 	}
-	return closeStrangers(s.guard(rpc.UnlessMisdirected(s.cluster, mux)))
+	return closeStrangers(s.guard(s.unlessMisdirected(mux)))
 }
 
 // PeerHandler serves other members. Its caller has checked that they, and this node, are members.

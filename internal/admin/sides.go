@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -22,8 +21,6 @@ import (
 
 const (
 	identityPath = "/v1/identity"
-	// addrsParameter asks for identity.Addrs.
-	addrsParameter = "addrs"
 	// runningParameter lists the ids of nodes that the operator knows to be running.
 	runningParameter = "running"
 	// maxSides bounds how many nodes are asked for the status, since each of them asks all.
@@ -34,23 +31,10 @@ const (
 type identity struct {
 	Cluster string `json:"cluster"`
 	ID      string `json:"id"`
-	// Addrs, if they are asked for, are those of the cluster's nodes, and Former those of the nodes that it has removed.
-	Addrs  []address.Address `json:"addrs,omitempty"`
-	Former []address.Address `json:"former,omitempty"`
 }
 
-func (s *Server) identity(r *http.Request) (identity, error) {
-	is := identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String()}
-	if r.URL.Query().Has(addrsParameter) {
-		for _, n := range s.node.Load().Meta().Nodes() {
-			if n.State == meta.Removed {
-				is.Former = append(is.Former, address.Of(n))
-			} else {
-				is.Addrs = append(is.Addrs, address.Of(n))
-			}
-		}
-	}
-	return is, nil
+func (s *Server) identity(*http.Request) (identity, error) {
+	return identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String()}, nil
 }
 
 // runningIn returns the nodes that a request for the status knows to be running.
@@ -178,13 +162,16 @@ func (c *Client) callRoll(ctx context.Context, cluster string, addrs []address.A
 		mu    sync.Mutex
 		group errgroup.Group
 	)
+	// A node that was given up has not heard the latest name, and is running all the same.
+	caller := c.caller
+	caller.Generation = 0
 	group.SetLimit(gatherFanOut)
 	for _, at := range addrs {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(addrs))*reportTimePerNode)
 			defer cancel()
 			var is identity
-			if c.caller.Call(ctx, at.HTTP(), identityPath, nil, &is) == nil && is.Cluster == cluster {
+			if caller.Call(ctx, at.HTTP(), identityPath, nil, &is) == nil && is.Cluster == cluster {
 				mu.Lock()
 				defer mu.Unlock()
 				answering = append(answering, answerer{is.ID, at})

@@ -19,7 +19,9 @@ const TurningOff = "turning off"
 
 // Status is the state of a whole cluster, as its nodes report it.
 type Status struct {
-	Cluster string `json:"cluster"`
+	// Cluster is the id, which is the name but for what a loss adds to that. Address has the whole name.
+	Cluster string          `json:"cluster"`
+	Address address.Cluster `json:"address"`
 	// Confirmed says that the root has confirmed the answering node's metadata since that node
 	// started. Until then Revision and the ensembles' views are left out, and the nodes' states,
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
@@ -35,9 +37,11 @@ type Status struct {
 	ResumeAfter   string   `json:"resume_after"`
 	ResumeUnheard []string `json:"resume_unheard,omitempty"`
 	// Available means that every ensemble is serving, the root included. Healthy means,
-	// besides, that every peer is caught up, no node is stuck or slow and no view is pending.
+	// besides, that every peer is caught up, no node is stuck or slow, no view is pending, and no list is short or lopsided.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
+	// Survives is left out if no ensemble has a leader, or the views are not shown.
+	Survives *Survival `json:"survives,omitempty"`
 	// RootLeader is empty while no node has the root's lease.
 	RootLeader  string        `json:"root_leader"`
 	Ensembles   Totals        `json:"ensembles"`
@@ -55,7 +59,7 @@ type Status struct {
 type Totals struct {
 	Total   int `json:"total"`
 	Serving int `json:"serving"`
-	// Degraded ensembles are serving, with a peer that is down or catching up.
+	// Degraded ensembles are serving, with a peer that is down or catching up, or with too few peers.
 	Degraded int `json:"degraded"`
 	// Moving ensembles are changing their views, and Queued ones are waiting to.
 	Moving int `json:"moving"`
@@ -142,7 +146,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	c := state.Cluster
 	a := &assessment{
 		Status: &Status{
-			Cluster: c.ID.String(), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
+			Cluster: c.ID.String(), Address: address.OfCluster(state), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
 			ResumeAfter: c.ResumeAfter.String(),
 			Confirmed:   true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
@@ -175,7 +179,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	a.Returned = a.findReturned()
 	a.Available = len(a.Unavailable) == 0
-	a.Healthy = a.Healthy && a.Available
+	a.Healthy = a.Healthy && a.Available && !a.Survives.Lopsided && a.Survives.Short == 0
 	// Shorter names first, so that n2 comes before n10.
 	slices.SortFunc(a.Nodes, func(m, n *NodeStatus) int {
 		return cmp.Or(len(m.Name)-len(n.Name), strings.Compare(m.Name, n.Name))
@@ -218,6 +222,7 @@ func (a *assessment) withholdViews() {
 	a.Confirmed = false
 	a.Healthy = false
 	a.Revision = 0
+	a.Survives = nil
 	if a.Returned != nil {
 		// An old view is no ground for emptying a disk.
 		a.Returned = explainReturned(a.Returned.Nodes, "")
@@ -333,8 +338,15 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	case id != quorum.Root && !a.reports[l.node].Clock.Known:
 		detail.Serving = false
 		a.timeless = append(a.timeless, id)
+	case l.Closed:
+		detail.Serving = false
+		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+		a.addOutage(id, Closed, nil)
 	default:
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+	}
+	if detail.Leader != "" {
+		a.addSurvival(e, l)
 	}
 	a.Details = append(a.Details, detail)
 	if e.View.Changing() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
@@ -344,6 +356,16 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 		a.RootLeader = detail.Leader
 	} else {
 		a.count(e, detail, l.node)
+	}
+}
+
+func (a *assessment) addSurvival(e *meta.Ensemble, l leadBy) {
+	if a.Survives == nil {
+		a.Survives = newSurvival(a.state)
+	}
+	a.Survives.add(a.state, e.View, only(e.View.Members(), func(m quorum.NodeID) bool { return !a.lost[m] && a.caughtUp(e.ID, l, m) }))
+	if e.ID != quorum.Root && isShort(a.state, e.View) {
+		a.Survives.Short++
 	}
 }
 
@@ -396,7 +418,7 @@ func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quoru
 	n.Leads++
 	n.Keys += detail.Keys
 	n.Bytes += detail.Bytes
-	if len(detail.Behind) > 0 {
+	if len(detail.Behind) > 0 || isShort(a.state, e.View) {
 		t.Degraded++
 	}
 }

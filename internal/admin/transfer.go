@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 const (
@@ -44,6 +45,9 @@ type Transfer struct {
 func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	t := &Transfer{Leaders: new(Leaders), client: c, caller: c.caller}
 	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
+		return nil, err
+	}
+	if err := c.checkUnbroken(meta.Name{Cluster: t.Cluster, Generation: t.Generation}); err != nil {
 		return nil, err
 	}
 	c.keepTo(t.Cluster.String())

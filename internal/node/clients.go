@@ -11,7 +11,7 @@ import (
 // Read runs an op from memory, without the node's lock, and reports whether that settled it.
 // If not, nothing has happened, and the op must be submitted.
 func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
-	return !n.restoring() && n.core.Read(n.owner(slot), tx, op)
+	return n.core.Read(n.owner(slot), tx, op)
 }
 
 // Prefetch prepares for requests that are about to be read or submitted.
@@ -36,12 +36,8 @@ func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
 	more := len(requests) > 0 && requests[len(requests)-1].More
 	n.mu.Lock()
 	for work := 0; len(requests) > 0 && work < workPerHold; requests = requests[1:] {
-		if req := requests[0]; n.restoring() {
-			req.Finish(kv.Restoring, 0)
-		} else {
-			n.core.Submit(n.owner(req.Slot), req)
-			work += n.core.LastWork()
-		}
+		n.core.Submit(n.owner(requests[0].Slot), requests[0])
+		work += n.core.LastWork()
 	}
 	if more && len(requests) == 0 {
 		n.armTimer()
@@ -72,8 +68,6 @@ func (n *Node) Routes() *meta.Routes {
 	}
 	return locked(n, n.core.Routes)
 }
-
-func (n *Node) restoring() bool { return n.core.Meta().Cluster.Restoring != 0 }
 
 func (n *Node) owner(s int) quorum.EnsembleID {
 	return quorum.EnsembleID(slot.Ensemble(s, n.ensembles))

@@ -58,11 +58,11 @@ func (n *Node) RefoundRoot(ctx context.Context, members quorum.List, ahead []*me
 	})
 }
 
-// Run submits an op to an ensemble, even during a restore, and waits for its outcome.
+// Run submits an op to an ensemble, even if it is closed, and waits for its outcome.
 func (n *Node) Run(ctx context.Context, id quorum.EnsembleID, op kv.Op) (kv.Outcome, error) {
 	var outcome kv.Outcome
 	if err := n.await(ctx, func(done func(error)) {
-		n.core.Submit(id, &kv.Request{Op: op, Finish: func(o kv.Outcome, _ quorum.NodeID) {
+		n.core.Submit(id, &kv.Request{Op: op, Pass: kv.Pass{Early: true}, Finish: func(o kv.Outcome, _ quorum.NodeID) {
 			outcome = o
 			done(nil)
 		}})

@@ -17,10 +17,6 @@ func (n *Node) Hub() *watch.Hub { return n.hub }
 
 // Watch starts or refuses a query.
 func (n *Node) Watch(q *watch.Query) {
-	if n.restoring() {
-		q.Refuse()
-		return
-	}
 	if n.core.Join(q) {
 		return
 	}

@@ -48,7 +48,7 @@ type claimRequest struct {
 }
 
 func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.InitResult, error) {
-	settings, err := req.Settings(meta.ClusterID(randomID()).InLineOf(req.RestoredFrom))
+	settings, err := req.Settings(meta.ClusterID(randomID()))
 	if err != nil {
 		return admin.InitResult{}, err
 	}
@@ -63,6 +63,9 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 		return admin.InitResult{}, err
 	}
 	founders := found.founders()
+	if len(founders) < req.Peers && req.Peers <= quorum.MaxPeers {
+		return admin.InitResult{}, tooFewFounders(len(founders), req.Peers, found.absent)
+	}
 	if req.Restoring != 0 {
 		settings.Generation, err = beginGeneration(ctx, found.clocks, req.LeastGeneration)
 		if err != nil {
@@ -82,7 +85,22 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 	}
 	s.Log.Info("created the cluster", "nodes", len(founders), "ensembles", settings.Ensembles)
 	s.handOut(encoded, founders)
-	return admin.InitResult{Cluster: settings.ID.String(), Nodes: len(founders), Absent: found.absent}, nil
+	return admin.InitResult{Cluster: settings.ID.String(), Address: address.OfCluster(s.member.Load().Meta()), Nodes: len(founders), Absent: found.absent}, nil
+}
+
+func tooFewFounders(found, peers int, absent []address.Address) error {
+	silent := ""
+	if len(absent) > 0 {
+		silent = fmt.Sprintf(" (%s did not answer)", address.Cluster{Nodes: absent})
+	}
+	return rpc.Refuse("no cluster was created: each ensemble is to have %d peers, each on a node of its own, and only %d of those nodes can be found%s. "+
+		"Start the others and run this again; --expect %[1]d waits for them. --peers sets how many copies there are, for the cluster's life", peers, found, silent)
+}
+
+// joinsOnly refuses a founder that knows its cluster, such as a member that has started without its volume.
+func joinsOnly(name string, id meta.ClusterID) error {
+	return rpc.Refuse("no cluster was created: the --join of node %s names cluster %s, so it founds no other. "+
+		"Only if that whole cluster has been stopped for good, start the new nodes without the name", name, id)
 }
 
 func (s *server) beginInit(id meta.ClusterID) error {
@@ -174,6 +192,8 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 				return rpc.Refuse("node %s cannot be reached; start it, or leave it out of --addr: %v", at, err)
 			case g.Cluster != 0:
 				return alreadyMember(g.Node.Name, g.Cluster)
+			case g.Awaited != 0:
+				return joinsOnly(g.Node.Name, g.Awaited)
 			}
 			if err := v.checkInviter(ctx, g); err != nil {
 				return err
@@ -271,6 +291,8 @@ func (s *server) acceptClaim(ctx context.Context, req claimRequest) (struct{}, e
 		return struct{}{}, errors.New("another node answers at its address")
 	case id.Cluster != 0:
 		return struct{}{}, alreadyMember(id.Name, id.Cluster)
+	case s.Join.Named():
+		return struct{}{}, joinsOnly(id.Name, s.Join.Name.Cluster)
 	case id.Claim != claim{} && id.Claim != req.Claim:
 		return struct{}{}, rpc.Refuse("another init, run through %s, has claimed it. If that node is down, start it; if it is gone, empty this node's data directory", id.Claim.By)
 	}

@@ -24,7 +24,7 @@ import (
 )
 
 func initArgs(addrs ...string) []string {
-	return []string{"init", "--ensembles", "8", "--addr", strings.Join(addrs, ",")}
+	return []string{"init", "--ensembles", "8", "--peers", "3", "--addr", strings.Join(addrs, ",")}
 }
 
 func TestInitFindsNodesThroughJoinListsInBothDirections(t *testing.T) {
@@ -122,7 +122,7 @@ func TestInitThatDiesBeforeItsCommitIsAbandoned(t *testing.T) {
 	devcluster.Kill(nodes...)
 	must(t, devcluster.StartAll(devtest.Context(t), nodes[1:]...))
 	// For all that these two know, n0 has committed.
-	wantError(t, tutti(t, initArgs(c.Addrs()...)...), "has claimed it")
+	wantError(t, tutti(t, append(initArgs(c.Addrs()...), "--peers", "2")...), "has claimed it")
 
 	must(t, nodes[0].Start(devtest.Context(t)))
 	must(t, tutti(t, initArgs(nodes[1].Addr)...))
@@ -158,7 +158,7 @@ func startSeeded(t *testing.T) *seeded {
 	at := spareAddrs(t)
 	c := &seeded{t: t, addrs: at[:5], seeds: at[:3]}
 	c.startEmpty(0, 1, 2, 3, 4)
-	must(t, tutti(t, initArgs(c.addrs...)...))
+	must(t, tutti(t, append(initArgs(c.addrs...), "--peers", "5")...))
 	waitForNodes(t, 5, c.addrs...)
 	return c
 }
@@ -203,7 +203,8 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 			wantError(t, tutti(t, initArgs(c.seeds...)...), "does not answer now")
 
 			if ending == "restore" {
-				must(t, tutti(t, "restore", backup, "--addr", strings.Join(c.seeds, ",")))
+				must(t, tutti(t, "restore", backup, "--peers", "3", "--addr", strings.Join(c.seeds, ",")))
+				must(t, tutti(t, "open", "--addr", c.seeds[0]))
 				wantSeatsSold(t, c.seeds...)
 				return
 			}
@@ -229,6 +230,7 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 	}
 }
 
+// Nothing tells these nodes from new ones. docs/known-issues.md has this as a limit.
 func TestKnownW21InitOnEmptyNodesThatNoMemberHasReached(t *testing.T) {
 	t.Parallel()
 	c := startSeeded(t)
@@ -239,4 +241,22 @@ func TestKnownW21InitOnEmptyNodesThatNoMemberHasReached(t *testing.T) {
 		failure = errors.New("init succeeded again, while two members were down with their data")
 	}
 	knownbug.Expect(t, "W21", failure)
+}
+
+func TestANodeWhoseJoinHasANameFoundsAndJoinsNoOtherCluster(t *testing.T) {
+	t.Parallel()
+	at, data := spareAddrs(t), newData(t)
+	kill := background(t, serveArgs("n0", data, at[0])...)
+	must(t, tutti(t, "init", "--ensembles", "1", "--peers", "1", "--addr", at[0]))
+	own, other := waitForNodes(t, 1, at[0]).Address.String(), "00000000000000a1@"+at[0]
+
+	background(t, serveArgs("stranger", newData(t), at[1], "--join", other)...)
+	background(t, serveArgs("alone", newData(t), at[2], "--join", "00000000000000a1@"+at[9])...)
+	wantError(t, tutti(t, "init", "--peers", "1", "--addr", at[2]), "so it founds no other")
+	background(t, serveArgs("n1", newData(t), at[3], "--join", own)...)
+	if s := waitForNodes(t, 2, at[0]); s.Nodes[1].Name != "n1" {
+		t.Errorf("%s has joined", s.Nodes[1].Name)
+	}
+	kill()
+	wantRefusal(t, "but --join names 00000000000000a1", serveArgs("n0", data, at[0], "--join", other)...)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ const (
 type joinRequest struct {
 	Node meta.Node
 	// Cluster, unless it is zero, is the only cluster that the node may join.
-	Cluster meta.ClusterID
+	Cluster meta.Name
 }
 
 var errNoCluster = errors.New("it is not in a cluster yet either")
@@ -69,7 +70,7 @@ func (s *server) findCluster() bool {
 // askToJoin makes one round of requests. It reports whether any node answered.
 func (s *server) askToJoin() (answered bool, err error) {
 	s.reviewClaim(s.ctx)
-	contacts, claimed := s.contacts()
+	contacts, destined := s.contacts()
 	answered = len(contacts) == 0
 	for _, contact := range contacts {
 		var metadata []byte
@@ -77,7 +78,7 @@ func (s *server) askToJoin() (answered bool, err error) {
 		if _, err = s.hello(s.ctx, contact, hello{}); err == nil {
 			answered = true
 			ctx, cancel := context.WithTimeout(s.ctx, joinTimeout+time.Second)
-			err = s.caller.Call(ctx, contact.Peer(), joinPath, joinRequest{s.self, claimed}, &metadata)
+			err = s.caller.Call(ctx, contact.Peer(), joinPath, joinRequest{s.self, destined}, &metadata)
 			cancel()
 		}
 		if err == nil {
@@ -90,13 +91,26 @@ func (s *server) askToJoin() (answered bool, err error) {
 	return answered, err
 }
 
-func (s *server) contacts() (contacts []address.Address, claimed meta.ClusterID) {
-	seeds := slices.DeleteFunc(slices.Clone(s.Join), func(a address.Address) bool { return a == s.Advertise })
+func (s *server) contacts() (contacts []address.Address, destined meta.Name) {
+	seeds := slices.DeleteFunc(slices.Clone(s.Join.Nodes), func(a address.Address) bool { return a == s.Advertise })
 	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	contacts = append([]address.Address{s.inviter, s.dir.Claim.By}, seeds[:min(len(seeds), seedsPerRound)]...)
-	return slices.DeleteFunc(contacts, func(a address.Address) bool { return a == address.Address{} }), s.dir.Claim.Cluster
+	return slices.DeleteFunc(contacts, func(a address.Address) bool { return a == address.Address{} }), s.destined()
+}
+
+// destined returns the only cluster that this node may come to belong to, or zero. The caller holds mu.
+func (s *server) destined() meta.Name {
+	return cmp.Or(s.Join.Name, meta.Name{Cluster: s.dir.Claim.Cluster})
+}
+
+// checkJoinName refuses a data directory of another cluster than the one that --join names.
+func (s *server) checkJoinName() error {
+	if !s.Join.Named() || s.dir.Cluster == 0 || s.dir.Cluster == s.Join.Name.Cluster {
+		return nil
+	}
+	return refusal("data directory %s belongs to cluster %s, but --join names %s: correct --data or --join", s.Data, s.dir.Cluster, s.Join.Name)
 }
 
 // admit has the root record a new node, and returns the metadata that it starts from.
@@ -112,8 +126,8 @@ func (s *server) admit(ctx context.Context, req joinRequest) ([]byte, error) {
 		}
 		return nil, errNoCluster
 	}
-	if req.Cluster != 0 && req.Cluster != s.cluster() {
-		return nil, errors.New("it is in a cluster other than the one whose init has claimed this node")
+	if name := m.Meta().Name(); req.Cluster != (meta.Name{}) && !name.Continues(req.Cluster) {
+		return nil, fmt.Errorf("it is in cluster %s, and this node's --join, or the init that has claimed it, names %s", name, req.Cluster)
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
@@ -215,6 +229,9 @@ func (s *server) successors() []*meta.Node {
 // checkSeeds ends the process if it was told to join one cluster with another's directory.
 // A stale --join is no reason to stop, so an answer from the node's own cluster settles it.
 func (s *server) checkSeeds() {
+	if s.Join.Named() {
+		return // The name has settled it, whoever answers at those hosts.
+	}
 	var foreign error
 	contacts, _ := s.contacts()
 	for _, seed := range contacts {

@@ -22,7 +22,7 @@ func TestPowerCutWithTheSeedWiped(t *testing.T) {
 	for _, a := range args {
 		kills = append(kills, background(t, a...))
 	}
-	must(t, tutti(t, initArgs(at...)...))
+	must(t, tutti(t, append(initArgs(at...), "--peers", "5")...))
 	before := waitForNodes(t, 5, at...)
 	sellSeats(t, at...)
 

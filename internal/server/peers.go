@@ -44,7 +44,9 @@ type greeting struct {
 	Node meta.Node
 	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
 	Cluster, Founding meta.ClusterID
-	Seeds, Waiters    []address.Address
+	// Awaited is the one that its --join names.
+	Awaited        meta.ClusterID `json:",omitzero"`
+	Seeds, Waiters []address.Address
 	// Inviter is, for a node in no cluster, the last member that came looking for it.
 	Inviter address.Address `json:",omitzero"`
 	// Time is what its system clock says.
@@ -81,7 +83,7 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if s.ctx.Err() != nil {
 		return greeting{}, errStopping
 	}
-	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Time: time.Now()}
+	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Awaited: s.Join.Name.Cluster, Time: time.Now()}
 	if s.Faults != nil {
 		g.Time = g.Time.Add(s.Faults.WallOffset())
 	}
@@ -91,7 +93,7 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	}
 	if h.Survey {
 		s.forgetWaiters()
-		g.Seeds, g.Waiters = s.Join, slices.Collect(maps.Keys(s.waiters))
+		g.Seeds, g.Waiters = s.Join.Nodes, slices.Collect(maps.Keys(s.waiters))
 		g.Inviter = s.inviter
 	}
 	return g, nil
@@ -135,7 +137,7 @@ func (s *server) adopt(encoded []byte) error {
 		return errStopping
 	case s.dir.Cluster == id:
 		return nil
-	case s.dir.Cluster != 0 || s.dir.Claim.Cluster != 0 && s.dir.Claim.Cluster != id:
+	case s.dir.Cluster != 0 || s.destined().Cluster != 0 && !state.Name().Continues(s.destined()):
 		return errors.New("this node belongs to another cluster")
 	}
 	defer s.nudge()

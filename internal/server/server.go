@@ -41,7 +41,8 @@ type Config struct {
 	// RuntimeDir, if set, is where the node keeps its core.Token.
 	RuntimeDir string
 	// Join lists nodes through which to find the cluster.
-	Join        []address.Address
+	// With a name, the node joins no other cluster, and founds none.
+	Join        address.Cluster
 	Credentials auth.Node
 	// Insecure allows listening beyond loopback without credentials.
 	Insecure bool
@@ -148,6 +149,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.dir.lock.Close()
+	if err := s.checkJoinName(); err != nil {
+		return err
+	}
 	if cfg.RuntimeDir != "" {
 		token, lock, err := openRuntimeDir(cfg.RuntimeDir, s.dir.ID, cfg.Log)
 		if err != nil {
@@ -261,7 +265,7 @@ func (s *server) start(given meta.Delta) error {
 	s.admin.Attach(n, m.front)
 	go n.ServePeers(s.listeners.peers)
 	go m.front.Serve(s.listeners.clients.open())
-	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", s.dir.Cluster, "version", s.Version)
+	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", n.Meta().Name(), "version", s.Version)
 	return nil
 }
 

@@ -523,7 +523,7 @@ type goClient struct {
 func dialGo(c *Cluster, from string, proxied bool, timeouts ...time.Duration) goClient {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	cl, err := client.Dial(ctx, client.Options{Addrs: c.addrs(), Password: login.password, Dial: dialer(from, proxied)})
+	cl, err := client.Dial(ctx, client.Options{Addrs: []string{c.address(c.addrs())}, Password: login.password, Dial: dialer(from, proxied)})
 	must(err)
 	return goClient{cl, map[bool]string{true: "~"}[proxied], timeouts}
 }

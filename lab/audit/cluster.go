@@ -72,6 +72,7 @@ type Proc struct {
 }
 
 type Cluster struct {
+	nameAt        string // the cluster's name and an @, or empty
 	dir, host     string // the host is that of the nodes, if it is not 127.0.0.1
 	nodes, gates  []*Proc
 	ens, base     int
@@ -129,10 +130,13 @@ func (c *Cluster) addNode() *Proc {
 func (c *Cluster) addGateway(flags ...string) *Proc {
 	i := len(c.gates)
 	p := c.newProc(fmt.Sprint("g", i), c.base+500+10*i)
-	p.args = append([]string{"gateway", "--addr", strings.Join(c.addrs(), ","), "--listen", p.addr(), "--http", fmt.Sprintf("127.0.0.1:%d", p.port+2)}, slices.Concat(gateFlags, flags)...)
+	p.args = append([]string{"gateway", "--addr", c.address(c.addrs()), "--listen", p.addr(), "--http", fmt.Sprintf("127.0.0.1:%d", p.port+2)}, slices.Concat(gateFlags, flags)...)
 	c.gates = append(c.gates, p)
 	return p
 }
+
+// address puts the cluster's name, if a story has noted it, before some of its nodes.
+func (c *Cluster) address(nodes []string) string { return c.nameAt + strings.Join(nodes, ",") }
 
 func (c *Cluster) addrs() (a []string) {
 	c.mu.Lock()
@@ -337,7 +341,7 @@ func launch(args ...string) (stop func()) {
 func (c *Cluster) cli(limit time.Duration, args ...string) (string, int) {
 	a := c.addrs()
 	rand.Shuffle(len(a), func(i, j int) { a[i], a[j] = a[j], a[i] })
-	return tutti(limit, append(args, "--addr", strings.Join(a, ","))...)
+	return tutti(limit, append(args, "--addr", c.address(a))...)
 }
 
 func sh(f string, a ...any) {

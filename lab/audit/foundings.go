@@ -209,6 +209,7 @@ func refounded(s *story) {
 		start(s.addNode())
 	}
 	s.tryToRecover(20*time.Second, ns[:1], "--accept-data-loss")
+	tutti(patience, "open", "--addr", ns[0].addr()) // The first try may have given the data up already.
 	out, code := tutti(patience, "status", "--wait", "20s", "--addr", ns[0].addr())
 	if expect("P76", code == 0, "in %s, no command brings back the last copy, and status says: %s", s.name, oneLine(out)) {
 		s.settle("P76", ns[0], "although one peer that had them survived")
@@ -258,6 +259,7 @@ func damagedBackup(s *story) {
 			return
 		}
 	}
+	c.require("open")
 	wrong := 0
 	for from := 0; from < total; from += row {
 		values, _ := ask(10*time.Second, c.nodes[0], append([]string{"MGET"}, keys(from)...)...).([]any)
@@ -265,7 +267,7 @@ func damagedBackup(s *story) {
 			wrong += int(b2i(i >= len(values) || values[i] != "sold:"+key[7:]))
 		}
 	}
-	size := ask(10*time.Second, s.openGateway(), "DBSIZE")
+	size := ask(10*time.Second, s.gatewayOf(c), "DBSIZE")
 	expect("P80", wrong == 0 && size == int64(total), "in %s, after a restore that succeeded, %d seats are wrong, and there are %v keys of %d", s.name, wrong, size, total)
 }
 
@@ -284,6 +286,7 @@ func oldBackup(s *story) {
 		expect("P77", !strings.Contains(out, "damaged"), "in %s, a whole backup of an earlier release is called damaged: %s", s.name, oneLine(out))
 		return
 	}
+	s.require("open")
 	s.sold["seat:1"] = "sold:ann"
 	s.settle("P77", s.nodes[0], "after the restore of an earlier release's backup")
 }

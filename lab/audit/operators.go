@@ -69,6 +69,7 @@ func advice(few int, how string) func(*story) {
 		}
 		if strings.Contains(said, "--accept-data-loss") {
 			operate(ns, "recover", "--accept-data-loss", "--yes")
+			operate(ns, "open")
 			did += " and --accept-data-loss"
 		}
 		checked("P76", "operators who followed the advice beside a running majority", 1)
@@ -203,6 +204,9 @@ func (s *story) recover(via []*Proc, args ...string) {
 func (s *story) tryToRecover(limit time.Duration, via []*Proc, args ...string) bool {
 	return until(limit, func() bool {
 		_, code := tutti(patience, slices.Concat([]string{"recover"}, args, []string{"--yes", "--addr", joined(via, (*Proc).addr)})...)
+		if code == 0 && slices.Contains(args, "--accept-data-loss") {
+			until(patience, func() bool { _, code := tutti(patience, "open", "--addr", joined(via, (*Proc).addr)); return code == 0 })
+		}
 		return code == 0
 	})
 }

@@ -246,11 +246,12 @@ func restoreBackups(x *X) {
 		c := s.create(filepath.Join(x.dir, fmt.Sprint("restored", i)), 15000+1000*i)
 		args := []string{"restore", b.dir, "--expect", "5", "--ensembles", itoa(s.ens)}
 		if _, code := c.cli(d(900+x.r.IntN(900)), args...); code != 0 {
-			if out, code := c.cli(2*time.Minute, args...); code != 0 {
-				if _, served := c.cli(patience, "status"); !expect("P80", served == 0, "an interrupted restore could not be finished: %s", oneLine(out)) {
-					continue
-				}
-			}
+			c.cli(2*time.Minute, args...) // It may rightly say that the first had finished.
+		}
+		early := ask(time.Second, c.nodes[0], "GET", "k")
+		expect("P97", codeOf(early) != "", "a restored cluster answered %v before it was opened", early)
+		if out, code := c.cli(patience, "open"); !expect("P80", code == 0, "an interrupted restore could not be finished: %s", oneLine(out)) {
+			continue
 		}
 		w := dialGo(c, "127.0.0.1", false, d(10000))
 		w.at = "~"
@@ -305,8 +306,15 @@ func loseMostDisks(x *X) {
 	expect("P72", err != nil, "with three disks of five empty, and no --yes, a write was acknowledged")
 	x.insist("P72", "recover", "--lost", fmt.Sprintf("%s,%s,%s", ns[0], ns[1], ns[2]), "--yes")
 	x.insist("P72", "recover", "--accept-data-loss", "--yes")
-	x.steady.insist("SET", "after", "1")
-	v, err := x.steady.insist("CAS.GET", "after")
+	closed := ask(time.Second, x.nodes[0], "SET", "after", "1")
+	expect("P97", codeOf(closed) != "", "a slot that was given up answered %v before it was opened", closed)
+	x.insist("P72", "open")
+	_, err = x.steady.call(d(1500), "SET", "after", "1")
+	expect("P97", err != nil, "a client with the old name wrote to a slot that was given up")
+	renamed := dialGo(x.Cluster, "127.0.0.1", false)
+	defer renamed.Close()
+	renamed.insist("SET", "after", "1")
+	v, err := renamed.insist("CAS.GET", "after")
 	if expect("P72", err == nil, "no service after the loss was accepted: %v", err) {
 		version := atoi(v.([]any)[0].([]any)[1])
 		expect("P7", version > highestVersion(), "version %d after a loss of data is not above %d", version, highestVersion())

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -146,12 +147,17 @@ func (s *story) machines(sc scenario) *Cluster {
 	return c
 }
 
-func (c *Cluster) require(args ...string) {
+func (c *Cluster) require(args ...string) string {
 	out, code := c.cli(2*patience, args...)
 	need(code == 0, "tutti %v: %s", args, oneLine(out))
+	return out
 }
+
+var printedName = regexp.MustCompile(`[0-9a-f-]{16,}@`)
+
 func (c *Cluster) found(more ...string) {
-	c.require(append([]string{"init", "--expect", itoa(len(c.nodes)), "--ensembles", itoa(c.ens)}, more...)...)
+	said := c.require(append([]string{"init", "--expect", itoa(len(c.nodes)), "--ensembles", itoa(c.ens)}, more...)...)
+	c.nameAt = printedName.FindString(said)
 	c.require("status", "--healthy", "--wait", "60s")
 }
 

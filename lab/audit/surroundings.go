@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,6 +73,14 @@ func reused(removed bool) func(*story) {
 	}
 }
 
+// gatewayOf starts a gateway for a cluster that has taken the place of the story's first.
+func (s *story) gatewayOf(c *Cluster) *Proc {
+	kill(s.gates...)
+	g := c.addGateway()
+	start(g)
+	return g
+}
+
 // A seatMap is what a subscriber shows. It goes by the latest message about each key, so it does not matter how a watch starts again.
 type seatMap struct {
 	name, prefix string
@@ -79,8 +88,6 @@ type seatMap struct {
 	values map[string]string
 	in     map[string]int // the ensemble that told of each key
 	asOf   time.Time
-	due    map[string]time.Time // when each sale was acknowledged
-	wrong  string
 }
 
 func (m *seatMap) take(kind string, ens int, items map[string]string, asOf time.Time) {
@@ -97,17 +104,7 @@ func (m *seatMap) take(kind string, ens int, items map[string]string, asOf time.
 	}
 	if kind == "progress" && !asOf.IsZero() {
 		m.asOf = asOf
-		checked("P23", "progress messages", 1)
-		if n := m.lacks(asOf); n > 0 && m.wrong == "" {
-			m.wrong = fmt.Sprintf("%s lacked %d sales that were acknowledged before the time of its progress message", m.name, n)
-		}
 	}
-}
-func (m *seatMap) lacks(before time.Time) (n int) {
-	for key, t := range m.due {
-		n += int(b2i(t.Before(before) && m.values[key] != "sold"))
-	}
-	return n
 }
 
 func (m *seatMap) subscribe(ctx context.Context, g *Proc) {
@@ -161,7 +158,8 @@ func (m *seatMap) watch(ctx context.Context, w goClient) {
 	}
 }
 
-// replaced puts a restored or a new cluster at the addresses of the old one, under a gateway, subscribers and waits.
+// replaced puts a restored or a new cluster at the addresses of the old one, under a gateway and subscribers.
+// None of those may use it. A new gateway must, once it is open.
 func replaced(before, after int, restore bool) func(*story) {
 	return func(s *story) {
 		s.open(scenario{nodes: 5, ens: before})
@@ -173,16 +171,14 @@ func replaced(before, after int, restore bool) func(*story) {
 		defer cancel()
 		var subs []*seatMap
 		add := func(kind, prefix string) *seatMap {
-			subs = append(subs, &seatMap{name: kind + " of " + prefix, prefix: prefix, values: map[string]string{}, in: map[string]int{}, due: map[string]time.Time{}})
+			subs = append(subs, &seatMap{name: kind + " of " + prefix, prefix: prefix, values: map[string]string{}, in: map[string]int{}})
 			return subs[len(subs)-1]
 		}
 		for _, prefix := range []string{"seat:", "row:{1}:"} {
 			go add("a gateway's subscriber", prefix).subscribe(ctx, g)
-			if after >= before { // a panic of the Go client would end the audit, so the gateway stands for it in the other case
-				w := dialGo(s.Cluster, "127.0.0.1", false)
-				defer w.Close()
-				go add("a Go watch", prefix).watch(ctx, w)
-			}
+			w := dialGo(s.Cluster, "127.0.0.1", false)
+			defer w.Close()
+			go add("a Go watch", prefix).watch(ctx, w)
 		}
 		for _, m := range subs {
 			need(until(20*time.Second, func() bool { m.Lock(); defer m.Unlock(); return !m.asOf.IsZero() }), "%s did not start", m.name)
@@ -190,32 +186,30 @@ func replaced(before, after int, restore bool) func(*story) {
 		backup := filepath.Join(s.home, "backup")
 		s.require("backup", backup)
 		term(s.nodes...)
+		stopped := time.Now()
 		c := s.machines(scenario{nodes: 5, ens: after})
 		if restore {
 			c.require("restore", backup, "--expect", "5", "--ensembles", itoa(after))
+			early := ask(time.Second, c.nodes[0], "SET", keys[0], "sold")
+			expect("P97", codeOf(early) != "", "in %s, a write got %v before the cluster was opened", s.name, early)
+			c.require("open")
 		} else {
 			c.found()
 		}
 
-		// The sales go to the nodes, so that they are made whatever has become of the gateway.
 		for _, key := range keys {
 			need(ask(10*time.Second, c.nodes[0], "SET", key, "sold") == "OK", "a write to the new cluster failed")
-			for _, m := range subs {
-				if m.Lock(); strings.HasPrefix(key, m.prefix) {
-					m.due[key] = time.Now()
-				}
-				m.Unlock()
-			}
 		}
-		end := time.Now().Add(15 * time.Second)
+		stale := ask(3*time.Second, g, "SET", keys[77], "resold")
+		expect("P97", codeOf(stale) != "", "in %s, the old cluster's gateway got %v from the new one", s.name, stale)
 		for _, m := range subs {
-			lacks := 0
-			until(time.Until(end), func() bool { m.Lock(); defer m.Unlock(); lacks = m.lacks(time.Now()); return lacks == 0 })
 			m.Lock()
-			expect("P22", lacks == 0, "in %s, %s lacks %d of %d sales 15 s after the last", s.name, m.name, lacks, len(m.due))
-			expect("P23", m.wrong == "", "in %s, %s", s.name, m.wrong)
+			moved := m.asOf.After(stopped) || slices.Contains(slices.Collect(maps.Values(m.values)), "sold")
 			m.Unlock()
+			expect("P97 P23", !moved, "in %s, %s has gone on with the new cluster", s.name, m.name)
 		}
+		checked("P97", "clients of a cluster that was replaced", 1+len(subs))
+		g = s.gatewayOf(c)
 		x := ask(10*time.Second, g, "CAS.GET", keys[77])
 		l, _ := x.([]any)
 		if !expect("P50", len(l) == 1 && l[0].([]any)[0] == "sold", "in %s, the gateway answers %v about a sold seat", s.name, x) {
@@ -240,6 +234,7 @@ func tickets(s *story) {
 	kill(s.nodes...)
 	c := s.machines(scenario{nodes: 5, ens: 16})
 	c.require("restore", backup, "--expect", "5")
+	c.require("open")
 	for i, text := range []string{"tostring(v)", "v .. ''", "cjson.encode(v)", "table.concat({v})", "string.format('%s', v)"} {
 		hold := "local v = redis.call('CAS.SET', KEYS[1], 0, 'hold', 'PX', ARGV[1]) return v and " + text
 		confirm := "local v = redis.call('CAS.GET', KEYS[1])[1][2] return " + text + " == ARGV[1] and redis.call('SET', KEYS[1], 'sold')"

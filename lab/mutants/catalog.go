@@ -21,6 +21,7 @@ var catalog = slices.Concat(
 	timeBugs,
 	elapsedBugs,
 	rootBugs,
+	nameBugs,
 	historyBugs,
 	commandBugs,
 	interpreterBugs,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -62,6 +63,8 @@ type request struct {
 	keepsTimers bool
 	// lens is how it looks at its keys.
 	lens lens
+	// pass, unless nil, takes the place of replaying.
+	pass *kv.Pass
 
 	// What the last run saw and did. seen and left have one entry for each key: the versions
 	// before and after, zero for absent.
@@ -86,6 +89,9 @@ type request struct {
 	beganAt, endedAt time.Duration
 	outcome          kv.Outcome
 }
+
+// replaying is the pass of most clients, so that they go on after a loss and check what has become of the keys.
+var replaying = kv.Pass{Early: true}
 
 type clients struct {
 	// moment orders the starts and ends of requests, also within one instant.
@@ -290,7 +296,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	n, l := r.node, w.ledger(r.ensemble)
 	l.requests, w.pending = append(l.requests, r), append(w.pending, r)
 	w.say(nil, "%v starts", r)
-	req := &kv.Request{Op: r, Finish: func(outcome kv.Outcome, movedTo quorum.NodeID) {
+	req := &kv.Request{Op: r, Pass: *cmp.Or(r.pass, &replaying), Finish: func(outcome kv.Outcome, movedTo quorum.NodeID) {
 		if outcome == kv.Done {
 			w.checkCommit(n, l)
 		}
@@ -321,6 +327,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	n.later(delay+lag, func() {
 		w.tx.MayPass = r.mayPass
 		w.tx.Arrived = sent
+		w.tx.Pass = req.Pass
 		if r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
 			w.checkRead(r)
@@ -337,7 +344,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
 	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.TooLarge: "too large",
-	kv.HungUp: "hung up", kv.Unknown: "unknown"}
+	kv.HungUp: "hung up", kv.Closed: "closed", kv.Renamed: "renamed", kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {

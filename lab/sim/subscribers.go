@@ -107,7 +107,9 @@ func (s *subscriber) carryOn() {
 		if !s.waiting {
 			s.waiting = true
 			s.awaited = s.keys[string(keyName(0))].Version
-			n.core.Watch(end.Wait(s.ensemble, 1, []watch.Seen{{Key: string(keyName(0)), Version: s.awaited}}))
+			q := end.Wait(s.ensemble, 1, []watch.Seen{{Key: string(keyName(0)), Version: s.awaited}})
+			q.Pass = replaying
+			n.core.Watch(q)
 		}
 		if w.chance(0.3) {
 			end.AskPositions()
@@ -135,7 +137,9 @@ func (s *subscriber) connect() {
 	s.end = end
 	n.later(0, func() {
 		end.SetToken(1, n.clock.Now())
-		if q := end.Watch(s.ensemble, s.prefix); !n.core.Join(q) {
+		q := end.Watch(s.ensemble, s.prefix)
+		q.Pass = replaying
+		if !n.core.Join(q) {
 			n.core.Watch(q)
 		}
 	})

@@ -50,6 +50,16 @@ func NewRecorder(ctx context.Context, addrs []string) (*Recorder, error) {
 	return &Recorder{client: c, began: time.Now(), replies: history.Verdict{Promise: WellFormed}}, nil
 }
 
+// Redial goes on with the same history under the cluster's present name. No request may be under way.
+func (r *Recorder) Redial(ctx context.Context, addrs []string) error {
+	fresh, err := NewRecorder(ctx, addrs)
+	if err == nil {
+		r.Close()
+		r.client = fresh.client
+	}
+	return err
+}
+
 // Close ends the Recorder's connections.
 func (r *Recorder) Close() { _ = r.client.Close() }
 

@@ -21,7 +21,7 @@ const (
 	manifestName = "manifest.json"
 	// claimName is the manifest's name while the backup is being made.
 	claimName = "unfinished"
-	// Format 1 lacks only the timers that are durations, so it is read as it is.
+	// Format 1 lacks only the settings and the timers that are durations, so it is read as it is.
 	format = 2
 )
 
@@ -32,6 +32,8 @@ type Manifest struct {
 	Cluster   string `json:"cluster"`
 	Ensembles int    `json:"ensembles"`
 	Peers     int    `json:"peers"`
+	// Settings is nil in format 1.
+	Settings *Settings `json:"settings,omitempty"`
 	// Every ensemble was captured at one instant, just before Started, by the cluster's clocks. In format 1,
 	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`
@@ -40,6 +42,13 @@ type Manifest struct {
 	Files []File `json:"files"`
 	// SHA256 covers the rest of the manifest.
 	SHA256 string `json:"sha256"`
+}
+
+// Settings is the rest of what a restore takes over from the cluster that was copied; see meta.Cluster.
+type Settings struct {
+	Lease       time.Duration `json:"lease_ns"`
+	HealAfter   time.Duration `json:"heal_after_ns"`
+	ResumeAfter time.Duration `json:"resume_after_ns"`
 }
 
 // File describes the keys of one ensemble.

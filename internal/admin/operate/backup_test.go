@@ -136,13 +136,15 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 	must(t, errors.Join(c.Node("n0").Wipe(), c.Node("n1").Wipe(), devcluster.StartAll(devtest.Context(t), c.Nodes()...)))
 	c.fails("status", "the disks of n0, n1 are lost")
 	c.succeeds("recover --accept-data-loss --yes", "Restarted")
+	c.succeeds("open", "")
 	used := c.sell("{seat}later")
 	c.fails("restore "+dir, "already belong")
 
 	for _, nodes := range []int{1, 6} {
 		c.Kill()
 		c = launch(t, devcluster.Config{Nodes: nodes})
-		c.succeeds("restore "+dir, "32 ensembles")
+		c.succeeds(fmt.Sprint("restore ", dir, " --peers ", min(nodes, 5)), "32 ensembles")
+		c.succeeds("open", "")
 		if seat := c.get("seat"); len(seat.Value) == 0 || seat.Version <= used || seat.Version >= 1<<53 {
 			t.Errorf("the seat is %q at version %d; %d has been used", seat.Value, seat.Version, used)
 		}
@@ -170,7 +172,7 @@ func TestARestoreKeepsExpiriesAndNeverRepeatsAVersion(t *testing.T) {
 }
 
 func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
-	old := start(t, devcluster.Config{Nodes: 1})
+	old := start(t, devcluster.Config{Nodes: 3})
 	other, cl := old.backup(), old.dial()
 	const rows = 100
 	value := strings.Repeat("x", 1000)
@@ -197,6 +199,7 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	wantClosed := func() {
 		c.fails("status", "closed to clients")
 		c.fails("backup "+t.TempDir(), "being restored")
+		c.fails("open", "not been loaded in full")
 		c.fails("restore "+other, "another backup")
 		for _, addr := range c.Addrs() {
 			for _, command := range []string{"GET {row0}:0", "SET {row0}:0 mine", "MGET {row0}:0"} {
@@ -219,7 +222,9 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	defer operator.Close()
 	late, err := operator.Transfer(devtest.Context(t))
 	must(t, err)
-	c.succeeds("restore "+dir, "Every ensemble is serving")
+	c.succeeds("restore "+dir, "Restored.")
+	c.fails("status", "tutti open")
+	c.succeeds("open", "Every ensemble is serving")
 	if err := late.Import(devtest.Context(t), 0, kv.Entry{Version: 1}.Append(nil)); !rpc.Refused(err) {
 		t.Errorf("a batch that arrived after the restore was not refused: %v", err)
 	}
@@ -234,6 +239,7 @@ func TestARestoreThatIsRunAgainDoesNotAdviseWipingItsCluster(t *testing.T) {
 	dir := start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).backup()
 	c := launch(t, devcluster.Config{Nodes: 1})
 	c.succeeds("restore "+dir, "Restored.")
+	c.succeeds("open", "")
 	sold := c.sell("seat")
 	_, err := c.Admin(devtest.Context(t), "restore", dir)
 	if said := fmt.Sprint(err); !strings.Contains(said, "it had finished") || strings.Contains(said, "empty") {
@@ -270,26 +276,6 @@ func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T)
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "S21", err)
-}
-
-// A client follows a cluster of its own line to any of its addresses. This is what tutti dev --restore does.
-func TestARehearsalIsNotInTheLineOfItsCluster(t *testing.T) {
-	line := func(c cluster) (line any) {
-		cl := c.dial()
-		c.eventually(func() error {
-			reply, err := cl.DoAt(devtest.Context(t), c.Addrs()[0], "TUTTI.CLUSTER")
-			if err == nil {
-				line = reply.([]any)[1]
-			}
-			return err
-		})
-		return line
-	}
-	old := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	rehearsal := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Backup: old.backup(), Rehearsal: true}), t}
-	if line(old) == line(rehearsal) {
-		t.Error("the rehearsal passes for a successor")
-	}
 }
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.
@@ -334,80 +320,12 @@ func TestACommandStaysWithTheClusterThatItBeganWith(t *testing.T) {
 	}
 }
 
-// The first of the operator's addresses has passed to another cluster.
-func TestACommandGoesToTheClusterThatHasMostOfItsAddresses(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 1})
-	c.sell("seat")
-	stranger := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).Addrs()[0]
-	addrs := c.Addrs()
-	run := func(addrs []string, args ...string) (string, error) {
-		return c.Exec(devtest.Context(t), append(args, "--addr", strings.Join(addrs, ","))...)
-	}
-	// A cluster that never had the third address may as well be the stranger, which has taken the other two.
-	c.eventually(func() error {
-		_, err := run([]string{stranger, addrs[0], addrs[1]}, "backup", filepath.Join(t.TempDir(), "backup"))
-		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
-			return fmt.Errorf("a list that no cluster has had gave %v", err)
-		}
-		return nil
-	})
-
-	leaver := c.grow()[0]
-	c.succeeds("remove "+leaver.Name, "")
-	devcluster.Kill(leaver)
-	given, _ := address.Parse(leaver.Addr)
-	behind, _ := address.Parse(stranger)
-	taken, err := net.Listen("tcp", given.HTTP())
-	must(t, err)
-	defer taken.Close()
-	door := http.NewServeMux()
-	door.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind.HTTP()}))
-	door.Handle("/v1/views", http.NotFoundHandler()) // The check of views would take the stranger's for the removed node's.
-	go http.Serve(taken, door)
-	mixed := []string{leaver.Addr, addrs[0], addrs[1]}
-	var saved string
-	c.eventually(func() (err error) {
-		saved, err = run(mixed, "backup", filepath.Join(t.TempDir(), "backup"))
-		return err
-	})
-	if !strings.Contains(saved, "Saved 1 key") {
-		t.Errorf("the backup is not of the cluster that has the seat: %s", saved)
-	}
-
-	// One node is enough if it knows the silent addresses, as in any outage.
-	devcluster.Kill(c.Nodes()[:2]...)
-	c.eventually(func() error {
-		if _, err := run(addrs, "status"); !strings.Contains(fmt.Sprint(err), "n0") {
-			return fmt.Errorf("status does not name the nodes that are down: %v", err)
-		}
-		return nil
-	})
-	if out, err := run(mixed, "status", "--healthy"); err == nil {
-		t.Errorf("status passes for the stranger, while the cluster is down:\n%s", out)
-	}
-}
-
 func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 	dir := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), t}.backup()
 	t.Setenv("TUTTI_CA", "the/real/ca.crt")
 	t.Setenv("TUTTI_ADVERTISE", "127.0.0.1:1")
 	t.Setenv("TUTTI_PASSWORD_FILE", "the/real/admin.password")
-	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir, Rehearsal: true})
-}
-
-// The operator's cluster is silent at two addresses, one of which the stranger had before it.
-func TestAnAddressThatAClusterHasGivenUpDoesNotCountForIt(t *testing.T) {
-	stranger := start(t, devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1})
-	stays, leaver := stranger.Addrs()[0], stranger.grow()[0]
-	stranger.succeeds("remove "+leaver.Name, "")
-	devcluster.Kill(leaver)
-	stranger.eventually(func() error {
-		out, err := stranger.Exec(devtest.Context(t), "status", "--addr", stays+","+leaver.Addr+",127.0.0.1:1")
-		if !strings.Contains(fmt.Sprint(err), "do not show which cluster is meant") {
-			return fmt.Errorf("status ends with %v, and says:\n%s", err, out)
-		}
-		return nil
-	})
+	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir})
 }
 
 // Growth is refused a moment after the limit is passed, and how far each of the two clusters gets by then is chance.

@@ -51,7 +51,11 @@ func (o Operator) Init(ctx context.Context, req admin.InitRequest) error {
 	if err := o.create(ctx, req); err != nil {
 		return err
 	}
-	return o.awaitFounding(ctx)
+	_, err := o.awaitFounding(ctx)
+	if err == nil {
+		o.say("Every ensemble is serving.")
+	}
+	return err
 }
 
 func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
@@ -60,23 +64,28 @@ func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 		return err
 	}
 	o.say("Created cluster %s: %s, %s of %s.", result.Cluster, count(result.Nodes, "node"),
-		count(req.Ensembles, "ensemble"), count(min(req.Peers, result.Nodes), "peer"))
+		count(req.Ensembles, "ensemble"), count(req.Peers, "peer"))
+	o.printAddress(result.Address)
 	for _, at := range result.Absent {
 		o.say("Left out %s, which did not answer. It can join later; then run `tutti rebalance`.", at)
 	}
 	return nil
 }
 
-func (o Operator) awaitFounding(ctx context.Context) error {
-	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout})
+// awaitFounding returns when every ensemble of a new cluster has a leader, and says what the cluster is good for.
+func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
+	status, err := o.awaitOpenable(ctx, foundingTimeout)
 	if err != nil {
 		if status != nil {
 			o.printOutages(status)
 		}
-		return fmt.Errorf("the cluster exists, so do not create it again, but: %w", err)
+		return nil, fmt.Errorf("the cluster exists, so do not create it again, but: %w", err)
 	}
-	o.say("Every ensemble is serving.")
-	return nil
+	// Peers may still be catching up, so this says only what will last.
+	if s := status.Survives; s != nil && s.Zones > 1 && len(s.Crowded) > 0 {
+		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(s))
+	}
+	return status, nil
 }
 
 // Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.
@@ -393,6 +402,18 @@ func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
 		return err
 	}
 	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))
-	o.reportRecovery(ctx)
+	if len(ids) == 0 {
+		o.reportRecovery(ctx)
+		return nil
+	}
+	status, err = o.awaitOpenable(ctx, recoveryTimeout)
+	if status == nil {
+		return fmt.Errorf("their slots are closed, and the cluster has a new address, which `tutti status` shows: %w", err)
+	}
+	status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
+	o.printOutages(status)
+	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")
+	o.printAddress(status.Address)
+	o.printHowToOpen(status.Address, "These slots are")
 	return nil
 }

@@ -204,6 +204,7 @@ func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	c.fails("status", "0 of 32 serving")
 
 	c.succeeds("recover --accept-data-loss --yes", "Restarted 32 ensembles")
+	c.succeeds("open", "open to clients")
 	c.wantPeers(32, 32, 32, 32, 32)
 	c.wantSold("seat", sold)
 	if next := c.sell("{seat}2"); next < 1<<50 {

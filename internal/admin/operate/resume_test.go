@@ -1,7 +1,6 @@
 package operate_test
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
@@ -19,28 +17,22 @@ func TestARestoreThatIsRunAgainRefusesOtherFlags(t *testing.T) {
 	dir := old.backup()
 	b, err := backup.Open(devtest.Context(t), dir)
 	must(t, err)
-	from, err := strconv.ParseUint(b.Cluster, 16, 64)
-	must(t, err)
 	restore := "restore " + dir
 	for first, refusals := range map[string]map[string]string{
 		"": {
-			" --rehearsal":       "begun without --rehearsal",
 			" --ensembles 2":     "Give --ensembles 1 to",
 			" --peers 7":         "Give --peers ",
 			" --lease 2s":        "Give --lease 350ms to",
 			" --heal-after 1h":   "Give --heal-after 10m0s to",
 			" --resume-after 1h": "Give --resume-after 0s to",
 		},
-		" --rehearsal --ensembles 2 --heal-after 0": {
-			"":             "begun with --rehearsal",
-			" --rehearsal": "Give --ensembles 2 --heal-after 0s to",
-		},
+		" --ensembles 2 --heal-after 0": {"": "Give --ensembles 2 --heal-after 0s to"},
 	} {
 		// This is all that a restore has done if it is interrupted before its first key.
 		req := admin.InitRequest{Ensembles: 1, Peers: b.Peers, Lease: admin.DefaultLease, HealAfter: admin.DefaultHealAfter,
-			Restoring: b.ID(), RestoredFrom: meta.ClusterID(from), LeastGeneration: b.LeastGeneration()}
+			Restoring: b.ID(), LeastGeneration: b.LeastGeneration()}
 		if first != "" {
-			req.RestoredFrom, req.Ensembles, req.HealAfter = 0, 2, 0
+			req.Ensembles, req.HealAfter = 2, 0
 		}
 		c := launch(t, devcluster.Config{Nodes: 1})
 		operator, err := admin.NewClient(c.Addrs(), auth.Client{})

@@ -28,11 +28,21 @@ const screenful = 40
 type StatusOptions struct {
 	JSON, Details, Healthy bool
 	Wait                   time.Duration
+	// orClosed is content with ensembles that wait only to be opened.
+	orClosed bool
 }
 
 // Status prints the state of the cluster, and fails unless that is good enough.
 func (o Operator) Status(ctx context.Context, options StatusOptions) error {
+	// This is how a name is looked up, so without one it still shows what answers. It cannot vouch for that.
+	unnamed := o.Client.Given().CheckName()
+	if unnamed != nil {
+		options.Wait = 0
+	}
 	status, err := o.await(ctx, options)
+	if unnamed != nil && status != nil {
+		err = fmt.Errorf("--addr has no name, so this may be another cluster than you mean. If it is yours, give --addr %s", status.Address)
+	}
 	switch {
 	case status == nil:
 	case options.JSON:
@@ -56,8 +66,13 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 		switch {
 		case err != nil:
 			status = nil
+		case options.orClosed && openable(status):
 		case !status.Available:
 			err = errors.New("not every ensemble is serving")
+		case options.Healthy && status.Survives != nil && status.Survives.Lopsided:
+			err = errors.New("every ensemble is serving, but one zone has most of the peers of some")
+		case options.Healthy && status.Survives != nil && status.Survives.Short > 0:
+			err = errors.New("every ensemble is serving, but some have too few peers")
 		case options.Healthy && !status.Healthy:
 			err = errors.New("every ensemble is serving, but a peer is not caught up, a node is set aside or a view is pending")
 		}
@@ -85,12 +100,17 @@ func (o Operator) printSummary(s *admin.Status) {
 		}
 	}
 	e := s.Ensembles
-	o.say("Cluster %s is %s.", s.Cluster, verdict)
+	o.say("Cluster %s is %s.", s.Address.Name, verdict)
+	o.say("  address    %s", s.Address)
+	if given := o.Client.Given(); given.Named() && given.Name != s.Address.Name {
+		o.say("             --addr has an earlier name, under which the slots that were given up are refused")
+	}
 	o.say("  ensembles  %d of %d serving, %d degraded, %d moving, %d queued", e.Serving, e.Total, e.Degraded, e.Moving, e.Queued)
 	o.say("  nodes      %d of %d up", up, len(s.Nodes))
 	if idle > 0 && e.Moving+e.Queued == 0 && e.Total*s.Peers >= len(s.Nodes) && s.Available {
 		o.say("             %d without peers; to use them: tutti rebalance", idle)
 	}
+	o.printSurvival(s)
 	if s.Confirmed {
 		o.say("  root       led by %s, revision %d", cmp.Or(s.RootLeader, "nobody"), s.Revision)
 	} else {

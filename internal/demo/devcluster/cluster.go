@@ -25,6 +25,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/memory"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // Config describes a local cluster. Only Dir is required.
@@ -36,13 +37,11 @@ type Config struct {
 	Dir string
 	// Nodes is how many nodes found the cluster; five by default.
 	Nodes int
-	// Ensembles, Peers and Lease are passed to init, unless zero.
+	// Ensembles, Peers and Lease are passed to init, unless zero. With few nodes, Peers is by default their number.
 	Ensembles, Peers int
 	Lease            time.Duration
-	// Backup, if set, is a directory from which a new cluster is restored.
+	// Backup, if set, is a directory from which a new cluster is restored, and then opened.
 	Backup string
-	// Rehearsal keeps the clients of the cluster that was backed up from following that restore.
-	Rehearsal bool
 	// Port is the first node's, and node i gets Port+3i. Zero reserves free ports.
 	Port int
 	// Zones deals the nodes out to this many zones.
@@ -168,24 +167,33 @@ func (c *Cluster) shareMemory() {
 
 // Init creates the cluster from all its nodes.
 func (c *Cluster) Init(ctx context.Context) error {
+	peers := c.cfg.Peers
+	if nodes := len(c.Addrs()); peers == 0 && nodes < defaultNodes {
+		peers = nodes
+	}
 	args := []string{"init", "--addr", strings.Join(c.Addrs(), ",")}
 	if c.cfg.Backup != "" {
 		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
-		if c.cfg.Rehearsal {
-			args = append(args, "--rehearsal")
+		if peers != 0 && peers < quorum.MinToExcuse {
+			args = append(args, "--resume-after", "0") // The backup's setting would be refused.
 		}
 	}
 	if c.cfg.Ensembles != 0 {
 		args = append(args, "--ensembles", strconv.Itoa(c.cfg.Ensembles))
 	}
-	if c.cfg.Peers != 0 {
-		args = append(args, "--peers", strconv.Itoa(c.cfg.Peers))
+	if peers != 0 {
+		args = append(args, "--peers", strconv.Itoa(peers))
 	}
 	if c.cfg.Lease != 0 {
 		args = append(args, "--lease", c.cfg.Lease.String())
 	}
 	if _, err := c.Exec(ctx, args...); err != nil {
 		return err
+	}
+	if c.cfg.Backup != "" {
+		if _, err := c.Admin(ctx, "open"); err != nil {
+			return err
+		}
 	}
 	return c.save()
 }

@@ -41,18 +41,6 @@ func Parse(s string) (Address, error) {
 	return Address{host, ports[0], ports[1], ports[2]}, nil
 }
 
-// ParseAll parses each of a list of addresses.
-func ParseAll(list []string) ([]Address, error) {
-	all := make([]Address, len(list))
-	for i, s := range list {
-		var err error
-		if all[i], err = Parse(s); err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
-}
-
 // Of returns the address that a node advertises.
 func Of(n *meta.Node) Address {
 	port := func(hostPort string) int {
@@ -101,5 +89,5 @@ func (a Address) Wildcard() bool {
 // since what they resolve to can change.
 func Loopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
+	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
 }

@@ -47,8 +47,10 @@ func Refused(err error) bool {
 // Caller makes calls. Copies share their connections.
 type Caller struct {
 	// Cluster, unless it is zero, is the cluster that the callee must belong to.
-	Cluster  meta.ClusterID
-	Password string
+	Cluster meta.ClusterID
+	// Generation completes its meta.Name.
+	Generation uint32
+	Password   string
 	// Before, unless it is nil, may hold a call up. It is for injecting faults.
 	Before func(ctx context.Context, hostPort string)
 
@@ -124,7 +126,7 @@ func (c Caller) Open(ctx context.Context, hostPort, path string, in any) (io.Rea
 	}
 	req.Header.Set("Content-Type", "application/json")
 	if c.Cluster != 0 {
-		req.Header.Set(clusterHeader, c.Cluster.String())
+		req.Header.Set(clusterHeader, meta.Name{Cluster: c.Cluster, Generation: c.Generation}.String())
 	}
 	if c.Password != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Password)
@@ -193,23 +195,21 @@ func reply(w http.ResponseWriter, code int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }
 
-// UnlessMisdirected is Within for calls that need not say which cluster they are meant for.
-func UnlessMisdirected(cluster func() meta.ClusterID, next http.Handler) http.Handler {
-	within := Within(cluster, next)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get(clusterHeader) == "" {
-			next.ServeHTTP(w, r)
-		} else {
-			within.ServeHTTP(w, r)
-		}
-	})
+// ErrMisdirected answers a call that is meant for another cluster.
+var ErrMisdirected = &Error{http.StatusMisdirectedRequest, "the node at this address is not a member of the cluster"}
+
+// Meant returns the cluster that a call names, if it names any. A malformed name is that of no cluster.
+func Meant(r *http.Request) (name meta.Name, named bool) {
+	text := r.Header.Get(clusterHeader)
+	name, _ = meta.ParseName(text)
+	return name, text != ""
 }
 
 // Within passes on the calls that are meant for this node's cluster, once it has one.
 func Within(cluster func() meta.ClusterID, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if id := cluster(); id == 0 || r.Header.Get(clusterHeader) != id.String() {
-			Fail(w, &Error{http.StatusMisdirectedRequest, "the node at this address is not a member of the cluster"})
+		if meant, _ := Meant(r); meant.Cluster == 0 || meant.Cluster != cluster() {
+			Fail(w, ErrMisdirected)
 			return
 		}
 		next.ServeHTTP(w, r)

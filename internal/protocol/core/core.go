@@ -97,6 +97,8 @@ type hosted struct {
 	proofChanges uint32
 	// listedStuck is set while it is in monitor.stuck.
 	listedStuck bool
+	// opened is the latest of its generations that the metadata has shown open to clients.
+	opened uint32
 	reporting
 }
 
@@ -205,7 +207,12 @@ func (c *Core) Submit(id quorum.EnsembleID, req *kv.Request) {
 	c.begin()
 	if h := c.peer(id); h != nil && h.Members() != nil {
 		h.mu.Lock()
-		c.release(h, h.Submit(req))
+		if refusal := h.refusal(&req.Pass); refusal != kv.Done {
+			req.Finish(refusal, 0)
+			h.mu.Unlock()
+		} else {
+			c.release(h, h.Submit(req))
+		}
 	} else if to := c.route(id).Node; to != 0 && to != c.cfg.Self {
 		req.Finish(kv.Moved, to)
 	} else {
@@ -290,6 +297,7 @@ func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable, proven bool) *host
 	c.hosted = append(c.hosted, h)
 	if rec := c.Meta().Ensemble(id); rec != nil {
 		h.Learn(rec)
+		h.noteOpening(c.Meta())
 	}
 	c.release(h, c.env.Now)
 	return h
@@ -304,6 +312,7 @@ func (c *Core) learn(rec *meta.Ensemble) {
 	if h := c.peer(rec.ID); h != nil {
 		h.mu.Lock()
 		h.Learn(rec)
+		h.noteOpening(c.Meta())
 		c.release(h, c.env.Now)
 	} else if rec.View.Has(c.cfg.Self) && int(rec.ID)+1 < len(c.peers) {
 		c.hostEmpty(rec.ID)

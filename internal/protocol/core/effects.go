@@ -101,8 +101,16 @@ func (e *effects) Learned(news []meta.Record) {
 	c.routes.Store(nil)
 	c.cfg.Log.Debug("learned", "revision", c.Meta().Revision, "records", len(news))
 	for _, rec := range news {
-		if rec, ok := rec.(*meta.Ensemble); ok {
+		switch rec := rec.(type) {
+		case *meta.Ensemble:
 			c.learn(rec)
+		case *meta.Cluster:
+			// The end of a restore can arrive after the records that open its ensembles.
+			for _, h := range c.hosted {
+				h.mu.Lock()
+				h.noteOpening(c.Meta())
+				h.mu.Unlock()
+			}
 		}
 	}
 	if slices.ContainsFunc(news, isNode) {

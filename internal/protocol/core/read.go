@@ -19,7 +19,7 @@ func (c *Core) Read(id quorum.EnsembleID, tx *kv.Txn, op kv.Op) bool {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.Read(c.instant(), tx, op)
+	return h.refusal(&tx.Pass) == kv.Done && h.Read(c.instant(), tx, op)
 }
 
 func (c *Core) instant() ensemble.Instant {

@@ -266,6 +266,7 @@ func adoptViews(state *meta.State, ahead []*meta.Ensemble, revision meta.Revisio
 			continue
 		}
 		e := *known
+		e.Closed = e.Closed || held.View.Generation > known.View.Generation
 		if e.Revision, e.View, e.Target = revision, held.View, nil; !e.View.Has(e.Preferred) {
 			e.Preferred = e.View.Members()[0]
 		}

@@ -28,6 +28,8 @@ type Status struct {
 	Heard, Silent, Lost quorum.List
 	// Peers has one entry for each ensemble that it is a member of.
 	Peers []ensemble.Status
+	// Closed has those of them that refuse clients until an operator opens them.
+	Closed map[quorum.EnsembleID]bool
 	// Ahead has the views that its peers have had from others, and gossip has not yet brought.
 	Ahead []*meta.Ensemble
 	// Elections lists the last few that it won, oldest first.
@@ -73,6 +75,7 @@ func (c *Core) Status() Status {
 	s.Probation = s.Aside != "" && !c.monitor.ailing
 	s.AsideNeighbours = c.monitor.asideNeighbours()
 	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
+	s.Closed = map[quorum.EnsembleID]bool{}
 	c.begin()
 	for _, h := range c.hosted {
 		if rec := c.Meta().Ensemble(h.id); rec != nil && rec.View.Version < h.View.Version {
@@ -82,6 +85,9 @@ func (c *Core) Status() Status {
 			h.mu.Lock()
 			s.Peers = append(s.Peers, h.Status())
 			h.mu.Unlock()
+			if h.closed() {
+				s.Closed[h.id] = true
+			}
 		}
 	}
 	return s

@@ -1,11 +1,14 @@
 package core
 
-import "github.com/brightgate/tutti/internal/protocol/watch"
+import (
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+)
 
 // Watch starts a subscriber's query, or refuses it if this node does not serve its ensemble.
 func (c *Core) Watch(q *watch.Query) {
 	c.begin()
-	if h := c.peer(q.Ensemble); h != nil {
+	if h := c.peer(q.Ensemble); h != nil && h.refusal(&q.Pass) == kv.Done {
 		h.mu.Lock()
 		c.release(h, h.Watch(q))
 	} else {
@@ -23,7 +26,7 @@ func (c *Core) Join(q *watch.Query) bool {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.Join(c.instant(), q)
+	return h.refusal(&q.Pass) == kv.Done && h.Join(c.instant(), q)
 }
 
 // Leased reports whether the leader that made a feed still has it, and has a lease. Like Read, it

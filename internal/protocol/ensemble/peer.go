@@ -208,6 +208,13 @@ func (p *Peer) adopt(v quorum.View) {
 	if p.retired() || refounded || outdated {
 		p.stop(0)
 	}
+	if refounded {
+		// They were let in to the earlier generation, and may have no right to this one.
+		for _, w := range p.parked {
+			p.abandon(w)
+		}
+		p.parked = nil
+	}
 	if v.Founding() {
 		p.vouchedAt = Mark{}
 	}

@@ -38,8 +38,10 @@ const (
 	Full
 	// TooLarge means that the write exceeds MaxWriteBytes.
 	TooLarge
-	// Restoring means that the cluster is closed until a backup has been loaded in full.
-	Restoring
+	// Closed means that an operator has yet to open the ensemble, after a restore or a loss of its data.
+	Closed
+	// Renamed means that the ensemble's data has been given up since the client's name was the cluster's.
+	Renamed
 	// Unknown means that the write started but did not commit in time. It has either
 	// taken effect or never will by the time any later read of its keys succeeds.
 	Unknown
@@ -50,6 +52,8 @@ type Request struct {
 	Op Op
 	// Slot is the slot of its keys, by which a node finds their ensemble.
 	Slot int
+	// Pass is that of its client.
+	Pass Pass
 	// StartBy, unless zero, is the time on this node's clock after which Op must not write.
 	StartBy mono.Time
 	// Incarnation is the run of a node whose clock StartBy is on. Every run's clock starts afresh,

@@ -62,6 +62,8 @@ type Txn struct {
 	// Arrived, unless zero, is a time by which the op's request had reached this node. Begin
 	// leaves it alone too.
 	Arrived mono.Time
+	// Pass is that of the op's client, and outlasts Begin as well.
+	Pass Pass
 
 	basis     Basis
 	changes   []Entry
@@ -83,7 +85,7 @@ const searchLimit = 16
 // Begin empties tx and points it at a leader's state.
 func (tx *Txn) Begin(b Basis) {
 	clear(tx.changes)
-	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, basis: b, changes: tx.changes[:0]}
+	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, Pass: tx.Pass, basis: b, changes: tx.changes[:0]}
 }
 
 // Get returns a key's entry, as this transaction has left it so far. A key whose time is up is

@@ -21,19 +21,6 @@ type ClusterID uint64
 
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-// Line is the first half of an id. A restored cluster takes it over from the one that was backed up, so
-// that the clients of that one can tell its successor from a stranger.
-func (id ClusterID) Line() string { return id.String()[:8] }
-
-// InLineOf returns a random id with its first half replaced by that of another, unless that is zero.
-func (id ClusterID) InLineOf(earlier ClusterID) ClusterID {
-	const secondHalf = 1<<32 - 1
-	if earlier == 0 {
-		return id
-	}
-	return earlier&^secondHalf | id&secondHalf | 1
-}
-
 // Secret keys the hashes of the cluster's keys and values (kv.Hasher). It is random, is made at init,
 // and never changes. It is no credential, but only the nodes may learn it.
 type Secret [32]byte
@@ -64,14 +51,14 @@ type Cluster struct {
 	Revision Revision
 	ID       ClusterID
 	Secret   Secret
-	// Ensembles, Peers and Lease are fixed at init. With fewer nodes than Peers, every node
+	// Ensembles, Peers and Lease are fixed at init. If losses leave fewer nodes than Peers, every node
 	// is a peer of every ensemble.
 	Ensembles, Peers int
 	Lease            time.Duration
 	// Generation is the one in which ensembles are founded: above zero after a restore.
 	Generation uint32
 	// Restoring names the backup that is being loaded, and is zero once that is complete.
-	// Until then clients are refused.
+	// Until then every client is refused.
 	Restoring uint64
 	// HealAfter is how long a node may be down before its peers are replaced; zero is for ever.
 	HealAfter time.Duration
@@ -140,12 +127,16 @@ type Ensemble struct {
 	Preferred quorum.NodeID
 	// Target is the list that the root is moving the ensemble to, or empty if there is no plan.
 	Target quorum.List
+	// Closed is set from a restore or a loss of its data until an operator lets clients in.
+	Closed bool
 }
 
 const (
 	clusterTag  = 'c'
 	nodeTag     = 'n'
 	ensembleTag = 'e'
+	// closedTag takes the place of ensembleTag in the body of a closed ensemble's record, but not in its key.
+	closedTag = 'E'
 )
 
 // Key implements Record.
@@ -177,8 +168,8 @@ func ReadRecord(r *codec.Reader) Record {
 	switch tag := r.Byte(); tag {
 	case nodeTag:
 		rec = new(Node)
-	case ensembleTag:
-		rec = new(Ensemble)
+	case ensembleTag, closedTag:
+		rec = &Ensemble{Closed: tag == closedTag}
 	default:
 		r.Require(tag == clusterTag)
 		rec = new(Cluster)
@@ -267,7 +258,11 @@ func (n *Node) readBody(r *codec.Reader) {
 }
 
 func (e *Ensemble) appendBody(b []byte) []byte {
-	b = e.View.Append(codec.AppendInt(append(b, ensembleTag), e.ID))
+	tag := byte(ensembleTag)
+	if e.Closed {
+		tag = closedTag
+	}
+	b = e.View.Append(codec.AppendInt(append(b, tag), e.ID))
 	return e.Target.Append(codec.AppendFixed(e.Leader.Append(b), e.Preferred))
 }
 

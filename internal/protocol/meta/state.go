@@ -18,6 +18,8 @@ type State struct {
 
 	nodes     []*Node     // ordered by id
 	ensembles []*Ensemble // indexed by id+1; nil where unknown
+	// generation is the latest of any ensemble but the root.
+	generation uint32
 }
 
 // Delta is every record that changed after revision From, as known to a node that has
@@ -132,6 +134,9 @@ func (s *State) put(rec Record) {
 			s.ensembles = append(s.ensembles, nil)
 		}
 		s.ensembles[rec.ID+1] = rec
+		if rec.ID != quorum.Root {
+			s.generation = max(s.generation, rec.View.Generation)
+		}
 	}
 }
 

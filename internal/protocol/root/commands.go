@@ -311,21 +311,6 @@ func checkResumeAfter(d time.Duration, peers int) error {
 	return nil
 }
 
-// FinishRestore lets clients in, now that a backup has been loaded in full.
-func FinishRestore(backup uint64) Command {
-	return func(s *meta.State) ([]meta.Record, error) {
-		switch s.Cluster.Restoring {
-		case 0:
-			return nil, nil
-		case backup:
-			c := clone(s.Cluster)
-			c.Restoring = 0
-			return []meta.Record{c}, nil
-		}
-		return nil, errors.New("the cluster is restoring another backup")
-	}
-}
-
 // BeyondRepair reports whether an ensemble has lost so many disks that it will never elect
 // a leader, and only AcceptLoss can bring it back.
 func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
@@ -344,7 +329,7 @@ func survivors(s *meta.State, list quorum.List) quorum.List {
 
 // AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
 // their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
-// The generation is the present Unix second. The spared nodes count as survivors even if they are
+// They are closed until Open. The generation is the present Unix second, and becomes part of the cluster's name. The spared nodes count as survivors even if they are
 // recorded as lost. An ensemble that is being salvaged already goes on without its other lost members.
 func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.NodeID) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
@@ -373,8 +358,8 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.Nod
 			case e.View.Founding():
 			case !BeyondRepair(s, e):
 				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
-			case generation <= e.View.Generation:
-				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss of ensemble %d: %w", id, ErrBusy)
+			case generation <= s.Generation():
+				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss: %w", ErrBusy)
 			default:
 				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.Old)))
 			}

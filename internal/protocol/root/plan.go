@@ -174,7 +174,9 @@ func found(d *draft, f placement.Fleet) {
 	}
 	records := make([]meta.Record, len(lists))
 	for i, preferred := range f.Leaders(lists, nil) {
-		records[i] = founded(quorum.EnsembleID(i), lists[i], preferred, d.Cluster.Generation)
+		e := founded(quorum.EnsembleID(i), lists[i], preferred, d.Cluster.Generation)
+		e.Closed = d.Cluster.Restoring != 0
+		records[i] = e
 	}
 	d.put(records...)
 }
@@ -222,6 +224,7 @@ func replaceBeforeGrowing(s *meta.State, e *meta.Ensemble, list quorum.List) quo
 // to be carried over, because no client is served under either.
 func refound(e *meta.Ensemble, list quorum.List, generation uint32) *meta.Ensemble {
 	e = clone(e)
+	e.Closed = e.Closed || generation > e.View.Generation
 	e.View, e.Target = quorum.View{Version: e.View.Version + 1, New: list, Generation: generation}, nil
 	if !list.Has(e.Preferred) {
 		e.Preferred = list[int(e.ID)%len(list)]

@@ -87,7 +87,10 @@ type snapshot struct {
 
 // Query is a watch of a prefix in one ensemble, or a wait for some keys to change.
 type Query struct {
-	Ensemble   quorum.EnsembleID
+	Ensemble quorum.EnsembleID
+	// Pass is that of its client.
+	Pass kv.Pass
+
 	subscriber *Subscriber
 	id         queryID
 	prefix     string

@@ -126,7 +126,7 @@ func (a *accounts) connectAnonymous(ctx context.Context) {
 // dial keeps all accounts to one cluster, and so tries every node that any of them knows of. Those of the
 // configuration may be long gone.
 func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
-	options := client.Options{Addrs: a.cfg.Addrs, User: user, Password: password, TLS: a.cfg.ClusterTLS}
+	options := client.Options{Addrs: a.cfg.Addrs, Replay: a.cfg.Replay, User: user, Password: password, TLS: a.cfg.ClusterTLS}
 	if others := a.clients(); len(others) > 0 {
 		options.SameCluster = others[0]
 	}

@@ -55,8 +55,8 @@ func lastingError(err error) *wire.Error {
 		return errClosing
 	}
 	refusal := nodeError(err)
-	if refusal == nil {
-		return nil
+	if refusal == nil || errors.Is(err, client.ErrRenamed) {
+		return refusal
 	}
 	switch refusal.Code {
 	case wire.Moved, wire.TryAgain, wire.ClusterDown, wire.Timeout:

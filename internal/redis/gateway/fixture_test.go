@@ -58,7 +58,7 @@ func startNode(t *testing.T, l net.Listener, passwords func(user, password strin
 func newTestNode(l net.Listener) *testNode {
 	n := &testNode{addr: l.Addr().String(), born: time.Now()}
 	state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{
-		&meta.Cluster{Ensembles: testEnsembles},
+		&meta.Cluster{ID: 1, Ensembles: testEnsembles},
 		&meta.Node{ID: testNodeID, ClientAddr: n.addr},
 	}})
 	n.routes = &meta.Routes{State: state}

@@ -35,8 +35,9 @@ const answerWithin = 1400 * time.Millisecond
 
 // Config describes a gateway. Addrs and one of Listen and Socket are required.
 type Config struct {
-	// Addrs lists some of the cluster's nodes.
-	Addrs []string
+	// Addrs and Replay are as in client.Options.
+	Addrs  []string
+	Replay bool
 	// ClusterTLS is set for a cluster with credentials. Callers must then log in with its passwords.
 	ClusterTLS *tls.Config
 

@@ -18,13 +18,17 @@ import (
 var httpLimits = admit.Limits{Strangers: 32, Trusted: 32, Patience: 10 * time.Second}
 
 func (cfg Config) check() error {
-	if len(cfg.Addrs) == 0 {
-		return refusal("a gateway needs the addresses of some nodes: give --addr")
+	cluster, err := address.ParseCluster(cfg.Addrs...)
+	if err == nil {
+		err = cluster.CheckName()
+	}
+	if err != nil {
+		return refusal("--addr: %v", err)
 	}
 	if cfg.Listen == "" && cfg.Socket == "" {
 		return refusal("a gateway needs somewhere to listen: give --listen or --socket")
 	}
-	for _, addr := range append([]string{cfg.Listen, cfg.HTTP, cfg.Advertise}, cfg.Addrs...) {
+	for _, addr := range []string{cfg.Listen, cfg.HTTP, cfg.Advertise} {
 		_, _, err := net.SplitHostPort(addr)
 		if addr != "" && err != nil {
 			return refusal("%q is not an address: write HOST:PORT", addr)

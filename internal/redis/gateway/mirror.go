@@ -53,8 +53,6 @@ func newMirrors(ledger *fair.Ledger) *mirrors {
 type mirrorID struct {
 	cluster *client.Client
 	prefix  string
-	// count is how many ensembles the cluster has. A restore may change it.
-	count int
 }
 
 // mirror is one watch of the cluster, with a copy of its keys. Subscribers take their snapshots from
@@ -95,7 +93,7 @@ func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) (resp.Sub
 	if err != nil {
 		return nil, err
 	}
-	all, id := c.gateway.mirrors, mirrorID{cluster, prefix, cluster.Ensembles()}
+	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
 	if !all.has(id) && !all.opening.Enter(ctx, c.charged, time.Duration(id.ensembles())*perEnsembleOpened) {
 		return nil, errBusy
 	}
@@ -107,7 +105,7 @@ func (id mirrorID) ensembles() int {
 	if _, tagged := slot.OfTagged(id.prefix); tagged != "" {
 		return 1
 	}
-	return id.count
+	return id.cluster.Ensembles()
 }
 
 func (all *mirrors) has(id mirrorID) bool {
@@ -151,9 +149,6 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 // run follows the cluster until the last subscriber has left, or the client is closed.
 func (m *mirror) run(ctx context.Context) {
 	for event, err := range m.id.cluster.WatchWithin(ctx, m.id.prefix, m.grow) {
-		if err == nil && m.id.cluster.Ensembles() != m.id.count {
-			err = client.ErrNewCluster // It came before the watch had begun.
-		}
 		if err != nil {
 			m.fail(err)
 			return

@@ -68,7 +68,7 @@ const (
 )
 
 func newSubscription(m *mirror, began time.Time, charged *fair.Account, borrow func(int) bool) *subscription {
-	return &subscription{mirror: m, began: began, charged: charged, borrow: borrow, work: make(chan struct{}, 1), stages: make([]stage, m.id.count)}
+	return &subscription{mirror: m, began: began, charged: charged, borrow: borrow, work: make(chan struct{}, 1), stages: make([]stage, m.id.cluster.Ensembles())}
 }
 
 // payFor makes the subscription's share of its mirror so many bytes, and reports whether it could.

@@ -26,15 +26,14 @@ const (
 
 var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the gateway and the nodes of one version?")
 
-// surveyed is a cluster as it was when a survey began, and the time that the survey has.
+// surveyed is a cluster, and the time that the survey has.
 type surveyed struct {
 	*client.Client
 	ensembles int
 	deadline  time.Time
 }
 
-// survey runs ask once it is this caller's turn and the cluster has been reached. It runs it again if the
-// answers came from a restored cluster with other ensembles.
+// survey runs ask once it is this caller's turn and the cluster has been reached.
 func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire.Error {
 	deadline := c.gateway.answerBy(arrived)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -50,11 +49,8 @@ func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire
 	}
 	err := errBusy
 	c.inTurn(ctx, c.gateway.surveys, func() {
-		cluster := surveyed{Client: c.account.client.Load(), deadline: deadline}
-		for cluster.ensembles != cluster.Ensembles() {
-			cluster.ensembles = cluster.Ensembles()
-			err = ask(cluster)
-		}
+		cluster := c.account.client.Load()
+		err = ask(surveyed{cluster, cluster.Ensembles(), deadline})
 	})
 	return err
 }
@@ -103,7 +99,6 @@ func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
 		total += int(keys)
 	}
 	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
-		total, failure = 0, nil
 		calls := make([]*client.Call, cluster.ensembles)
 		for ensemble := range calls {
 			calls[ensemble] = question(cluster, ensemble, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(ensemble))}, add)
@@ -119,9 +114,7 @@ func (c *caller) Count(arrived time.Time) (int, *wire.Error) {
 // Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.
 func (c *caller) Scan(arrived time.Time, cursor uint64, count int, options command.Args) (uint64, [][]byte, *wire.Error) {
 	var keys [][]byte
-	from := cursor
 	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
-		cursor, keys = from, nil
 		began, end := time.Now(), uint64(cluster.ensembles)*resp.ScanPlaces
 		for cursor < end {
 			next, found, err := scanEnsemble(cluster, cursor, options)

@@ -120,7 +120,8 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
-	add("tutti.cluster", 1, onServer((*Server).identify), nodesOnly)
+	add("tutti.cluster", -1, onNode((*local).identify), nodesOnly|public)
+	add("tutti.replay", 1, onNode((*local).replay), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)

@@ -101,18 +101,21 @@ func (l *local) slim() {
 	l.detours.release()
 	l.tx.Begin(kv.Basis{})
 	if cap(l.tx.Changes()) > usualChanges {
-		l.tx = kv.Txn{}
+		l.tx = kv.Txn{Pass: l.tx.Pass}
 	}
 }
 
 func (l *local) prepareLogin(user, password string) func() (auth.Role, *wire.Error) {
+	l.tx.Pass.Early = false
 	return func() (auth.Role, *wire.Error) { return l.conn.server.Authenticate(user, password), errWrongPass }
 }
 
 func (l *local) mayWrite() (bool, *wire.Error) { return l.conn.role >= auth.Write, nil }
 
+// logout leaves the connection held to its name, if it has given one.
+func (l *local) logout() { l.tx.Pass.Early = false }
+
 // A node keeps no credentials apart from the session's role, and runs scripts from its own cache.
-func (*local) logout()               {}
 func (*local) cutOff()               {}
 func (*local) close()                {}
 func (*local) spellOut() *wire.Error { return nil }

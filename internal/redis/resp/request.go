@@ -245,6 +245,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
 	s = spareSubmitted.Get().(*submitted)
 	s.fill(c, j)
+	s.Pass = l.tx.Pass
 	s.op.ticket = l.ticketFor(j.slot)
 	s.op.ticket.hold()
 	s.cost += l.likelyReply
@@ -483,7 +484,8 @@ var failures = [...]*wire.Error{
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
-	kv.Restoring:  wire.Errorf(wire.ClusterDown, "the cluster is being restored from a backup"),
+	kv.Closed:     errClosed,
+	kv.Renamed:    errRenamed,
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
 }
 

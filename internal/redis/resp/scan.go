@@ -39,7 +39,7 @@ func (s *survey) Run(tx *kv.Txn) { s.read(tx) }
 // reader reads a node's keys for one connection, and waits for the result.
 type reader struct {
 	server *Server
-	// tx serves all of the connection's reads, so that they allocate nothing.
+	// tx serves all of the connection's reads, so that they allocate nothing. Its Pass is the connection's.
 	tx kv.Txn
 }
 
@@ -55,7 +55,7 @@ func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wi
 			continue
 		}
 		finished.Add(1)
-		requests = append(requests, &kv.Request{Op: s, Slot: first, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+		requests = append(requests, &kv.Request{Op: s, Slot: first, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 			s.outcome = outcome
 			s.leader = leader
 			finished.Done()
@@ -66,6 +66,9 @@ func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wi
 	}
 	finished.Wait()
 	for _, s := range surveys {
+		if s.outcome == kv.Closed || s.outcome == kv.Renamed {
+			return true, failures[s.outcome]
+		}
 		if s.outcome != kv.Done {
 			return true, wire.Errorf(wire.TryAgain, "ensemble %d is not being served at the moment", s.ensemble)
 		}

@@ -102,7 +102,7 @@ func TestOutcomes(t *testing.T) {
 func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
-	for _, outcome := range []kv.Outcome{kv.Electing, kv.Overloaded, kv.Late, kv.Restoring} {
+	for _, outcome := range []kv.Outcome{kv.Electing, kv.Overloaded, kv.Late, kv.Closed, kv.Renamed} {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET b 1 => NOTAPPLIED " + failures[outcome].Text + "\nDBSIZE => NOTAPPLIED ...")
 	}
@@ -201,7 +201,7 @@ func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
 	c := f.dial().trusted()
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "nil", kv.Electing: "nil", kv.Overloaded: "nil", kv.Late: "nil", kv.NoQuorum: "nil",
-		kv.Restoring: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",
+		kv.Closed: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",
 	} {
 		c.script("WATCH a => OK")
 		f.node.with(func() { f.node.outcome = outcome })

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -56,6 +57,10 @@ type stream struct {
 	pay func(*fair.Queue, time.Duration) *wire.Error
 	now func() mono.Time
 
+	// pass is the connection's, which no command of a stream can change.
+	pass kv.Pass
+	meta func() *meta.State
+
 	backend    Watchable
 	subscriber *watch.Subscriber
 	prefix     string
@@ -96,7 +101,7 @@ func (l *local) openStream(args command.Args) *wire.Error {
 	c.out.OK()
 	c.settle()
 	s := &stream{
-		outlet: c.outlet(), pay: c.pay, now: c.server.Backend.Now,
+		outlet: c.outlet(), pay: c.pay, now: c.server.Backend.Now, pass: l.tx.Pass, meta: c.server.Backend.Meta,
 		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1),
 	}
 	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.borrower())
@@ -175,7 +180,7 @@ func (s *stream) startWatches(most int) int {
 	s.wanted = s.wanted[len(ensembles):]
 	s.mu.Unlock()
 	for _, id := range ensembles {
-		s.backend.Watch(s.subscriber.Watch(id, s.prefix))
+		s.start(s.subscriber.Watch(id, s.prefix))
 	}
 	return len(ensembles)
 }
@@ -189,6 +194,9 @@ func (s *stream) watchEnsembles(args command.Args) *wire.Error {
 		id, ok := wire.ParseInt(arg)
 		if !ok || id < 0 || id >= int64(s.ensembles) {
 			return wire.Errorf(wire.Err, "there is no such ensemble")
+		}
+		if err := checkPass(s.pass, s.meta(), quorum.EnsembleID(id)); err != nil {
+			return err
 		}
 		if len(s.wanted) >= 2*s.ensembles {
 			return wire.Errorf(wire.TryAgain, "too many watches are waiting to start")
@@ -212,8 +220,13 @@ func (s *stream) await(args command.Args) *wire.Error {
 		return err
 	}
 	id := quorum.EnsembleID(slot.Ensemble(slot.Of(args[2]), s.ensembles))
-	s.backend.Watch(s.subscriber.Wait(id, uint64(number), seen))
+	s.start(s.subscriber.Wait(id, uint64(number), seen))
 	return nil
+}
+
+func (s *stream) start(q *watch.Query) {
+	q.Pass = s.pass
+	s.backend.Watch(q)
 }
 
 // cancelWait serves TUTTI.CANCEL number.

@@ -265,19 +265,6 @@ func (s *Server) routeMap(out *wire.Output, args command.Args) *wire.Error {
 	return nil
 }
 
-// identify serves TUTTI.CLUSTER, by which a client makes sure that an address still leads to its cluster.
-func (s *Server) identify(out *wire.Output, _ command.Args) *wire.Error {
-	c := s.Backend.Meta().Cluster
-	if c == nil {
-		return errNoRoutes
-	}
-	out.Array(3)
-	out.Text(c.ID.String())
-	out.Text(c.ID.Line())
-	out.Int(int64(c.Generation))
-	return nil
-}
-
 func (s *Server) peers(out *wire.Output, args command.Args) *wire.Error {
 	at, ok := wire.ParseInt(args[1])
 	if !ok || at < 0 || at >= slot.Count {

@@ -190,7 +190,9 @@ func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]k
 		}
 		woken := make(signal, 1)
 		subscriber := backend.Hub().NewSubscriber(woken.send, c.budget.borrower())
-		backend.Watch(subscriber.Wait(quorum.EnsembleID(slot.Ensemble(at, ensembles)), 0, seen))
+		query := subscriber.Wait(quorum.EnsembleID(slot.Ensemble(at, ensembles)), 0, seen)
+		query.Pass = l.tx.Pass
+		backend.Watch(query)
 		select {
 		case <-woken:
 		case <-time.After(time.Until(end)):
@@ -231,7 +233,7 @@ func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
 	r.tx.MayPass = false
 	if !backend.Read(at, &r.tx, op) {
 		finished := make(signal, 1)
-		backend.Submit([]*kv.Request{{Op: op, Slot: at, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+		backend.Submit([]*kv.Request{{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 			op.outcome = outcome
 			op.leader = leader
 			finished.send()

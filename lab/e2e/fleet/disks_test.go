@@ -181,6 +181,7 @@ func (f *fleet) loseTooMany(key string, wiped []*node) {
 	f.awaitOutage(admin.DataLost, wiped...)
 
 	f.tutti("recover", "--accept-data-loss", "--yes")
+	f.reopen()
 	f.play(func() {
 		f.awaitMembers(f.Nodes()...)
 		// A lost peer may have handed out any version near the survivors' last.

@@ -168,6 +168,13 @@ func (f *fleet) tutti(args ...string) {
 	f.t.Logf("%v took %v", args, time.Since(began).Round(time.Millisecond))
 }
 
+// reopen lets clients use what has been given up, and gives the stopped load the cluster's new address.
+func (f *fleet) reopen() {
+	f.t.Helper()
+	f.until(func() error { _, err := f.Admin(f.ctx(), "open"); return err })
+	f.must(f.Redial(f.ctx(), []string{f.status().Address.String()}))
+}
+
 // background starts an operator's command, and returns where its outcome will be.
 func (f *fleet) background(args ...string) <-chan error {
 	ctx, done := f.ctx(), make(chan error, 1)

@@ -131,6 +131,7 @@ func TestDataIsNotGivenUpWhileLostNodesRunBeyondACut(t *testing.T) {
 	devcluster.Kill(most...)
 	f.awaitOutage(admin.DataLost, most...)
 	f.tutti("recover", "--accept-data-loss", "--yes")
+	f.reopen()
 	for key, version := range f.sold {
 		f.expect(key, key, version)
 	}
@@ -174,13 +175,14 @@ func TestKnownW1AnOperatorWhoVouchesFalselyTwiceSplitsTheCluster(t *testing.T) {
 	for _, line := range []string{"recover --lost n2,n3,n4 --yes", "recover --accept-data-loss --yes"} {
 		f.until(func() error {
 			_, err := f.through(few[0], line)
-			if err != nil && strings.Contains(err.Error(), "nothing to give up") && f.status().Available {
+			if err != nil && strings.Contains(err.Error(), "nothing to give up") && f.status().Address.Name.Generation != 0 {
 				return nil // An earlier try has done it.
 			}
 			return err
 		})
 	}
 	devcluster.Kill(most...)
+	f.reopen()
 	var failure error
 	if soldBeyond && f.sellsOn(few, "seat") {
 		failure = errors.New("each side has sold the seat")

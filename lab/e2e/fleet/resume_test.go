@@ -134,7 +134,7 @@ func TestResumingIsOffOnlyWhenEveryNodeHasHeard(t *testing.T) {
 func TestResumeAfterIsRefusedBelowFivePeers(t *testing.T) {
 	t.Parallel()
 	f := &fleet{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: 4})}
-	_, err := f.Admin(f.ctx(), "init", "--resume-after", "1m")
+	_, err := f.Admin(f.ctx(), "init", "--peers", "4", "--resume-after", "1m")
 	f.refused(err, "needs 5 peers")
 	f.must(f.Init(f.ctx()))
 	_, err = f.Admin(f.ctx(), "set", "--resume-after", "1m")

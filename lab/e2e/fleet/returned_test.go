@@ -172,5 +172,6 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 	mount := f.unmount(survivors...)
 	f.awaitOutage(admin.DataLost, survivors...)
 	mount()
+	f.reopen()
 	f.expect(key, key, version)
 }

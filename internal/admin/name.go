@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// unlessMisdirected refuses the calls that are meant for another cluster. Monitors and browsers name none.
+func (s *Server) unlessMisdirected(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		meant, named := rpc.Meant(r)
+		switch n := s.node.Load(); {
+		case !named, n == nil && r.URL.Path == healthPath:
+			next.ServeHTTP(w, r)
+		case n == nil:
+			s.require(auth.Read, s.asMember(http.HandlerFunc(misdirected))).ServeHTTP(w, r)
+		case n.Meta().Cluster.ID != meant.Cluster:
+			misdirected(w, r)
+		case !n.Meta().Name().Continues(meant):
+			rpc.Fail(w, fmt.Errorf("it has not heard that its cluster is now named %s", meant))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+func misdirected(w http.ResponseWriter, _ *http.Request) { rpc.Fail(w, rpc.ErrMisdirected) }
+
+// Given returns the address that the client was made with.
+func (c *Client) Given() address.Cluster { return c.given }
+
+// keepTo has every later call refused by any cluster but the one with this id, unless the client has a name already.
+func (c *Client) keepTo(cluster string) {
+	if id, err := strconv.ParseUint(cluster, 16, 64); err == nil && c.caller.Cluster == 0 {
+		c.caller.Cluster = meta.ClusterID(id)
+	}
+}
+
+// checkUnbroken refuses to read keys under a name from before some were given up.
+func (c *Client) checkUnbroken(present meta.Name) error {
+	if !c.given.Named() || c.given.Name == present {
+		return nil
+	}
+	return rpc.Refuse("data has been given up since the cluster was named %s, so it may lack writes that its backups have. "+
+		"Keep those backups; `tutti status` shows the address under which to make more", c.given.Name)
+}

@@ -1,0 +1,61 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/network/address"
+)
+
+// Open lets clients use the ensembles that a restore or a loss has closed, and returns when they serve.
+func (o Operator) Open(ctx context.Context) error {
+	// Those that are still being founded cannot be opened.
+	status, _ := o.awaitOpenable(ctx, recoveryTimeout)
+	var seen uint32
+	if status != nil {
+		seen = status.Address.Name.Generation
+	}
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Open, Generation: seen})
+	if err != nil {
+		return err
+	}
+	if plan.Closed > 0 {
+		if status != nil {
+			status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
+			o.printOutages(status)
+		}
+		return fmt.Errorf("%s cannot be opened before they have restarted, and any others are open: run this again once they have", count(plan.Closed, "ensemble"))
+	}
+	o.say("The cluster is open to clients.")
+	if status != nil {
+		o.printAddress(status.Address)
+	}
+	o.reportRecovery(ctx)
+	return nil
+}
+
+func isClosed(outage *admin.Outage) bool { return outage.Reason == admin.Closed }
+
+// openable reports whether nothing but `tutti open` keeps any ensemble from serving.
+func openable(s *admin.Status) bool {
+	return !slices.ContainsFunc(s.Unavailable, func(outage *admin.Outage) bool { return !isClosed(outage) })
+}
+
+func (o Operator) awaitOpenable(ctx context.Context, patience time.Duration) (*admin.Status, error) {
+	return o.await(ctx, StatusOptions{Wait: patience, orClosed: true})
+}
+
+func (o Operator) printAddress(a address.Cluster) {
+	o.say("Its address, for gateways, Go clients and tutti's commands:\n  %s", a)
+}
+
+// printHowToOpen follows whatever has closed ensembles.
+func (o Operator) printHowToOpen(a address.Cluster, what string) {
+	o.say(`%s closed to clients, since sales may be missing.
+  1. Put back from your own records what was sold, through: tutti gateway --replay --addr %s
+  2. Stop the gateways and applications, so that they forget what they have seen, and start them with the new address.
+  3. tutti open --addr %[2]s`, what, a)
+}

@@ -1,0 +1,113 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/network/rpc"
+)
+
+// RestoreOptions are the flags of tutti restore.
+type RestoreOptions struct {
+	admin.InitRequest
+	// Given reports whether a flag was given. Any other setting comes from the backup.
+	Given func(flag string) bool
+	// Check has the backup checked, and nothing more.
+	Check bool
+}
+
+// request returns what to create from a backup.
+func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
+	req := o.InitRequest
+	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
+	req.LeastGeneration, req.Restoring = b.LeastGeneration(), b.ID()
+	inherit := func(flag string, setting *time.Duration, saved time.Duration) {
+		if !o.Given(flag) {
+			*setting = saved
+		}
+	}
+	if saved := b.Settings; saved != nil {
+		inherit("lease", &req.Lease, saved.Lease)
+		inherit("heal-after", &req.HealAfter, saved.HealAfter)
+		inherit("resume-after", &req.ResumeAfter, saved.ResumeAfter)
+	}
+	return req
+}
+
+// Restore creates a closed cluster from a backup. Run again, it finishes a restore that was interrupted.
+func (o Operator) Restore(ctx context.Context, dir string, options RestoreOptions) error {
+	b, err := backup.Open(ctx, dir)
+	if err != nil {
+		return err
+	}
+	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), b.Started.Format(time.RFC3339))
+	if options.Check {
+		return nil
+	}
+	if b.Settings == nil {
+		o.say("It is from a release that saved no settings, so --lease, --heal-after and --resume-after are init's defaults unless you have given them.")
+	}
+	cluster, err := o.restoring(ctx, options.request(b))
+	if err != nil {
+		return err
+	}
+	bar := newBar(o, "keys", b.Total().Keys)
+	err = b.Load(ctx, cluster.Ensembles, cluster.Import, bar.show)
+	if bar.end(); err == nil {
+		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
+	}
+	if err != nil {
+		return fmt.Errorf("the restore was cut short, and clients are refused; run the same command again, which goes on with it or says that it had finished (if your link to the nodes is slow, from a machine nearer to them): %w", err)
+	}
+	o.say("Restored. Every key has a new version, above all that the old cluster used.")
+	status, err := o.awaitFounding(ctx)
+	if err == nil {
+		o.printHowToOpen(status.Address, "The cluster is")
+	}
+	return err
+}
+
+// restoring returns the cluster into which a backup is to be loaded, which it creates unless an earlier run has.
+func (o Operator) restoring(ctx context.Context, req admin.InitRequest) (*admin.Transfer, error) {
+	cluster, err := o.Client.Transfer(ctx)
+	switch {
+	case rpc.Refused(err):
+		return nil, err
+	case err != nil:
+		if err := o.create(ctx, req); err != nil {
+			return nil, err
+		}
+		return o.Client.Transfer(ctx)
+	case cluster.Restoring == 0:
+		return nil, fmt.Errorf("these nodes already belong to cluster %s, which may have made sales of its own, so nothing has been changed. "+
+			"If you ran this restore before and it was cut short, it had finished: see \"tutti status\". A restore takes the place of init, on new nodes", cluster.Cluster)
+	case cluster.Restoring != req.Restoring:
+		return nil, errors.New("the cluster is part-way through restoring another backup: finish that, or start again with empty data directories")
+	}
+	return cluster, sameSettings(cluster.Leaders, req)
+}
+
+// sameSettings refuses to go on with a restore whose cluster is not the one that req asks for.
+func sameSettings(cluster *admin.Leaders, req admin.InitRequest) error {
+	var begunWith []string
+	compare := func(flag string, has, asked any) {
+		if has != asked {
+			begunWith = append(begunWith, fmt.Sprintf("--%s %v", flag, has))
+		}
+	}
+	compare("ensembles", cluster.Ensembles, req.Ensembles)
+	compare("peers", cluster.Peers, req.Peers)
+	compare("lease", cluster.Lease, req.Lease)
+	compare("heal-after", cluster.HealAfter, req.HealAfter)
+	compare("resume-after", cluster.ResumeAfter, req.ResumeAfter)
+	if len(begunWith) > 0 {
+		return fmt.Errorf("the cluster that is being restored has other settings, and nothing has been changed. Give %s to go on with it, or restore onto new nodes", strings.Join(begunWith, " "))
+	}
+	return nil
+}

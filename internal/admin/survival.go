@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// zonesToSpareOne is the fewest zones over which peers can be spread so that none has a majority.
+const zonesToSpareOne = 3
+
+// Survival says what further failure every ensemble that has a leader would serve through, the root included.
+type Survival struct {
+	// Nodes is how many may fail, whichever they are. Peers that are down or catching up count as failed already.
+	Nodes int `json:"nodes"`
+	// Zones is how many zones the active nodes are in. Nodes without one count as a zone together.
+	Zones int `json:"zones"`
+	// Vital has the zones that may not fail.
+	Vital []VitalZone `json:"vital_zones,omitempty"`
+	// Crowded has those of them that may not fail even when every peer is well, because of where the peers are.
+	Crowded []VitalZone `json:"crowded_zones,omitempty"`
+	// Lopsided means that one zone has most of an ensemble's peers, although there are zones enough to avoid that.
+	Lopsided bool `json:"lopsided,omitzero"`
+	// Short counts the ensembles, but for the root, that have fewer peers than the cluster's settings ask for.
+	Short int `json:"short,omitzero"`
+}
+
+// VitalZone is a zone without which some ensembles have no majority.
+type VitalZone struct {
+	Zone      string `json:"zone"`
+	Ensembles int    `json:"ensembles"`
+}
+
+func newSurvival(state *meta.State) *Survival {
+	zones := map[string]bool{}
+	for _, n := range state.Nodes() {
+		if n.State == meta.Active {
+			zones[n.Zone] = true
+		}
+	}
+	return &Survival{Nodes: quorum.MaxPeers, Zones: len(zones)}
+}
+
+// add takes account of an ensemble, given the members that it can count on.
+func (s *Survival) add(state *meta.State, v quorum.View, sound quorum.List) {
+	s.Nodes = min(s.Nodes, beyondMajority(v.Old, sound))
+	if v.Joint() {
+		s.Nodes = min(s.Nodes, beyondMajority(v.New, sound))
+	}
+	inZone := map[string]quorum.List{}
+	for _, m := range v.Members() {
+		if n := state.Node(m); n != nil {
+			inZone[n.Zone] = append(inZone[n.Zone], m)
+		}
+	}
+	for zone, members := range inZone {
+		if !majorityOfEach(v, sound.Without(members...)) {
+			s.Vital = countAgainst(s.Vital, zone)
+		}
+		if !majorityOfEach(v, v.Members().Without(members...)) {
+			s.Crowded = countAgainst(s.Crowded, zone)
+		}
+		hasMost := 2*len(only(v.Old, members.Has)) > len(v.Old)
+		s.Lopsided = s.Lopsided || hasMost && s.Zones >= zonesToSpareOne && len(v.Old) > 1
+	}
+}
+
+// beyondMajority returns how many sound members a list has beyond its majority.
+func beyondMajority(list, sound quorum.List) int {
+	return max(len(only(list, sound.Has))-(len(list)/2+1), 0)
+}
+
+func isShort(state *meta.State, v quorum.View) bool { return len(v.Old) < state.Cluster.Peers }
+
+// countAgainst adds an ensemble to a zone's count, in a list that is ordered by zone.
+func countAgainst(zones []VitalZone, zone string) []VitalZone {
+	i, found := slices.BinarySearchFunc(zones, zone, func(v VitalZone, zone string) int { return cmp.Compare(v.Zone, zone) })
+	if !found {
+		zones = slices.Insert(zones, i, VitalZone{Zone: zone})
+	}
+	zones[i].Ensembles++
+	return zones
+}

@@ -1,0 +1,14 @@
+package kv
+
+// Pass is what a client has shown, which decides whether it may use keys whose history has been broken by a
+// restore or a loss. The zero Pass is that of a client that has given no name, as no stock client does.
+type Pass struct {
+	// Named is set if the client has given the cluster's name. Generation is then the latest that the name covers.
+	Named      bool
+	Generation uint32
+	// Early lets an operator in while an ensemble is closed, to put back what is missing.
+	Early bool
+}
+
+// Covers reports whether the pass is good for keys whose history began in a generation.
+func (p Pass) Covers(generation uint32) bool { return !p.Named || generation <= p.Generation }

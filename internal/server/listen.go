@@ -42,10 +42,9 @@ func listen(at address.Address, credentials auth.Node, shares descriptors, log *
 			l.close()
 			return nil, fmt.Errorf("opening the port for %s (a node uses PORT, PORT+1 and PORT+2): %w", port.purpose, err)
 		}
-		if port.limits != nil {
-			socket = admit.Listen(socket, *port.limits, log)
-		}
-		if port.tls != nil {
+		if port.limits == nil {
+			socket = admit.TLS(socket, port.tls)
+		} else if socket = admit.Listen(socket, *port.limits, log); port.tls != nil {
 			socket = tls.NewListener(socket, port.tls)
 		}
 		l.ports = append(l.ports, socket)

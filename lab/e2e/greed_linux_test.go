@@ -261,8 +261,8 @@ func (a arena) epochs(t testing.TB) (sum int) {
 	return sum
 }
 
-func (a arena) peakMegabytes(t testing.TB) float64 {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", a.process.PID()))
+func peakMegabytes(t testing.TB, pid int) float64 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	devtest.Must(t, err)
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	var kilobytes float64
@@ -306,7 +306,7 @@ func BenchmarkGreed(b *testing.B) {
 					b.ReportMetric(0, "ns/op")
 					b.ReportMetric(float64(len(failures)), "failed")
 					b.ReportMetric(float64(a.epochs(b)-before), "elections")
-					b.ReportMetric(a.peakMegabytes(b), "peak-MB")
+					b.ReportMetric(peakMegabytes(b, a.process.PID()), "peak-MB")
 					if len(failures) > 0 {
 						b.Log(failures[0])
 					}
@@ -331,7 +331,7 @@ func BenchmarkMemory(b *testing.B) {
 					_, failures := a.suffer(b, g, 1000, 3*time.Second)
 					b.ReportMetric(0, "ns/op")
 					b.ReportMetric(float64(len(failures)), "failed")
-					b.ReportMetric(a.peakMegabytes(b), "peak-MB")
+					b.ReportMetric(peakMegabytes(b, a.process.PID()), "peak-MB")
 					if len(failures) > 0 {
 						b.Log(failures[0])
 					}

@@ -8,14 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -26,13 +22,6 @@ import (
 
 // shareOneCore confines the arena's nodes to a core, with some programs that never rest.
 func (a arena) shareOneCore(t *testing.T, programs int) {
-	var allowed, one unix.CPUSet
-	devtest.Must(t, unix.SchedGetaffinity(0, &allowed))
-	for core := 0; one.Count() == 0; core++ {
-		if allowed.IsSet(core) {
-			one.Set(core)
-		}
-	}
 	var pids []int
 	for _, n := range a.cluster.Nodes() {
 		pids = append(pids, n.PID())
@@ -44,12 +33,7 @@ func (a arena) shareOneCore(t *testing.T, programs int) {
 		pids = append(pids, busy.Process.Pid)
 	}
 	for _, pid := range pids {
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		devtest.Must(t, err)
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(id, &one) // It may have ended.
-		}
+		confine(t, pid, allowedCores(t)[:1])
 	}
 }
 

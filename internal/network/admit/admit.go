@@ -5,6 +5,8 @@
 // Strangers have a few places, a few bytes and a short time. When the places are full, a newcomer takes one
 // from the source that holds the most: if newcomers were refused instead, holding every place
 // would close the port. Trusted connections have places of their own, which no stranger can take.
+//
+// Listen does all that for the peer and HTTP ports. The clients' port, which has crowds of honest callers, has a Lobby.
 package admit
 
 import (
@@ -12,8 +14,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,18 +47,14 @@ type listener struct {
 	log    *slog.Logger
 
 	mu                 sync.Mutex
-	strangers, trusted places
+	strangers, trusted places[*Conn]
 	warned             time.Time
 }
 
 // Listen returns a listener that keeps l's connections within limits. Its Accept fails only when
 // l is closed.
 func Listen(l net.Listener, limits Limits, log *slog.Logger) net.Listener {
-	return &listener{
-		Listener: l, limits: limits, log: log.With("port", l.Addr().String()),
-		strangers: places{held: map[source]int{}},
-		trusted:   places{held: map[source]int{}},
-	}
+	return &listener{Listener: l, limits: limits, log: log.With("port", l.Addr().String())}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -95,17 +91,17 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) placeStranger(c *Conn) (loser *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.opened = time.Now()
-	if len(l.strangers.conns) >= l.limits.Strangers {
-		loser = l.strangers.firstToGo()
-		holdsMore := l.strangers.held[loser.source] > l.strangers.held[c.source]+1
+	if l.strangers.count >= l.limits.Strangers {
+		first := l.strangers.firstToGo()
+		loser = first.holder
+		holdsMore := l.strangers.held(loser.source) > l.strangers.held(c.source)+1
 		grace := min(longestGrace, time.Duration(l.limits.Strangers)*gracePerPlace)
-		if !holdsMore && c.opened.Sub(loser.opened) < grace {
+		if !holdsMore && time.Since(first.since) < grace {
 			return c
 		}
-		l.strangers.remove(loser)
+		l.strangers.remove(loser.source, loser)
 	}
-	l.strangers.add(c)
+	l.strangers.add(c.source, c)
 	c.deadline = time.AfterFunc(l.limits.Patience, func() { c.Close() })
 	return loser
 }
@@ -114,17 +110,16 @@ func (l *listener) placeStranger(c *Conn) (loser *Conn) {
 func (l *listener) placeTrusted(c *Conn, role auth.Role) (loser *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.in != &l.strangers {
+	if !l.strangers.remove(c.source, c) {
 		return nil
 	}
 	c.deadline.Stop()
-	l.strangers.remove(c)
 	c.source.role = role
-	if len(l.trusted.conns) >= l.limits.Trusted {
-		loser = l.trusted.firstToGo()
-		l.trusted.remove(loser)
+	if l.trusted.count >= l.limits.Trusted {
+		loser = l.trusted.firstToGo().holder
+		l.trusted.remove(loser.source, loser)
 	}
-	l.trusted.add(c)
+	l.trusted.add(c.source, c)
 	return loser
 }
 
@@ -134,9 +129,8 @@ func (l *listener) forget(c *Conn) {
 	if c.deadline != nil {
 		c.deadline.Stop()
 	}
-	if c.in != nil {
-		c.in.remove(c)
-	}
+	l.strangers.remove(c.source, c)
+	l.trusted.remove(c.source, c)
 }
 
 // warn logs seldom, since a stranger decides how often it is called.
@@ -150,55 +144,4 @@ func (l *listener) warn(message string, args ...any) {
 	if due {
 		l.log.Warn(message, args...)
 	}
-}
-
-// source is whose a connection is. Callers at one address are told apart once they have shown different passwords.
-type source struct {
-	address netip.Addr
-	role    auth.Role // under the listener's lock
-}
-
-// places is the connections of one kind, oldest first, and how many each source holds.
-type places struct {
-	conns []*Conn
-	held  map[source]int
-}
-
-func (p *places) add(c *Conn) {
-	c.in = p
-	p.conns = append(p.conns, c)
-	p.held[c.source]++
-}
-
-func (p *places) remove(c *Conn) {
-	c.in = nil
-	i := slices.Index(p.conns, c)
-	p.conns = slices.Delete(p.conns, i, i+1)
-	p.held[c.source]--
-	if p.held[c.source] == 0 {
-		delete(p.held, c.source)
-	}
-}
-
-// modestAdmin is more connections than a backup or a restore has to one node.
-const modestAdmin = 40
-
-// firstToGo returns the oldest connection of the source that holds the most. A modest admin comes after all
-// others, or a crowd with one connection at each address would close those of a backup. But admins at
-// many addresses are spared only up to half of the places in all, or they would close everybody else's.
-func (p *places) firstToGo() *Conn {
-	modest := func(s source) bool { return s.role == auth.Admin && p.held[s] <= modestAdmin }
-	spared := 0
-	for s, held := range p.held {
-		if modest(s) {
-			spared += held
-		}
-	}
-	claim := func(s source) int {
-		if modest(s) && spared <= max(modestAdmin, len(p.conns)/2) {
-			return p.held[s] - len(p.conns)
-		}
-		return p.held[s]
-	}
-	return slices.MaxFunc(p.conns, func(a, b *Conn) int { return claim(a.source) - claim(b.source) })
 }

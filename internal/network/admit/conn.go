@@ -15,16 +15,14 @@ import (
 type Conn struct {
 	net.Conn
 	listener   *listener
-	source     source
-	opened     time.Time
 	closed     context.Context
 	markClosed context.CancelFunc
 	trusted    atomic.Bool
 	// strangerRead counts the bytes that were read before Trust.
 	strangerRead atomic.Int64
 
-	// The listener's lock guards these. in is nil once the connection has lost its place.
-	in       *places
+	// The listener's lock guards these, but for the address, which never changes.
+	source   source
 	deadline *time.Timer
 }
 

@@ -75,7 +75,7 @@ func listen(cfg Config) (l listeners, err error) {
 		if err != nil {
 			return l, fmt.Errorf("opening the port for clients: %w", err)
 		}
-		l.callers = append(l.callers, secure(port, cfg.TLS))
+		l.callers = append(l.callers, admit.TLS(port, cfg.TLS))
 	}
 	if cfg.Socket != "" {
 		socket, err := listenUnix(cfg.Socket)

@@ -156,6 +156,9 @@ func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duratio
 func (c *conn) takeTurn(bytes int) {
 	// perTurn is worth about as much as the calls to the kernel.
 	const perTurn = 256
+	if c.visit != nil {
+		return // A stranger can do very little, and keeps a scarce place until it has logged in.
+	}
 	if queued := c.budget.rota.Wait(c.budget.account, perTurn+bytes); queued > 0 {
 		c.held = c.waited() + queued
 		c.heldUntil = time.Now()

@@ -68,7 +68,7 @@ type conn struct {
 	held, reading time.Duration
 	heldUntil     time.Time
 
-	// visit is nil exactly while the connection has a role.
+	// visit is nil exactly while the connection has a role, and has finished its TLS handshake.
 	visit          *visit
 	wrongPasswords int
 
@@ -206,6 +206,9 @@ func (c *conn) serve() {
 	defer c.budget.account.Close()
 	defer c.budget.end()
 	c.setDeadline()
+	if c.visit != nil {
+		c.visit.shakeHands(c)
+	}
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {

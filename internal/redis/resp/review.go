@@ -38,7 +38,7 @@ func (c *conn) setDeadline() {
 	var deadline time.Time
 	c.activity.scheduled = c.visit == nil && c.holdsMemory()
 	if c.visit != nil {
-		deadline, _ = c.visit.time.Deadline()
+		deadline, _ = c.visit.Context.Deadline()
 	} else if c.activity.scheduled {
 		deadline = time.Now().Add(c.server.reviewInterval())
 	}

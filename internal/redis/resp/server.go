@@ -22,6 +22,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -84,6 +85,7 @@ type Server struct {
 	clockID    string // the backend's incarnation, as clients see it
 	unserved   flags  // commands with any of these are refused
 	resources  *resources
+	lobby      *admit.Lobby
 	scripts    script.Cache
 	turnstiles turnstiles
 	topology   atomic.Pointer[topology]
@@ -100,8 +102,7 @@ type Server struct {
 	conns       map[*conn]struct{}
 	evicted     map[*conn]struct{} // those of conns that have lost their places, and are about to end
 	byAddress   map[netip.Addr]held
-	tunnelled   int // the sum of that part of byAddress
-	strangers   strangers
+	tunnelled   int   // the sum of that part of byAddress
 	tunnels     int   // open or being opened
 	past        Stats // of everything but the open connections
 	recent      Stats
@@ -131,6 +132,7 @@ func NewServer(c Config) *Server {
 		s.unserved = nodesOnly
 	}
 	s.resources = newResources(c)
+	s.lobby = admit.NewLobby(c.Patience)
 	s.turnstiles.ledger = c.Ledger
 	return s
 }
@@ -183,12 +185,16 @@ func (s *Server) admit(socket net.Conn) {
 	for {
 		s.mu.Lock()
 		full := s.placesTaken() >= s.MaxConnections
-		var stranger *visit
-		if full || s.strangers.count >= maxStrangers {
-			stranger = s.strangers.firstToGo()
+		if full && !s.closing.Load() {
+			s.mu.Unlock()
+			if s.lobby.MakeRoom() {
+				continue
+			}
+			s.mu.Lock()
+			full = s.placesTaken() >= s.MaxConnections
 		}
 		var hoarded *conn
-		if full && stranger == nil {
+		if full {
 			hoarded = s.hoardedPlace(auth.Source(socket.RemoteAddr().String()))
 		}
 		switch {
@@ -196,14 +202,6 @@ func (s *Server) admit(socket net.Conn) {
 			s.mu.Unlock()
 			s.reject(socket, "-TRYAGAIN this node is shutting down\r\n")
 			return
-		case stranger != nil && time.Since(stranger.began) < strangerGrace:
-			s.mu.Unlock()
-			time.Sleep(time.Millisecond)
-		case stranger != nil:
-			s.strangers.remove(stranger)
-			s.takePlace(stranger.conn)
-			s.mu.Unlock()
-			stranger.conn.cutOff()
 		case hoarded != nil:
 			s.takePlace(hoarded)
 			s.mu.Unlock()
@@ -251,8 +249,10 @@ func (s *Server) count(c *conn, places int) {
 // takePlace frees the place of a connection that is about to be ended. Its address must not pay for it
 // again meanwhile. It is called with mu held.
 func (s *Server) takePlace(c *conn) {
-	s.count(c, -1)
-	s.evicted[c] = struct{}{}
+	if _, open := s.conns[c]; open {
+		s.count(c, -1)
+		s.evicted[c] = struct{}{}
+	}
 }
 
 // hoardedPlace returns a connection of another client that may have most of the places, or nil. A newcomer
@@ -293,16 +293,16 @@ func (s *Server) start(socket net.Conn) {
 	c := newConn(s, socket, s.past.Accepted)
 	s.conns[c] = struct{}{}
 	s.count(c, 1)
-	if c.role == auth.None {
-		c.visit = s.strangers.add(c)
+	if _, secure := socket.(*tls.Conn); secure || c.role == auth.None {
+		c.visit = newVisit(c)
 	}
 	s.running.Go(func() {
 		c.serve()
+		if c.visit != nil {
+			c.visit.Leave(false)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if c.visit != nil {
-			s.strangers.remove(c.visit)
-		}
 		s.count(c, -1)
 		delete(s.evicted, c)
 		delete(s.conns, c)

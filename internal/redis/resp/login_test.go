@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -112,18 +111,5 @@ func TestStrangersCannotKeepMembersOut(t *testing.T) {
 	f.dial().expect("ERR max number of clients reached")
 	for _, c := range members {
 		c.script("PING => PONG")
-	}
-}
-
-func TestTheBusiestSourceLosesItsOldestStranger(t *testing.T) {
-	at := func(second int64) *visit { return &visit{began: time.Unix(second, 0)} }
-	flood := []*visit{at(2), at(5)}
-	s := strangers{bySource: map[netip.Addr][]*visit{
-		netip.MustParseAddr("10.0.0.1"): {at(1)},
-		netip.MustParseAddr("10.0.0.2"): flood,
-		netip.MustParseAddr("10.0.0.3"): {at(3), at(4)},
-	}}
-	if got := s.firstToGo(); got != flood[0] {
-		t.Errorf("the one that began at %v goes first", got.began.Unix())
 	}
 }

@@ -123,7 +123,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	var err error
 	if o.SameCluster != nil {
 		c.home = o.SameCluster.home
-	} else if c.home, err = newHome(o.Addrs); err != nil {
+	} else if c.home, err = newHome(ctx, o.Addrs); err != nil {
 		return nil, err
 	}
 	c.life, c.end = context.WithCancel(context.Background())

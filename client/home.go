@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,10 +24,10 @@ type home struct {
 	members map[string]bool
 }
 
-func newHome(addrs []string) (*home, error) {
+func newHome(ctx context.Context, addrs []string) (*home, error) {
 	given, err := address.ParseCluster(addrs...)
 	if err == nil {
-		err = given.CheckName()
+		err = given.CheckName(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("tutti: %w", err)

@@ -81,7 +81,7 @@ func TestDialSaysWhyItHasNoCluster(t *testing.T) {
 		f.handOver(1, 2)
 		f.nodes[0].kill()
 		for addr, want := range map[string]string{
-			"n1,n2":            "needs the cluster's name",
+			"192.0.2.1":        "needs the cluster's name",
 			ours + "@n1,n2":    "wrong cluster",
 			ours + "@n0,n1,n2": "wrong cluster",
 		} {

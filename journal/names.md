@@ -47,6 +47,7 @@ The name also goes before the password. A stranger's `WRONGPASS` used to need a 
 - A refused slot was first to end a watch with `ErrNewCluster`. The documents told programs to watch again on that error, which would now loop for ever. It is `ErrRenamed`, and nothing returns the other.
 - The Go client ends such a call at once, and the gateway sends again whatever ends with `CLUSTERDOWN`, without a pause. It would have spun for 1.4 s on each command, so the gateway knows the error too.
 - The first test of swapped addresses expected no answer at all from a swapped node. The client took a tunnel, and got the right one.
+- Loopback first meant a literal address or `localhost`, as it does for listening. Local clusters with host names of their own, as tests of DNS and TLS need, were then refused. Hosts are now resolved, and one that cannot be counts as remote.
 - Refusing every command without a name left no way to learn it after an upgrade. `status` shows it, and fails.
 
 ## What a cluster survives

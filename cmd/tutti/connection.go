@@ -37,7 +37,7 @@ func (c *connection) credentials() (auth.Client, error) { return auth.LoadClient
 // operatorCommand gives cmd the flags of a connection, and has it run with a client of that cluster.
 func operatorCommand(cmd *cobra.Command, run operation) *cobra.Command {
 	return namelessCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error {
-		if err := o.Client.Given().CheckName(); err != nil {
+		if err := o.Client.Given().CheckName(ctx); err != nil {
 			return err
 		}
 		return run(ctx, o, args)

@@ -45,8 +45,8 @@ func TestNoCommandActsOnAClusterOfAnotherName(t *testing.T) {
 func TestTheNameIsRequiredBeyondLoopback(t *testing.T) {
 	t.Parallel()
 	for _, line := range []string{"backup unused", "drain n0", "open", "gateway", "bench"} {
-		out, err := exec.Command(devtest.Binary(t), append(strings.Fields(line), "--addr", "n1.invalid,n2.invalid")...).CombinedOutput()
-		if err == nil || !strings.Contains(string(out), "`tutti status --addr n1.invalid:7379,n2.invalid:7379`") {
+		out, err := exec.Command(devtest.Binary(t), append(strings.Fields(line), "--addr", "192.0.2.1,192.0.2.2")...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "`tutti status --addr 192.0.2.1:7379,192.0.2.2:7379`") {
 			t.Errorf("tutti %s: %v\n%s", line, err, out)
 		}
 	}

@@ -35,7 +35,7 @@ type StatusOptions struct {
 // Status prints the state of the cluster, and fails unless that is good enough.
 func (o Operator) Status(ctx context.Context, options StatusOptions) error {
 	// This is how a name is looked up, so without one it still shows what answers. It cannot vouch for that.
-	unnamed := o.Client.Given().CheckName()
+	unnamed := o.Client.Given().CheckName(ctx)
 	if unnamed != nil {
 		options.Wait = 0
 	}

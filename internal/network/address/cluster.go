@@ -2,6 +2,7 @@ package address
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -92,8 +93,15 @@ func (c Cluster) Named() bool { return c.Name != meta.Name{} }
 
 // CheckName returns an error if the address lacks a name and leads beyond this machine. On it, whoever types the
 // address has started the cluster that answers there.
-func (c Cluster) CheckName() error {
-	remote := func(a Address) bool { return !Loopback(a.Host) && !a.Wildcard() }
+func (c Cluster) CheckName(ctx context.Context) error {
+	remote := func(a Address) bool {
+		if a.Wildcard() || Loopback(a.Host) {
+			return false
+		}
+		// A host that cannot be found now may turn out to be anywhere.
+		ips, err := net.DefaultResolver.LookupHost(ctx, a.Host)
+		return err != nil || slices.ContainsFunc(ips, func(ip string) bool { return !Loopback(ip) })
+	}
 	if c.Named() || !slices.ContainsFunc(c.Nodes, remote) {
 		return nil
 	}

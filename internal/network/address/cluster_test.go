@@ -41,12 +41,12 @@ func TestParseClusterTakesWhatPeopleType(t *testing.T) {
 
 func TestTheNameMayBeLeftOutOnlyOnThisMachine(t *testing.T) {
 	for text, allowed := range map[string]bool{
-		"127.0.0.1,LOCALHOST,[::1]": true, "0.0.0.0:7379": true, "5f3a9c0e71b2d486@10.0.0.1": true,
-		"10.0.0.1": false, "127.0.0.1,n2.example.com": false,
+		"127.0.0.1,LOCALHOST,[::1]": true, "0.0.0.0:7379": true, "5f3a9c0e71b2d486@192.0.2.1": true,
+		"192.0.2.1": false, "127.0.0.1,192.0.2.1": false,
 	} {
 		c, err := ParseCluster(text)
-		if err != nil || (c.CheckName() == nil) != allowed {
-			t.Errorf("%s: %v, %v", text, err, c.CheckName())
+		if err != nil || (c.CheckName(t.Context()) == nil) != allowed {
+			t.Errorf("%s: %v, %v", text, err, c.CheckName(t.Context()))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ var httpLimits = admit.Limits{Strangers: 32, Trusted: 32, Patience: 10 * time.Se
 func (cfg Config) check() error {
 	cluster, err := address.ParseCluster(cfg.Addrs...)
 	if err == nil {
-		err = cluster.CheckName()
+		err = cluster.CheckName(context.Background())
 	}
 	if err != nil {
 		return refusal("--addr: %v", err)

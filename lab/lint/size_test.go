@@ -21,7 +21,7 @@ var (
 		"resp.conn": 70,
 	}
 	fieldCeilings = map[string]int{
-		"ensemble.Env":        48,
+		"ensemble.Env":        47,
 		"ensemble.leadership": 27,
 
 		"onsale.Config": 26,

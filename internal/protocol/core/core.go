@@ -162,7 +162,6 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.env = ensemble.Env{
 		Effects: (*effects)(c), Self: cfg.Self, Boot: cfg.Boot, Instant: ensemble.Instant{Now: now, Mileage: image.mileage}, Clock: cfg.Clock.Now, RoughTime: c.roughTime,
 		Lost:    image.lost,
-		Cluster: uint64(state.Cluster.ID),
 		Leases:  lease.New(cfg.Boot, state.Cluster.Lease, now),
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},

@@ -77,8 +77,6 @@ type Env struct {
 	Self   quorum.NodeID
 	Boot   quorum.Boot
 	Leases *lease.Table
-	// Cluster is the id of the cluster.
-	Cluster uint64
 
 	// Instant is when the current event began.
 	Instant

@@ -102,7 +102,7 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (l *leadership) basis(at Instant) kv.Basis {
 	p := l.peer
-	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Cluster: p.env.Cluster, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
+	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon}
 }
 

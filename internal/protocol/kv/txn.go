@@ -14,8 +14,6 @@ type Basis struct {
 	Keys *Table
 	// Erasures dates the absence of keys.
 	Erasures *Erasures
-	// Cluster is the id of the cluster.
-	Cluster uint64
 	// Epoch is the number of the leader's epoch.
 	Epoch uint64
 	// Settled is set if every write so far is committed.
@@ -155,10 +153,7 @@ func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 
 // Stamp returns a number that differs between two transactions if the key was written
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
-// It differs between clusters too, since a gateway keeps it, and a new cluster's versions start afresh.
-func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key) ^ Seq(tx.basis.Cluster) }
-
-func (tx *Txn) stamp(key []byte) Seq {
+func (tx *Txn) Stamp(key []byte) Seq {
 	if e, ok := tx.Get(key); ok {
 		return e.Version
 	}

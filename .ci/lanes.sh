@@ -97,7 +97,7 @@ fail() {
 	exit 1
 }
 
-# offline COMMAND... runs it in a network namespace of its own.
+# offline COMMAND... runs it in a network namespace of its own. It needs ip, and the modules that download fetches.
 offline() { GOPROXY=off unshare --net sh -c 'ip link set lo up && exec "$@"' - "$@"; }
 
 # tests go test ... runs that offline and uncached, and keeps its events for lab/verdict.
@@ -111,8 +111,6 @@ debian() {
 	command -v "$1" >/dev/null || DEBIAN_FRONTEND=noninteractive flock "$scratch/apt" sh -c 'apt-get update -qq && apt-get install -y -qq "$@"' - "${@:2}"
 }
 
-# download fetches what offline needs.
 download() {
-	debian ip iproute2
 	for module in "${modules[@]}"; do go mod download -C "$module"; done
 }

@@ -127,7 +127,10 @@ func (c *Call) CompareAndDelete(items ...Item) {
 }
 
 // Do makes c any other command, like [Client.Do].
-func (c *Call) Do(args ...string) {
+func (c *Call) Do(args ...string) { c.doAt(nil, args) }
+
+// doAt makes c a command for one node or, if that is nil, for the leader of its keys.
+func (c *Call) doAt(at *node, args []string) {
 	if len(args) == 0 {
 		c.describe(kindOther, false, "")
 		return
@@ -158,6 +161,12 @@ func (c *Call) Do(args ...string) {
 		return
 	}
 	c.describe(kindOther, write, args[0])
+	c.pinned = at
+	if at == nil && concernsOneNode(args) {
+		c.invalid = fmt.Errorf("%s would answer for one node, and not for the cluster: name the node with Client.DoAt, "+
+			"or send SCAN and DBSIZE to a gateway, where they cover all keys", strings.ToUpper(args[0]))
+		return
+	}
 	c.slot = 0
 	if key < len(args) {
 		c.slot = slot.Of(args[key])
@@ -165,6 +174,18 @@ func (c *Call) Do(args ...string) {
 	for _, arg := range args[1:] {
 		addArg(c, arg)
 	}
+}
+
+// concernsOneNode reports whether a command's reply or effect depends on the node that gets it. SCRIPT LOAD gives
+// the same digest everywhere, and a node that lacks the script says so.
+func concernsOneNode(args []string) bool {
+	switch strings.ToUpper(args[0]) {
+	case "SCAN", "DBSIZE", "INFO":
+		return true
+	case "SCRIPT":
+		return len(args) > 1 && !strings.EqualFold(args[1], "LOAD")
+	}
+	return false
 }
 
 func (c *Call) describe(k kind, write bool, name string) {

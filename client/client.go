@@ -206,6 +206,7 @@ func (c *Client) CompareAndDelete(ctx context.Context, items ...Item) error {
 // Do runs any other command, such as Do(ctx, "INCR", "sold"), on the leader of its keys and
 // with the same guarantees. The reply is nil, an int64, a string or a []any of these. Commands
 // that change the state of a connection, such as MULTI, are rejected: connections are shared.
+// So are SCAN, DBSIZE, INFO and all of SCRIPT but LOAD, which would answer for one node only.
 func (c *Client) Do(ctx context.Context, args ...string) (any, error) {
 	return c.do(ctx, nil, args)
 }
@@ -217,8 +218,7 @@ func (c *Client) DoAt(ctx context.Context, addr string, args ...string) (any, er
 
 func (c *Client) do(ctx context.Context, at *node, args []string) (any, error) {
 	w := c.waiter()
-	w.Do(args...)
-	w.pinned = at
+	w.doAt(at, args)
 	if err := c.wait(ctx, w); err != nil {
 		return nil, err
 	}

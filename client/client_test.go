@@ -89,6 +89,23 @@ func TestDo(t *testing.T) {
 	})
 }
 
+func TestOneNodesAnswerNeverPassesForTheClusters(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		for _, command := range []string{"SCAN 0", "DBSIZE", "INFO", "SCRIPT exists abc", "SCRIPT FLUSH"} {
+			args := strings.Fields(command)
+			for _, n := range f.nodes {
+				n.on(args[0], func() string { return ":7\r\n" })
+			}
+			_, err := c.Do(t.Context(), args...)
+			expect(t, err, ErrNotApplied)
+			if reply, err := c.DoAt(t.Context(), f.nodes[1].addr, args...); reply != int64(7) {
+				t.Errorf("%s at one node gave %v, %v", command, reply, err)
+			}
+		}
+	})
+}
+
 func TestRepliesSplitAnywhere(t *testing.T) {
 	want := []string{"*2\r\n$4\r\na\r\nb\r\n:-12\r\n", "-ERR no\r\n", "$-1\r\n", "*0\r\n", "$0\r\n\r\n", "+\r\n"}
 	r := replyReader{from: iotest.OneByteReader(strings.NewReader(strings.Join(want, "") + "HTTP"))}

@@ -57,20 +57,29 @@ func describeCommands(out *wire.Output, args command.Args, screensWatch bool) *w
 }
 
 func (h *handler) describe(out *wire.Output, screensWatch bool) {
+	walksKeys := h.Name == "scan" || h.Name == "dbsize"
 	flags := []string{"fast"}
+	if h.flags&lua != 0 || h.Name == "scan" {
+		flags = []string{}
+	}
 	switch {
+	case h.Writes && h.flags&lua != 0: // Whether a script writes is known only when it runs.
 	case h.Writes:
 		flags = append(flags, "write")
-	case h.Keys.First > 0 && h.run == nil:
+	case h.Keys.First > 0 && h.run == nil || walksKeys:
 		flags = append(flags, "readonly")
 	case h.flags&public != 0:
 		flags = append(flags, "no_auth")
 	}
-	if h.Keys.Counted || screensWatch && h.Name == "watch" {
+	keys := h.Keys
+	if keys.Counted || screensWatch && h.Name == "watch" {
 		flags = append(flags, "movablekeys")
 	}
+	if keys.Counted {
+		keys = command.Keys{} // Fixed positions cannot describe them.
+	}
 	none := []string{}
-	writeArray(out, h.Name, h.Arity, flags, h.Keys.First, h.Keys.Last, h.Keys.Step, none, none, none, none)
+	writeArray(out, h.Name, h.Arity, flags, keys.First, keys.Last, keys.Step, none, none, none, none)
 }
 
 func commandKeys(out *wire.Output, args command.Args) *wire.Error {

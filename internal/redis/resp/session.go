@@ -18,6 +18,9 @@ const maxClientName = 256
 
 var errWrongPass = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
 
+// errNoPasswords begins with Redis's words, which libraries look for.
+var errNoPasswords = wire.Errorf(wire.Err, "AUTH <password> called without any password configured for the default user. This cluster checks no passwords, so give it none")
+
 func (c *conn) hello(args command.Args) *wire.Error {
 	resp3 := c.resp3
 	if len(args) > 1 {
@@ -64,10 +67,12 @@ func (c *conn) helloOptions(options command.Args) (err *wire.Error) {
 
 func (c *conn) auth(args command.Args) *wire.Error {
 	var err *wire.Error
-	switch len(args) {
-	case 2:
+	switch {
+	case len(args) == 2 && !c.server.checksPasswords():
+		err = errNoPasswords
+	case len(args) == 2:
 		err = c.login("default", string(args[1]))
-	case 3:
+	case len(args) == 3:
 		err = c.login(string(args[1]), string(args[2]))
 	default:
 		err = command.ErrSyntax

@@ -147,7 +147,7 @@ func (t *topology) writeShards(out *wire.Output) {
 		}
 		health := "online"
 		if m.Down {
-			health = "failed"
+			health = "fail"
 		}
 		writeMap(out, "slots", func() { writeArray(out, slots...) }, "nodes", func() {
 			out.Array(1)

@@ -36,6 +36,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [client-protocol](client-protocol.md), [client-deadlines](client-deadlines.md) | why Redis's protocol; timeouts that are final |
 | [hang-ups](hang-ups.md), [client-limits](client-limits.md) | writes whose senders have gone, and whose clock a deadline is on; what one client can take |
 | [gateway](gateway.md), [gateway-speed](gateway-speed.md) | order, watches and large replies through a proxy; what it costs, and packets that grow with the load |
+| [kept-watches](kept-watches.md), [loud-outages](loud-outages.md) | ten libraries and their `WATCH`; an error that phpredis took for an absent key |
+| [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
 | [client-paths](client-paths.md) | tunnels round a cut; finding new leaders; the backlog of an outage |
 | [the-wait](the-wait.md) | checkpoints that were not paced, a heap collected too often, and a gap between frames that follows the queues |
 | [write-cost](write-cost.md) | where a tenth of the peak of writes went; handovers in a new cluster |

@@ -1,5 +1,7 @@
 # R16: a watch that ioredis leaves on a node spoils later commands (open)
 
+ioredis is [now refused](kept-watches.md) at its defaults. Only the second fault remains, for a client named `keeps-watch`.
+
 ## How it showed
 
 An independent tester ran ioredis's cluster client straight on the nodes, and found two faults. 47501fc has both, and a Redis 7 cluster has neither. A gateway is not affected, since it is one node that never redirects.
@@ -29,7 +31,7 @@ So each remedy that we considered breaks something that matters more. None was b
 | Let a `WATCH` of another slot replace the old one | A client that watches both keys would be guarded by only one. |
 | Accept that `WATCH`, and have `EXEC` reply null | The transaction still fails. And a program that really watches two slots would try again for ever, with no error to say why. |
 
-[The documents](../docs/clients.md#watch-and-ioredis) now say how to avoid both. That is advice, and not a fix.
+[The documents](../docs/clients.md#watch) now say how to avoid both. That is advice, and not a fix.
 
 ## Tests
 

@@ -19,6 +19,8 @@ It also needs a script or a new option for every hold. A version needs no clock.
 
 ## A stock client's own timeout cannot be made final
 
+That is so while the network delays its hang-up. [Once that has reached a gateway](orphans.md), the timeout is final.
+
 The other half of this bug is that a stock client can time out, read that its write has not applied, and see it apply later, if its hang-up is delayed together with its request.
 
 Take two runs. In both, a client sends `SET k v`, the network holds the bytes for two seconds, and meanwhile somebody reads `k` on another connection. In the first run the reader is the writer, which has given up.

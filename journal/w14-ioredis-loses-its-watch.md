@@ -1,5 +1,7 @@
 # W14: ioredis sent a transaction without its WATCH
 
+This design has been replaced by [a refusal of `WATCH`](kept-watches.md), and most of the tests that it names went with it.
+
 ## How it showed
 
 Two fans each sent `WATCH seat`, `GET seat` and `MULTI` … `EXEC` through ioredis, and both were told that they had bought it. That took only a graceful restart of the gateway, or `tutti prefer`

@@ -25,4 +25,6 @@ No node can prevent it. Take two runs, in which a node redirects `SET k 1`, beco
 In the second the client has followed the redirect, has had its `OK`, and has come back with a new write. The node gets the same bytes at the same times. Nor can the other node tell it, since a request has no id, and a `SET k 1` there may be anybody's.
 If it runs the write, the first run goes wrong. If it redirects or refuses it, it must do so for as long as a packet can be late, and a client that keeps its connections never reaches the leader. If it closes the connection, libraries [send writes again](w07-pipelines-sent-again.md) that may have applied.
 
-Redirecting all that had been *read* before the first redirect would make it rarer. That was not built: it leaves this case, and those commands can still part at the next node if the leader changes again.
+**The narrowing.** All that a node has *read* before a redirect cannot be an answer to it, so it now goes the same way, even if the node has become the leader meanwhile (`resp/detours.go`).
+A refusal for want of a majority binds the rest too, since it may be put to the client as a redirect. `resp.TestAllThatWasReadBeforeARedirectIsRedirectedAlike` fails without it.
+That leaves the case above, and commands can still part at the next node if the leader changes again. Binding all that is waiting in the socket as well was rejected on paper: a client that never pauses would never be served.

@@ -40,7 +40,7 @@ const (
 	Refused
 	// NotApplied means that the operation failed, had no effect and never will.
 	NotApplied
-	// Unknown means that a write applied or did not, and that any later read tells which.
+	// Unknown means that a write applied or did not, and that it never applies after a later read.
 	Unknown
 	// Unsettled means that a write may apply even later, as after a stock client's timeout.
 	Unsettled

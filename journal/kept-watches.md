@@ -1,0 +1,59 @@
+# WATCH only for clients that keep it
+
+## The problem
+
+[W14](w14-ioredis-loses-its-watch.md) was thought to be a fault of ioredis, in three narrow ways. Earlier measurements then found two callers of one ioredis or node-redis client both buying a seat with no fault at all,
+and four more cluster clients doing so across a planned handover. So we wrote one test for ten libraries, plain and cluster, at a gateway and at the nodes. It has Ann watch and read a seat, something happen,
+Bob buy the seat, and Ann try to. Against the old server, 20 of the 28 pairs of library and setting that have transactions sold the seat twice:
+
+| Library | Two callers of one client | Reconnection, or a gateway's restart | Handover |
+|---|---|---|---|
+| go-redis, rueidis with `Dedicated`, plain redis-py 4 and 7 | safe | safe | safe |
+| redis-py 7, cluster | safe | **twice** | **twice** |
+| ioredis 5 and 6, node-redis, valkey-glide, redis-rb | **twice** | **twice** | **twice** |
+| phpredis | **twice**, if a program interleaves them | safe | **twice** |
+
+```sh
+.ci/install-clients
+go test -tags clients ./lab/clients -run NoLibrarySells
+```
+
+The server that gets a transaction without its `WATCH` cannot know that one was lost. The old journal argued from that to "cannot be fixed". But the server that gets the `WATCH` can refuse it.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Notices of maintenance, and redirects held back for 5 s, for ioredis | The table above. Deleted |
+| Refuse the libraries that are known to be bad | Not built: phpredis, redis-rb 4 and redis-py 4 send no name, and the next library would be unsafe until we had heard of it |
+| Hold back every redirect for a watched slot | Kept, without the timer. It does nothing for shared or broken connections, or when another caller makes the library reload its map |
+| Accept go-redis and redis-py by name, and others by declaration | redis-py's cluster client still sold twice, in 3 stories at the nodes and 5 at a gateway |
+| The same, with two rules for that client | None of the 28 sells twice, at its defaults or with the remedy. Chosen |
+
+## Wrong guesses
+
+**That redis-py 7 is safe by its name.** Its cluster client answers a broken connection by sending `MULTI` … `EXEC` again on a new one, and its handshake is byte for byte that of the plain client.
+The plain client's `pipeline()` is an unwatched transaction by default, so those cannot be aborted everywhere. Two facts separate the clients:
+
+- Only a cluster client has any use for a node. There redis-py may watch, and is held to it: a transaction without a watch is aborted. That breaks its honest unwatched transactions on the nodes, loudly.
+- Only the cluster client reads `COMMAND`. A gateway tells redis-py that `WATCH` has movable keys, so that client asks `COMMAND GETKEYS` before each, and is refused there. It needs no state, so it outlasts a restart.
+
+Refusing in the second way on the nodes too would be one rule fewer, and would spare unwatched transactions. We chose to let the library's `WATCH` work where a cluster client belongs.
+
+**That any error refuses a `WATCH`.** phpredis's cluster client returns true from `watch()` whatever the reply, unless that begins with `CLUSTERDOWN`. So it gets [the same prefix as for an outage](loud-outages.md).
+
+**That "name the connection" is safe advice.** It had three holes.
+
+- A name sent by hand is gone after a reconnection, and the new connection is held to nothing. A library's own option sends the name in its handshake, so a name that comes after the handshake is refused.
+  That cannot be seen in a library that does not name itself.
+- With ioredis's `multi({ pipeline: false })`, a reconnection sends the queued writes bare, with no `EXEC` to abort. So a named connection takes no write outside a transaction.
+- Callers who share a connection can all overlook their refusals, as in a pipeline, whose errors are only values. Aborting just the next `EXEC` would let the others through, so refusals are counted.
+
+rueidis was safe in every story, and is refused all the same. Its shared client offers the same `Watch()` as its dedicated one, and the server cannot tell which was used.
+
+## What remains
+
+A program can declare a connection its own and share it. Ann and Bob watch, Ann buys, Cy watches, and Bob's `EXEC` passes under Cy's watch. Refusing a second `WATCH` on a named connection would show that up,
+but also every program that watches keys one at a time, so it was not built. [R16](r16-watches-left-on-a-node.md)'s silent half is gone, since ioredis is now refused or checks every `EXEC`. Its `CROSSSLOT` remains, for a named cluster client.
+
+phpredis 5.3.7 crashed, with a segmentation fault, when it was redirected to a node that was not in its map. The test's two nodes therefore swap two ensembles, so that both are always in the map.

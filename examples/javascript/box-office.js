@@ -31,7 +31,10 @@ async function outcome(request) {
 /** Sells the seats of one block, whose name has a {hash tag}. After an error, repeat the step. */
 export class BoxOffice {
   constructor(address, block, rows, rowSeats) {
-    Object.assign(this, { block, rows, rowSeats });
+    this.block = block;
+    this.rows = rows;
+    this.rowSeats = rowSeats;
+    /** @type {Redis & { holdBest?: (...args: (string | number)[]) => Promise<number[] | null> }} */
     this.tutti = new Redis(address, { scripts: { holdBest: { lua: BEST } } });
   }
 
@@ -57,7 +60,7 @@ export class BoxOffice {
     const { block, rows, rowSeats } = this;
     const opened = await this.#open(order);
     // This version tells the script which searches, made for other fans, are recent enough to answer this one.
-    const [[, searched]] = await this.tutti.call("CAS.GET", block);
+    const [[, searched]] = await this.#read([block]);
     const ask = () => this.tutti.holdBest(2, block, this.#orderKey(order), rows, rowSeats, count, `hold:${order}`, HOLD_MS, searched, opened);
     let [best, failure] = await outcome(ask());
     if (!best && opened && !(await this.#close(order, opened, failure))) best = await ask(); // Another copy of the request may just have found seats.
@@ -121,12 +124,17 @@ export class BoxOffice {
   }
 
   #swap(seats, version, value, ...more) {
-    return this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...more);
+    return /** @type {Promise<number | null>} */ (this.tutti.call("CAS.SET", ...seats.flatMap((seat) => [seat, version, value]), ...more));
+  }
+
+  /** @param {string[]} keys */
+  #read(keys) {
+    return /** @type {Promise<[value: string | null, version: number][]>} */ (this.tutti.call("CAS.GET", ...keys));
   }
 
   /** What refused a step may be another copy of it. Then every seat has its value, from one write. */
   async #find(seats, value) {
-    const found = await this.tutti.call("CAS.GET", ...seats);
+    const found = await this.#read(seats);
     const [[, current]] = found;
     return found.every((seat) => seat[0] === value && seat[1] === current) ? current : null;
   }

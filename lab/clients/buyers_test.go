@@ -63,6 +63,9 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 		case "get":
 			return valueOrNil(tx.Get(ctx, key).Result())
 		case "buy":
+			if tx == nil {
+				return false, nil // Watch has not called the function.
+			}
 			_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Set(ctx, key, fan, 0).Err() })
 			return err == nil, err
 		}

@@ -1,13 +1,16 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -81,6 +84,14 @@ func (s *stall) replaceGateway() {
 		path.snap() // A watch would prolong the stop.
 		g.Stop()
 	})
+	// On a busy machine its first command may run out of time.
+	probe := dialRaw(s.t, g.Addrs()[0])
+	devtest.Must(s.t, devcluster.Until(devtest.Context(s.t), time.Millisecond, func() error {
+		if reply := probe.do(s.t, "EXISTS", "f")[0]; reply != ":0" {
+			return errors.New(reply)
+		}
+		return nil
+	}))
 	path.to.Store(&g.Addrs()[0])
 	path.snap()
 }

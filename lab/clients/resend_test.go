@@ -98,7 +98,7 @@ func startStubs(t *testing.T, count int) []*stubNode {
 
 // stateOf returns the metadata of a cluster in which all the nodes are peers of each ensemble.
 func stateOf(nodes []*stubNode, ensembles int) *meta.State {
-	records := []meta.Record{&meta.Cluster{Ensembles: ensembles}}
+	records := []meta.Record{&meta.Cluster{ID: 1, Ensembles: ensembles}}
 	var view quorum.View
 	for _, n := range nodes {
 		view.Old = append(view.Old, n.id)

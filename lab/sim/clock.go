@@ -29,8 +29,8 @@ type clock struct {
 	step, bias time.Duration
 	// steadyDrift is -1 or 1: the steady clock is as slow, or as fast, as it may be.
 	steadyDrift time.Duration
-	// stalled is how long the oscillator has stood still.
-	stalled time.Duration
+	// The oscillator stands still while the steady clock goes from stopsAt to resumesAt, and has for stoodBefore until then.
+	stopsAt, resumesAt, stoodBefore time.Duration
 	// interrupt, if set, happens once, between the next reading of the clock and its use.
 	interrupt func()
 }
@@ -53,8 +53,19 @@ func (c *clock) Now() mono.Time {
 
 func (c *clock) steady() time.Duration { return c.w.now + c.w.now*c.steadyDrift/(mono.DriftDivisor+1) }
 
+func (c *clock) stood() time.Duration {
+	return c.stoodBefore + min(c.steady(), c.resumesAt) - c.stopsAt
+}
+
+// suspend pauses a node, and stops its oscillator meanwhile. Its other clocks count on, as a real node's do.
+func (n *node) suspend(d time.Duration) {
+	c := &n.clock
+	c.stoodBefore, c.stopsAt, c.resumesAt = c.stood(), c.steady(), c.steady()+d
+	n.pause(d)
+}
+
 // oscillator trails the steady clock by anything up to the most that it may.
-func (c *clock) oscillator() time.Duration { return (c.steady() - c.stalled).Truncate(mono.Trail) }
+func (c *clock) oscillator() time.Duration { return (c.steady() - c.stood()).Truncate(mono.Trail) }
 
 // Awake implements core.Clock.
 func (c *clock) Awake() (mono.Time, time.Duration) {

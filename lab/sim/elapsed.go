@@ -28,9 +28,10 @@ type timekeeping struct {
 	// ends has the true time at which each duration that has been stamped is up.
 	ends map[kv.Timer]time.Duration
 	// lag is true time less the reading of the last leader to serve, in epoch.
-	epoch quorum.Epoch
-	lag   time.Duration
-	// lost is all the time that changes of leader have cost the clock.
+	// Its oscillator had then stood still for stood.
+	epoch      quorum.Epoch
+	lag, stood time.Duration
+	// lost is all the time that changes of leader, and their suspends, have cost the clock.
 	lost time.Duration
 }
 
@@ -91,8 +92,10 @@ func (w *world) noteLag(leader *node, l *ledger) {
 	epoch, lag := leader.peer(l.id).Mark.Epoch, w.now-leader.elapsed(l.id)
 	if epoch != l.epoch {
 		l.lost += max(lag-l.lag, 0)
+	} else {
+		l.lost += leader.clock.stood() - l.stood
 	}
-	l.epoch, l.lag = epoch, lag
+	l.epoch, l.lag, l.stood = epoch, lag, leader.clock.stood()
 }
 
 // longest returns how long a duration lasts on the slowest oscillator, if the leader stays.

@@ -170,12 +170,30 @@ func TestAStallOfTheLeadersClockShortensNoLaterHold(t *testing.T) {
 		s.settle()
 		leader := s.leader(0)
 		s.holdPair(leader, time.Minute)
-		leader.pause(s.lease / 4)
-		s.pass(s.lease/4 - 1)
-		leader.clock.stalled += s.lease/4 - ms
+		leader.suspend(s.lease / 4)
 		s.pass(s.lease)
 		s.require(leader.serves(0), "the leader has changed")
 		s.requireLate(s.timeHold(5*time.Second, leader.crash), 0, 5*ms)
+	})
+}
+
+// A read ends the hold, and a power cut comes before its keys are swept. The nodes then go by an earlier time.
+func TestADateThatHasEndedStaysSoWhenTheClocksGoBack(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		s.require(s.holdUntil(10*ms), "the hold is refused")
+		s.pass(100 * ms)
+		s.require(!s.sees(s.leader(0), byName, 0), "the hold outlives its time")
+		s.anyTime = true
+		setClocks(-time.Hour, s.nodes...)
+		reboot(s.nodes...)
+		s.settle()
+		submit(s.leader(0), bulk{count: 1, ttl: ms}, map[kv.Outcome]int{})
+		s.pass(2 * time.Second)
+		_, stored := s.leader(0).peer(0).Keys.Get(keyName(0))
+		s.require(stored, "the story needs the key to be stored still")
+		s.require(!s.sees(s.leader(0), byName, 0), "the hold is back")
 	})
 }
 

@@ -192,7 +192,8 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	} else {
 		p.endLeftoverRepair()
 		// This is how a peer makes up the time that it has lost in a restart, or by a message that came late.
-		if clock := elapsed.Higher(p.Clock, m.clock(p.env)); m.Seq == p.Mark.Seq && clock != p.Clock && p.Keys.HasDurations() {
+		// A seal from before its last write has a lower reading than that had, so it does no harm.
+		if clock := elapsed.Higher(p.Clock, m.clock(p.env)); clock != p.Clock && p.Keys.HasDurations() {
 			p.setMark(p.Mark, clock)
 		}
 	}

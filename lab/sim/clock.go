@@ -57,10 +57,13 @@ func (c *clock) stood() time.Duration {
 	return c.stoodBefore + min(c.steady(), c.resumesAt) - c.stopsAt
 }
 
-// suspend pauses a node, and stops its oscillator meanwhile. Its other clocks count on, as a real node's do.
-func (n *node) suspend(d time.Duration) {
-	c := &n.clock
+// stopOscillator has the oscillator stand still for a while. The other clocks count on.
+func (c *clock) stopOscillator(d time.Duration) {
 	c.stoodBefore, c.stopsAt, c.resumesAt = c.stood(), c.steady(), c.steady()+d
+}
+
+func (n *node) suspend(d time.Duration) {
+	n.clock.stopOscillator(d)
 	n.pause(d)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // Scripts about the elapsed clock. After every step, checkElapsed holds each peer's copy of it against true time.
@@ -37,6 +38,12 @@ func (s *story) timeHold(ttl time.Duration, script func()) (late time.Duration) 
 
 func (s *story) requireLate(late, least, most time.Duration) {
 	s.require(least <= late && late <= most, "the hold ends %v late, and should by %v to %v", late, least, most)
+}
+
+// fallBehind has a node's oscillator stand still, so that its clocks are far behind the other peers'.
+func (s *story) fallBehind(n *node) {
+	n.clock.stopOscillator(10 * time.Second)
+	s.pass(10 * time.Second)
 }
 
 func TestEveryClockJumpsByAYear(t *testing.T) {
@@ -72,20 +79,29 @@ func TestHoldsStartAndEndWithoutTheTimeOfDay(t *testing.T) {
 	})
 }
 
-// Nothing is written meanwhile, so only seals can make up what each reboot loses.
+// Nothing is written meanwhile, so only seals can make up what each follower has lost, and only they can have that saved.
 func TestRebootsOneAfterAnotherMakeAHoldNoLater(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(5, 5), func(s *story) {
-		s.settle()
-		s.requireLate(s.timeHold(time.Minute, func() {
-			for _, n := range s.nodes {
-				n.crash()
-				s.pass(5 * time.Second)
-				n.boot()
-				s.pass(5 * time.Second)
-			}
-		}), 0, 30*ms)
-	})
+	p := calm(5, 5)
+	p.tokens = true
+	for restartAgain, most := range map[bool]time.Duration{false: 30 * ms, true: 1100 * ms} {
+		tell(t, p, func(s *story) {
+			s.settle()
+			leader := s.leader(0)
+			followers := s.nodesWhere(func(n *node) bool { return n != leader })
+			s.requireLate(s.timeHold(time.Minute, func() {
+				for _, n := range followers {
+					n.crash()
+					s.pass(5 * time.Second)
+					n.boot()
+					s.pass(5 * time.Second)
+				}
+				if leader.crash(); restartAgain {
+					reboot(followers...)
+				}
+			}), 0, most)
+		})
+	}
 }
 
 // The follower has rebooted, and is the first to stand. No leader has sealed it since.
@@ -112,31 +128,17 @@ func TestANewLeaderThatHasRebootedTakesAnothersReading(t *testing.T) {
 func TestAPowerCutPausesAHold(t *testing.T) {
 	t.Parallel()
 	const dark = 20 * time.Second
-	for name, before := range map[string]func(s *story){
-		"when idle": func(s *story) { s.pass(10 * time.Second) },
-		"after a reboot of each node": func(s *story) {
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		s.requireLate(s.timeHold(time.Minute, func() {
+			s.pass(10 * time.Second)
 			for _, n := range s.nodes {
 				n.crash()
-				s.pass(3 * time.Second)
-				n.boot()
-				s.pass(2 * time.Second)
 			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, calm(3, 3), func(s *story) {
-				s.settle()
-				s.requireLate(s.timeHold(time.Minute, func() {
-					before(s)
-					for _, n := range s.nodes {
-						n.crash()
-					}
-					s.pass(dark)
-					reboot(s.nodes...)
-				}), dark-30*ms, dark+1100*ms)
-			})
-		})
-	}
+			s.pass(dark)
+			reboot(s.nodes...)
+		}), dark-30*ms, dark+1100*ms)
+	})
 }
 
 func TestAPowerCutUnderLoadLosesOnlyItsOwnTime(t *testing.T) {
@@ -170,10 +172,57 @@ func TestAStallOfTheLeadersClockShortensNoLaterHold(t *testing.T) {
 		s.settle()
 		leader := s.leader(0)
 		s.holdPair(leader, time.Minute)
-		leader.suspend(s.lease / 4)
-		s.pass(s.lease)
-		s.require(leader.serves(0), "the leader has changed")
+		s.fallBehind(leader)
 		s.requireLate(s.timeHold(5*time.Second, leader.crash), 0, 5*ms)
+	})
+}
+
+// The peer that is elected has missed the hold, and so the leader's low reading.
+func TestANewLeaderThatFetchesKeysTakesTheirReading(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		leader, heir := cast[0], cast[1]
+		s.fallBehind(leader)
+		s.drop(all(messages, from(leader), to(heir)))
+		s.drop(all(kind(ensemble.Poll), not(from(heir))))
+		s.requireLate(s.timeHold(5*time.Second, func() {
+			leader.crash()
+			s.require(s.successor(leader) == heir, "another peer is elected")
+		}), 0, 5*ms)
+	})
+}
+
+// One follower has a hold that was never committed. The next leader's reading is far ahead of the one that stamped it.
+func TestARepairLeavesTheReadingOfTheOldKeysAlone(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		leader, keeper := cast[0], cast[1]
+		s.fallBehind(leader)
+		s.drop(all(messages, from(leader), not(to(keeper))))
+		r := s.newRequest(leader, 0, hold, 0)
+		r.ttl = time.Minute
+		s.send(r, 0, 0)
+		s.pass(ms)
+		leader.crash()
+		unheard := s.drop(all(messages, from(keeper)))
+		s.successor(leader)
+		s.pass(s.lease)
+		s.require(keeper.peer(0).Keys.HasDurations(), "the story needs the repair to be unfinished")
+		s.mend(unheard)
+	})
+}
+
+// The two copy the hold in order to be proven. Their own clocks have run on while the leader's stood still.
+func TestAPeerThatCopiesKeysToBeProvenTakesTheirReading(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		s.rebootFarBehind(room.None, cast[3:]...)
+		s.fallBehind(cast[0])
+		s.requireLate(s.timeHold(10*time.Second, func() {
+			cast[0].crash()
+			s.pass(s.leases(10))
+			giveRoom(room.Plenty, cast[3:]...)
+		}), 0, 10*ms)
 	})
 }
 
@@ -188,7 +237,7 @@ func TestADateThatHasEndedStaysSoWhenTheClocksGoBack(t *testing.T) {
 		s.anyTime = true
 		setClocks(-time.Hour, s.nodes...)
 		reboot(s.nodes...)
-		s.settle()
+		s.pass(censusTime)
 		submit(s.leader(0), bulk{count: 1, ttl: ms}, map[kv.Outcome]int{})
 		s.pass(2 * time.Second)
 		_, stored := s.leader(0).peer(0).Keys.Get(keyName(0))

@@ -28,6 +28,9 @@ and so are above all that the old cluster used, even after the backup.`,
 		return o.Restore(ctx, args[0], options)
 	})
 	addInitFlags(cmd.Flags(), &options.InitRequest)
+	for _, setting := range []string{"ensembles", "peers", "lease", "heal-after", "resume-after"} {
+		cmd.Flags().Lookup(setting).DefValue = "as in the backup"
+	}
 	options.Given = cmd.Flags().Changed
 	// --check finds a damaged backup before it is needed, without a cluster; there is no gain to measure. It is off
 	// because nothing is restored then, and a restore makes the same check anyway. Use it on stored backups from time to

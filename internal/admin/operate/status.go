@@ -28,7 +28,7 @@ const screenful = 40
 type StatusOptions struct {
 	JSON, Details, Healthy bool
 	Wait                   time.Duration
-	// orClosed is content with ensembles that wait only to be opened.
+	// orClosed is content with ensembles that wait only to be opened, but not with views that are withheld.
 	orClosed bool
 }
 
@@ -66,6 +66,8 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 		switch {
 		case err != nil:
 			status = nil
+		case options.orClosed && openable(status) && !status.Confirmed:
+			err = errors.New("the root has not confirmed the metadata of the node that answers")
 		case options.orClosed && openable(status):
 		case !status.Available:
 			err = errors.New("not every ensemble is serving")
@@ -87,6 +89,8 @@ func (o Operator) printSummary(s *admin.Status) {
 	verdict := "healthy"
 	if !s.Available {
 		verdict = "NOT FULLY AVAILABLE"
+	} else if s.Survives != nil && (s.Survives.Lopsided || s.Survives.Short > 0) {
+		verdict = "serving, but NOT HEALTHY"
 	} else if !s.Healthy {
 		verdict = "serving, but not yet healthy"
 	}

@@ -63,7 +63,7 @@ type Op struct {
 	R                  []Res
 	Out                Outcome
 	Err                string
-	From, To           int64 // of "snap", which reads a restored backup: when that was read
+	From, To           int64 // of "snap", which reads a restored backup: bounds on how far the old timers had run by then
 }
 
 func (m Micro) String() string {

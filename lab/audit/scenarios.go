@@ -245,9 +245,11 @@ func restoreBackups(x *X) {
 		s := scenario{nodes: 5, ens: []int{7, 200}[i]}
 		c := s.create(filepath.Join(x.dir, fmt.Sprint("restored", i)), 15000+1000*i)
 		args := []string{"restore", b.dir, "--expect", "5", "--ensembles", itoa(s.ens)}
+		began := now()
 		if _, code := c.cli(d(900+x.r.IntN(900)), args...); code != 0 {
 			c.cli(2*time.Minute, args...) // It may rightly say that the first had finished.
 		}
+		restored := now()
 		early := ask(time.Second, c.nodes[0], "GET", "k")
 		expect("P97", codeOf(early) != "", "a restored cluster answered %v before it was opened", early)
 		if out, code := c.cli(patience, "open"); !expect("P80", code == 0, "an interrupted restore could not be finished: %s", oneLine(out)) {
@@ -277,7 +279,8 @@ func restoreBackups(x *X) {
 					oldestOut[e] = g.ops[0].Ret
 				}
 			}
-			g.add(&Op{Who: "backup", Call: b.from, Ret: b.to, From: o.Call, To: o.Ret, M: []Micro{{Op: "snap", K: allKeys}}, R: []Res{{Vals: r.Vals}}})
+			// A duration stands still from the instant of the backup until some moment of the restore.
+			g.add(&Op{Who: "backup", Call: b.from, Ret: b.to, From: b.from + o.Call - restored, To: b.to + o.Ret - began, M: []Micro{{Op: "snap", K: allKeys}}, R: []Res{{Vals: r.Vals}}})
 		})
 		checked("P79 P80", "groups read from restored backups", len(groups))
 		for e, t := range oldestOut {

@@ -59,6 +59,7 @@ func TestTheWritesOfAnUnbatchedTransactionDoNotApplyBare(t *testing.T) {
 
 func TestPhpredisThrowsOnAnOutage(t *testing.T) {
 	t.Parallel()
+	shareOneSlot(t)
 	for _, in := range settings {
 		t.Run(fmt.Sprint(in), func(t *testing.T) {
 			t.Parallel()

@@ -214,6 +214,7 @@ func (s *stall) raceOnOneClient() (refusals []error) {
 
 func TestNoLibrarySellsASeatTwiceWithWatch(t *testing.T) {
 	t.Parallel()
+	shareOneSlot(t)
 	// They mostly wait for libraries to reconnect, so they all run side by side.
 	var running sync.WaitGroup
 	defer running.Wait()

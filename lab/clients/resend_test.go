@@ -76,6 +76,9 @@ type stubNode struct {
 	fate func(slot int) kv.Outcome
 }
 
+// shareOneSlot is for a test whose subtests have only stubs. Each would otherwise wait for the slot of a whole cluster.
+func shareOneSlot(t *testing.T) { devtest.Context(t) }
+
 // startStubs returns nodes that serve everything, and all say that the first is the leader.
 func startStubs(t *testing.T, count int) []*stubNode {
 	var nodes []*stubNode
@@ -166,6 +169,7 @@ func (n *stubNode) wayTo(t *testing.T, way string) string {
 
 func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
 	t.Parallel()
+	shareOneSlot(t)
 	sick := slot.Of("sick")
 	cases := []struct {
 		name, batch string
@@ -216,6 +220,7 @@ func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
 
 func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
 	t.Parallel()
+	shareOneSlot(t)
 	for _, c := range callers {
 		// These are the clients that are listed for use without a gateway.
 		if !slices.Contains([]string{"go-redis cluster", "rueidis", "redis-py cluster", "ioredis cluster"}, c.name) {

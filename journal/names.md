@@ -42,12 +42,21 @@ aliases or proxies. So it sends the address that it dialled, and the node refuse
 
 The name also goes before the password. A stranger's `WRONGPASS` used to need a vote of its own. Now only the client's cluster ever judges it.
 
+## What it gained
+
+The client's `home.go` went from 414 lines to 84, and the commands' 160 lines of votes are gone. So are the client's patrol, which opened up to nine connections every 10 s, and the half second that `Dial` could wait for a vote.
+A wrong password is refused at the first node. The cost of the check on a request was not measured by itself.
+
+Each of these was taken out, and its test then failed: the check of the node, the check of a command's name, the refusal of watches, the refusal of too few founders, that of a founder with a name, and the saved settings.
+The simulator catches six planted bugs (`go run ./lab/mutants -run 'loss|closed-reads|open'`).
+
 ## Wrong guesses
 
 - A refused slot was first to end a watch with `ErrNewCluster`. The documents told programs to watch again on that error, which would now loop for ever. It is `ErrRenamed`, and nothing returns the other.
 - The Go client ends such a call at once, and the gateway sends again whatever ends with `CLUSTERDOWN`, without a pause. It would have spun for 1.4 s on each command, so the gateway knows the error too.
 - The first test of swapped addresses expected no answer at all from a swapped node. The client took a tunnel, and got the right one.
 - Loopback first meant a literal address or `localhost`, as it does for listening. Local clusters with host names of their own, as tests of DNS and TLS need, were then refused. Hosts are now resolved, and one that cannot be counts as remote.
+- `init` first judged the zones by the first status in which all served. That node's views may not be confirmed yet, and the warning would then have been left out. It now waits for them.
 - Refusing every command without a name left no way to learn it after an upgrade. `status` shows it, and fails.
 
 ## What a cluster survives

@@ -91,7 +91,8 @@ func (j *judge) test(ctx context.Context, m mutant, suite string, args ...string
 		return failure{}, err
 	}
 	timeout := 30*time.Minute + time.Duration(*seeds)*50*time.Millisecond
-	args = append([]string{"test", suite, "-json", "-count=1", "-vet=off", fmt.Sprint("-timeout=", timeout)}, args...)
+	// The test of a known bug also fails when that bug no longer shows, which almost any change can bring about.
+	args = append([]string{"test", suite, "-json", "-count=1", "-vet=off", "-skip=^TestKnown", fmt.Sprint("-timeout=", timeout)}, args...)
 	if suite == simulator {
 		args = append(args, "-failures=1", fmt.Sprint("-seeds=", *seeds))
 	}

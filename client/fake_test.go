@@ -295,7 +295,7 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	case args[0] == "TUTTI.CLUSTER" && len(args) > 2 && args[2] != n.who:
 		return "-CLUSTERDOWN wrong cluster: this node does not belong to " + args[2]
 	case args[0] == "TUTTI.CLUSTER":
-		return bulk(n.who)
+		return fmt.Sprint("*3\r\n", bulk(n.who), "\r\n", bulk(n.who), "\r\n:0")
 	case args[0] == "TUTTI.PEERS":
 		return addrs
 	case args[0] == "TUTTI.MAP":

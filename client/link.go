@@ -95,6 +95,8 @@ func (l *link) greet(o *Options, h *home, n, via *node) error {
 		return err
 	}
 	p := parser{rest: replies[nameAt]}
+	p.array(3)
+	p.bulk()
 	name := string(p.bulk())
 	if l.clock, err = parseClock(replies[len(replies)-1]); err != nil || p.bad {
 		return errMalformed

@@ -24,8 +24,8 @@ var (
 	errLoading    = wire.Errorf(wire.ClusterDown, "the backup has not been loaded in full")
 )
 
-// identify serves TUTTI.CLUSTER [address [name]], and replies with the name to which the connection is now held. The
-// address is the one that the client has dialled. With a name it comes before the login, so that no other cluster
+// identify serves TUTTI.CLUSTER [address [name]], and replies with the id, name and generation to which the connection is now held.
+// The address is the one that the client has dialled. With a name it comes before the login, so that no other cluster
 // judges the password. A refusal ends the connection, so nothing that was sent behind it runs.
 func (l *local) identify(args command.Args) *wire.Error {
 	c := l.conn
@@ -39,7 +39,10 @@ func (l *local) identify(args command.Args) *wire.Error {
 		return err
 	}
 	l.holdTo(state, name)
+	c.out.Array(3)
+	c.out.Text(name.Cluster.String())
 	c.out.Text(name.String())
+	c.out.Int(int64(max(name.Generation, state.Cluster.Generation)))
 	return nil
 }
 

@@ -1,43 +1,89 @@
 package client
 
-// writeLimit refuses writes early when a node cannot keep up. Otherwise they would queue until
-// they were too late to start, and the node would spend itself on refusing them.
+import "time"
+
+// queueLimit refuses calls early when a node cannot keep up. Otherwise they would queue until they
+// were too late, and the node would spend itself on answers that nobody waits for.
 //
 // A burst is let through. Only once the node's answers have stayed slow is the queue limited, to
-// as many writes as the node served in half the time that a write has to start.
-type writeLimit struct {
-	since            instant // the start of the current period
-	current, earlier int     // writes served in this period and the last
-	latest           instant // the last answer
-	slowSince        instant // the start of an unbroken run of slow answers, or zero
+// as many calls as the node has lately served in the time that the new one may wait.
+type queueLimit struct {
+	// The rate is taken over two periods. Each lasts for limitPeriod, or until the first answer after that.
+	current, earlier period
+	latest           instant       // the last answer
+	slowFor          time.Duration // how long answers have been slow without a break
 	slow             bool
+	refused          instant // the last call that was over the limit
 }
 
-// leastWriteLimit keeps a hiccup from being taken for overload.
-const leastWriteLimit = 256
+type period struct {
+	began  instant
+	served int
+}
+
+const (
+	// leastQueueLimit keeps a hiccup from being taken for overload.
+	leastQueueLimit = 256
+	// Up to fewWrites on a connection are let in though reads are refused, so that a crowd which only looks does not stop a sale.
+	fewWrites   = 16
+	limitPeriod = 100 * time.Millisecond
+)
+
+// refuses reports whether a call must not join the connection's queue. Calls in other lanes are few, or have been let in once already.
+func (cn *conn) refuses(call *Call, now instant) bool {
+	over := cn.limit.slow && cn.limit.refuses(now, cn.pending(), call.mayQueue(&cn.client.options))
+	switch refusedAt := &cn.path.readRefusedAt; call.lane() {
+	case laneRead:
+		if over {
+			refusedAt.Store(int64(now))
+		} else if refusedAt.Load() != 0 {
+			refusedAt.Store(0)
+		}
+		return over
+	case laneWrite:
+		// Reads and writes use the same processors. If each had only its own limit, writes would take them all.
+		at := instant(refusedAt.Load())
+		return over || at != 0 && now-at < tick && cn.pending() >= fewWrites
+	}
+	return false
+}
+
+// mayQueue returns how long a queue the call may join. A write must leave it well before its time to start is up.
+func (c *Call) mayQueue(o *Options) time.Duration {
+	longest := 2 * o.StartWithin
+	if c.write {
+		longest = o.StartWithin / 2
+	}
+	return min(longest, (c.deadline-c.queued)/4)
+}
 
 // answered notes a reply. A refusal is no sign of what the node can do, since it is cheap.
-func (l *writeLimit) answered(now, waited, startWithin instant, served bool) {
-	if now-l.since >= startWithin/2 {
-		l.since, l.current, l.earlier = now, 0, l.current
+func (l *queueLimit) answered(now instant, waited, mayQueue time.Duration, served bool) {
+	if l.latest == 0 {
+		l.current.began, l.earlier.began = now, now
+	} else if now-l.current.began >= limitPeriod {
+		l.current, l.earlier = period{began: now}, l.current
 	}
 	if served {
-		l.current++
+		l.current.served++
 	}
-	// What piled up in a pause is answered late too, but all at once. So a gap starts the count
-	// again, although it does not end an overload: a swamped node answers in bursts.
-	long := startWithin / 4
-	switch {
-	case waited < long:
-		l.slowSince, l.slow = 0, l.slow && !served
-	case l.slowSince == 0 || now-l.latest >= long:
-		l.slowSince = now
-	case now-l.slowSince >= long:
-		l.slow = true
+	if long := mayQueue / 2; waited >= long {
+		// What piled up in a pause is answered late too, but all at once. So a gap counts for little.
+		l.slowFor += min(now-l.latest, long/4)
+		l.slow = l.slow || l.slowFor >= long
+	} else {
+		// While the limit is turning calls away, it may be the only reason for a prompt answer.
+		l.slowFor, l.slow = 0, l.slow && (!served || now-l.refused < 2*limitPeriod)
 	}
 	l.latest = now
 }
 
-func (l *writeLimit) exceeded(pending int) bool {
-	return l.slow && pending >= max(l.current, l.earlier, leastWriteLimit)
+// refuses reports whether a call that may queue for so long must not join those that are pending.
+func (l *queueLimit) refuses(now instant, pending int, mayQueue time.Duration) bool {
+	served, over := l.earlier.served+l.current.served, max(l.latest-l.earlier.began, limitPeriod)
+	if !l.slow || pending < leastQueueLimit || time.Duration(pending)*over < time.Duration(served)*mayQueue {
+		return false
+	}
+	l.refused = now
+	return true
 }

@@ -1,34 +1,37 @@
 package client
 
 import (
+	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 )
 
-func TestWritesAreLimitedOnlyWhileAnswersAreSlow(t *testing.T) {
+func TestCallsAreLimitedOnlyWhileAnswersAreSlow(t *testing.T) {
 	const ms = instant(time.Millisecond)
-	var l writeLimit
+	var l queueLimit
 	answerFor := func(from, waited instant) {
 		for now := from; now < from+500*ms; now += ms / 10 { // 10,000 a second
-			l.answered(now, waited, 200*ms, true)
+			l.answered(now, waited, 100*ms, true)
 		}
 	}
-	if answerFor(0, ms); l.exceeded(100_000) {
+	if answerFor(0, ms); l.refuses(l.latest, 100_000, 100*ms) {
 		t.Error("a burst was refused although the node answers at once")
 	}
-	if answerFor(500*ms, 80*ms); l.exceeded(900) || !l.exceeded(1100) {
+	if answerFor(500*ms, 80*ms); l.refuses(l.latest, 900, 100*ms) || !l.refuses(l.latest, 1100, 100*ms) {
 		t.Errorf("the limit should be the 1,000 answers of 100 ms: %+v", l)
 	}
-	if answerFor(1000*ms, ms); l.exceeded(100_000) {
+	if answerFor(1000*ms, ms); l.refuses(l.latest, 100_000, 100*ms) {
 		t.Error("the limit outlasts the overload")
 	}
 }
 
 func TestTheBacklogOfAPauseIsNotOverload(t *testing.T) {
 	const ms = instant(time.Millisecond)
-	var l writeLimit
+	var l queueLimit
 	for _, now := range []instant{1000 * ms, 1001 * ms, 1200 * ms, 1201 * ms} {
-		if l.answered(now, 150*ms, 200*ms, true); l.exceeded(1000) {
+		if l.answered(now, 150*ms, 100*ms, true); l.refuses(l.latest, 1000, 100*ms) {
 			t.Fatalf("writes are refused after a late answer at %v", now)
 		}
 	}
@@ -36,15 +39,91 @@ func TestTheBacklogOfAPauseIsNotOverload(t *testing.T) {
 
 func TestNeitherRefusalsNorAGapLiftTheLimit(t *testing.T) {
 	const ms = instant(time.Millisecond)
-	var l writeLimit
+	var l queueLimit
 	for i := range instant(50_000) { // for 500 ms, one in ten is served
-		l.answered(ms+i*ms/100, 300*ms, 200*ms, i%10 == 0)
+		l.answered(ms+i*ms/100, 300*ms, 100*ms, i%10 == 0)
 	}
-	if !l.exceeded(1100) {
+	if !l.refuses(l.latest, 1100, 100*ms) {
 		t.Errorf("the limit should be the 1,000 served in 100 ms: %+v", l)
 	}
-	l.answered(600*ms, 300*ms, 200*ms, true)
-	if l.answered(601*ms, ms, 200*ms, false); !l.exceeded(1100) {
+	l.answered(600*ms, 300*ms, 100*ms, true)
+	if l.answered(601*ms, ms, 100*ms, false); !l.refuses(l.latest, 1100, 100*ms) {
 		t.Errorf("the limit was lifted while the node was still behind: %+v", l)
 	}
+}
+
+// tally counts what became of the calls of one kind.
+type tally struct{ answered, refusedAtOnce, other int }
+
+// offer starts so many reads and writes in each millisecond, and waits for them.
+func offer(c *Client, reads, writes int, span time.Duration) (ofReads, ofWrites *tally) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	start := func(into *tally, describe func(*Call)) {
+		began := time.Now()
+		call := &Call{Timeout: 500 * ms, Done: func(call *Call) {
+			defer calls.Done()
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case call.Err == nil:
+				into.answered++
+			case errors.Is(call.Err, ErrBusy) && time.Since(began) <= 10*ms:
+				into.refusedAtOnce++
+			default:
+				into.other++
+			}
+		}}
+		describe(call)
+		calls.Add(1)
+		c.Start(call)
+	}
+	ofReads, ofWrites = new(tally), new(tally)
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(ms) {
+		for range reads {
+			start(ofReads, func(call *Call) { call.Get("seat") })
+		}
+		for i := range writes {
+			start(ofWrites, func(call *Call) { call.CompareAndSet(0, Item{Key: fmt.Sprint(c.now(), i)}) })
+		}
+	}
+	calls.Wait()
+	return ofReads, ofWrites
+}
+
+func TestAnOverloadOfReadsIsRefusedAtOnceAndTheRestAreAnswered(t *testing.T) {
+	const perMs, span = 4, 4000
+	for _, times := range []int{2, 4} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c := f.dial(Options{})
+			f.nodes[0].on("CAS.GET", func() string { time.Sleep(ms / perMs); return "" })
+			reads, writes := offer(c, times*perMs, 1, span*ms)
+			// Those that come before the overload has shown itself may wait in vain.
+			if reads.answered < perMs*span*9/10 || reads.other > times*perMs*span/50 {
+				t.Errorf("at %d times the capacity of %d: %+v", times, perMs*span, *reads)
+			}
+			if writes.answered != span {
+				t.Errorf("a few writes beside them: %+v", *writes)
+			}
+			if reads, _ = offer(c, 1000, 0, ms); reads.answered != 1000 {
+				t.Errorf("a burst afterwards: %+v", *reads)
+			}
+		})
+	}
+}
+
+func TestManyWritesAreRefusedAlongWithReads(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.with(func() {
+			f.nodes[0].script = func([]string) string { time.Sleep(ms / 4); return "" }
+		})
+		var flood sync.WaitGroup
+		flood.Go(func() { offer(c, 16, 0, time.Second) })
+		time.Sleep(500*ms + ms/8)
+		if _, writes := offer(c, 100, 4*fewWrites, ms); writes.answered != fewWrites || writes.other > 0 {
+			t.Errorf("of %d writes: %+v", 4*fewWrites, *writes)
+		}
+		flood.Wait()
+	})
 }

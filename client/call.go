@@ -63,6 +63,7 @@ type Call struct {
 type attempt struct {
 	deadline instant
 	route    route   // of the slot when the call was last dispatched
+	queued   instant // on a connection, most recently
 	sent     instant // a write, most recently
 	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause

@@ -59,7 +59,7 @@ type Options struct {
 	// and looks for another leader. Keep it above the round trip. The default is 40 ms.
 	Quiet time.Duration
 	// MaxPending bounds the calls that wait on one connection, and those that wait for a
-	// retry. Beyond it calls fail with ErrBusy, as writes do sooner if their node is falling
+	// retry. Beyond it calls fail with ErrBusy, as they do sooner if their node is falling
 	// behind. The default is 262,144.
 	MaxPending int
 	// Connections is the most connections to a node for reads, and again for writes. A call

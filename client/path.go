@@ -30,11 +30,15 @@ const (
 // path is one way to a node, with its connections. When a node gets a new path, the calls on the old
 // one are treated like those of a leader that has been replaced. So no write is ever sent twice.
 type path struct {
-	via     *node // whose tunnel it takes, or nil if it is direct
-	lanes   [lanes]pool
-	heard   atomic.Int64 // the instant of the latest reply, on any of its connections
-	redials redials
-	doubt   doubtedPath
+	via   *node // whose tunnel it takes, or nil if it is direct
+	lanes [lanes]pool
+	heard atomic.Int64 // the instant of the latest reply, on any of its connections
+	// readRefusedAt is the instant at which the latest read was over the limit, or zero if it was not.
+	readRefusedAt atomic.Int64
+	standIn       atomic.Pointer[conn] // the last to be answered of those that may, or nil
+	logins        logins
+	redials       redials
+	doubt         doubtedPath
 }
 
 func (p *path) heardSince(t instant) bool { return instant(p.heard.Load()) >= t }

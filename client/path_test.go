@@ -142,7 +142,7 @@ func TestWritesWaitForTheNextLeaderWhenAnOverloadedNodeStalls(t *testing.T) {
 			old.freeze()
 			old.on("CAS.SET", func() string { time.Sleep(100 * ms); return "-OOM" })
 			var earlier, later sync.WaitGroup
-			for i := range 2 * leastWriteLimit {
+			for i := range 2 * leastQueueLimit {
 				earlier.Go(func() { hold(t.Context(), c, fmt.Sprint("earlier", i)) })
 			}
 			time.Sleep(60 * ms)

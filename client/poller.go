@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -47,8 +48,11 @@ type poller struct {
 	guide               *node        // tells who an ensemble's peers are
 	began               instant      // the present run of searches
 	last                instant
-	err                 error
-	refusals            map[*node]error // of the name, the credentials or the certificate, during Dial
+	// The latest answer came at answeredAt, and took delay longer than its node's quickest and a tick, which elections alone can add.
+	answeredAt instant
+	delay      time.Duration
+	err        error
+	refusals   map[*node]error // of the name, the credentials or the certificate, during Dial
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -59,8 +63,9 @@ type lead struct {
 
 // pollState is the poller's part of a node, under the poller's lock.
 type pollState struct {
-	asked instant // when the one outstanding question was put, or zero
-	etag  string
+	asked    instant // when the one outstanding question was put, or zero
+	etag     string
+	quickest time.Duration // of its answers, or zero
 }
 
 func (p *poller) init(c *Client) {
@@ -92,7 +97,7 @@ func (p *poller) ping(n *node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if n.poll.asked == 0 {
-		p.client.sweeper.resend(p.ask(n, func(any) (*Call, error) { return nil, nil }, "TUTTI.CLOCK"))
+		p.client.sweeper.resend(p.ask(n, nil, "TUTTI.CLOCK"))
 	}
 }
 
@@ -134,7 +139,7 @@ func (p *poller) search(slot int, suspect *node) {
 }
 
 // round asks this tick's questions, and reports whether the client still lacks its first map.
-func (p *poller) round(b *batch) (dialling bool) {
+func (p *poller) round(b *batch, calls int) (dialling bool) {
 	dialling = p.client.routes.Load() == nil
 	p.mu.Lock()
 	var questions []*Call
@@ -149,7 +154,7 @@ func (p *poller) round(b *batch) (dialling bool) {
 			questions = append(questions, p.askMap(guide, true))
 			p.guide = nil
 		}
-	} else if p.leads > 0 && p.searchDue(b.now) {
+	} else if p.leads > 0 && p.rested(b.now, calls) && p.searchDue(b.now) {
 		rand.Shuffle(len(p.wanted), func(i, j int) { p.wanted[i], p.wanted[j] = p.wanted[j], p.wanted[i] })
 		wanted := p.wanted[:min(len(p.wanted), p.breadth(b.now))]
 		if guide := p.pickGuide(b.now, wanted[0].suspect); guide != nil {
@@ -165,6 +170,19 @@ func (p *poller) round(b *batch) (dialling bool) {
 		b.dispatch(q)
 	}
 	return dialling
+}
+
+// rested reports whether a client with so many calls under way may search. Slow answers mean busy nodes, which hundreds
+// of clients that each search at full speed would keep busy for ever. So each then gets a share by what it has at stake.
+func (p *poller) rested(now instant, calls int) bool {
+	const restPerDelay, longest = 40, 500 * time.Millisecond
+	return now-p.answeredAt >= min(restPerDelay*p.delay/time.Duration(max(calls, 1)), longest)
+}
+
+func (p *poller) noteAnswer(n *node, now instant) {
+	took := max(now-n.poll.asked, 1)
+	n.poll.quickest = min(cmp.Or(n.poll.quickest, took), took)
+	p.answeredAt, p.delay = now, took-n.poll.quickest-tick
 }
 
 func (p *poller) searchDue(now instant) bool {
@@ -220,16 +238,19 @@ func pick(nodes []*node, suspect *node) (picked *node) {
 	return picked
 }
 
-// ask prepares a question. Its handler runs under the lock, and may return a further question.
+// ask prepares a question. Its handler runs under the lock, and may return a further question. A ping has none.
 func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...string) *Call {
 	now := p.client.now()
 	n.poll.asked = max(now, 1)
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
+		if q.Err == nil && handle != nil {
+			p.noteAnswer(n, p.client.now())
+		}
 		n.poll.asked = 0
 		var next *Call
 		err := q.Err
-		if err == nil {
+		if err == nil && handle != nil {
 			next, err = handle(q.Reply)
 		}
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/brightgate/tutti/client"
@@ -229,16 +230,24 @@ func BenchmarkStormOfGateways(b *testing.B) {
 					return socket, err
 				}
 				clients := make([]*client.Client, gateways)
+				var starting errgroup.Group
+				starting.SetLimit(8) // or else the start would be a storm too
 				for i := range clients {
-					c, err := client.Dial(devtest.Context(b), options)
-					devtest.Must(b, err)
-					defer c.Close()
-					for key := range 30 {
-						c.Do(b.Context(), "GET", fmt.Sprint(key))
-						c.Do(b.Context(), "INCR", fmt.Sprint(key))
-					}
-					clients[i] = c
+					starting.Go(func() error {
+						c, err := client.Dial(devtest.Context(b), options)
+						if err != nil {
+							return err
+						}
+						b.Cleanup(func() { c.Close() })
+						for key := range 20 {
+							c.Do(b.Context(), "GET", fmt.Sprint(key))
+							c.Do(b.Context(), "INCR", fmt.Sprint(key))
+						}
+						clients[i] = c
+						return nil
+					})
 				}
+				devtest.Must(b, starting.Wait())
 
 				var mu sync.Mutex
 				var failed int
@@ -288,7 +297,7 @@ func BenchmarkStormOfGateways(b *testing.B) {
 	}
 }
 
-// BenchmarkOverload offers the Go client a multiple of what the nodes can answer, and then half of that.
+// BenchmarkOverload offers the Go client a multiple of what the nodes can answer.
 func BenchmarkOverload(b *testing.B) {
 	answered := func(s onsale.Summary) float64 {
 		return s.Reads.PerSecond + s.Holds.PerSecond + s.FollowUps.PerSecond + s.Refusals.PerSecond
@@ -311,6 +320,7 @@ func BenchmarkOverload(b *testing.B) {
 				b.ReportMetric(flood.Reads.P99, "read-p99-ms")
 				b.ReportMetric(flood.Failed.P50, "refusal-p50-ms")
 				b.ReportMetric(flood.Failed.P99, "refusal-p99-ms")
+				b.ReportMetric(1000*(flood.Seconds-6), "backlog-ms")
 				b.ReportMetric(flood.Lag.P99, "own-lag-p99-ms")
 				b.ReportMetric(float64(flood.Unknown.Count), "unknown")
 				b.ReportMetric(s.elections(b)-before, "elections")

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// withOneConnection returns a client that has only its connection for questions to each node.
+func (f *fakeCluster) withOneConnection() *Client {
+	c := f.dial(Options{})
+	for _, n := range f.nodes {
+		c.poller.ping(c.node(n.addr))
+	}
+	time.Sleep(time.Second)
+	return c
+}
+
+func TestCallsDoNotWaitForASlowLoginBesideAnOpenConnection(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.withOneConnection()
+		f.nodes[0].on("TUTTI.CLUSTER", func() string { time.Sleep(2 * time.Second); return "" })
+		if took := insist(t, c, "seat"); took > 100*ms {
+			t.Errorf("a write took %v", took)
+		}
+		if dials := f.dialsDuring(c, 4*time.Second); dials > 0 {
+			t.Errorf("%d more logins were begun at a node that is slow over them", dials)
+		}
+		f.nodes[0].on("none", nil)
+		time.Sleep(10 * time.Second)
+		if dials := f.dialsDuring(c, time.Second); dials != 1 {
+			t.Errorf("the reads made %d dials, once they might have a connection of their own", dials)
+		}
+	})
+}
+
+func TestNoWriteGoesToAFrozenNodeOnAnotherConnection(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.withOneConnection()
+		f.nodes[0].freeze()
+		time.AfterFunc(300*ms, func() { f.elect(1, 2, 1, 2) })
+		expect(t, hold(t.Context(), c, "seat"))
+	})
+}
+
+func TestAClientWithFewCallsSearchesSeldomOnBusyNodes(t *testing.T) {
+	searches := func(calls int) (asked int) {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c := f.warmClient()
+			f.nodes[0].freeze()
+			for _, n := range f.nodes[1:] {
+				c.poller.redirected(0, c.node(n.addr)) // which shows how quick the node can be
+				time.Sleep(100 * ms)
+				f.with(func() { n.script = func([]string) string { time.Sleep(18 * ms); return "" } })
+			}
+			offer(c, calls, 0, ms)
+			asked = f.count("TUTTI.PEERS", 1, 2)
+		})
+		return asked
+	}
+	if few, many := searches(1), searches(100); many < 20 || few > many/3 {
+		t.Errorf("in half a second it searched %d times for one call, and %d times for a hundred", few, many)
+	}
+}

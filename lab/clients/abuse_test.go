@@ -21,14 +21,13 @@ import (
 
 // TestAbuse shows that bad clients can neither exhaust a node's memory nor shut others out.
 // Together they ask it to buffer about 2 GB of requests and 1,000 GB of replies. The race
-// detector is left out because it multiplies memory.
+// detector is left out because it multiplies memory. It and the next each hold over 10,000
+// of this process's descriptors, so they do not run in parallel.
 func TestAbuse(t *testing.T) {
-	t.Parallel()
 	abuse(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0])
 }
 
 func TestAbuseOfAGateway(t *testing.T) {
-	t.Parallel()
 	gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
 	abuse(t, gateway)

@@ -179,8 +179,9 @@ func (p *poller) rested(now instant, calls int) bool {
 	return now-p.answeredAt >= min(restPerDelay*p.delay/time.Duration(max(calls, 1)), longest)
 }
 
-func (p *poller) noteAnswer(n *node, now instant) {
-	took := max(now-n.poll.asked, 1)
+func (p *poller) noteAnswer(n *node, asked instant) {
+	now := p.client.now()
+	took := max(now-asked, 1)
 	n.poll.quickest = min(cmp.Or(n.poll.quickest, took), took)
 	p.answeredAt, p.delay = now, took-n.poll.quickest-tick
 }
@@ -245,7 +246,7 @@ func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...str
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
 		if q.Err == nil && handle != nil {
-			p.noteAnswer(n, p.client.now())
+			p.noteAnswer(n, now)
 		}
 		n.poll.asked = 0
 		var next *Call

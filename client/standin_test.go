@@ -61,3 +61,21 @@ func TestAClientWithFewCallsSearchesSeldomOnBusyNodes(t *testing.T) {
 		t.Errorf("in half a second it searched %d times for one call, and %d times for a hundred", few, many)
 	}
 }
+
+func TestPromptAnswersToSeveralQuestionsAtOnceCauseNoRest(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.withOneConnection()
+		p, guide := &c.poller, c.node(f.nodes[1].addr)
+		ignore := func(any) (*Call, error) { return nil, nil }
+		p.mu.Lock()
+		first, second := p.ask(guide, ignore, "TUTTI.PEERS", "0"), p.ask(guide, ignore, "TUTTI.PEERS", "1")
+		p.mu.Unlock()
+		c.Start(first, second)
+		time.Sleep(ms)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.rested(c.now(), 1) {
+			t.Errorf("the answers are taken to be %v late", p.delay)
+		}
+	})
+}

@@ -1084,6 +1084,7 @@ func init() {
 		"ahead":  wrongClocks(time.Hour),
 		"behind": wrongClocks(-time.Hour),
 		"nextyear": func(x *X) { // every clock, for long enough that the fleet follows
+			defer begin("allclocks", "").end() // P19 assumes that most are right.
 			for _, n := range x.nodes {
 				n.afflict(func(f *faults) { f.WallOffset = 365 * 24 * time.Hour })
 			}

@@ -590,7 +590,7 @@ func (l *load) timeOfDay() {
 		defer nap(10, 30*l.ease)
 		from := time.Now()
 		x, err := l.steady.call(d(1000), "EVAL", "return redis.call('TIME')", "1", fmt.Sprint("time", rand.IntN(1000)))
-		if list, _ := x.([]any); err == nil && len(list) == 2 {
+		if list, _ := x.([]any); err == nil && len(list) == 2 && overlap("allclocks", "", now()-int64(time.Since(from)), now()) == 0 {
 			t := time.Unix(atoi(list[0]), atoi(list[1])*1000)
 			off := max(from.Sub(t), time.Until(t), 0)
 			checked("P19", "readings of a leader's time", 1)

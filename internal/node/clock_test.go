@@ -58,7 +58,7 @@ func TestTheClockFollowsTheOscillatorUnderAnySlew(t *testing.T) {
 
 func BenchmarkClock(b *testing.B) {
 	c := newClock()
-	for name, read := range map[string]func(){"time.Now": func() { time.Now() }, "oscillator": func() { oscillator() }, "Awake": func() { c.Awake() }} {
+	for name, read := range map[string]func(){"time.Now": func() { _ = time.Now().UnixNano() }, "oscillator": func() { oscillator() }, "Awake": func() { c.Awake() }} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				read()

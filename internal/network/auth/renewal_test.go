@@ -192,7 +192,7 @@ func TestTheFleetsTimeRefusesACertificateThatHasEnded(t *testing.T) {
 		n.FleetTime = func() (time.Time, bool) { return right, true }
 		for range 2 {
 			if n.accepts(replaced) == nil {
-				t.Errorf("with a clock that is %v behind, it is accepted", right.Sub(time.Now()))
+				t.Errorf("with a clock that is %v behind, it is accepted", time.Until(right))
 			}
 			time.Sleep(2 * year)
 		}

@@ -53,6 +53,7 @@ func TestADiskOfTheLastLayoutIsReadAndRenumbered(t *testing.T) {
 		}
 	}
 	*layout() = 4
+	disk[string(rune(outvotedTag))] = []byte{1, 0, 0} // Layout 5 may have such a record.
 	image, err := disk.load()
 	if err != nil {
 		t.Fatal(err)
@@ -61,7 +62,7 @@ func TestADiskOfTheLastLayoutIsReadAndRenumbered(t *testing.T) {
 	if _, err := New(cfg, image); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := disk.load(); err != nil || *layout() != layoutVersion {
+	if _, err := disk.load(); err != nil || *layout() != layoutVersion || disk[string(rune(outvotedTag))] != nil {
 		t.Errorf("the disk has layout %d, and gives the error %v", *layout(), err)
 	}
 }

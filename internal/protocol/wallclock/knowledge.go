@@ -19,10 +19,6 @@ func (i interval) shifted(by time.Duration) interval { return interval{i.earlies
 
 func (i interval) widened(by time.Duration) interval { return interval{i.earliest - by, i.latest + by} }
 
-func (i interval) covering(o interval) interval {
-	return interval{min(i.earliest, o.earliest), max(i.latest, o.latest)}
-}
-
 // useful reports whether an interval is narrow enough to tell a time from.
 func (i interval) useful() bool { return i.width() >= 0 && i.width() <= 2*MaxError }
 

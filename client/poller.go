@@ -48,11 +48,9 @@ type poller struct {
 	guide               *node        // tells who an ensemble's peers are
 	began               instant      // the present run of searches
 	last                instant
-	// The latest answer came at answeredAt, and took delay longer than its node's quickest and a tick, which elections alone can add.
-	answeredAt instant
-	delay      time.Duration
-	err        error
-	refusals   map[*node]error // of the name, the credentials or the certificate, during Dial
+	pace                searchPace
+	err                 error
+	refusals            map[*node]error // of the name, the credentials or the certificate, during Dial
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -154,7 +152,7 @@ func (p *poller) round(b *batch, calls int) (dialling bool) {
 			questions = append(questions, p.askMap(guide, true))
 			p.guide = nil
 		}
-	} else if p.leads > 0 && p.rested(b.now, calls) && p.searchDue(b.now) {
+	} else if p.leads > 0 && p.pace.allows(b.now, b.now-p.last, calls) && p.searchDue(b.now) {
 		rand.Shuffle(len(p.wanted), func(i, j int) { p.wanted[i], p.wanted[j] = p.wanted[j], p.wanted[i] })
 		wanted := p.wanted[:min(len(p.wanted), p.breadth(b.now))]
 		if guide := p.pickGuide(b.now, wanted[0].suspect); guide != nil {
@@ -170,20 +168,6 @@ func (p *poller) round(b *batch, calls int) (dialling bool) {
 		b.dispatch(q)
 	}
 	return dialling
-}
-
-// rested reports whether a client with so many calls under way may search. Slow answers mean busy nodes, which hundreds
-// of clients that each search at full speed would keep busy for ever. So each then gets a share by what it has at stake.
-func (p *poller) rested(now instant, calls int) bool {
-	const restPerDelay, longest = 40, 500 * time.Millisecond
-	return now-p.answeredAt >= min(restPerDelay*p.delay/time.Duration(max(calls, 1)), longest)
-}
-
-func (p *poller) noteAnswer(n *node, asked instant) {
-	now := p.client.now()
-	took := max(now-asked, 1)
-	n.poll.quickest = min(cmp.Or(n.poll.quickest, took), took)
-	p.answeredAt, p.delay = now, took-n.poll.quickest-tick
 }
 
 func (p *poller) searchDue(now instant) bool {
@@ -246,7 +230,9 @@ func (p *poller) ask(n *node, handle func(reply any) (*Call, error), args ...str
 	q := &Call{Done: func(q *Call) {
 		p.mu.Lock()
 		if q.Err == nil && handle != nil {
-			p.noteAnswer(n, now)
+			took := max(p.client.now()-now, 1)
+			n.poll.quickest = min(cmp.Or(n.poll.quickest, took), took)
+			p.pace.noteDelay(took - n.poll.quickest)
 		}
 		n.poll.asked = 0
 		var next *Call

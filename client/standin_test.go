@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -52,13 +53,20 @@ func TestAClientWithFewCallsSearchesSeldomOnBusyNodes(t *testing.T) {
 				time.Sleep(100 * ms)
 				f.with(func() { n.script = func([]string) string { time.Sleep(18 * ms); return "" } })
 			}
-			offer(c, calls, 0, ms)
-			asked = f.count("TUTTI.PEERS", 1, 2)
+			var callers sync.WaitGroup
+			for range calls {
+				callers.Go(func() { c.Get(t.Context(), "seat") })
+			}
+			time.Sleep(time.Second)
+			asked = -f.count("TUTTI.PEERS", 1, 2)
+			time.Sleep(time.Second)
+			asked += f.count("TUTTI.PEERS", 1, 2)
+			callers.Wait()
 		})
 		return asked
 	}
-	if few, many := searches(1), searches(100); many < 20 || few > many/3 {
-		t.Errorf("in half a second it searched %d times for one call, and %d times for a hundred", few, many)
+	if few, many := searches(1), searches(2000); many < 20 || few > 3 {
+		t.Errorf("in its second second it searched %d times for one call, and %d times for thousands", few, many)
 	}
 }
 
@@ -74,8 +82,8 @@ func TestPromptAnswersToSeveralQuestionsAtOnceCauseNoRest(t *testing.T) {
 		time.Sleep(ms)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if !p.rested(c.now(), 1) {
-			t.Errorf("the answers are taken to be %v late", p.delay)
+		if p.pace.delay > 0 {
+			t.Errorf("the answers are taken to be %v late", p.pace.delay)
 		}
 	})
 }

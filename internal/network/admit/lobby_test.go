@@ -197,3 +197,22 @@ func TestACallerThatHasGoneGetsNoHandshake(t *testing.T) {
 		v.Leave(false)
 	}
 }
+
+func TestTheGraceFollowsWhetherStrangersLogIn(t *testing.T) {
+	withDoor(t, func(t *testing.T, d *door) {
+		for range maxHandshakes {
+			ctx, giveUp := context.WithTimeout(t.Context(), time.Second)
+			d.call(ctx, 1, time.Hour)
+			giveUp()
+		}
+		if d.grace != longestGrace {
+			t.Errorf("after a flood it is %v", d.grace)
+		}
+		for range maxHandshakes / 2 {
+			d.call(t.Context(), 1, 0)
+		}
+		if d.grace != stormGrace {
+			t.Errorf("after honest callers it is %v", d.grace)
+		}
+	})
+}

@@ -51,9 +51,20 @@ Refusing in the second way on the nodes too would be one rule fewer, and would s
 
 rueidis was safe in every story, and is refused all the same. Its shared client offers the same `Watch()` as its dedicated one, and the server cannot tell which was used.
 
+**That a transaction with a watch has all of its watch.** An independent test then sold seats twice in four more ways, each of which gave the server a watch, but not the right one.
+
+| What happened | The rule now |
+|---|---|
+| A named client watched one seat, reconnected, and watched a second | A named connection takes one `WATCH` for each transaction, so such a program fails at its first run |
+| redis-py's cluster client did the same across a restart of the leader, at its defaults | On a node, it writes only keys that it watches |
+| A cluster client left a watch on a node, which vouched for a later transaction when the lead came back | A watch on a node ends with its leader's epoch |
+| redis-py with `health_check_interval` replaced its connection unseen | It sends `PING` before it names itself, and so is told apart and refused |
+
+The second rule alone would have closed the first three. It was not applied to named connections, because writing an order or a counter beside the watched seat is the commonest
+form of a transaction, and watching the counter too would make every sale conflict with every other.
+
 ## What remains
 
-A program can declare a connection its own and share it. Ann and Bob watch, Ann buys, Cy watches, and Bob's `EXEC` passes under Cy's watch. Refusing a second `WATCH` on a named connection would show that up,
-but also every program that watches keys one at a time, so it was not built. [R16](r16-watches-left-on-a-node.md)'s silent half is gone, since ioredis is now refused or checks every `EXEC`. Its `CROSSSLOT` remains, for a named cluster client.
+A program can declare a connection its own and share it. Its callers' watches are refused whenever they overlap, but the server cannot tell whose `EXEC` arrives. [R16](r16-watches-left-on-a-node.md)'s silent half is gone, since ioredis is now refused or checks every `EXEC`. Its `CROSSSLOT` remains, for a named cluster client.
 
 phpredis 5.3.7 crashed, with a segmentation fault, when it was redirected to a node that was not in its map. The test's two nodes therefore swap two ensembles, so that both are always in the map.

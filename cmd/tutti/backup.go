@@ -14,9 +14,8 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a live cluster's keys to a new directory",
 		Long: `Copy a live cluster's keys to a new directory. The read-only password is enough.
 
-Each ensemble is captured at one instant, so every atomic write is in the backup whole or not
-at all, and everything that was acknowledged before the backup began is in it. Different
-ensembles are captured at different instants. Leaders may fail meanwhile.`,
+The backup is one instant of the whole cluster, and has everything that was acknowledged before
+it began. Writes wait for a few milliseconds around that instant. Leaders may fail meanwhile.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operate.Operator, args []string) error { return o.Backup(ctx, args[0]) })
 }

@@ -44,6 +44,9 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 			if f.Socket != "" && !cmd.Flags().Changed("listen") {
 				f.Listen = ""
 			}
+			if f.Replay && f.Socket == "" && !cmd.Flags().Changed("listen") {
+				return server.Refusal("--replay needs an address that no application uses, since it would sell them seats again: give --listen, such as 127.0.0.1:6390")
+			}
 			if err := f.resolve(); err != nil {
 				return server.Refusal(err.Error())
 			}

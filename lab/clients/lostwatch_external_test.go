@@ -77,17 +77,17 @@ func TestPhpredisThrowsOnAnOutage(t *testing.T) {
 }
 
 // The program has declared that its client serves one transaction at a time, and shares it all the same.
-// Bob's EXEC passes under Cy's watch.
+// Bob ends Ann's watch, and her EXEC passes under Cy's.
 func TestKnownW14AProgramSharesAConnectionThatItHasDeclaredItsOwn(t *testing.T) {
 	t.Parallel()
 	s := newStall(t, ioredis, plainAtGateway)
 	seat := s.open("keeps-watch")
 	s.must("watch", "ann", seat)
-	s.must("watch", "bob", seat)
-	ann, _ := s.step("buy", "ann", seat)
+	s.must("unwatch", "bob", seat)
+	s.atLeader("SET", seat, "dee")
 	s.must("watch", "cy", seat)
 	var err error
-	if bob, _ := s.step("buy", "bob", seat); ann == true && bob == true {
+	if ann, _ := s.step("buy", "ann", seat); ann == true {
 		err = errors.New("the seat was sold to both")
 	}
 	knownbug.Expect(t, "W14", err)

@@ -231,6 +231,9 @@ func TestSlotsThatWereGivenUpAreRefusedToTheOldName(t *testing.T) {
 	wantAnn(oldGateway, kept)
 	wantAnn(newGateway, kept)
 
+	if _, err := cluster.Exec(ctx, "open", "--addr", oldAddr); err == nil {
+		t.Error("a command with the old name has opened the slots")
+	}
 	_, err = cluster.Exec(ctx, "open", "--addr", newAddr)
 	devtest.Must(t, err)
 	wantAnn(newGateway, lost)

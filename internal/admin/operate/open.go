@@ -17,6 +17,10 @@ func (o Operator) Open(ctx context.Context) error {
 	var seen uint32
 	if status != nil {
 		seen = status.Address.Name.Generation
+		// Whoever has an earlier name knows nothing of the latest loss, and so has put nothing back.
+		if given := o.Client.Given(); given.Named() && given.Name != status.Address.Name {
+			return fmt.Errorf("data has been given up since the cluster was named %s, so nothing has been opened; `tutti status` says what is closed, and shows the present address", given.Name)
+		}
 	}
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Open, Generation: seen})
 	if err != nil {
@@ -55,7 +59,9 @@ func (o Operator) printAddress(a address.Cluster) {
 // printHowToOpen follows whatever has closed ensembles.
 func (o Operator) printHowToOpen(a address.Cluster, what string) {
 	o.say(`%s closed to clients, since sales may be missing.
-  1. Put back from your own records what was sold, through: tutti gateway --replay --addr %s
-  2. Stop the gateways and applications, so that they forget what they have seen, and start them with the new address.
-  3. tutti open --addr %[2]s`, what, a)
+  1. Stop the gateways and applications, so that they forget what they have seen, and give them the new address.
+  2. Put back from your own records what was sold, through a gateway that you then stop:
+       tutti gateway --replay --listen 127.0.0.1:6390 --addr %s
+  3. tutti open --addr %[2]s
+  4. Start the gateways and applications.`, what, a)
 }

@@ -12,6 +12,9 @@ import (
 type Watch struct {
 	keys   Args
 	stamps []kv.Seq
+	// epoch is the leader's, and the watch ends with it. Its client may have gone on to the next leader, and what it
+	// left behind must not pass for the watch of a later transaction. It is zero for a watch that a gateway keeps.
+	epoch uint64
 }
 
 // NewWatch returns a watch on copies of the keys.
@@ -25,6 +28,7 @@ func NewWatch(keys Args) *Watch {
 
 // Exec implements Body.
 func (w *Watch) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
+	w.epoch = tx.Epoch()
 	for i, key := range w.keys {
 		w.stamps[i] = tx.Stamp(key)
 	}
@@ -45,6 +49,9 @@ func stamp(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	out.Bulk(stamps)
 	return nil
 }
+
+// Keys returns the watched keys.
+func (w *Watch) Keys() Args { return w.keys }
 
 // Command returns the command of the given name on the watched keys.
 func (w *Watch) Command(name string) Args { return append(Args{[]byte(name)}, w.keys...) }
@@ -73,6 +80,9 @@ func (w *Watch) SetStamps(b []byte) (rest []byte, ok bool) {
 // Intact reports whether no watched key has changed.
 func Intact(watches []*Watch, tx *kv.Txn) bool {
 	for _, w := range watches {
+		if w.epoch != 0 && w.epoch != tx.Epoch() {
+			return false
+		}
 		for i, key := range w.keys {
 			if tx.Stamp(key) != w.stamps[i] {
 				return false

@@ -33,15 +33,16 @@ const (
 
 // fakeNode is a node that commits by itself, when flushed, unless it is stalled.
 type fakeNode struct {
-	mu       sync.Mutex
-	routes   *meta.Routes
-	tables   [fakeEnsembles]kv.Table
-	erasures kv.Erasures
-	seq      kv.Seq
-	waiting  []fakeRequest
-	stalled  bool
-	outcome  kv.Outcome // unless Done, the fate of every request
-	flushes  int
+	elections uint64
+	mu        sync.Mutex
+	routes    *meta.Routes
+	tables    [fakeEnsembles]kv.Table
+	erasures  kv.Erasures
+	seq       kv.Seq
+	waiting   []fakeRequest
+	stalled   bool
+	outcome   kv.Outcome // unless Done, the fate of every request
+	flushes   int
 	// mayPass is what the last Read was told.
 	mayPass bool
 	// afterRead, unless nil, is called with mu held.
@@ -103,7 +104,7 @@ func (n *fakeNode) Routes() (r *meta.Routes) {
 }
 
 func (n *fakeNode) basis(ensemble int) kv.Basis {
-	return kv.Basis{Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: fakeTimeOfDay}}
+	return kv.Basis{Epoch: 1 + n.elections, Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: fakeTimeOfDay}}
 }
 
 func (n *fakeNode) Prefetch([]kv.Hint) {}

@@ -218,6 +218,9 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
+	if c.guard.library == unnamedLibrary && h.Name == "ping" {
+		c.guard.pingedFirst = true
+	}
 	c.smart = c.smart || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err

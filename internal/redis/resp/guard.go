@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -23,6 +24,10 @@ var (
 		"CLIENT SETNAME "+keepsWatch+" whenever it connects, by its library's option for the connection's name")
 	errNamedLate = wire.Errorf(wire.NoWatch, "a name that is sent by hand is gone when the library reconnects; "+
 		"give "+keepsWatch+" as its option for the connection's name, such as connectionName or clientName")
+	errSecondWatch = wire.Errorf(wire.NoWatch, "a connection named "+keepsWatch+" takes one WATCH for each transaction, because a second would hide "+
+		"the loss of the first; start again, with all the keys in one WATCH")
+	errUnwatchedKey = wire.Errorf(wire.NoWatch, "on a node, a transaction of redis-py writes only keys that it watches, because its client may have lost "+
+		"an earlier WATCH; watch every key that it writes, or use a gateway")
 	errBareWrite = wire.Errorf(wire.NoWatch, "a connection named "+keepsWatch+" writes only between MULTI and EXEC. "+
 		"If this was part of a transaction, start again from WATCH; send other writes through a client without that name")
 
@@ -44,14 +49,16 @@ const (
 	redisPy
 )
 
-func libraryNamed(name []byte) library {
+func (g *guard) libraryNamed(name []byte) library {
 	// What is built on a library adds its own name in brackets.
 	name, _, _ = bytes.Cut(name, []byte("("))
 	switch string(name) {
 	case "go-redis":
 		return goRedis
 	case "redis-py":
-		return redisPy
+		if !g.pingedFirst {
+			return redisPy
+		}
 	}
 	return otherLibrary
 }
@@ -61,6 +68,9 @@ type guard struct {
 	library library
 	// introduced is set once input has come after that which named the library, so its handshake is over.
 	introduced bool
+	// pingedFirst is set if a PING came before the library's name. That is how redis-py begins with health_check_interval,
+	// whose checks replace a connection unseen, even one that has a watch.
+	pingedFirst bool
 	// declared is set while the connection is named keepsWatch.
 	declared bool
 	// refusals counts the refused WATCH commands that no MULTI or UNWATCH has followed yet. Callers who share
@@ -84,6 +94,12 @@ func (g *guard) noteName(name string) *wire.Error {
 
 // admitWatch returns the refusal of a WATCH, or nil.
 func (s *session) admitWatch() *wire.Error {
+	if s.guard.declared && s.multi.guarded {
+		// The first may be a leftover, so it goes too.
+		s.endTransaction()
+		s.guard.refusals++
+		return errSecondWatch
+	}
 	if s.guard.declared || s.guard.trusted() || s.smart {
 		return nil
 	}
@@ -100,6 +116,28 @@ func (g *guard) admitTransaction(followsWatch, onNode bool) *wire.Error {
 		return errAfterRefusal
 	case !followsWatch && (g.declared || g.library == redisPy && onNode):
 		return errUnwatched
+	}
+	return nil
+}
+
+// admitWrite returns the refusal of a call that is to be queued, or nil. redis-py's cluster client takes its next WATCH to
+// a new leader without the earlier ones.
+func (g *guard) admitWrite(t *transaction, call *command.Call, onNode bool) *wire.Error {
+	if g.library != redisPy || g.declared || !onNode || !call.Spec.Writes || t.failed {
+		return nil
+	}
+	if t.watched == nil {
+		t.watched = map[string]bool{}
+		for _, w := range t.Watches {
+			for _, key := range w.Keys() {
+				t.watched[string(key)] = true
+			}
+		}
+	}
+	for key := range call.Keys() {
+		if !t.watched[string(key)] {
+			return errUnwatchedKey
+		}
 	}
 	return nil
 }

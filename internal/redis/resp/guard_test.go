@@ -53,6 +53,36 @@ func TestADeclaredConnectionWritesOnlyUnderAWatch(t *testing.T) {
 	}
 }
 
+// After a reconnection it would be the only one, and would vouch for the keys of the first.
+func TestADeclaredConnectionTakesNoSecondWatch(t *testing.T) {
+	c := start(t, Config{}).dial()
+	c.script("CLIENT SETNAME keeps-watch => OK\nHELLO 2 => [...\nWATCH a => OK\nWATCH {a}b => NOWATCH a connection named keeps-watch takes one...")
+	c.script(abortedSale)
+	c.script("WATCH a {a}b => OK\n" + sale)
+}
+
+func TestAWatchOnANodeEndsWithItsLeadership(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().trusted()
+	c.script("SET a free => OK\nWATCH a => OK")
+	f.node.with(func() { f.node.elections++ })
+	c.script("MULTI => OK\nSET a lost => QUEUED\nEXEC => nil\nWATCH a => OK\n" + sale)
+}
+
+func TestRedisPyOnANodeWritesOnlyKeysThatItWatches(t *testing.T) {
+	c := start(t, Config{}).dial()
+	c.script("CLIENT SETINFO LIB-NAME redis-py => OK")
+	c.script("WATCH {a}b => OK\nMULTI => OK\nGET a => QUEUED\nSET a lost => NOWATCH on a node...\nEXEC => EXECABORT...")
+	c.script("WATCH {a}b => OK\nWATCH a => OK\n" + sale)
+}
+
+func TestRedisPyMayNotWatchIfItChecksItsConnections(t *testing.T) {
+	f := start(t, Config{})
+	f.dial().script("PING => PONG\nCLIENT SETINFO LIB-NAME redis-py => OK\nWATCH a => NOWATCH WATCH is refused...")
+	f.dial().script("CLIENT SETINFO LIB-NAME redis-py => OK\nPING => PONG\nWATCH a => OK")
+	f.dial().script("PING => PONG\nCLIENT SETNAME keeps-watch => OK\nCLIENT SETINFO LIB-NAME redis-py => OK\nWATCH a => OK")
+}
+
 func TestANameThatTheLibraryWouldNotSendAgainDeclaresNothing(t *testing.T) {
 	f := start(t, Config{})
 	f.dial().script("CLIENT SETINFO LIB-NAME ioredis => OK\nCLIENT SETNAME keeps-watch => NOWATCH a name that is sent by hand...\nWATCH a => NOWATCH...")

@@ -112,7 +112,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
 		if wire.Is(args[2], "lib-name") {
-			s.guard.library = libraryNamed(args[3])
+			s.guard.library = s.guard.libraryNamed(args[3])
 		}
 		out.OK()
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:

@@ -33,6 +33,8 @@ type transaction struct {
 	failedWatches int
 	// refusal, unless nil, is the reply to EXEC, because the transaction may have lost a watch.
 	refusal *wire.Error
+	// watched has the keys of Watches, if guard.admitWrite has needed them.
+	watched map[string]bool
 
 	split    bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes   bool
@@ -67,7 +69,7 @@ func (s *session) endTransaction() {
 // fail dooms the transaction, and lets go of all that it holds.
 func (t *transaction) fail() {
 	t.failed = true
-	t.Transaction = command.Transaction{}
+	t.Transaction, t.watched = command.Transaction{}, nil
 	t.cost, t.keys = 0, 0
 	t.budget.cover(&t.loan, 0)
 }
@@ -186,6 +188,9 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	err := t.makeRoom(&c.call)
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
+	}
+	if err == nil {
+		err = c.guard.admitWrite(t, &c.call, c.server.isNode())
 	}
 	if t.followsWatch() && invitesResend(err) {
 		err = errNoRoom

@@ -42,6 +42,8 @@ The ten windows lasted from 2.0 to 3.6 ms. What holds feel is the copying, which
   and a follower does not know which of its writes were committed.
 - **A cut keeps old values alive until the backup ends,** where an export kept them for one ensemble. So the bound moved from exports to cuts, and the rules for stalled exports ([U3](u03-stalled-exports.md)) went.
 - **The read password is enough for a backup,** so each node enforces its own rest between cuts. A limit at the coordinator would not do, since any node can coordinate.
+- **A refusal must be cheap too.** At first every attempt connected to every node, even one that was then refused. An independent test had a reader ask each of 40 nodes for cuts, with TLS,
+  and the handshakes made an admin's backup give up in two runs of two. Now every coordinator reserves the same node first, so only one at a time goes further.
 
 ## Tests
 

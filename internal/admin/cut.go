@@ -59,14 +59,16 @@ type cutter struct {
 // cutting is one attempt at a cut.
 type cutting struct {
 	cutClaim
-	node  *node.Node
-	peers rpc.Caller
-	parts []*cutPart
+	node *node.Node
+	// kept is the node's own caller, and peers one whose connections last for this attempt.
+	kept, peers rpc.Caller
+	parts       []*cutPart
 }
 
 // cutPart is one node's part in an attempt.
 type cutPart struct {
 	*meta.Node
+	asked bool
 	probe cut.Probe
 	boot  quorum.Boot
 	cutResult
@@ -89,8 +91,7 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 
 	var id [8]byte
 	rand.Read(id[:])
-	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin}, node: n, peers: s.peers().Apart()}
-	defer c.peers.Close()
+	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin}, node: n, kept: s.peers(), peers: s.peers().Apart()}
 	for _, member := range n.Meta().Nodes() {
 		if member.State != meta.Removed {
 			c.parts = append(c.parts, &cutPart{Node: member})
@@ -102,9 +103,12 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 	} else {
 		by.lateness = max(by.lateness-1, 0)
 	}
-	if err != nil {
-		c.abandon()
-	}
+	go func() {
+		defer c.peers.Close()
+		if err != nil {
+			c.abandon()
+		}
+	}()
 	return made, err
 }
 
@@ -130,14 +134,43 @@ func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
 }
 
 // reserve fails if any node refuses. One that is silent drops out, since it may lead nothing.
+//
+// Every coordinator asks the same node first, on a connection that it keeps. So of all who want a cut at once, only one
+// goes on to connect to the whole fleet, and that node's rest bounds how often.
 func (c *cutting) reserve(ctx context.Context) error {
+	reserve := func(caller rpc.Caller) func(context.Context, *cutPart) error {
+		return func(ctx context.Context, p *cutPart) error {
+			p.asked = true
+			return caller.Call(ctx, p.PeerAddr, peerReservePath, c.cutClaim, nil)
+		}
+	}
+	for _, p := range c.parts {
+		if p.Down {
+			continue
+		}
+		if c.call(ctx, p, 0, reserve(c.kept)); p.err == nil {
+			break
+		} else if err := p.refusal(); err != nil {
+			return err
+		}
+	}
 	c.each(ctx, 0, func(ctx context.Context, p *cutPart) error {
-		return c.peers.Call(ctx, p.PeerAddr, peerReservePath, c.cutClaim, nil)
+		if p.asked {
+			return nil
+		}
+		return reserve(c.peers)(ctx, p)
 	})
 	for _, p := range c.parts {
-		if refusal, ok := errors.AsType[*rpc.Error](p.err); ok && refusal.Code == http.StatusTooManyRequests {
-			return fmt.Errorf("node %s: %v", p.Name, refusal)
+		if err := p.refusal(); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (p *cutPart) refusal() error {
+	if refusal, ok := errors.AsType[*rpc.Error](p.err); ok && refusal.Code == http.StatusTooManyRequests {
+		return fmt.Errorf("node %s: %v", p.Name, refusal)
 	}
 	return nil
 }
@@ -157,19 +190,22 @@ func (c *cutting) readClock(ctx context.Context, p *cutPart) error {
 	return nil
 }
 
-// each calls every node that is still in, all at once. A call has the usual time for an answer, and some more.
+// each calls every node that is still in, all at once.
 func (c *cutting) each(ctx context.Context, more time.Duration, call func(context.Context, *cutPart) error) {
 	var calls sync.WaitGroup
 	for _, p := range c.parts {
 		if p.err == nil {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, answerTimeout(p.Node, len(c.parts))+more)
-				defer cancel()
-				p.err = call(ctx, p)
-			})
+			calls.Go(func() { c.call(ctx, p, more, call) })
 		}
 	}
 	calls.Wait()
+}
+
+// call gives a node the usual time for an answer, and some more.
+func (c *cutting) call(ctx context.Context, p *cutPart, more time.Duration, call func(context.Context, *cutPart) error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(p.Node, len(c.parts))+more)
+	defer cancel()
+	p.err = call(ctx, p)
 }
 
 func (c *cutting) collect() (*madeCut, error) {
@@ -197,14 +233,15 @@ func (c *cutting) collect() (*madeCut, error) {
 	return nil, fmt.Errorf("ensemble %d has no leader, or is changing it; `tutti status` says why", missing)
 }
 
-// abandon frees the nodes, even if the caller has gone. Those that are silent free themselves later.
+// abandon frees the nodes that may be reserved. That includes those that were silent, which may only be slow.
 func (c *cutting) abandon() {
+	ctx, cancel := context.WithTimeout(context.Background(), pinLife)
+	defer cancel()
+	var calls sync.WaitGroup
 	for _, p := range c.parts {
-		if _, answered := errors.AsType[*rpc.Error](p.err); answered || p.Late || errors.Is(p.err, context.Canceled) {
-			p.err = nil
+		if p.asked && p.refusal() == nil {
+			calls.Go(func() { _ = c.peers.Call(ctx, p.PeerAddr, peerDropCutPath, cutName{c.ID}, nil) })
 		}
 	}
-	c.each(context.Background(), 0, func(ctx context.Context, p *cutPart) error {
-		return c.peers.Call(ctx, p.PeerAddr, peerDropCutPath, cutName{c.ID}, nil)
-	})
+	calls.Wait()
 }

@@ -84,9 +84,12 @@ type keptCut struct {
 	drop context.CancelFunc
 }
 
-func (p *pins) reserve(_ context.Context, claim cutClaim) (none struct{}, err error) {
+func (p *pins) reserve(ctx context.Context, claim cutClaim) (none struct{}, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if ctx.Err() != nil {
+		return none, ctx.Err() // The coordinator has given up, and may have dropped the cut already.
+	}
 	if !p.hasPlaceFor(claim) {
 		return none, busy(errTooManyCuts)
 	}

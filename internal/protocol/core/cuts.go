@@ -104,6 +104,7 @@ func (s *Cuts) advance() {
 	env, r := &s.core.env, s.current
 	window := env.Still.Window
 	if r.done == nil {
+		r.since = env.Now // Its coordinator has failed, which is no reason to keep the next one waiting.
 		s.finish()
 		return
 	}

@@ -1,0 +1,30 @@
+package admin
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// Otherwise anybody with the read password could have each node connect to every other, again and again.
+func TestACutThatIsRefusedTroublesOnlyOneNode(t *testing.T) {
+	var calls atomic.Int32
+	resting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		rpc.Fail(w, busy(errors.New("it is resting")))
+	}))
+	defer resting.Close()
+	c := &cutting{kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil)}
+	for range 20 {
+		c.parts = append(c.parts, &cutPart{Node: &meta.Node{PeerAddr: resting.Listener.Addr().String()}})
+	}
+	err := c.reserve(t.Context())
+	if c.abandon(); err == nil || calls.Load() != 1 {
+		t.Errorf("it made %d calls, and ended with %v", calls.Load(), err)
+	}
+}

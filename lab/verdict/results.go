@@ -14,7 +14,7 @@ const module = "github.com/brightgate/tutti/"
 // fairSkips is the reasons for which a test may be skipped in every lane.
 var fairSkips = []string{
 	"give -seed to trace one",
-	"redis-py's cluster client has no transactions",
+	"cluster client has no transactions", // redis-py's
 }
 
 // results is what the logs say. It names a test by its folder, a space, and its own name.

@@ -30,6 +30,20 @@ redis-benchmark -p 6379 -n 30000 -c 500 incr k
 The first design costs a call for each writer and command, which is worst on just the keys that a sale is about. The second is kept, with the first behind it for when somebody has hung up, and on other systems than Linux.
 Its catch is that a socket which the gateway itself closes leaves the set, so that marks its slots first. Waiting behind *all* writes would need no question, and was not built: every read of a busy slot would take a commit.
 
+## A hang-up that is stuck
+
+An independent tester had redis-py time out on a pipeline of a megabyte, through a gateway on its own machine. The gateway had stopped reading, so the FIN waited in the client's kernel behind data that could not be sent. A read said that the seat was free, and the write landed afterwards.
+
+| Option | |
+|---|---|
+| Take a caller with unread input for gone | Reads would wait for its writes. But the writes that it has yet to have sent need the opposite answer, or no long pipeline could run. |
+| Read on without bound | Memory, and the read can still come before the gateway has caught up. |
+| Send a byte, to provoke a reset | The protocol has no byte that means nothing. |
+| **Ask the kernel for the state of the caller's socket** (`sock_diag`) | Exact, and needs no privilege. It sees only Linux, and only the gateway's own network namespace. |
+
+The question is put only for a caller with 4 KiB unread, and then until its socket has nothing unsent. To find such callers the epoll set now reports arrivals too, each once. One is looked at only if its caller has a write under way,
+which a caller who waits for each reply never has. So that caller's commands take as many system calls as before. The doubt is now kept for each caller, which replaced the marks on slots.
+
 ## Tried and rejected: refusing whatever may be a copy
 
 These are earlier measurements. A library that times out often sends the write again ([W7](w07-pipelines-sent-again.md)). In a trial, a gateway answered `TIMEOUT` for 6 s to any write that might be such a copy,

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -18,6 +19,7 @@ import (
 type caller struct {
 	gateway *Gateway
 	sender  *kv.Sender
+	socket  *tcp.Member
 	// account is nil until the caller has logged in. It changes only while no command is under way.
 	account *account
 	// opened and calls are Forward's, and kept here only to be reused.

@@ -95,6 +95,9 @@ func Start(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := g.flights.crowd.Blind(); err != nil {
+		cfg.Log.Warn("a caller's own timeout on a long pipeline is not final; allow the gateway AF_NETLINK sockets", "error", err)
+	}
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err
@@ -158,8 +161,9 @@ type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
 func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
-	d.flights.crowd.Add(socket)
-	return &caller{gateway: d.Gateway, sender: sender, account: d.accounts.anonymous, charged: charged}
+	member := d.flights.crowd.Add(socket)
+	sender.HungUp = member.HungUp
+	return &caller{gateway: d.Gateway, sender: sender, socket: member, account: d.accounts.anonymous, charged: charged}
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.

@@ -236,7 +236,7 @@ func (l *line) prepare(now time.Time) bool {
 	l.call.Relay(relay)
 	l.cleared = false
 	if l.writes > 0 {
-		l.flight.sender = l.caller.sender
+		l.flight.caller = l.caller
 		l.caller.gateway.flights.list(l.slot, &l.flight)
 	}
 	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands

@@ -8,7 +8,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // A stock client ends its wait for a write by hanging up, and may then read the key on another connection. If the
@@ -20,7 +19,7 @@ import (
 
 // flight is a run with writes, from before it is sent until they have applied or never will.
 type flight struct {
-	sender *kv.Sender
+	caller *caller
 	// listedAt is a time by which it was listed, or zero while it is not.
 	listedAt mono.Time
 	// These are under the lock of its slot. landed is nil until somebody waits for it to be closed.
@@ -38,12 +37,11 @@ type flights struct {
 	slots  [slot.Count]struct {
 		sync.Mutex
 		first *flight
-		// suspect is set, under the lock, while a flight may be of a socket that is closed, and so no longer in the crowd.
-		suspect atomic.Bool
 	}
 }
 
 func (fs *flights) list(at int, f *flight) {
+	f.caller.socket.Watch()
 	s := &fs.slots[at]
 	s.Lock()
 	f.previous, f.next = nil, s.first
@@ -76,6 +74,7 @@ func (fs *flights) land(at int, f *flight) {
 	if f.landed != nil {
 		close(f.landed)
 	}
+	f.caller.socket.Unwatch()
 	*f = flight{}
 }
 
@@ -84,20 +83,16 @@ type orphans []<-chan struct{}
 
 // orphansIn returns the flights of a slot whose callers have hung up by now.
 func (fs *flights) orphansIn(at int) (found orphans) {
-	if fs.counts[at].Load() == 0 {
+	if fs.counts[at].Load() == 0 || fs.crowd.AllThere() {
 		return nil
 	}
 	s := &fs.slots[at]
-	// A slot is suspect before the socket leaves the crowd, so the order of these matters.
-	if fs.crowd.AllThere() && !s.suspect.Load() {
-		return nil
-	}
 	since := fs.now()
 	s.Lock()
 	defer s.Unlock()
 	now := fs.now()
 	for f := s.first; f != nil; f = f.next {
-		if f.sender.SeenAfter(since) || f.sender.Connected(now) {
+		if c := f.caller; !c.socket.InDoubt() || c.sender.SeenAfter(since) || c.sender.Connected(now) {
 			continue
 		}
 		if f.landed == nil {
@@ -105,23 +100,19 @@ func (fs *flights) orphansIn(at int) (found orphans) {
 		}
 		found = append(found, f.landed)
 	}
-	if found == nil {
-		s.suspect.Store(false)
-	}
 	return found
 }
 
 // CutOff implements resp.Upstream.
 func (c *caller) CutOff() {
 	c.sender.Leave()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for at := range c.lines {
-		s := &c.gateway.flights.slots[at]
-		s.Lock()
-		s.suspect.Store(true)
-		s.Unlock()
-	}
+	c.socket.CutOff()
+}
+
+// Close implements resp.Upstream.
+func (c *caller) Close() {
+	c.Logout()
+	c.socket.Leave()
 }
 
 // allOrphans is orphansIn for every slot.

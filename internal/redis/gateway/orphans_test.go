@@ -65,8 +65,9 @@ func TestACommandWaitsForAWriteWhoseCallerHasHungUp(t *testing.T) {
 func TestACommandWaitsForAWriteWhoseCallerWasCutOff(t *testing.T) {
 	t.Parallel()
 	g := startGateway(t, Config{Addrs: []string{startNode(t, listenAnywhere(t), nil).addr}})
-	c := &caller{gateway: g, sender: &kv.Sender{HungUp: func() bool { return false }}, lines: map[int]*line{7: nil}}
-	f := &flight{sender: c.sender}
+	socket, _ := net.Pipe()
+	c := door{g}.Open(socket, new(kv.Sender), nil).(*caller)
+	f := &flight{caller: c}
 	g.flights.list(7, f)
 	c.CutOff()
 	for range 2 {

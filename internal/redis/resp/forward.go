@@ -51,8 +51,10 @@ type Upstream interface {
 
 	// Login has the cluster check credentials, and uses them from then on.
 	Login(arrived time.Time, remoteAddr, user, password string) *wire.Error
-	// Logout gives up the credentials, if any. It is also called when the connection ends.
+	// Logout gives up the credentials, if any.
 	Logout()
+	// Close is called when the connection ends, with every request finished.
+	Close()
 	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
 	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
 	// Subscribe starts a watch. What waits for the caller is borrowed by setting the size of one loan.
@@ -365,7 +367,7 @@ func (g *forwarder) logout() {
 }
 
 func (g *forwarder) cutOff() { g.upstream.CutOff() }
-func (g *forwarder) close()  { g.upstream.Logout() }
+func (g *forwarder) close()  { g.upstream.Close() }
 
 // mayWrite asks the cluster, since no node would see the command and check the caller's role.
 func (g *forwarder) mayWrite() (bool, *wire.Error) {

@@ -40,6 +40,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [kept-watches](kept-watches.md), [loud-outages](loud-outages.md) | ten libraries and their `WATCH`; an error that phpredis took for an absent key |
 | [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
 | [client-paths](client-paths.md) | tunnels round a cut; finding new leaders; the backlog of an outage |
+| [storms-of-dials](storms-of-dials.md), [crowds-of-handshakes](crowds-of-handshakes.md), [refusing-early](refusing-early.md) | tunnels without races, and budgets for logins and searches; 10,000 TLS clients at once; a limit on reads |
 | [the-wait](the-wait.md) | checkpoints that were not paced, a heap collected too often, and a gap between frames that follows the queues |
 | [write-cost](write-cost.md) | where a tenth of the peak of writes went; handovers in a new cluster |
 | [box-office](box-office.md) | orders across ensembles without a transaction; recovery that needs no lock |

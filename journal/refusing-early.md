@@ -1,0 +1,41 @@
+# Refusing reads early
+
+Figures are from five cores of a 32-core machine whose load average was 40 to 100. The five nodes shared one core. "Before" is 0.2.0.
+
+    go test ./lab/e2e -run '^$' -bench Overload -benchtime 1x
+
+## The problem
+
+At twice the capacity, the Go client's reads queued until they expired in flight, and the nodes spent themselves on answers that nobody awaited. Only writes had a limit.
+
+## The steps
+
+Single runs, with 25 reads to a write and a timeout of 500 ms:
+
+| Change | Answered, of the peak |
+|---|---|
+| None | 15% at twice the capacity, and at four times |
+| The writes' limit for reads too. It also counts replies whose callers have gone, and stays on while it is refusing | 53% and 49% |
+| A true rate, in place of the larger of two periods' counts | 18% of the reads at about five times |
+| While reads are refused, so are writes beyond 16 on a connection | 97% of the reads at about five times, and no unknown outcome |
+
+**We had expected a limit for each connection to be enough.** But limits that follow delay compete, and the winner takes all. The writes, which cost far more each, rose to three times their share and took the whole core.
+Refusing both kinds together keeps the mix that was offered. A few writes always pass, so a crowd that only looks does not stop a sale through the same gateway.
+
+A read may join a queue of 400 ms. At 200 ms, a closed loop of 8,192 calls had some refused whenever the machine was busy.
+
+## Where it stands
+
+At four times the capacity, three runs of 6 s each, in turn:
+
+| | Before | After |
+|---|---|---|
+| Answered, of the peak | 11, 12, 21% | 75, 78, 70% |
+| Median time of a failure, ms | 614, 672, 770 | 0.3, 0.3, 0.4 |
+| Its p99, ms | 1,884, 1,425, 1,196 | 533, 598, 549 |
+| Writes left unknown | 20,135, 14,720, 6,610 | 1,868, 2,858, 2,646 |
+| Backlog when the flood ended, ms | 574, 1,421, 545 | 197, 135, 248 |
+| Elections | 0, 0, 0 | 102, 0, 106 |
+
+**That misses the targets of 90%, and of refusing all the rest in 10 ms.** A burst is let through until answers have stayed slow, and at four times the capacity half a second of calls has been sent by then.
+The nodes still answer those after their callers have gone. A deadline on reads, as writes have, would let them be dropped. We did not find out why two runs had elections, where the old client had none.

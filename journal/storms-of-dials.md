@@ -1,0 +1,62 @@
+# Storms of dials: a client must not multiply a node's trouble
+
+Figures are from five cores of a 32-core machine whose load average was 40 to 150, so they show directions. The five nodes shared one core, and all used TLS.
+"Before" is 0.2.0. Options without figures were only reasoned about.
+
+    go test ./lab/e2e -run '^$' -bench StormOfGateways -benchtime 1x
+
+## The problem
+
+With 100 gateways, one node's freeze of 2 s took the whole cluster down for good. After 60 ms of silence each client raced up to five new connections. Their handshakes silenced the other nodes,
+which began more races, and only races that were won backed off. With races turned off it passed (an earlier measurement).
+
+## When to take a tunnel
+
+| Option | Verdict |
+|---|---|
+| Keep races, with a budget | the first race of every client still comes at the same moment, and busy nodes lose races by chance |
+| Ask the kernel whether packets are being lost | blind behind a proxy, and off Linux |
+| Ask another node whether it hears this one | only neighbours know, and they learn of a freeze no sooner than the wait below |
+| Ping on a kept connection, and dial one tunnel after 260 ms of silence, if another node has answered meanwhile | chosen |
+
+By then a frozen node's calls have mostly gone to new leaders, and a write on a cut path could not have been given up much sooner anyway. The wait replaces the head start, the spacing and the remembered times of races.
+A client dials at most four tunnels in vain in 4 s. One that works costs nothing from that budget, so a client that is cut off from a whole zone is not held up.
+
+Replies now count for their path and not for their node. That removed the question to the kernel which had made a cut behind a proxy cost 1 s. Whatever a middle node answers is kept only as text, so its `WRONGPASS` is no longer the leader's.
+
+**The cost.** A path that is slow but answers is kept. In `tutti scenario cutoff`, replies that are 100 ms late now make the longest wait 203 ms, and every write pays the delay, where a tunnel had cured it. The five real cuts took 287 to 322 ms, against a target of 500.
+
+## What was left with 500 gateways
+
+That mended the freeze, but not a restart of every node. We counted the clients' questions and logins in each second. **We had expected handshakes to be the load.** It was the search for leaders: a call that waited for a login
+looked like a call to a frozen node, so each client asked about leaders 100 times a second. That came to 15,000 to 45,000 questions a second, and left time for 200 to 500 logins, of the 12,500 that five lanes to five nodes need.
+
+These are single runs, each with the changes above it, and 30,000 requests in the 15 s after the restart.
+
+| Change | Dials for each gateway | Requests that failed | Trouble ended after |
+|---|--:|--:|--:|
+| Tunnels as above | 83 to 107 | 16,000 | over 15 s |
+| Calls that wait for a login use another lane's open connection | 65 | 3,214 | over 15 s |
+| Such calls search less often after 600 ms (not kept, since the next row covers more) | 56 | 1,529 | 12 s |
+| One login at a time for a node, and a rest from searching by the latest answer's delay (37eeea7) | 27 | 75 | 4.8 s |
+| The same without its bug (e1fc344) | 55 | 9,698 | over 15 s |
+| Full speed for 600 ms, and then a rest by a moving average (kept) | 47 | 5,620 | over 15 s |
+
+**The best row was a bug.** The second of two questions to one node seemed as old as the client, so every client rested for half a second at a time. `tutti scenario follow` showed it: the p90 from an election to the client's answer
+rose from 8 ms to 334. With the bug mended it was 6 to 11 ms. So a hard rest does end this storm, but no failover may pay for it. The last two rows also met a machine whose load varied twofold, so they cannot be ranked.
+
+## Where it stands
+
+Three runs of each, in turn, with 100 gateways:
+
+| | Before | After |
+|---|---|---|
+| A freeze of 2 s: requests that failed | 32,236 to 33,716 | 18 to 23 |
+| Dials for each gateway | 643 to 741 | 3.9 to 4.5 |
+| Trouble after the thaw | never ended | none |
+| A restart of every node: requests that failed | 31,696 to 32,689 | 24 to 30 |
+| Dials for each gateway | 686 to 698 | 35 to 38 |
+| Trouble after the nodes were up | never ended | 1.4 to 2.0 s |
+
+One gateway lost 7 requests to either fault. With 500, a freeze cost 16 requests, 1.9 s of slow answers and about twice the elections, in one run. **A restart under 500 gateways misses its target,** as the table shows.
+The load alone takes over half of the nodes' core, and 2,500 first logins need seconds of the rest. Two things still waste that time: logins that the client gives up after 3 s, and tunnels to nodes that are only slow over a login, each of which costs three handshakes.

@@ -34,9 +34,7 @@ func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
 	const workPerHold = 1 << 20
 	// A request may be reused as soon as it has finished.
 	more := len(requests) > 0 && requests[len(requests)-1].More
-	n.clientsDoor.Lock()
 	n.mu.Lock()
-	n.clientsDoor.Unlock()
 	for work := 0; len(requests) > 0 && work < workPerHold; requests = requests[1:] {
 		n.core.Submit(n.owner(requests[0].Slot), requests[0])
 		work += n.core.LastWork()

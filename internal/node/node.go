@@ -76,10 +76,6 @@ type Node struct {
 	clock       *clock
 	transport   *transport.Transport
 
-	// clientsDoor is held by the one client that is waiting for mu. The rest wait here, so a heartbeat
-	// finds at most one of them ahead of it, however many connections have writes.
-	clientsDoor sync.Mutex
-
 	mu    sync.Mutex
 	core  *core.Core
 	batch *store.Batch // the core's open batch

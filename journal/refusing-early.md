@@ -39,3 +39,16 @@ At four times the capacity, three runs of 6 s each, in turn:
 
 **That misses the targets of 90%, and of refusing all the rest in 10 ms.** A burst is let through until answers have stayed slow, and at four times the capacity half a second of calls has been sent by then.
 The nodes still answer those after their callers have gone. A deadline on reads, as writes have, would let them be dropped. We did not find out why two runs had elections, where the old client had none.
+
+## One client at a time at the node's lock (not kept)
+
+Heartbeats queue for the node's lock with every client's connection. An earlier measurement had a second lock in front of it, for clients only, take a flood's elections from hundreds to none. We built that (2f57842), and could not repeat the gain.
+`BenchmarkOverloadOfWriters` has 320 connections write for 8 s. Three runs of each, in turn:
+
+| | Elections without | with | Thousand writes/s without | with |
+|---|---|---|---|---|
+| One write at a time | 0, 0, 1 | 0, 0, 0 | 11.0, 9.9, 11.5 | 13.0, 12.5, 11.2 |
+| Pipelines of 50 | 82, 0, 0 | 0, 0, 30 | 36, 53, 54 | 39, 58, 55 |
+| The same with `GOMAXPROCS=5` | 0, 0, 0 | 11, 102, 0 | 46, 46, 54 | 41, 49, 48 |
+
+Most of these runs had no election without it, so this flood may be gentler than the earlier one. What elections there were came with or without it.

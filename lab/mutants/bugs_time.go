@@ -8,6 +8,8 @@ var timeBugs = []mutant{
 		[]edit{{"protocol/wallclock", "half := (len(samples) + 1) / 2", "half := max(2, (len(earliest) + 1) / 2); if len(samples) < 3 { half = 1 }"}}},
 	{"time-from-too-few", "one clock less than half of the fleet is enough",
 		[]edit{{"protocol/wallclock", "half := (len(samples) + 1) / 2", "half := max(1, (len(samples)-1) / 2)"}}},
+	{"time-from-scattered-clocks", "the middle clock is believed, though no other is near it",
+		[]edit{{"protocol/wallclock", "return truth, agreeing >= half", "return truth, agreeing >= 0"}}},
 	{"census-of-any-instant", "clocks that were wrong at different times are counted together",
 		[]edit{{"protocol/wallclock", "s.from+doubt <= instant && instant <= s.to-doubt", "s.from+doubt <= instant"}}},
 	{"time-ignores-delay", "an answer that was held up is taken to tell the present time",

@@ -322,6 +322,28 @@ func TestACorrectionOfMostClocksIsFollowed(t *testing.T) {
 	}
 }
 
+// The middle one of such clocks was once believed, and ended dates early.
+func TestScatteredClocksTellNoTime(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for _, days := range [][]time.Duration{{0, -300, 30, 100, 365}, {0, -300, 30, 30, 365}} {
+		p := calm(5, 1)
+		p.lease = 5 * time.Second
+		tell(t, p, func(s *story) {
+			s.settle()
+			for i, n := range s.nodes {
+				setClocks(days[i]*day, n)
+			}
+			s.pass(2 * censusTime)
+			s.require(s.allKnowTime(), "the time is not carried")
+			reboot(s.nodes...)
+			s.never(10, "the time is known", func() bool { return slices.ContainsFunc(s.nodes, (*node).knowsTime) })
+			setClocks(0, s.nodes...)
+			s.await("the time comes back", s.allKnowTime)
+		})
+	}
+}
+
 // opFunc makes a kv.Op of a function.
 type opFunc func(*kv.Txn)
 

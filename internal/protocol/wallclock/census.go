@@ -140,5 +140,13 @@ func count(samples []sample, steady, age time.Duration) (truth interval, enough 
 	atLeast, atMost := earliest[len(earliest)-half], latest[half-1]
 	// In a fleet of even size the two can cross. All between them is then allowed, which is safe,
 	// and keeps a fleet going whose clocks are only loosely in step.
-	return interval{min(atLeast, atMost), max(atLeast, atMost)}.widened(Tolerance + drift(age)), true
+	truth = interval{min(atLeast, atMost), max(atLeast, atMost)}.widened(Tolerance + drift(age))
+	// Clocks that have scattered have a middle too. Right ones are all near it, so half must be.
+	near, agreeing := truth.widened(MaxError), 0
+	for _, s := range samples {
+		if s.covers(steady, age) && s.earliest <= near.latest && s.latest >= near.earliest {
+			agreeing++
+		}
+	}
+	return truth, agreeing >= half
 }

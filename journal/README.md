@@ -115,7 +115,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
 | [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
-| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless (open for older backups) |
+| [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
 | [S22](s22-volumes-mounted-one-by-one.md) | the runbook for missing volumes took ensembles down |
 | [S23](s23-the-authority-ends.md) | the end of the authority came without warning |
 | [S24](s24-authority-overwritten.md) | a renewal overwrote the authority's key |

@@ -11,6 +11,17 @@ Dropping the check would have let older backups through too, but it is what stop
 
 **Cost.** The answer of `/v1/leaders` has one more field. The backup's format is the same.
 
-**What remains.** A backup that 47501fc stamped with a clock that was ahead is still refused until then, with the true reason, and so is one of a fleet that did not know the time.
-`operate.TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused` is expected to fail. A restore sees only that the stamp is later than the nodes' clocks, which is also what it sees if the stamp is right and those clocks are behind.
-To go on in that case could use versions again, and so let a stale confirm through, which is worse than the wait.
+**That was not enough.** Backups of 47501fc, of a fleet that did not know the time, and of one whose clocks were all ahead were still refused until the time that they bore. A restore cannot tell those from new machines whose clocks are behind,
+and we had thought that going on must risk old versions. It need not: the generation has only to be above the backup's, and need not be the present.
+
+| When the clocks are before the backup | |
+|---|---|
+| Refuse | A backup that says "Saved" is useless when it is needed. |
+| Go by the backup's versions alone | With clocks that were never set, that repeats what the old cluster handed out after the backup. |
+| Take the backup's second | The same, if the old cluster was itself ahead of the clock; and two restores of one backup are alike. |
+| **Leap 2^16 seconds past it, and add the present modulo that** | An ensemble would need 2^37 writes to cross the leap. |
+
+Giving up lost data leaps in the same way (`root.GenerationAfter`), or such a cluster could not recover until the clock had caught up. `operate.TestABackupThatWasStampedByAClockThatIsAheadIsRestored` fails without the change.
+
+**What remains.** Once clocks have been wrong, generations are not ordered by time among clusters that never meet. A second restore may start below the first, or within its versions if the two are a whole number of leaps apart.
+A loss in the very seconds in which the clock passes a generation that had leapt can repeat versions of lost writes: one second for every two million writes of the ensemble. The new name keeps Go clients and gateways out in both cases.

@@ -22,8 +22,18 @@ func TestARestoreGoesByMostOfTheFoundersClocks(t *testing.T) {
 		if now := medianTime(clocks); now.Unix() < int64(first) {
 			t.Errorf("generation %d has not begun at %d, so the next restore could repeat it", first, now.Unix())
 		}
-		if _, err := beginGeneration(t.Context(), clocks, 1_800_001_000); err == nil {
-			t.Error("clocks before the backup were accepted")
+	}
+}
+
+func TestARestoreStartsAboveABackupThatIsAheadOfTheClocks(t *testing.T) {
+	const least = 1_900_000_000
+	seen := map[uint32]bool{}
+	for _, second := range []int64{0, 1_800_000_000, 1_800_000_001} {
+		clocks := map[quorum.NodeID]clockReading{1: {time.Unix(second, 990_000_000), time.Now()}}
+		generation, err := beginGeneration(t.Context(), clocks, least)
+		if err != nil || generation < least+60_000 || seen[generation] {
+			t.Errorf("at %d the generation is %d, after %v: %v", second, generation, seen, err)
 		}
+		seen[generation] = true
 	}
 }

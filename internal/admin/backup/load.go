@@ -71,8 +71,8 @@ func (b *Backup) scan(ctx context.Context, want File, check func(int, blockSum) 
 	return nil
 }
 
-// LeastGeneration returns the earliest Unix second at which the backup can be restored. The
-// versions of an earlier generation would repeat some of its own.
+// LeastGeneration returns the earliest generation in which the backup can be restored. The
+// versions of an earlier one could repeat some that its cluster has used.
 func (b *Backup) LeastGeneration() uint32 {
 	afterVersions := uint32(b.Total().Newest/kv.FirstSeq(1)) + 1
 	return max(uint32(b.Finished.Unix()), afterVersions)

@@ -261,7 +261,7 @@ func TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored(t *testing.T) {
 }
 
 // 47501fc stamped a backup by the operator's clock, as this does. So does a backup of a fleet that does not know the time.
-func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T) {
+func TestABackupThatWasStampedByAClockThatIsAheadIsRestored(t *testing.T) {
 	cfg := devcluster.Config{Nodes: 1, Ensembles: 1}
 	operator, err := admin.NewClient(start(t, cfg).Addrs(), auth.Client{})
 	must(t, err)
@@ -272,10 +272,7 @@ func TestKnownS21ABackupThatWasStampedByAClockThatIsAheadIsRefused(t *testing.T)
 	m := &backup.Manifest{Cluster: from.Cluster.String(), Ensembles: from.Ensembles, Peers: from.Peers}
 	must(t, backup.Save(devtest.Context(t), dir, m, ahead, from.Cut, func(int) {}))
 	_, err = launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
-	if err != nil && !strings.Contains(err.Error(), "a clock was ahead when the backup was made") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "S21", err)
+	must(t, err)
 }
 
 // To another cluster, the last step of a restore would be a repeat of one that has succeeded.

@@ -329,11 +329,12 @@ func survivors(s *meta.State, list quorum.List) quorum.List {
 
 // AcceptLoss founds ensembles that are beyond repair again, in a new generation, from what
 // their surviving peers hold. Acknowledged writes that only the lost peers had are gone.
-// They are closed until Open. The generation is the present Unix second, and becomes part of the cluster's name. The spared nodes count as survivors even if they are
+// They are closed until Open. The generation follows from now, the Unix second, and becomes part of the cluster's name. The spared nodes count as survivors even if they are
 // recorded as lost. An ensemble that is being salvaged already goes on without its other lost members.
-func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.NodeID) Command {
+func AcceptLoss(ids []quorum.EnsembleID, now uint32, spared ...quorum.NodeID) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	return func(s *meta.State) ([]meta.Record, error) {
+		generation, ready := GenerationAfter(s.Generation(), now)
 		var lost []*meta.Ensemble
 		var lists []quorum.List
 		fix := newFixer(s, new(health))
@@ -358,7 +359,7 @@ func AcceptLoss(ids []quorum.EnsembleID, generation uint32, spared ...quorum.Nod
 			case e.View.Founding():
 			case !BeyondRepair(s, e):
 				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
-			case generation <= s.Generation():
+			case !ready:
 				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss: %w", ErrBusy)
 			default:
 				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.Old)))

@@ -11,7 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// Reason is why an ensemble is not serving.
+// Reason is why an ensemble is not serving or, for NoTime, why it serves everything but dates.
 type Reason string
 
 // The reasons, from the most passing to the most grave.
@@ -259,7 +259,7 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 		if len(nodes) > 0 {
 			remedy = "Start " + who + ". If a machine is no longer wanted: tutti remove " + which
 		}
-		return "refusing TIME and timers that name a time of day, such as EXAT, because the leader does not know the time: half of all nodes, drained ones included, must be running, with clocks that agree", remedy
+		return "serving all but TIME and timers that name a time of day, such as EXAT, because the leader does not know the time: half of all nodes, drained ones included, must be running, with clocks that agree", remedy
 	case reason == Stalled:
 		return "waiting for " + who + ": a disk has stalled, and too few other peers are in step for a write to commit",
 			`Free some space on, or mend, the disks that are marked "disk stalled", and start any node that is down. Service then resumes by itself. ` +

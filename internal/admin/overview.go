@@ -98,6 +98,9 @@ func (a *assessment) overview(earlier *assessment) *Overview {
 		}
 	}
 	for _, outage := range a.Unavailable {
+		if outage.Reason == NoTime {
+			continue
+		}
 		for _, id := range outage.Ensembles {
 			if id == quorum.Root {
 				continue

@@ -36,7 +36,7 @@ type Status struct {
 	// not known to have heard.
 	ResumeAfter   string   `json:"resume_after"`
 	ResumeUnheard []string `json:"resume_unheard,omitempty"`
-	// Available means that every ensemble is serving, the root included. Healthy means,
+	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
 	// besides, that every peer is caught up, no node is stuck or slow, no view is pending, and no list is short or lopsided.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
@@ -128,7 +128,7 @@ type assessment struct {
 	leads     map[quorum.EnsembleID]leadBy
 	unsettled map[peer]unsettled
 	outages   map[string]*Outage
-	// timeless is the ensembles whose leaders do not know the time.
+	// timeless is the ensembles that serve everything but dates, since their leaders do not know the time.
 	timeless []quorum.EnsembleID
 }
 
@@ -335,15 +335,15 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	case id != quorum.Root && a.reports[l.node].Restoring:
 		detail.Serving = false
 		a.addOutage(id, Restoring, nil)
-	case id != quorum.Root && !a.reports[l.node].Clock.Known:
-		detail.Serving = false
-		a.timeless = append(a.timeless, id)
 	case l.Closed:
 		detail.Serving = false
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
 		a.addOutage(id, Closed, nil)
 	default:
 		detail.Leader, detail.Epoch, detail.Behind = name(a.state, l.node), l.Epoch, a.behind(e, l)
+		if id != quorum.Root && !a.reports[l.node].Clock.Known {
+			a.timeless = append(a.timeless, id)
+		}
 	}
 	if detail.Leader != "" {
 		a.addSurvival(e, l)
@@ -362,6 +362,7 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 func (a *assessment) addSurvival(e *meta.Ensemble, l leadBy) {
 	if a.Survives == nil {
 		a.Survives = newSurvival(a.state)
+		a.Survives.addClocks(a.state.Nodes(), a.lost, a.silentClocks())
 	}
 	a.Survives.add(a.state, e.View, only(e.View.Members(), func(m quorum.NodeID) bool { return !a.lost[m] && a.caughtUp(e.ID, l, m) }))
 	if e.ID != quorum.Root && isShort(a.state, e.View) {

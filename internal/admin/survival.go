@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
 // zonesToSpareOne is the fewest zones over which peers can be spread so that none has a majority.
@@ -21,6 +22,10 @@ type Survival struct {
 	Vital []VitalZone `json:"vital_zones,omitempty"`
 	// Crowded has those of them that may not fail even when every peer is well, because of where the peers are.
 	Crowded []VitalZone `json:"crowded_zones,omitempty"`
+	// ClockNodes is how many nodes may fail before too few are left to find the time of day, without which dates are refused.
+	ClockNodes int `json:"clock_nodes"`
+	// ClockZones has the zones without which too few are.
+	ClockZones []string `json:"clock_zones,omitempty"`
 	// Lopsided means that one zone has most of an ensemble's peers, although there are zones enough to avoid that.
 	Lopsided bool `json:"lopsided,omitzero"`
 	// Short counts the ensembles, but for the root, that have fewer peers than the cluster's settings ask for.
@@ -41,6 +46,27 @@ func newSurvival(state *meta.State) *Survival {
 		}
 	}
 	return &Survival{Nodes: quorum.MaxPeers, Zones: len(zones)}
+}
+
+// addClocks takes account of the time of day, which needs half of the nodes that are not lost, be they peers or not.
+func (s *Survival) addClocks(nodes []*meta.Node, lost map[quorum.NodeID]bool, silent quorum.List) {
+	fleet, running, inZone := 0, 0, map[string]int{}
+	for _, n := range nodes {
+		if lost[n.ID] {
+			continue
+		}
+		if fleet++; !silent.Has(n.ID) {
+			running++
+			inZone[n.Zone]++
+		}
+	}
+	s.ClockNodes = max(running-wallclock.Half(fleet), 0)
+	for zone, clocks := range inZone {
+		if clocks > s.ClockNodes {
+			s.ClockZones = append(s.ClockZones, zone)
+		}
+	}
+	slices.Sort(s.ClockZones)
 }
 
 // add takes account of an ensemble, given the members that it can count on.

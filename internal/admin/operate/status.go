@@ -69,6 +69,8 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 		case options.orClosed && openable(status) && !status.Confirmed:
 			err = errors.New("the root has not confirmed the metadata of the node that answers")
 		case options.orClosed && openable(status):
+		case lacksOnlyTime(status):
+			err = errors.New("every ensemble is serving, but some refuse dates, since the time of day is unknown")
 		case !status.Available:
 			err = errors.New("not every ensemble is serving")
 		case options.Healthy && status.Survives != nil && status.Survives.Lopsided:
@@ -85,9 +87,15 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (*admin.Stat
 	}
 }
 
+func lacksOnlyTime(s *admin.Status) bool {
+	return len(s.Unavailable) == 1 && s.Unavailable[0].Reason == admin.NoTime
+}
+
 func (o Operator) printSummary(s *admin.Status) {
 	verdict := "healthy"
-	if !s.Available {
+	if lacksOnlyTime(s) {
+		verdict = "serving, but REFUSING DATES"
+	} else if !s.Available {
 		verdict = "NOT FULLY AVAILABLE"
 	} else if s.Survives != nil && (s.Survives.Lopsided || s.Survives.Short > 0) {
 		verdict = "serving, but NOT HEALTHY"
@@ -186,7 +194,11 @@ func (o Operator) printOutages(s *admin.Status) {
 		if len(outage.Ensembles) > examples {
 			some = append(some, "...")
 		}
-		o.say("\nUnavailable: %s (%s)\n  %s\n  %s", count(len(outage.Ensembles), "ensemble"), strings.Join(some, ", "), outage.Why, outage.Remedy)
+		heading := "Unavailable"
+		if outage.Reason == admin.NoTime {
+			heading = "Without the time of day"
+		}
+		o.say("\n%s: %s (%s)\n  %s\n  %s", heading, count(len(outage.Ensembles), "ensemble"), strings.Join(some, ", "), outage.Why, outage.Remedy)
 	}
 	if more := len(s.Unavailable) - screenful; more > 0 {
 		o.say("\n%s more; `tutti status --json` lists them all.", count(more, "group"))

@@ -19,10 +19,22 @@ func (o Operator) printSurvival(status *admin.Status) {
 		o.say("  survives   NO further failure: some ensemble needs every peer that it has left")
 	case s.Zones <= 1:
 		o.say("  survives   %s, but not of a zone, since all are in one", nodes)
+	case len(s.Vital) == 0 && len(s.ClockZones) > 0:
+		o.say("  survives   %s; the loss of a zone stops no ensemble, but may stop dates", nodes)
 	case len(s.Vital) == 0:
 		o.say("  survives   %s, or of any one zone", nodes)
 	default:
 		o.say("  survives   %s, but NOT of %s", nodes, zones(s.Vital))
+	}
+	if s.Zones > 1 && len(s.ClockZones) > 0 {
+		var names []string
+		for _, zone := range s.ClockZones {
+			names = append(names, zoneName(zone))
+		}
+		o.say("             Dates (EXAT, PXAT) would be refused without %s: half of all nodes must be running to tell the time.", strings.Join(names, " or "))
+	}
+	if s.ClockNodes < s.Nodes {
+		o.say("             Dates (EXAT, PXAT) would be refused without %s more: start or remove the nodes that are down.", count(s.ClockNodes+1, "node"))
 	}
 	if s.Zones > 1 && len(s.Crowded) > 0 {
 		o.say("             %s", crowding(s))
@@ -41,11 +53,14 @@ func crowding(s *admin.Survival) string {
 func zones(vital []admin.VitalZone) string {
 	var names []string
 	for _, v := range vital {
-		name := "zone " + v.Zone
-		if v.Zone == "" {
-			name = "the nodes without a zone"
-		}
-		names = append(names, fmt.Sprintf("%s (%s)", name, count(v.Ensembles, "ensemble")))
+		names = append(names, fmt.Sprintf("%s (%s)", zoneName(v.Zone), count(v.Ensembles, "ensemble")))
 	}
 	return strings.Join(names, " or ")
+}
+
+func zoneName(zone string) string {
+	if zone == "" {
+		return "the nodes without a zone"
+	}
+	return "zone " + zone
 }

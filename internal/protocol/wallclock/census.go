@@ -117,6 +117,9 @@ func (c *Clock) takeCensus(steady time.Duration) {
 	}
 }
 
+// Half returns how many of a fleet's clocks it takes to find the time.
+func Half(fleet int) int { return (fleet + 1) / 2 }
+
 // count bounds the true time by the samples of one instant, which was the given time ago. It must
 // be one instant, because different minorities may be wrong at different times.
 //
@@ -131,7 +134,7 @@ func count(samples []sample, steady, age time.Duration) (truth interval, enough 
 			latest = append(latest, s.latest)
 		}
 	}
-	half := (len(samples) + 1) / 2
+	half := Half(len(samples))
 	if half == 0 || len(earliest) < half {
 		return interval{}, false
 	}

@@ -9,6 +9,7 @@ const affectsClients = outage => outage.ensembles.some(id => id >= 0);
 function verdict(o) {
   const {total, serving, degraded, moving, queued} = o.ensembles, outages = o.unavailable.filter(affectsClients);
   if (outages.some(outage => outage.reason === 'restoring')) return ['warn', 'Restoring a backup'];
+  if (outages.length && outages.every(outage => outage.reason === 'no-time')) return ['warn', 'Serving, but refusing dates'];
   if (outages.length && outages.every(outage => outage.reason === 'closed')) return ['warn', `${count(total - serving, 'ensemble')} closed to clients`];
   if (!outages.every(passing)) return ['bad', `${count(total - serving, 'ensemble')} unavailable`];
   if (outages.length) return ['warn', `${count(total - serving, 'ensemble')} electing`];

@@ -27,4 +27,5 @@ If it runs the write, the first run goes wrong. If it redirects or refuses it, i
 
 **The narrowing.** All that a node has *read* before a redirect cannot be an answer to it, so it now goes the same way, even if the node has become the leader meanwhile (`resp/detours.go`).
 A refusal for want of a majority binds the rest too, since it may be put to the client as a redirect. `resp.TestAllThatWasReadBeforeARedirectIsRedirectedAlike` fails without it.
+A tester found that such refusals still took turns with redirects within one pipeline. The turn is now taken once for all that has arrived.
 That leaves the case above, and commands can still part at the next node if the leader changes again. Binding all that is waiting in the socket as well was rejected on paper: a client that never pauses would never be served.

@@ -82,7 +82,7 @@ func (a audience) word(err *wire.Error) *wire.Error {
 
 // referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
 // It may be this node that is cut off, and without CLUSTERDOWN only a redirect makes a cluster client look
-// elsewhere. A connection gets the refusal first and then every other time, so no client is sent round for ever.
+// elsewhere. A connection gets the refusal first and then for every other input, so no client is sent round for ever.
 func (c *conn) referral(at int, arrived time.Time) *wire.Error {
 	backend := c.server.Backend
 	choice, refers := c.referrals.next(arrived, time.Now())
@@ -114,20 +114,27 @@ const (
 // overtake each other. Yet the choice must change at times, since that peer may be cut off too.
 type referrals struct {
 	mu               sync.Mutex
-	refusals, choice int
+	turns, choice    int
 	chosenAt, lastAt time.Time
+	// refers was decided at decidedAt. It binds all that had arrived by then, which may be one pipeline.
+	refers    bool
+	decidedAt time.Time
 }
 
-// next counts the refusal of a request, and says whether to refer it, and where.
+// next says whether to refer a request that is refused, and where.
 func (r *referrals) next(arrived, now time.Time) (choice int, refers bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.refusals++; r.refusals%2 == 1 {
-		return 0, false
+	if arrived.After(r.decidedAt) {
+		r.turns++
+		r.refers, r.decidedAt = r.turns%2 == 0, now
+		if r.refers && arrived.Sub(r.lastAt) >= referralGap {
+			r.choice, r.chosenAt = rand.Int(), now
+		} else if now.Sub(r.chosenAt) >= choiceLasts {
+			r.refers = false
+		}
 	}
-	if arrived.Sub(r.lastAt) >= referralGap {
-		r.choice, r.chosenAt = rand.Int(), now
-	} else if now.Sub(r.chosenAt) >= choiceLasts {
+	if !r.refers {
 		return 0, false
 	}
 	r.lastAt = now

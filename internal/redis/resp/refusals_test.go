@@ -2,6 +2,7 @@ package resp
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,14 +24,18 @@ func TestAPipelineIsReferredToOnePeer(t *testing.T) {
 		}})
 		f.node.routes, f.node.outcome = &meta.Routes{State: state, Leaders: f.node.routes.Leaders}, kv.NoQuorum
 	})
-	c, kinds := f.dial(), map[string]bool{}
-	pipeline := slices.Repeat([]string{"SET b 1"}, 50)
-	c.send(pipeline...)
-	for range pipeline {
-		kinds[c.reply()] = true
-	}
-	if len(kinds) != 2 {
-		t.Errorf("want one kind of refusal and one of redirect, but got %v", kinds)
+	c, pipeline := f.dial(), slices.Repeat([]string{"SET b 1"}, 50)
+	for _, want := range []string{"NOTAPPLIED", "MOVED", "NOTAPPLIED", "MOVED"} {
+		c.send(pipeline...)
+		kinds := map[string]bool{}
+		var last string
+		for range pipeline {
+			last = c.reply()
+			kinds[last] = true
+		}
+		if len(kinds) != 1 || !strings.Contains(last, want) {
+			t.Errorf("want one kind of %s, but got %v", want, kinds)
+		}
 	}
 }
 
@@ -63,6 +68,7 @@ func TestAReferralChangesItsPeerOnlyAfterAGap(t *testing.T) {
 func TestCommandsThatArrivedTogetherAreReferredAlikeHoweverLongTheyWait(t *testing.T) {
 	var r referrals
 	arrived, choices := time.Now(), map[int]bool{}
+	r.next(arrived.Add(-time.Second), arrived.Add(-time.Second))
 	for i := range 12 {
 		if choice, refers := r.next(arrived, arrived.Add(time.Duration(i)*time.Second)); refers {
 			choices[choice] = true

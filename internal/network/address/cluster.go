@@ -82,6 +82,9 @@ func parseNode(text string) (Address, error) {
 		return Address{}, fmt.Errorf("%q is not an address: put an IPv6 host in brackets, as in [::1]:%d, and commas between nodes", text, DefaultPort)
 	case strings.ContainsAny(text, "=;$"):
 		return Address{}, fmt.Errorf("%q is not an address: write HOST:PORT, with commas between nodes", text)
+	case strings.HasPrefix(text, ":") && !strings.HasPrefix(text, "::"):
+		// A dialler takes that for this machine, but a URL or a certificate needs a host.
+		text = "127.0.0.1" + text
 	case !strings.ContainsAny(text, ":/") || strings.HasSuffix(text, "]"):
 		text = net.JoinHostPort(strings.Trim(text, "[]"), strconv.Itoa(DefaultPort))
 	}

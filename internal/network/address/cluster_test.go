@@ -63,3 +63,9 @@ func TestAClustersAddressHasEveryZoneAndNoNodeThatIsGone(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAnAddressWithoutAHostIsThisMachine(t *testing.T) {
+	if c, err := ParseCluster(":7000"); err != nil || c.String() != "127.0.0.1:7000" {
+		t.Errorf("got %v, %v", c, err)
+	}
+}

@@ -65,6 +65,12 @@ func NewGuessLimiter(log *slog.Logger) *GuessLimiter {
 // authenticate returns. None counts as a wrong password. If ctx ends first, it returns ctx's
 // error and has checked nothing. The caller must bound how many attempts wait at once.
 func (g *GuessLimiter) Attempt(ctx context.Context, remoteAddr string, authenticate func() Role) (Role, error) {
+	return g.AttemptRemotely(ctx, remoteAddr, func() (Role, bool) { return authenticate(), true })
+}
+
+// AttemptRemotely is Attempt for a check that can fail without having judged the password. Such a failure
+// delays the next attempt all the same, but is not logged as a wrong password.
+func (g *GuessLimiter) AttemptRemotely(ctx context.Context, remoteAddr string, authenticate func() (role Role, judged bool)) (Role, error) {
 	from := Source(remoteAddr)
 	source := g.enter(from)
 	defer g.leave(from, source)
@@ -85,13 +91,15 @@ func (g *GuessLimiter) Attempt(ctx context.Context, remoteAddr string, authentic
 			return None, ctx.Err()
 		}
 	}
-	role := authenticate()
+	role, judged := authenticate()
 	if role == None {
 		if now := time.Now(); queue.paidOff.Before(now) {
 			queue.paidOff = now
 		}
 		queue.paidOff = queue.paidOff.Add(guessInterval)
-		g.noteWrong(remoteAddr)
+		if judged {
+			g.noteWrong(remoteAddr)
+		}
 	}
 	return role, nil
 }

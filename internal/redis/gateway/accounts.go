@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,7 @@ const (
 
 var (
 	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
+	errWrongCluster = wire.Errorf(wire.ClusterDown, "wrong cluster: the password was not checked, since the nodes do not belong to the cluster that the gateway's --addr names; see its log")
 	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
 )
 
@@ -191,6 +193,9 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		}
 		// The reason names nodes, and the caller is still a stranger.
 		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
+		if refusal := nodeError(err); refusal != nil && strings.HasPrefix(refusal.Text, "wrong cluster:") {
+			return nil, errWrongCluster
+		}
 		return nil, errNoReply
 	}
 	a.guessers.remove(from)

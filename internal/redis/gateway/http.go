@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/metric"
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 func (g *Gateway) newHTTPServer() *http.Server {
@@ -58,13 +59,13 @@ func (g *Gateway) accepts(r *http.Request) bool {
 	if password == "" {
 		return false
 	}
-	role, _ := g.front.Guesses.Attempt(r.Context(), r.RemoteAddr, func() auth.Role {
+	role, _ := g.front.Guesses.AttemptRemotely(r.Context(), r.RemoteAddr, func() (auth.Role, bool) {
 		account, err := g.accounts.login(time.Now().Add(answerWithin), auth.Source(r.RemoteAddr), user, password)
 		if err != nil {
-			return auth.None
+			return auth.None, err.Code == wire.WrongPass
 		}
 		g.accounts.release(account)
-		return auth.Read
+		return auth.Read, true
 	})
 	return role != auth.None
 }

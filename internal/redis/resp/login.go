@@ -76,9 +76,9 @@ func (c *conn) login(user, password string) *wire.Error {
 	}
 	check := c.executor.prepareLogin(user, password)
 	refusal := errWrongPass
-	authenticate := func() (role auth.Role) {
+	authenticate := func() (role auth.Role, judged bool) {
 		role, refusal = check()
-		return role
+		return role, refusal == nil || refusal.Code == wire.WrongPass
 	}
 	wait := s.life
 	if c.visit != nil {
@@ -86,7 +86,7 @@ func (c *conn) login(user, password string) *wire.Error {
 	}
 	wait, cancel := context.WithTimeout(wait, s.Patience)
 	defer cancel()
-	role, err := s.Guesses.Attempt(wait, c.socket.RemoteAddr().String(), authenticate)
+	role, err := s.Guesses.AttemptRemotely(wait, c.socket.RemoteAddr().String(), authenticate)
 	switch {
 	case err != nil:
 		c.drop()

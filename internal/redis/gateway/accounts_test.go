@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/network/auth"
+)
+
+func TestALoginSaysThatTheGatewayHasAnotherClustersName(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, auth.Generate(dir, []string{"127.0.0.1"}, time.Hour))
+	credentials, err := auth.LoadNode(dir)
+	must(t, err)
+	caFile, _ := auth.ClientFiles(dir, auth.Read)
+	trust, err := auth.ClientTLS(caFile)
+	must(t, err)
+	n := startNode(t, tls.NewListener(listenAnywhere(t), credentials.PublicTLS()), func(_, _ string) auth.Role { return auth.Write })
+	log, err := os.Create(filepath.Join(dir, "log"))
+	must(t, err)
+	defer log.Close()
+	g := startGateway(t, Config{Addrs: []string{"0123456789abcdef@" + n.addr}, ClusterTLS: trust, Log: slog.New(slog.NewTextHandler(log, nil))})
+	call(t, g).script("AUTH right => NOTAPPLIED wrong cluster...")
+	logged, err := os.ReadFile(log.Name())
+	must(t, err)
+	if !strings.Contains(string(logged), "wrong cluster") || strings.Contains(string(logged), "wrong passwords") {
+		t.Errorf("the log says:\n%s", logged)
+	}
+}

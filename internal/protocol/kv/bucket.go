@@ -1,6 +1,11 @@
 package kv
 
-import "iter"
+import (
+	"iter"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/prefetch"
+)
 
 // Bucket is the keys whose hashes begin with Index, taken as a number of Depth bits. The zero
 // Bucket is all the keys.
@@ -15,62 +20,64 @@ const FinestDepth Depth = tagBits
 // tags returns the first and last tags of the bucket.
 func (b Bucket) tags() (first, last tag) {
 	first = tag(b.Index) << (tagBits - b.Depth)
-	return first, first.last(b.Depth)
+	return first, first | lastTag>>b.Depth
 }
 
 // In yields the entries of one bucket. The table must not change meanwhile.
 func (t *Table) In(b Bucket) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		first, last := b.tags()
-		t.walk(first, last, func(_ tag, e Entry) bool { return yield(e) })
+		for s, c := range t.walk(b.tags()) {
+			if !yield(c.entry(s.place())) {
+				return
+			}
+		}
 	}
 }
 
-// LenOf returns the number of keys in a bucket.
+// LenOf returns the number of keys in a bucket. It reads their slots, but not their entries.
 func (t *Table) LenOf(b Bucket) (keys int) {
-	_, last := b.tags()
-	for from, p := range t.pagesOf(b) {
-		if b.Depth <= p.depth {
-			keys += len(p.slots)
-		} else {
-			keys += len(p.between(from, last))
+	for slots := range t.index.between(b.tags()) {
+		for _, s := range slots {
+			if s != gap {
+				keys++
+			}
 		}
 	}
 	return keys
 }
 
-// DigestOf returns the digest of a bucket's entries. It reads none of them unless the bucket is
-// finer than the parts of its page.
+// DigestOf returns the digest of a bucket's entries. It reads each of them: only repairs ask,
+// so writes do not pay for keeping the answer.
 func (t *Table) DigestOf(b Bucket) (digest Digest) {
-	_, last := b.tags()
-	for from, p := range t.pagesOf(b) {
-		if b.Depth > p.depth+partBits {
-			for _, s := range p.between(from, last) {
-				e := p.entry(s)
-				digest += p.digest(t.hasher, s, e, t.hasher.Hash(e.Key))
-			}
-			continue
-		}
-		firstPart := (from << p.depth).bucket(partBits)
-		parts := (p.depth + partBits - max(b.Depth, p.depth)).Buckets()
-		for _, part := range p.parts[firstPart : firstPart+parts] {
-			digest += part.digest
-		}
+	for s, c := range t.walk(b.tags()) {
+		digest += c.digest(s.place())
 	}
 	return digest
 }
 
-// pagesOf yields each page that overlaps a bucket, after the first tag that they share.
-func (t *Table) pagesOf(b Bucket) iter.Seq2[tag, *page] {
-	return func(yield func(tag, *page) bool) {
-		from, last := b.tags()
-		for t.keys > 0 {
-			p := t.pageOf(from)
-			end := from.last(p.depth)
-			if !yield(from, p) || end >= last {
-				return
+// walk yields the slot and the chunk of each key from one tag to another inclusive, in order.
+func (t *Table) walk(from, to tag) iter.Seq2[slot, *chunk] {
+	// The records of neighbouring slots lie anywhere, so this many are loaded at once.
+	const stride = 32
+	return func(yield func(slot, *chunk) bool) {
+		for slots := range t.index.between(from, to) {
+			for some := range slices.Chunk(slots, stride) {
+				var room [stride]slot
+				keys := room[:0]
+				for _, s := range some {
+					if s != gap {
+						keys = append(keys, s)
+					}
+				}
+				for _, s := range keys {
+					prefetch.Next(t.heap.chunk(s.place().chunk()).records[:s.place().offset()], 1)
+				}
+				for _, s := range keys {
+					if !yield(s, t.heap.chunk(s.place().chunk())) {
+						return
+					}
+				}
 			}
-			from = end + 1
 		}
 	}
 }

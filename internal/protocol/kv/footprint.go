@@ -4,15 +4,7 @@ import "unsafe"
 
 // Footprint returns about how many bytes of the heap the table takes, spare room included.
 func (t *Table) Footprint() int {
-	return t.footprint + cap(t.pages)*int(unsafe.Sizeof(page{}))
-}
-
-// recount must follow each change of a page.
-func (t *Table) recount(p *page) {
-	footprint := cap(p.records) + cap(p.slots)*int(unsafe.Sizeof(slot{})) +
-		cap(p.large)*int(unsafe.Sizeof(largeEntry{})) + int(unsafe.Sizeof(*p.parts))
-	t.footprint += footprint - p.footprint
-	p.footprint = footprint
+	return t.index.footprint + cap(t.index.many)*int(unsafe.Sizeof(page{})) + t.heap.footprint + cap(t.heap.shelves)*shelfSize
 }
 
 // allocated returns about how much Go sets aside when asked for n bytes: whole pages of 8 KiB

@@ -21,8 +21,8 @@ const HintsPerRequest = 4
 type Step uint8
 
 const (
-	ToPage Step = iota
-	ToSlot
+	ToSlot Step = iota
+	ToChunk
 	ToRecord
 	Steps
 )
@@ -32,23 +32,35 @@ func (t *Table) Prefetch(step Step, h Hint) {
 	if t.keys == 0 || h.Key == 0 {
 		return
 	}
-	const nearSlots, usualRecord = 6, 80
+	const nearSlots, usualRecord = 3, 72
 	tag := tagOf(h.Key)
-	switch p := t.pageOf(tag); step {
-	case ToPage:
-		prefetch.Value(p)
-	case ToSlot:
-		i := p.guess(tag)
-		from, to := max(i-nearSlots, 0), min(i+nearSlots, len(p.slots))
-		if h.Write {
-			to = len(p.slots) // they move if the key comes or goes
-			prefetch.Value(p.partOf(tag))
-			prefetch.Next(p.records, usualRecord)
+	p := t.index.pageOf(tag)
+	if step == ToSlot {
+		prefetch.Next(p.slots[:p.home(tag)], nearSlots)
+		prefetch.Next(t.heap.shelves[:0], min(len(t.heap.shelves), 4))
+		return
+	}
+	if i := p.search(tag); p.holds(i, tag) {
+		at := p.slots[i].place()
+		if c := t.heap.chunk(at.chunk()); step == ToChunk {
+			prefetch.Value(c)
+		} else if c.large != nil {
+			prefetch.Value(c.large)
+		} else {
+			prefetch.Next(c.records[:at.offset()], usualRecord)
 		}
-		prefetch.Slice(p.slots[from:to])
-	case ToRecord:
-		if i := p.search(tag); i < len(p.slots) && p.slots[i].tag == tag && p.slots[i].at >= 0 {
-			prefetch.Next(p.records[:p.slots[i].at], usualRecord)
+	}
+	if !h.Write {
+		return
+	}
+	for _, open := range t.heap.open {
+		if !open.exists {
+			continue
+		}
+		if c := t.heap.chunk(open.id); step == ToChunk {
+			prefetch.Value(c)
+		} else {
+			prefetch.Next(c.records, 2*usualRecord)
 		}
 	}
 }

@@ -1,261 +1,137 @@
 package kv
 
 import (
-	"bytes"
-	"encoding/binary"
 	"math"
 	"slices"
-
-	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // A tag is the top of a key's hash.
 type tag uint32
 
-const tagBits = 32
+const (
+	tagBits     = 28
+	lastTag tag = 1<<tagBits - 1
+)
 
 func tagOf(hash uint64) tag { return tag(hash >> (64 - tagBits)) }
 
 func (t tag) bucket(depth Depth) int { return int(t >> (tagBits - depth)) }
 
-// last returns the last tag of t's bucket.
-func (t tag) last(depth Depth) tag { return t | math.MaxUint32>>depth }
+// A slot is a key's tag, and then the place of its record. So slots compare as their tags do.
+type slot uint64
 
-// A page holds the entries of one bucket at its own depth, in a few allocations that have no
-// pointers for the collector to follow.
+// gap is a slot that holds nothing. It is greater than any other.
+const gap slot = math.MaxUint64
+
+func slotOf(t tag, at place) slot { return slot(t)<<placeBits | slot(at) }
+
+func (s slot) tag() tag { return tag(s >> placeBits) }
+
+func (s slot) place() place { return place(s) & (1<<placeBits - 1) }
+
+// A page has the slots of one range of tags. Each tag has a home, in proportion to where it is in
+// the range, so a search begins at the right cache line, and a change moves only the slots up to the next gap.
 type page struct {
-	slots []slot // ordered by tag
-	// records is only ever appended to, because readers keep slices of it. When it is full,
-	// the live records move to a new one, and the collector frees the old when nobody needs it.
-	records []byte
-	first   tag
-	depth   Depth
-	live    int // bytes of records that have a slot
-	soonest Times
-	parts   *[1 << partBits]part
-	large   []largeEntry
-	// footprint is the memory that the page took when its table last counted it.
-	footprint int
-	// shared is set while a Snapshot or a fork of the table may be reading slots, parts and large.
+	// slots is in the order of the tags. No slot lies before its home, or has a gap between itself and
+	// its home. The last is a gap.
+	slots []slot
+	// scale is the number of homes for each tag, times 2^32.
+	scale       uint64
+	first, last tag
+	// keys counts the slots that are not gaps. The page is rebuilt when that passes most.
+	keys, most int32
+	// shared is set while another table may be reading slots.
 	shared bool
-	// borrowed is set while records is the memory that the page had when its table was forked.
-	borrowed bool
 }
 
-// A slot locates an entry: in records or, if at is negative, in large[^at].
-type slot struct {
-	tag tag
-	at  int32
-}
-
-// vacant marks a slot that is about to be filled or deleted.
-const vacant = math.MinInt32
-
-// A record is its own length and then Entry.Append.
-const (
-	lengthBytes = 2
-	// recordExtra is the most that a record needs beyond its key and value.
-	recordExtra = lengthBytes + 2*binary.MaxVarintLen16 + 2*binary.MaxVarintLen64
-)
-
-// A largeEntry has its own allocation, so that it is never copied or hashed again.
-type largeEntry struct {
-	Entry
-	digest Digest
-}
-
-const largeBytes = 1 << 10
-
-func (e Entry) isLarge() bool { return len(e.Key)+len(e.Value) > largeBytes }
-
-// A part summarises one of the buckets into which partBits more bits divide a page. That is
-// as fine as a repair looks, unless the values are large or the other table is bigger.
-type part struct {
-	digest  Digest
-	soonest Times
-}
-
-const partBits = 4
-
-func newPage(first tag, depth Depth, recordBytes int) page {
-	p := page{first: first, depth: depth, soonest: NoExpiry, parts: new([1 << partBits]part)}
-	for i := range p.parts {
-		p.parts[i].soonest = NoExpiry
+// newPage returns a page that is a little over half full, with the slots of some parts, which must be in order.
+func newPage(first, last tag, keys int, parts ...[]slot) page {
+	const leastHomes = 6
+	homes := max(keys*7/4, leastHomes)
+	// The slots that are pushed past the last home need room too.
+	overflow := 2 + homes/32
+	p := page{first: first, last: last, keys: int32(keys), slots: slices.Grow([]slot(nil), homes+overflow)}
+	homes = cap(p.slots) - overflow
+	p.most, p.scale = int32(homes*5/6), uint64(homes)<<32/(uint64(last-first)+1)
+	p.extend()
+	next := 0
+	for _, part := range parts {
+		for _, s := range part {
+			if s != gap {
+				next = max(next, p.home(s.tag()))
+				p.fill(next, s)
+				next++
+			}
+		}
 	}
-	p.compact(recordBytes)
 	return p
 }
 
-func (p *page) partOf(t tag) *part { return &p.parts[(t << p.depth).bucket(partBits)] }
-
-func (p *page) firstOfPart(i int) tag { return p.first | tag(i)<<(tagBits-partBits-p.depth) }
-
-// guess lands within a few slots of t, which must be in the page, since tags are spread evenly.
-func (p *page) guess(t tag) int { return int(uint64(t<<p.depth) * uint64(len(p.slots)) >> tagBits) }
-
-// search returns the first slot at or after t, which must be in the page.
-func (p *page) search(t tag) int {
-	i := p.guess(t)
-	for i > 0 && p.slots[i-1].tag >= t {
-		i--
+// extend turns the spare capacity of slots into gaps.
+func (p *page) extend() {
+	spare := p.slots[len(p.slots):cap(p.slots)]
+	for i := range spare {
+		spare[i] = gap
 	}
-	for i < len(p.slots) && p.slots[i].tag < t {
+	p.slots = p.slots[:cap(p.slots)]
+}
+
+// fill puts a slot in a gap.
+func (p *page) fill(i int, s slot) {
+	if p.slots[i] = s; i == len(p.slots)-1 {
+		p.slots = slices.Grow(p.slots, 1)
+		p.extend()
+	}
+}
+
+func (p *page) home(t tag) int { return int(uint64(t-p.first) * p.scale >> 32) }
+
+// search returns where the slots of a tag begin, or would. The tag must be in the page's range.
+func (p *page) search(t tag) int {
+	i, least := p.home(t), slotOf(t, 0)
+	for p.slots[i] < least {
 		i++
 	}
 	return i
 }
 
-// between returns the slots from one tag, which must be in the page, to another inclusive.
+// holds reports whether slot i is that of a key with the given tag.
+func (p *page) holds(i int, t tag) bool { return p.slots[i].tag() == t && p.slots[i] != gap }
+
+// between returns the page's slots from one tag to another inclusive, with the gaps among them.
 func (p *page) between(from, to tag) []slot {
-	if to >= p.first.last(p.depth) {
-		return p.slots[p.search(from):]
+	slots := p.slots
+	if to < p.last {
+		slots = slots[:p.search(to+1)]
 	}
-	return p.slots[p.search(from):p.search(to+1)]
+	return slots[p.search(max(from, p.first)):]
 }
 
-// find returns a key's slot and entry, or else where its slot belongs.
-func (p *page) find(t tag, key []byte) (int, Entry, bool) {
-	i := p.search(t)
-	for ; i < len(p.slots) && p.slots[i].tag == t; i++ {
-		if e := p.entry(p.slots[i]); bytes.Equal(e.Key, key) {
-			return i, e, true
-		}
+// insert puts a slot at i, which must be where it belongs.
+func (p *page) insert(i int, s slot) {
+	for ; p.slots[i] != gap; i++ {
+		p.slots[i], s = s, p.slots[i]
 	}
-	return i, Entry{}, false
+	p.fill(i, s)
+	p.keys++
 }
 
-func (p *page) record(s slot) []byte {
-	b := p.records[s.at:]
-	return b[:binary.LittleEndian.Uint16(b)]
-}
-
-func (p *page) entry(s slot) Entry {
-	if s.at < 0 {
-		return p.large[^s.at].Entry
+func (p *page) delete(i int) {
+	for next := p.slots[i+1]; next != gap && p.home(next.tag()) <= i; next = p.slots[i+1] {
+		p.slots[i] = next
+		i++
 	}
-	r := codec.NewReader(p.record(s)[lengthBytes:])
-	return ReadEntry(&r)
+	p.slots[i] = gap
+	p.keys--
 }
 
-// digest returns the digest of e, the entry of slot s.
-func (p *page) digest(h Hasher, s slot, e Entry, keyHash uint64) Digest {
-	if s.at < 0 {
-		return p.large[^s.at].digest
+// split returns two pages with about half of the keys each. Keys with one tag cannot be parted.
+func (p *page) split() []page {
+	slots := slices.DeleteFunc(p.slots, func(s slot) bool { return s == gap })
+	middle := slots[len(slots)/2].tag()
+	low, _ := slices.BinarySearch(slots, slotOf(middle, 0))
+	if low == 0 {
+		return []page{newPage(p.first, p.last, len(slots), slots)}
 	}
-	return h.digest(e, keyHash)
-}
-
-// fill puts an entry in vacant slot i. It keeps the slices of a large one.
-func (p *page) fill(i int, e Entry, digest Digest) {
-	s := &p.slots[i]
-	if e.isLarge() {
-		s.at = ^p.keepLarge(largeEntry{e, digest})
-	} else {
-		if room := len(e.Key) + len(e.Value) + recordExtra; room > cap(p.records)-len(p.records) {
-			p.compact(room)
-		}
-		at := len(p.records)
-		p.records = e.Append(p.records[:at+lengthBytes])
-		binary.LittleEndian.PutUint16(p.records[at:], uint16(len(p.records)-at))
-		p.live += len(p.records) - at
-		s.at = int32(at)
-	}
-	part := p.partOf(s.tag)
-	part.digest += digest
-	if e.Expiry != 0 {
-		due := e.Expiry.Due()
-		part.soonest, p.soonest = Earliest(part.soonest, due), Earliest(p.soonest, due)
-	}
-}
-
-func (p *page) keepLarge(e largeEntry) int32 {
-	i := slices.IndexFunc(p.large, func(e largeEntry) bool { return e.Deletes() })
-	if i < 0 {
-		i, p.large = len(p.large), append(p.large, e)
-	}
-	p.large[i] = e
-	return int32(i)
-}
-
-func (p *page) vacate(i int, digest Digest) {
-	s := p.slots[i]
-	if s.at < 0 {
-		p.large[^s.at] = largeEntry{}
-	} else {
-		p.live -= len(p.record(s))
-	}
-	p.partOf(s.tag).digest -= digest
-	p.slots[i].at = vacant
-}
-
-// trim gives memory back after deletes.
-func (p *page) trim() {
-	if cap(p.records) > 2*p.live+largeBytes {
-		p.compact(0)
-	}
-}
-
-// compact moves the live records to new memory, with room for more. The spare third is the
-// price of copying each byte about three times before it dies.
-func (p *page) compact(more int) {
-	fresh := slices.Grow([]byte(nil), p.live+p.live/3+more)
-	for i, s := range p.slots {
-		if s.at >= 0 {
-			p.slots[i].at = int32(len(fresh))
-			fresh = append(fresh, p.record(s)...)
-		}
-	}
-	p.records, p.borrowed = fresh, false
-}
-
-func (p *page) split(h Hasher) (low, high page) {
-	middle := p.first.last(p.depth+1) + 1
-	room := p.live * 2 / 3
-	low, high = newPage(p.first, p.depth+1, room), newPage(middle, p.depth+1, room)
-	i := p.search(middle)
-	low.take(h, p, p.slots[:i])
-	high.take(h, p, p.slots[i:])
-	return low, high
-}
-
-func merge(h Hasher, low, high *page) page {
-	p := newPage(low.first, low.depth-1, low.live+high.live+recordExtra)
-	p.take(h, low, low.slots)
-	p.take(h, high, high.slots)
-	return p
-}
-
-// take adds entries of another page, whose tags must come after all of p's.
-func (p *page) take(h Hasher, from *page, slots []slot) {
-	p.slots = slices.Grow(p.slots, len(slots))
-	for _, s := range slots {
-		e := from.entry(s)
-		p.slots = append(p.slots, slot{s.tag, vacant})
-		p.fill(len(p.slots)-1, e, from.digest(h, s, e, h.Hash(e.Key)))
-	}
-}
-
-// expired is Table.Expired for one page. It reads only the parts that may have something to
-// visit, and returns how many entries that was.
-func (p *page) expired(now Times, visit func(Entry)) (read int) {
-	p.unshare()
-	p.soonest = NoExpiry
-	for i := range p.parts {
-		part := &p.parts[i]
-		if now.Reaches(part.soonest) {
-			part.soonest = NoExpiry
-			first := p.firstOfPart(i)
-			for _, s := range p.between(first, first.last(p.depth+partBits)) {
-				read++
-				e := p.entry(s)
-				if due := e.Expiry.Due(); now.Reaches(due) {
-					visit(e)
-				} else {
-					part.soonest = Earliest(part.soonest, due)
-				}
-			}
-		}
-		p.soonest = Earliest(p.soonest, part.soonest)
-	}
-	return read
+	return []page{newPage(p.first, middle-1, low, slots[:low]), newPage(middle, p.last, len(slots)-low, slots[low:])}
 }

@@ -58,7 +58,7 @@ func (s *sale) pick(skew float64) (blocks batch) {
 func (s *sale) run(blocks *batch, write bool, visit func(t *Table, key []byte, request, seat int)) time.Duration {
 	for i, b := range blocks {
 		for j := range b.count {
-			fmt.Appendf(s.names[4*i+j][:0], "57z2dcuo:{%06d}:%02d", b.first/rowSeats, b.first%rowSeats+j)
+			_ = fmt.Appendf(s.names[4*i+j][:0], "57z2dcuo:{%06d}:%02d", b.first/rowSeats, b.first%rowSeats+j)
 		}
 	}
 	start := time.Now()

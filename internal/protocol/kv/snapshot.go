@@ -1,28 +1,22 @@
 package kv
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
 // Snapshot is a table as it was at one instant. It may be read on any goroutine, without a
 // lock, while the table goes on changing.
 type Snapshot struct {
 	hasher  Hasher
-	pages   []page
+	shelves shelves
 	digest  Digest
 	horizon *Horizon
 	// now is zero unless a leader took the snapshot, with Basis.Snapshot.
 	now Times
 }
 
-// Snapshot counts as a change of the table. It copies no entry: a page's records are never
-// overwritten, and the page copies its slots before it next changes them.
+// Snapshot counts as a change of the table. It copies a few words for every thousand keys or so. Records are
+// never overwritten, and the table copies a shelf before it next notes there that one has come or died.
 func (t *Table) Snapshot() Snapshot {
-	for i := range t.pages {
-		t.pages[i].shared = true
-	}
-	return Snapshot{hasher: t.hasher, pages: slices.Clone(t.pages), digest: t.digest, horizon: t.Horizon()}
+	return Snapshot{hasher: t.hasher, shelves: t.heap.share(), digest: t.digest, horizon: t.Horizon()}
 }
 
 // Snapshot returns the leader's keys together with its clocks. It writes nothing, so keys whose time is up may be Present.
@@ -44,7 +38,7 @@ func (tx *Txn) Snapshot() Snapshot {
 func (tx *Txn) Freeze() Basis {
 	s, b := tx.Snapshot(), &tx.basis
 	keys := *b.Keys
-	keys.pages = s.pages
+	keys.index, keys.heap.shelves = b.Keys.index.share(), s.shelves
 	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now,
 		Horizon: s.horizon, CommittedHorizon: s.horizon}
 }
@@ -74,9 +68,9 @@ func (s Snapshot) Present(e Entry) bool { return !s.horizon.Ends(e) && !IsHorizo
 // All yields every entry that was stored, Present or not.
 func (s Snapshot) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for i := range s.pages {
-			for _, slot := range s.pages[i].slots {
-				if !yield(s.pages[i].entry(slot)) {
+		for c := range s.shelves.chunks() {
+			for e := range c.entries {
+				if !yield(e) {
 					return
 				}
 			}
@@ -88,7 +82,7 @@ func (s Snapshot) All() iter.Seq[Entry] {
 // of keys may have ended and not be swept yet, so they are not counted under a lock.
 type Census struct {
 	stored int
-	// doubtful has the pages that may hold keys that have ended.
+	// doubtful has the shelves that may hold keys that have ended.
 	doubtful Snapshot
 }
 
@@ -96,21 +90,14 @@ type Census struct {
 func (tx *Txn) Census() Census {
 	t := tx.basis.Keys
 	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: tx.readEverything()}}
-	latest := c.doubtful.horizon.latest()
-	if !latest.Reaches(t.NextExpiry()) {
-		return c
-	}
-	for i := range t.pages {
-		if p := &t.pages[i]; latest.Reaches(p.soonest) {
-			p.shared = true
-			c.doubtful.pages = append(c.doubtful.pages, *p)
-		}
+	if latest := c.doubtful.horizon.latest(); latest.Reaches(t.NextExpiry()) {
+		c.doubtful.shelves = t.heap.shareDue(latest)
 	}
 	return c
 }
 
 // Known reports whether Count has no keys to look at.
-func (c Census) Known() bool { return len(c.doubtful.pages) == 0 }
+func (c Census) Known() bool { return len(c.doubtful.shelves) == 0 }
 
 // Count may be called on any goroutine, without a lock.
 func (c Census) Count() int {
@@ -124,34 +111,14 @@ func (c Census) Count() int {
 }
 
 // Fork returns a table with the same entries, after which the two change independently. It counts
-// as a change of t. Like Snapshot it copies no entry, only a few words for each page.
+// as a change of t. Like Snapshot it copies no entry.
 func (t *Table) Fork() *Table {
-	t.copied = 0
-	for i := range t.pages {
-		t.pages[i].borrowed = true
-		t.pages[i].shared = true
-	}
+	t.index.copied = 0
 	fork := *t
-	fork.pages = slices.Clone(t.pages)
-	// Only one of the two may append to a page's records. The fork is expected to change more, so it
-	// gets the spare room, and t moves the records before it adds one.
-	for i := range t.pages {
-		t.pages[i].records = slices.Clip(t.pages[i].records)
-	}
+	fork.index, fork.heap = t.index.share(), t.heap.fork()
 	return &fork
 }
 
-// Copied returns about how much memory the table has taken since a Fork for pages that it used to share.
+// Copied returns about how much memory the table has taken since a Fork in place of what it used to share.
 // That leaves out large entries, which are never copied.
-func (t *Table) Copied() int { return t.copied }
-
-func (p *page) unshare() {
-	if !p.shared {
-		return
-	}
-	parts := *p.parts
-	p.parts = &parts
-	p.slots = slices.Clone(p.slots)
-	p.large = slices.Clone(p.large)
-	p.shared = false
-}
+func (t *Table) Copied() int { return t.index.copied + t.heap.copied }

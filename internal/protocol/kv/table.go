@@ -3,40 +3,26 @@ package kv
 import (
 	"bytes"
 	"iter"
-	"math"
-	"math/bits"
-	"slices"
-)
 
-// A table gains a page when its pages hold more than splitKeys on average, and loses one
-// below mergeKeys. No call does more than rebuild a page or two.
-const (
-	splitKeys = 128
-	mergeKeys = 48
-	maxPages  = 1 << 24
+	"github.com/brightgate/tutti/internal/base/prefetch"
 )
 
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
-// peers can find what differs without reading what does not. The zero Table is empty, and has
+// peers can find what differs without sending what does not. The zero Table is empty, and has
 // the zero Hasher.
 // Methods that change nothing may run concurrently.
 //
-// It grows by linear hashing, on the hash's top bits so that every page and every bucket is
-// a range of tags. Page i holds the tags that begin with the bits of i, reversed.
+// Its heap holds the entries, and its index finds them by their hashes. A write changes one slot and
+// appends one record, and the collector has one pointer to follow for dozens of keys.
 type Table struct {
+	index  index
+	heap   heap
 	hasher Hasher
-	pages  []page // none if there are no keys
 	keys   int
 	bytes  int
 	digest Digest
 	// reserved is the sum of the entries' allowances.
 	reserved int
-	// footprint is the sum of the pages' footprints, and of what large entries take.
-	footprint int
-	copied    int
-	// soonest, here and in pages and parts, is times before which none of their keys is due.
-	// Writes lower it, and Expired raises it.
-	soonest Times
 	// durations and dates count the timers on each clock.
 	durations, dates int
 }
@@ -62,49 +48,96 @@ func (t *Table) Get(key []byte) (Entry, bool) {
 		return Entry{}, false
 	}
 	tag := tagOf(t.hasher.Hash(key))
-	_, e, ok := t.pageOf(tag).find(tag, key)
-	return e, ok
+	p := t.index.pageOf(tag)
+	if i, c := t.find(p, tag, key); c != nil {
+		return c.entry(p.slots[i].place()), true
+	}
+	return Entry{}, false
+}
+
+// find returns a key's slot and chunk, or else where its slot belongs and nil.
+func (t *Table) find(p *page, tag tag, key []byte) (int, *chunk) {
+	i := p.search(tag)
+	for ; p.holds(i, tag); i++ {
+		at := p.slots[i].place()
+		if c := t.heap.chunk(at.chunk()); bytes.Equal(c.key(at), key) {
+			return i, c
+		}
+	}
+	return i, nil
 }
 
 // Apply sets or deletes one key. It copies what it keeps.
 func (t *Table) Apply(change Entry) {
-	if t.pages == nil {
-		t.pages, t.soonest = []page{newPage(0, 0, 0)}, NoExpiry
+	if t.keys == 0 {
+		t.index.replace(0, 1, newPage(0, lastTag, 0))
+		t.heap.soonest = NoExpiry
 	}
 	hash := t.hasher.Hash(change.Key)
 	tag := tagOf(hash)
-	p := t.pageOf(tag)
-	p.unshare()
-	borrowed := p.borrowed
-	i, old, found := p.find(tag, change.Key)
-	if found {
-		digest := p.digest(t.hasher, p.slots[i], old, hash)
-		p.vacate(i, digest)
-		t.count(old, digest, -1)
-	} else {
-		p.slots = slices.Insert(p.slots, i, slot{tag, vacant})
+	p := t.index.pageOf(tag)
+	i, c := t.find(p, tag, change.Key)
+	if c != nil {
+		at := p.slots[i].place()
+		old := c.entry(at)
+		t.count(&old, c.digest(at), -1)
+		t.heap.remove(at)
 	}
-	if change.Deletes() {
-		p.slots = slices.Delete(p.slots, i, i+1)
-	} else {
-		if change.isLarge() {
-			change.Key, change.Value = slices.Clip(bytes.Clone(change.Key)), slices.Clip(bytes.Clone(change.Value))
-		}
+	if !change.Deletes() {
 		digest := t.hasher.digest(change, hash)
-		p.fill(i, change, digest)
-		t.count(change, digest, +1)
-		t.soonest = Earliest(t.soonest, p.soonest)
+		t.count(&change, digest, +1)
+		if s := slotOf(tag, t.heap.add(&change, digest)); c == nil {
+			t.index.insert(p, i, s)
+		} else {
+			t.index.own(p)
+			p.slots[i] = s
+		}
+	} else if c != nil {
+		t.index.delete(p, i)
 	}
-	p.trim()
-	t.recount(p)
-	if borrowed && !p.borrowed {
-		t.copied += p.footprint
+	if t.keys == 0 {
+		t.index, t.heap = index{copied: t.index.copied}, heap{copied: t.heap.copied}
+	} else if t.heap.isWasteful() {
+		t.clean()
 	}
-	t.resize()
 }
 
-// All yields every entry, in an order that depends only on the table's history.
-func (t *Table) All() iter.Seq[Entry] { return t.In(Bucket{}) }
+func (t *Table) count(e *Entry, digest Digest, sign int) {
+	t.digest += digest * Digest(sign)
+	t.keys += sign
+	if e.Expiry.IsDuration() {
+		t.durations += sign
+	} else if e.Expiry != 0 {
+		t.dates += sign
+	}
+	t.bytes += sign * (len(e.Key) + len(e.Value))
+	t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())
+}
+
+// clean frees at most one chunk, by moving its live records.
+func (t *Table) clean() {
+	id, found := t.heap.emptiest()
+	if !found {
+		return
+	}
+	c := *t.heap.chunk(id)
+	var room [chunkRecords]slot
+	moving := room[:0]
+	for offset, r := range c.liveRecords() {
+		tag := tagOf(t.hasher.Hash(r.key()))
+		p := t.index.pageOf(tag)
+		prefetch.Value(&p.slots[p.home(tag)])
+		moving = append(moving, slotOf(tag, placeOf(id, offset)))
+	}
+	for _, s := range moving {
+		r := c.record(s.place())
+		t.index.move(s.tag(), s.place(), t.heap.addAgain(r[:r.size()]))
+	}
+	t.heap.release(id)
+}
+
+// All yields every entry, in an order that depends only on the table's history. The table must not change meanwhile.
+func (t *Table) All() iter.Seq[Entry] { return Snapshot{shelves: t.heap.shelves}.All() }
 
 // Scan visits at least limit entries, if there are that many, starting at a cursor below
 // 2^MaxDepth. It returns the next cursor, or zero at the end. A key that stays in the table
@@ -113,126 +146,13 @@ func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
 	if cursor >= MaxDepth.Buckets() {
 		return 0
 	}
-	t.walk(tag(cursor)<<(tagBits-MaxDepth), math.MaxUint32, func(at tag, e Entry) bool {
-		if limit <= 0 && at.bucket(MaxDepth) != cursor {
-			next = at.bucket(MaxDepth)
-			return false
+	for s, c := range t.walk(tag(cursor)<<(tagBits-MaxDepth), lastTag) {
+		bucket := s.tag().bucket(MaxDepth)
+		if limit <= 0 && bucket != cursor {
+			return bucket
 		}
-		visit(e)
-		cursor, limit = at.bucket(MaxDepth), limit-1
-		return true
-	})
-	return next
-}
-
-// NextExpiry returns times before which no key is due. While a clock has any timer, keys that are
-// gone may hold its time back until Expired has next come to its end.
-func (t *Table) NextExpiry() Times {
-	next := NoExpiry
-	if t.dates > 0 {
-		next.Wall = t.soonest.Wall
-	}
-	if t.durations > 0 {
-		next.Elapsed = t.soonest.Elapsed
-	}
-	return next
-}
-
-// HasDurations reports whether any stored key's timer is on the elapsed clock.
-func (t *Table) HasDurations() bool { return t.durations > 0 }
-
-// One call of Expired stops after reading this many entries, or passing this many pages.
-const (
-	expiredEntries = 256
-	expiredPages   = 1024
-)
-
-// Expired visits some of the entries that are due by now, and returns the cursor from
-// which to go on, or zero at the end. A pass from zero to zero visits them all, unless the table
-// shrinks meanwhile; NextExpiry then shows that some are left. The caller must delete
-// every key that is visited. A call counts as a change of the table.
-func (t *Table) Expired(now Times, cursor int, visit func(Entry)) (next int) {
-	if !now.Reaches(t.NextExpiry()) {
-		return 0
-	}
-	read := 0
-	for i := cursor; i < len(t.pages); i++ {
-		if read >= expiredEntries || i-cursor >= expiredPages {
-			return i
-		}
-		if p := &t.pages[i]; now.Reaches(p.soonest) {
-			read += p.expired(now, visit)
-		}
-	}
-	t.soonest = NoExpiry
-	for i := range t.pages {
-		t.soonest = Earliest(t.soonest, t.pages[i].soonest)
+		visit(c.entry(s.place()))
+		cursor, limit = bucket, limit-1
 	}
 	return 0
-}
-
-func (t *Table) count(e Entry, digest Digest, sign int) {
-	t.digest += digest * Digest(sign)
-	t.keys += sign
-	if e.Expiry.IsDuration() {
-		t.durations += sign
-	} else if e.Expiry != 0 {
-		t.dates += sign
-	}
-	if e.isLarge() {
-		t.footprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
-	}
-	t.bytes += sign * (len(e.Key) + len(e.Value))
-	t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())
-}
-
-func (t *Table) pageOf(at tag) *page {
-	mask := 1<<bits.Len(uint(len(t.pages)-1)) - 1
-	i := int(bits.Reverse32(uint32(at))) & mask
-	if i >= len(t.pages) {
-		i = sibling(i)
-	}
-	return &t.pages[i]
-}
-
-// sibling returns the page from which page i is split.
-func sibling(i int) int { return i &^ (1 << (bits.Len(uint(i)) - 1)) }
-
-// walk visits the entries from one tag to another inclusive, in order, until visit says no.
-func (t *Table) walk(from, to tag, visit func(tag, Entry) bool) {
-	for t.keys > 0 {
-		p := t.pageOf(from)
-		for _, s := range p.between(from, to) {
-			if !visit(s.tag, p.entry(s)) {
-				return
-			}
-		}
-		if from = from.last(p.depth); from >= to {
-			return
-		}
-		from++
-	}
-}
-
-func (t *Table) resize() {
-	switch n := len(t.pages); {
-	case t.keys == 0:
-		t.pages = nil
-		t.footprint = 0
-	case t.keys > n*splitKeys && n < maxPages:
-		low, high := t.pages[sibling(n)].split(t.hasher)
-		t.footprint -= t.pages[sibling(n)].footprint
-		t.recount(&low)
-		t.recount(&high)
-		t.pages[sibling(n)] = low
-		t.pages = append(t.pages, high)
-	case t.keys < n*mergeKeys && n > 1:
-		low := &t.pages[sibling(n-1)]
-		t.footprint -= low.footprint + t.pages[n-1].footprint
-		*low = merge(t.hasher, low, &t.pages[n-1])
-		t.recount(low)
-		if t.pages = slices.Delete(t.pages, n-1, n); 4*n < cap(t.pages) {
-			t.pages = slices.Clone(t.pages)
-		}
-	}
 }

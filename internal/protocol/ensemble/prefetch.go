@@ -10,11 +10,11 @@ import (
 func (p *Peer) Prefetch(step kv.Step, write bool) {
 	l := p.lead
 	switch {
-	case step == kv.ToSlot && l != nil:
+	case step == kv.ToPage && l != nil:
 		prefetch.Value(l)
-	case step == kv.ToSlot:
+	case step == kv.ToPage:
 		prefetch.Slice(p.members)
-	case step == kv.ToChunk && l != nil && write:
+	case step == kv.ToSlot && l != nil && write:
 		prefetch.Slice(l.followers)
 		prefetch.Next(l.waiters[:0], 2)
 		prefetch.Next(l.undo.writes[:0], 2)

@@ -37,14 +37,14 @@ func (h Hasher) Bucket(depth Depth, key []byte) int { return int(h.Hash(key) >> 
 type Digest uint64
 
 // Digest returns the digest of the set that holds only e.
-func (h Hasher) Digest(e Entry) Digest { return h.digest(e, h.Hash(e.Key)) }
+func (h Hasher) Digest(e Entry) Digest { return h.digest(&e, h.Hash(e.Key)) }
 
 // shortValueBytes is about where HighwayHash, which is slow to start, overtakes SipHash.
 const shortValueBytes = 192
 
 // digest hashes the key's hash, the version, the expiry, and then the value if it is short, or else
 // a hash of the value. One byte says which, so that no two entries give the same input.
-func (h Hasher) digest(e Entry, keyHash uint64) Digest {
+func (h Hasher) digest(e *Entry, keyHash uint64) Digest {
 	const shortValue, longValue = 0, 1
 	var room [3*8 + 1 + shortValueBytes]byte
 	b := binary.LittleEndian.AppendUint64(room[:0], keyHash)

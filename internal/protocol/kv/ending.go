@@ -1,12 +1,15 @@
 package kv
 
-import "iter"
+import (
+	"iter"
+	"unsafe"
+)
 
 // Ending is the keys that one advance of the horizon ended, still to be worked out. There may be any
 // number of them, so they are not looked for under a lock. A nil Ending has no keys.
 type Ending struct {
 	before *Horizon
-	// doubtful has the shelves that may hold such keys, and the horizon after the advance.
+	// doubtful has the pages that may hold such keys, and the horizon after the advance.
 	doubtful Snapshot
 }
 
@@ -17,7 +20,7 @@ func (t *Table) Ending(before, after *Horizon) *Ending {
 	if !latest.Reaches(t.NextExpiry()) {
 		return nil
 	}
-	return &Ending{before: before, doubtful: Snapshot{shelves: t.heap.shareDue(latest), horizon: after}}
+	return &Ending{before: before, doubtful: Snapshot{pages: t.directory.shareDue(latest), horizon: after}}
 }
 
 // Size is about how much memory e takes, beyond what it shares with its table.
@@ -25,22 +28,20 @@ func (e *Ending) Size() int {
 	if e == nil {
 		return 0
 	}
-	return len(e.doubtful.shelves) * shelfSize
+	return len(e.doubtful.pages) * int(unsafe.Sizeof(page{}))
 }
 
 // Searched is what the search of one Ending leaves for that of the same table's next. When a million
 // keys end at once they stay stored for seconds, and each later advance would read them all again.
 // The zero Searched knows nothing.
 type Searched struct {
-	// soonest is the first timer in each chunk that had not ended.
-	soonest map[contents]Times
+	// soonest is the first timer in each page that had not ended. A page that is shared copies its slots
+	// before it changes, so their address stands for its contents.
+	soonest map[*slot]Times
 }
 
-// contents is equal for two chunks only if they have the same entries.
-type contents struct {
-	records *byte
-	live    uint64
-}
+// fewPages is how many pages are quicker to search again than to remember.
+const fewPages = 4
 
 // Visit may be called on any goroutine, without a lock. It visits each key once.
 func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
@@ -49,32 +50,31 @@ func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
 	}
 	known := searched.soonest
 	searched.soonest = nil
-	// A single shelf is quicker to search again than to remember.
-	if len(e.doubtful.shelves) > 1 {
-		searched.soonest = make(map[contents]Times, len(known))
+	if len(e.doubtful.pages) > fewPages {
+		searched.soonest = make(map[*slot]Times, len(e.doubtful.pages))
 	}
 	latest := e.doubtful.horizon.latest()
-	for c := range e.doubtful.shelves.chunks() {
-		switch {
-		case !latest.Reaches(c.soonest):
-		case c.large != nil || searched.soonest == nil:
-			e.search(c, visit)
-		default:
-			id := contents{&c.records[0], c.live}
-			if searched.soonest[id] = known[id]; latest.Reaches(known[id]) {
-				searched.soonest[id] = e.search(c, visit)
-			}
+	for i := range e.doubtful.pages {
+		p := &e.doubtful.pages[i]
+		soonest := known[&p.slots[0]]
+		if latest.Reaches(soonest) {
+			soonest = e.search(p, visit)
+		}
+		if searched.soonest != nil {
+			searched.soonest[&p.slots[0]] = soonest
 		}
 	}
 }
 
-// search returns the first timer in the chunk that has still not ended.
-func (e *Ending) search(c *chunk, visit func(key []byte)) Times {
+// search returns the first timer in the page that has still not ended.
+func (e *Ending) search(p *page, visit func(key []byte)) Times {
 	soonest := NoExpiry
-	for entry := range c.entries {
-		if !e.doubtful.horizon.Ends(entry) {
+	for slot := range p.visit(p.slots, timedFlag) {
+		entry := p.entry(slot)
+		switch {
+		case !e.doubtful.horizon.Ends(entry):
 			soonest = Earliest(soonest, entry.Expiry.Due())
-		} else if !e.before.Ends(entry) {
+		case !e.before.Ends(entry):
 			visit(entry.Key)
 		}
 	}
@@ -84,12 +84,17 @@ func (e *Ending) search(c *chunk, visit func(key []byte)) Times {
 // WithPrefix yields the keys that were present, and whose names start with prefix.
 func (s Snapshot) WithPrefix(prefix string) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for e := range s.All() {
-			if len(e.Key) < len(prefix) || string(e.Key[:len(prefix)]) != prefix {
-				continue
-			}
-			if s.Present(e) && !yield(e) {
-				return
+		for i := range s.pages {
+			p := &s.pages[i]
+			for slot := range p.visit(p.slots, 0) {
+				key := p.key(slot)
+				if len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
+					continue
+				}
+				e := p.entry(slot)
+				if s.Present(e) && !yield(e) {
+					return
+				}
 			}
 		}
 	}

@@ -5,10 +5,10 @@ package kv
 func (t *Table) NextExpiry() Times {
 	next := NoExpiry
 	if t.dates > 0 {
-		next.Wall = t.heap.soonest.Wall
+		next.Wall = t.soonest.Wall
 	}
 	if t.durations > 0 {
-		next.Elapsed = t.heap.soonest.Elapsed
+		next.Elapsed = t.soonest.Elapsed
 	}
 	return next
 }
@@ -16,60 +16,33 @@ func (t *Table) NextExpiry() Times {
 // HasDurations reports whether any stored key's timer is on the elapsed clock.
 func (t *Table) HasDurations() bool { return t.durations > 0 }
 
-// expiredWork is how many entries one call of Expired reads, give or take a chunk. Passing a shelf counts as one.
-const expiredWork = 256
+// One call of Expired stops after reading this many entries, or passing this many pages.
+const (
+	expiredEntries = 256
+	expiredPages   = 1024
+)
 
 // Expired visits some of the entries that are due by now, and returns the cursor from
 // which to go on, or zero at the end. A pass from zero to zero visits them all, unless the table
-// changes meanwhile; NextExpiry then shows that some are left. The caller must delete
+// shrinks meanwhile; NextExpiry then shows that some are left. The caller must delete
 // every key that is visited. A call counts as a change of the table.
 func (t *Table) Expired(now Times, cursor int, visit func(Entry)) (next int) {
 	if !now.Reaches(t.NextExpiry()) {
 		return 0
 	}
-	h, work := &t.heap, 0
-	for i := cursor / shelfChunks; i < len(h.shelves); i++ {
-		cursor = max(cursor, i*shelfChunks)
-		if work++; work > expiredWork {
-			return cursor
+	pages, read := t.directory.pages(), 0
+	for i := cursor; i < len(pages); i++ {
+		if read >= expiredEntries || i-cursor >= expiredPages {
+			return i
 		}
-		s := &h.shelves[i]
-		if !now.Reaches(s.soonest) {
-			continue
+		if p := &pages[i]; now.Reaches(p.soonest) {
+			// Passing over some slots takes about as long as reading one entry.
+			read += p.expired(now, visit) + len(p.slots)/16
 		}
-		soonest := NoExpiry
-		for n := range s.chunks {
-			if s.used>>n&1 == 0 {
-				continue
-			}
-			if id := i*shelfChunks + n; id >= cursor && now.Reaches(s.chunks[n].soonest) {
-				if work > expiredWork {
-					return id
-				}
-				_, c := h.change(chunkID(id))
-				work += c.expired(now, visit)
-			}
-			soonest = Earliest(soonest, s.chunks[n].soonest)
-		}
-		s.soonest = soonest
 	}
-	h.soonest = NoExpiry
-	for i := range h.shelves {
-		h.soonest = Earliest(h.soonest, h.shelves[i].soonest)
+	t.soonest = NoExpiry
+	for i := range pages {
+		t.soonest = Earliest(t.soonest, pages[i].soonest)
 	}
 	return 0
-}
-
-// expired is Table.Expired for one chunk. It returns how many entries it read, or one if there were none.
-func (c *chunk) expired(now Times, visit func(Entry)) (read int) {
-	c.soonest = NoExpiry
-	for e := range c.entries {
-		read++
-		if due := e.Expiry.Due(); now.Reaches(due) {
-			visit(e)
-		} else {
-			c.soonest = Earliest(c.soonest, due)
-		}
-	}
-	return max(read, 1)
 }

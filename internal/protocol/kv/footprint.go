@@ -4,7 +4,7 @@ import "unsafe"
 
 // Footprint returns about how many bytes of the heap the table takes, spare room included.
 func (t *Table) Footprint() int {
-	return t.index.footprint + cap(t.index.many)*int(unsafe.Sizeof(page{})) + t.heap.footprint + cap(t.heap.shelves)*shelfSize
+	return t.directory.footprint + cap(t.directory.many)*int(unsafe.Sizeof(page{})) + t.largeFootprint
 }
 
 // allocated returns about how much Go sets aside when asked for n bytes: whole pages of 8 KiB

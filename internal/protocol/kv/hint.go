@@ -21,8 +21,8 @@ const HintsPerRequest = 4
 type Step uint8
 
 const (
-	ToSlot Step = iota
-	ToChunk
+	ToPage Step = iota
+	ToSlot
 	ToRecord
 	Steps
 )
@@ -32,35 +32,21 @@ func (t *Table) Prefetch(step Step, h Hint) {
 	if t.keys == 0 || h.Key == 0 {
 		return
 	}
-	const nearSlots, usualRecord = 3, 72
+	const nearSlots = 4
 	tag := tagOf(h.Key)
-	p := t.index.pageOf(tag)
-	if step == ToSlot {
+	switch p := t.directory.pageOf(tag); step {
+	case ToPage:
+		if len(t.directory.many) > 0 {
+			prefetch.Value(p)
+		}
+	case ToSlot:
 		prefetch.Next(p.slots[:p.home(tag)], nearSlots)
-		prefetch.Next(t.heap.shelves[:0], min(len(t.heap.shelves), 4))
-		return
-	}
-	if i := p.search(tag); p.holds(i, tag) {
-		at := p.slots[i].place()
-		if c := t.heap.chunk(at.chunk()); step == ToChunk {
-			prefetch.Value(c)
-		} else if c.large != nil {
-			prefetch.Value(c.large)
-		} else {
-			prefetch.Next(c.records[:at.offset()], usualRecord)
+		if h.Write {
+			prefetch.Next(p.records, 2*usualRecord)
 		}
-	}
-	if !h.Write {
-		return
-	}
-	for _, open := range t.heap.open {
-		if !open.exists {
-			continue
-		}
-		if c := t.heap.chunk(open.id); step == ToChunk {
-			prefetch.Value(c)
-		} else {
-			prefetch.Next(c.records, 2*usualRecord)
+	case ToRecord:
+		if i := p.search(tag); p.holds(i, tag) {
+			p.prefetch(p.slots[i])
 		}
 	}
 }

@@ -1,150 +1,151 @@
 package kv
 
 import (
-	"iter"
+	"math"
 	"slices"
-	"unsafe"
 )
 
-// A page that must grow is split instead if it has more than splitKeys, and two neighbours are merged
-// if they have fewer than mergeKeys. No change does more than rebuild a page or two.
+// A tag is the top of a key's hash.
+type tag uint32
+
 const (
-	splitKeys = 4096
-	mergeKeys = 1024
+	tagBits     = 32
+	lastTag tag = math.MaxUint32
 )
 
-// An index finds the places of a table's records by their tags. The zero index has no pages, and may not be searched.
+func tagOf(hash uint64) tag { return tag(hash >> (64 - tagBits)) }
+
+func (t tag) bucket(depth Depth) int { return int(t >> (tagBits - depth)) }
+
+// last returns the last tag of t's bucket.
+func (t tag) last(depth Depth) tag { return t | lastTag>>depth }
+
+// A slot is a key's tag, two flags, and the place of its entry in its page. So slots compare as their tags do.
+type slot uint64
+
+const (
+	// timedFlag lets the search for what is due pass over entries that have no timer.
+	timedFlag slot = 1 << 31
+	// largeFlag says that the place is an index of the page's large entries, and not an offset in its records.
+	largeFlag slot = 1 << 30
+	// gap is a slot that holds nothing. It is greater than any other.
+	gap slot = math.MaxUint64
+)
+
+func (t tag) slot() slot { return slot(t) << 32 }
+
+func (s slot) tag() tag { return tag(s >> 32) }
+
+func (s slot) place() int { return int(s & (largeFlag - 1)) }
+
+func (s slot) movedTo(place int) slot { return s&^(largeFlag-1) | slot(place) }
+
+// isRecord is false for a gap too.
+func (s slot) isRecord() bool { return s&largeFlag == 0 }
+
+// An index has the slots of one bucket. Each tag has a home, in proportion to where it lies in the
+// bucket, so a search begins in the right cache line, and a change moves only the slots up to the next gap.
 type index struct {
-	// only is the page of a table that needs no more. It lies here to save a cache miss.
-	only [1]page
-	// many is empty, or else divides all the tags in order.
-	many []page
-	// footprint is the memory that the pages' slots take.
-	footprint int
-	// copied is the memory that pages have taken because they were shared.
-	copied int
+	// slots is in the order of the tags. No slot lies before its home, or has a gap between its
+	// home and itself. The last is a gap.
+	slots []slot
+	homes int32
+	// keys counts the slots that are not gaps.
+	keys  int32
+	depth Depth
 }
 
-const slotBytes = int(unsafe.Sizeof(slot(0)))
-
-func (x *index) pages() []page {
-	if len(x.many) > 0 {
-		return x.many
-	}
-	return x.only[:]
-}
-
-// numberOf returns which of the pages has a tag.
-func (x *index) numberOf(t tag) (n int) {
-	for span := len(x.many); span > 1; span -= span / 2 {
-		// This is a bisection without branches, which would be guessed wrongly half of the time.
-		n += span / 2 & ^int(int32(t-x.many[n+span/2].first)>>31)
-	}
-	return n
-}
-
-func (x *index) pageOf(t tag) *page {
-	if len(x.many) == 0 {
-		return &x.only[0]
-	}
-	return &x.many[x.numberOf(t)]
-}
-
-// own must come before each change of a page.
-func (x *index) own(p *page) {
-	if p.shared {
-		p.slots, p.shared = slices.Clone(p.slots)[:len(p.slots):len(p.slots)], false
-		x.copied += len(p.slots) * slotBytes
-	}
-}
-
-// insert puts a slot at i in a page, which is then no longer valid.
-func (x *index) insert(p *page, i int, s slot) {
-	x.own(p)
-	before := len(p.slots)
-	p.insert(i, s)
-	x.footprint += (len(p.slots) - before) * slotBytes
-	switch {
-	case p.keys <= p.most:
-	case p.keys > splitKeys:
-		x.replace(x.numberOf(p.first), 1, p.split()...)
-	default:
-		x.rebuild(x.numberOf(p.first), 1)
-	}
-}
-
-// delete takes slot i out of a page, which is then no longer valid.
-func (x *index) delete(p *page, i int) {
-	x.own(p)
-	p.delete(i)
-	if p.keys < mergeKeys && len(x.many) > 0 {
-		n := x.numberOf(p.first)
-		for low := max(n-1, 0); low <= min(n, len(x.many)-2); low++ {
-			if x.many[low].keys+x.many[low+1].keys < mergeKeys {
-				x.rebuild(low, 2)
-				return
+// newIndex returns an index that is a little over half full, with so many keys' slots, which must be in order.
+func newIndex(depth Depth, keys int, parts ...[]slot) index {
+	const leastHomes = 6
+	homes := max(keys*8/5, leastHomes)
+	// The slots that are pushed past the last home need room too.
+	overflow := 2 + min(homes/16, 16)
+	x := index{keys: int32(keys), depth: depth}
+	x.extend(homes + overflow)
+	x.homes = int32(len(x.slots) - overflow)
+	next := 0
+	for _, part := range parts {
+		for _, s := range part {
+			if s != gap {
+				next = max(next, x.home(s.tag()))
+				x.fill(next, s)
+				next++
 			}
 		}
 	}
-	// The margin keeps a few keys that come and go from rebuilding their page each time.
-	const margin = 8
-	if p.keys+margin < p.most*2/5 {
-		x.rebuild(x.numberOf(p.first), 1)
+	return x
+}
+
+// isCrowded and isSparse say when an index should be made anew. Their margins keep
+// a few keys that come and go from having that done each time.
+func (x *index) isCrowded() bool { return x.keys*8 > x.homes*7 }
+func (x *index) isSparse() bool  { return (x.keys+8)*3 < x.homes }
+
+// extend adds at least so many gaps.
+func (x *index) extend(gaps int) {
+	slots := slices.Grow(x.slots, gaps)
+	slots = slots[:cap(slots)]
+	for i := len(x.slots); i < len(slots); i++ {
+		slots[i] = gap
+	}
+	x.slots = slots
+}
+
+// fill puts a slot in a gap.
+func (x *index) fill(i int, s slot) {
+	if x.slots[i] = s; i == len(x.slots)-1 {
+		x.extend(1)
 	}
 }
 
-// move notes that a record has a new place.
-func (x *index) move(t tag, from, to place) {
-	p := x.pageOf(t)
-	x.own(p)
-	slots := p.slots[p.home(t):]
-	slots[slices.Index(slots, slotOf(t, from))] = slotOf(t, to)
+func (x *index) home(t tag) int {
+	return int(uint64(t<<(x.depth%tagBits)) * uint64(x.homes) >> tagBits)
 }
 
-// rebuild makes one page, of the right size, out of one or two.
-func (x *index) rebuild(n, count int) {
-	low, high := &x.pages()[n], &x.pages()[n+count-1]
-	if count == 1 {
-		x.replace(n, 1, newPage(low.first, low.last, int(low.keys), low.slots))
-	} else {
-		x.replace(n, 2, newPage(low.first, high.last, int(low.keys+high.keys), low.slots, high.slots))
+// search returns where the slots of a tag begin, or would. The tag must be in the bucket.
+func (x *index) search(t tag) int {
+	i := x.home(t)
+	for x.slots[i] < t.slot() {
+		i++
 	}
+	return i
 }
 
-// replace puts fresh pages in the place of some that follow each other.
-func (x *index) replace(n, count int, fresh ...page) {
-	for _, p := range x.pages()[n : n+count] {
-		x.footprint -= len(p.slots) * slotBytes
+// holds reports whether slot i is that of a key with the given tag.
+func (x *index) holds(i int, t tag) bool { return x.slots[i].tag() == t && x.slots[i] != gap }
+
+// between returns the slots from one tag, which must be in the bucket, to another inclusive, with the gaps among them.
+func (x *index) between(from, to tag) []slot {
+	if to >= from.last(x.depth) {
+		return x.slots[x.search(from):]
 	}
-	for _, p := range fresh {
-		x.footprint += len(p.slots) * slotBytes
-	}
-	if pages := slices.Replace(x.pages(), n, n+count, fresh...); len(pages) == 1 {
-		x.only[0], x.many = pages[0], nil
-	} else {
-		x.only[0], x.many = page{}, pages
-	}
+	return x.slots[x.search(from):x.search(to+1)]
 }
 
-// share returns an index with the same slots. Each of the two copies a page before it changes it.
-func (x *index) share() index {
-	pages := x.pages()
-	for i := range pages {
-		pages[i].shared = true
+// insert puts a slot at i, which must be where it belongs.
+func (x *index) insert(i int, s slot) {
+	for ; x.slots[i] != gap; i++ {
+		x.slots[i], s = s, x.slots[i]
 	}
-	twin := *x
-	twin.many = slices.Clone(x.many)
-	return twin
+	x.fill(i, s)
+	x.keys++
 }
 
-// between yields the slots from one tag to another inclusive, in order, and with the gaps among them.
-func (x *index) between(from, to tag) iter.Seq[[]slot] {
-	return func(yield func([]slot) bool) {
-		pages := x.pages()
-		for n := x.numberOf(from); n < len(pages) && pages[n].first <= to && len(pages[n].slots) > 0; n++ {
-			if !yield(pages[n].between(from, to)) {
-				return
-			}
+func (x *index) delete(i int) {
+	for next := x.slots[i+1]; next != gap && x.home(next.tag()) <= i; next = x.slots[i+1] {
+		x.slots[i] = next
+		i++
+	}
+	x.slots[i] = gap
+	x.keys--
+}
+
+func countKeys(slots []slot) (keys int) {
+	for _, s := range slots {
+		if s != gap {
+			keys++
 		}
 	}
+	return keys
 }

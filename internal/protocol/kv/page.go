@@ -1,137 +1,249 @@
 package kv
 
 import (
-	"math"
+	"bytes"
+	"iter"
 	"slices"
+
+	"github.com/brightgate/tutti/internal/base/prefetch"
 )
 
-// A tag is the top of a key's hash.
-type tag uint32
-
-const (
-	tagBits     = 28
-	lastTag tag = 1<<tagBits - 1
-)
-
-func tagOf(hash uint64) tag { return tag(hash >> (64 - tagBits)) }
-
-func (t tag) bucket(depth Depth) int { return int(t >> (tagBits - depth)) }
-
-// A slot is a key's tag, and then the place of its record. So slots compare as their tags do.
-type slot uint64
-
-// gap is a slot that holds nothing. It is greater than any other.
-const gap slot = math.MaxUint64
-
-func slotOf(t tag, at place) slot { return slot(t)<<placeBits | slot(at) }
-
-func (s slot) tag() tag { return tag(s >> placeBits) }
-
-func (s slot) place() place { return place(s) & (1<<placeBits - 1) }
-
-// A page has the slots of one range of tags. Each tag has a home, in proportion to where it is in
-// the range, so a search begins at the right cache line, and a change moves only the slots up to the next gap.
+// A page holds the entries of one bucket, in two allocations that have no pointers for the collector to follow.
 type page struct {
-	// slots is in the order of the tags. No slot lies before its home, or has a gap between itself and
-	// its home. The last is a gap.
-	slots []slot
-	// scale is the number of homes for each tag, times 2^32.
-	scale       uint64
-	first, last tag
-	// keys counts the slots that are not gaps. The page is rebuilt when that passes most.
-	keys, most int32
-	// shared is set while another table may be reading slots.
+	index
+	// records is only ever appended to, because readers keep slices of it. When it is full,
+	// the live records move to a new one, and the collector frees the old when nobody needs it.
+	records []byte
+	// live is the bytes of the records that have a slot.
+	live int32
+	// shared is set while a Snapshot or a fork of the table may be reading slots and large.
 	shared bool
+	// borrowed is set while records is the memory that the page had when its table was forked.
+	borrowed bool
+	// digest is that of all the entries. Finer ones are worked out when a repair asks for them.
+	digest Digest
+	// soonest is times before which none of the keys is due. Writes lower it, and Expired raises it.
+	soonest Times
+	large   []largeEntry
+	// firstFree is one more than the first free place in large, or zero. The digest there names the next in the same way.
+	firstFree int
+	// footprint is the memory that the page took when its table last counted it.
+	footprint int
 }
 
-// newPage returns a page that is a little over half full, with the slots of some parts, which must be in order.
-func newPage(first, last tag, keys int, parts ...[]slot) page {
-	const leastHomes = 6
-	homes := max(keys*7/4, leastHomes)
-	// The slots that are pushed past the last home need room too.
-	overflow := 2 + homes/32
-	p := page{first: first, last: last, keys: int32(keys), slots: slices.Grow([]slot(nil), homes+overflow)}
-	homes = cap(p.slots) - overflow
-	p.most, p.scale = int32(homes*5/6), uint64(homes)<<32/(uint64(last-first)+1)
-	p.extend()
-	next := 0
-	for _, part := range parts {
-		for _, s := range part {
-			if s != gap {
-				next = max(next, p.home(s.tag()))
-				p.fill(next, s)
-				next++
+// A largeEntry has its own allocations, so that it is never copied or hashed again.
+type largeEntry struct {
+	Entry
+	digest Digest
+}
+
+const largeBytes = 1 << 10
+
+func (e *Entry) isLarge() bool { return len(e.Key)+len(e.Value) > largeBytes }
+
+func (p *page) record(s slot) record { return p.records[s.place():] }
+
+func (p *page) entry(s slot) Entry {
+	if s.isRecord() {
+		return p.record(s).entry()
+	}
+	return p.large[s.place()].Entry
+}
+
+// key is cheaper than entry.
+func (p *page) key(s slot) []byte {
+	if s.isRecord() {
+		return p.record(s).key()
+	}
+	return p.large[s.place()].Key
+}
+
+// digestOf returns the digest of the entries of some slots.
+func (p *page) digestOf(h Hasher, slots []slot) (digest Digest) {
+	if len(slots) == len(p.slots) {
+		return p.digest
+	}
+	for s := range p.visit(slots, 0) {
+		if s.isRecord() {
+			digest += h.Digest(p.record(s).entry())
+		} else {
+			digest += p.large[s.place()].digest
+		}
+	}
+	return digest
+}
+
+// find returns where a key's slot is, or else where it belongs.
+func (p *page) find(t tag, key []byte) (i int, found bool) {
+	for i = p.search(t); p.holds(i, t); i++ {
+		if bytes.Equal(p.key(p.slots[i]), key) {
+			return i, true
+		}
+	}
+	return i, false
+}
+
+// visit yields those of some slots that have all the given flags, and no gaps. The records
+// of neighbouring slots lie anywhere in the page, so it has several loaded at once.
+func (p *page) visit(slots []slot, flags slot) iter.Seq[slot] {
+	return func(yield func(slot) bool) {
+		var room [32]slot
+		for some := range slices.Chunk(slots, len(room)) {
+			wanted := room[:0]
+			for _, s := range some {
+				if s != gap && s&flags == flags {
+					wanted = append(wanted, s)
+					p.prefetch(s)
+				}
+			}
+			for _, s := range wanted {
+				if !yield(s) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// usualRecord is about the size of a seat's record.
+const usualRecord = 64
+
+func (p *page) prefetch(s slot) {
+	if s.isRecord() {
+		prefetch.Next(p.records[:s.place()], usualRecord)
+	} else {
+		prefetch.Value(&p.large[s.place()])
+	}
+}
+
+// store keeps a copy of an entry, and returns the slot that is to lead to it.
+func (p *page) store(t tag, e *Entry, digest Digest) slot {
+	s := t.slot()
+	p.digest += digest
+	if e.Expiry != 0 {
+		s |= timedFlag
+		p.soonest = Earliest(p.soonest, e.Expiry.Due())
+	}
+	if e.isLarge() {
+		return s.movedTo(p.storeLarge(e, digest)) | largeFlag
+	}
+	size := recordSize(e)
+	if size > cap(p.records)-len(p.records) {
+		p.compact(size)
+	}
+	at := len(p.records)
+	p.records = p.records[:at+size]
+	record(p.records[at:]).write(e)
+	p.live += int32(size)
+	return s.movedTo(at)
+}
+
+func (p *page) storeLarge(e *Entry, digest Digest) (place int) {
+	large := largeEntry{*e, digest}
+	large.Key, large.Value = slices.Clip(bytes.Clone(e.Key)), slices.Clip(bytes.Clone(e.Value))
+	if p.firstFree == 0 {
+		p.large = append(p.large, large)
+		return len(p.large) - 1
+	}
+	place = p.firstFree - 1
+	p.firstFree, p.large[place] = int(p.large[place].digest), large
+	return place
+}
+
+// forget lets go of the entry of a slot, which must then be replaced or deleted. It returns the entry and its digest.
+func (p *page) forget(s slot, h Hasher, keyHash uint64) (e Entry, digest Digest) {
+	if s.isRecord() {
+		e = p.record(s).entry()
+		digest = h.digest(&e, keyHash)
+		p.live -= int32(p.record(s).size())
+	} else {
+		large := &p.large[s.place()]
+		e, digest = large.Entry, large.digest
+		*large, p.firstFree = largeEntry{digest: Digest(p.firstFree)}, s.place()+1
+	}
+	p.digest -= digest
+	return e, digest
+}
+
+// tidy follows each change, and keeps the page's memory in proportion to what it holds.
+func (p *page) tidy() {
+	if p.isCrowded() || p.isSparse() {
+		p.index = newIndex(p.depth, int(p.keys), p.slots)
+	}
+	if cap(p.records) > 2*int(p.live)+largeBytes {
+		p.compact(0)
+	}
+}
+
+// roomFor returns new memory for records. The spare third is the price of copying each byte about three times before it dies.
+func roomFor(live, more int) []byte { return slices.Grow([]byte(nil), live+live/3+more) }
+
+// compact moves the live records to new memory, with room for more.
+func (p *page) compact(more int) {
+	old := *p
+	p.records, p.borrowed = roomFor(int(p.live), more), false
+	p.copyRecords(p.slots, &old)
+}
+
+// copyRecords appends the records to which some of p's slots lead in another page, and has the slots lead to the copies.
+func (p *page) copyRecords(slots []slot, from *page) {
+	prefetch.Slice(from.records)
+	records := p.records
+	for i, s := range slots {
+		if s.isRecord() {
+			r := from.record(s)
+			slots[i] = s.movedTo(len(records))
+			records = append(records, r[:r.size()]...)
+		}
+	}
+	p.records = records
+}
+
+// A portion is some of a page's slots.
+type portion struct {
+	*page
+	slots []slot
+}
+
+// gather returns a page with the entries of some portions, which must be in order.
+func gather(depth Depth, digest Digest, portions ...portion) page {
+	p := page{digest: digest, soonest: NoExpiry}
+	var slots []slot
+	for _, from := range portions {
+		p.soonest = Earliest(p.soonest, from.soonest)
+		slots = slices.Grow(slots, len(from.slots))
+		for s := range from.visit(from.slots, 0) {
+			if s.isRecord() {
+				p.live += int32(from.record(s).size())
+			} else {
+				p.large = append(p.large, from.large[s.place()])
+				s = s.movedTo(len(p.large) - 1)
+			}
+			slots = append(slots, s)
+		}
+	}
+	p.records = roomFor(int(p.live), 0)
+	rest := slots
+	for _, from := range portions {
+		keys := countKeys(from.slots)
+		p.copyRecords(rest[:keys], from.page)
+		rest = rest[keys:]
+	}
+	p.index = newIndex(depth, len(slots), slots)
 	return p
 }
 
-// extend turns the spare capacity of slots into gaps.
-func (p *page) extend() {
-	spare := p.slots[len(p.slots):cap(p.slots)]
-	for i := range spare {
-		spare[i] = gap
+// expired is Table.Expired for one page. It returns how many entries it read.
+func (p *page) expired(now Times, visit func(Entry)) (read int) {
+	p.soonest = NoExpiry
+	for s := range p.visit(p.slots, timedFlag) {
+		read++
+		e := p.entry(s)
+		if due := e.Expiry.Due(); now.Reaches(due) {
+			visit(e)
+		} else {
+			p.soonest = Earliest(p.soonest, due)
+		}
 	}
-	p.slots = p.slots[:cap(p.slots)]
-}
-
-// fill puts a slot in a gap.
-func (p *page) fill(i int, s slot) {
-	if p.slots[i] = s; i == len(p.slots)-1 {
-		p.slots = slices.Grow(p.slots, 1)
-		p.extend()
-	}
-}
-
-func (p *page) home(t tag) int { return int(uint64(t-p.first) * p.scale >> 32) }
-
-// search returns where the slots of a tag begin, or would. The tag must be in the page's range.
-func (p *page) search(t tag) int {
-	i, least := p.home(t), slotOf(t, 0)
-	for p.slots[i] < least {
-		i++
-	}
-	return i
-}
-
-// holds reports whether slot i is that of a key with the given tag.
-func (p *page) holds(i int, t tag) bool { return p.slots[i].tag() == t && p.slots[i] != gap }
-
-// between returns the page's slots from one tag to another inclusive, with the gaps among them.
-func (p *page) between(from, to tag) []slot {
-	slots := p.slots
-	if to < p.last {
-		slots = slots[:p.search(to+1)]
-	}
-	return slots[p.search(max(from, p.first)):]
-}
-
-// insert puts a slot at i, which must be where it belongs.
-func (p *page) insert(i int, s slot) {
-	for ; p.slots[i] != gap; i++ {
-		p.slots[i], s = s, p.slots[i]
-	}
-	p.fill(i, s)
-	p.keys++
-}
-
-func (p *page) delete(i int) {
-	for next := p.slots[i+1]; next != gap && p.home(next.tag()) <= i; next = p.slots[i+1] {
-		p.slots[i] = next
-		i++
-	}
-	p.slots[i] = gap
-	p.keys--
-}
-
-// split returns two pages with about half of the keys each. Keys with one tag cannot be parted.
-func (p *page) split() []page {
-	slots := slices.DeleteFunc(p.slots, func(s slot) bool { return s == gap })
-	middle := slots[len(slots)/2].tag()
-	low, _ := slices.BinarySearch(slots, slotOf(middle, 0))
-	if low == 0 {
-		return []page{newPage(p.first, p.last, len(slots), slots)}
-	}
-	return []page{newPage(p.first, middle-1, low, slots[:low]), newPage(middle, p.last, len(slots)-low, slots[low:])}
+	return read
 }

@@ -5,23 +5,21 @@ import (
 	"math/bits"
 )
 
-// A record is an entry as a chunk holds it, and may be followed by any other bytes. It has, in order:
+// A record is an entry as a page holds it, and may be followed by any other bytes. It has, in order:
 //
-//	4 bytes    the lengths of the key and of the value, and the record's number in its chunk
-//	1 byte     how many bytes the version and the timer take
+//	4 bytes    the lengths of the key and of the value, and how many bytes the version and the timer take
 //	0 to 16    the version and the timer
-//	8 bytes    the entry's digest, so that it is worked out only once
-//	the rest   the key, the value, and padding to a multiple of recordAlignment
+//	the rest   the key and the value, and padding if they are shorter than a word together
 //
-// The top four bits of the first word are zero, and are free to tell other kinds of entries from keys.
+// The top two bits of the first word are zero, and are free to tell other kinds of entries from keys.
 type record []byte
 
 const (
-	lengthBits      = 11
-	lengthMask      = 1<<lengthBits - 1
-	recordAlignment = 4
-	numbersAt       = 5
-	digestBytes     = 8
+	lengthBits, lengthMask = 11, 1<<11 - 1
+	widthBits, widthMask   = 4, 1<<4 - 1
+	numbersAt              = 4
+	// Each number is written and read as a whole word, which runs over into what follows it in the record.
+	wordBytes = 8
 )
 
 func widthOf(n uint64) int { return (bits.Len64(n) + 7) / 8 }
@@ -29,72 +27,52 @@ func widthOf(n uint64) int { return (bits.Len64(n) + 7) / 8 }
 // folded is small if t is near zero on either side.
 func (t Timer) folded() uint64 { return uint64(t<<1 ^ t>>63) }
 
-func aligned(n int) int { return (n + recordAlignment - 1) &^ (recordAlignment - 1) }
-
 func recordSize(e *Entry) int {
-	return aligned(numbersAt + widthOf(uint64(e.Version)) + widthOf(e.Expiry.folded()) + digestBytes + len(e.Key) + len(e.Value))
+	return numbersAt + widthOf(uint64(e.Version)) + widthOf(e.Expiry.folded()) + max(len(e.Key)+len(e.Value), wordBytes)
 }
 
-// write fills in a record, whose number is then zero. The entry must not be large.
-func (r record) write(e *Entry, digest Digest) {
+// write fills in a record. The entry must not be large.
+func (r record) write(e *Entry) {
 	version, timer := uint64(e.Version), e.Expiry.folded()
-	binary.LittleEndian.PutUint32(r, uint32(len(e.Key)|len(e.Value)<<lengthBits))
-	r[numbersAt-1] = byte(widthOf(version) | widthOf(timer)<<4)
-	// Each number is written, and read, as a whole word that runs over into what follows it.
+	widths := widthOf(version) | widthOf(timer)<<widthBits
+	binary.LittleEndian.PutUint32(r, uint32(len(e.Key)|len(e.Value)<<lengthBits|widths<<(2*lengthBits)))
 	r = r[numbersAt:]
 	binary.LittleEndian.PutUint64(r, version)
 	r = r[widthOf(version):]
 	binary.LittleEndian.PutUint64(r, timer)
 	r = r[widthOf(timer):]
-	binary.LittleEndian.PutUint64(r, uint64(digest))
-	copy(r[digestBytes:], e.Key)
-	copy(r[digestBytes+len(e.Key):], e.Value)
+	copy(r[copy(r, e.Key):], e.Value)
 }
 
-func (r record) head() int { return int(binary.LittleEndian.Uint32(r)) }
+// A head is the first word of a record.
+type head uint32
 
-func (r record) number() int { return r.head() >> (2 * lengthBits) % chunkRecords }
+func (r record) head() head { return head(binary.LittleEndian.Uint32(r)) }
 
-func (r record) setNumber(n int) {
-	binary.LittleEndian.PutUint32(r, uint32(r.head()&^((chunkRecords-1)<<(2*lengthBits))|n<<(2*lengthBits)))
-}
-
-func (r record) widths() (version, timer int) {
-	return int(r[numbersAt-1] & 15), int(r[numbersAt-1] >> 4)
-}
-
-func (r record) keyAt() int {
-	version, timer := r.widths()
-	return numbersAt + version + timer + digestBytes
-}
+func (h head) versionWidth() int { return int(h >> (2 * lengthBits) & widthMask) }
+func (h head) timerWidth() int   { return int(h >> (2*lengthBits + widthBits) & widthMask) }
+func (h head) keyAt() int        { return numbersAt + h.versionWidth() + h.timerWidth() }
+func (h head) valueAt() int      { return h.keyAt() + int(h&lengthMask) }
+func (h head) end() int          { return h.valueAt() + int(h>>lengthBits&lengthMask) }
 
 func (r record) size() int {
-	head := r.head()
-	return aligned(r.keyAt() + head&lengthMask + head>>lengthBits&lengthMask)
+	h := r.head()
+	return max(h.end(), h.keyAt()+wordBytes)
 }
 
 func (r record) key() []byte {
-	from := r.keyAt()
-	to := from + r.head()&lengthMask
-	return r[from:to:to]
+	h := r.head()
+	return r[h.keyAt():h.valueAt()]
 }
 
-func (r record) digest() Digest { return Digest(binary.LittleEndian.Uint64(r[r.keyAt()-digestBytes:])) }
-
-func (r record) word(at, width int) uint64 {
+func (r record) number(at, width int) uint64 {
 	return binary.LittleEndian.Uint64(r[at:]) & (1<<uint(8*width) - 1)
 }
 
-func (r record) timer() Timer {
-	version, timer := r.widths()
-	folded := r.word(numbersAt+version, timer)
-	return Timer(folded>>1) ^ -Timer(folded&1)
-}
-
 func (r record) entry() Entry {
-	version, _ := r.widths()
-	head, keyAt := r.head(), r.keyAt()
-	valueAt := keyAt + head&lengthMask
-	end := valueAt + head>>lengthBits&lengthMask
-	return Entry{Key: r[keyAt:valueAt:valueAt], Value: r[valueAt:end:end], Version: Seq(r.word(numbersAt, version)), Expiry: r.timer()}
+	h := r.head()
+	valueAt, end := h.valueAt(), h.end()
+	folded := r.number(numbersAt+h.versionWidth(), h.timerWidth())
+	return Entry{Key: r[h.keyAt():valueAt:valueAt], Value: r[valueAt:end:end],
+		Version: Seq(r.number(numbersAt, h.versionWidth())), Expiry: Timer(folded>>1) ^ -Timer(folded&1)}
 }

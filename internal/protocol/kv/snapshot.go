@@ -1,22 +1,25 @@
 package kv
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Snapshot is a table as it was at one instant. It may be read on any goroutine, without a
 // lock, while the table goes on changing.
 type Snapshot struct {
 	hasher  Hasher
-	shelves shelves
+	pages   []page
 	digest  Digest
 	horizon *Horizon
 	// now is zero unless a leader took the snapshot, with Basis.Snapshot.
 	now Times
 }
 
-// Snapshot counts as a change of the table. It copies a few words for every thousand keys or so. Records are
-// never overwritten, and the table copies a shelf before it next notes there that one has come or died.
+// Snapshot counts as a change of the table. It copies no entry: a page's records are never
+// overwritten, and the page copies its slots before it next changes them.
 func (t *Table) Snapshot() Snapshot {
-	return Snapshot{hasher: t.hasher, shelves: t.heap.share(), digest: t.digest, horizon: t.Horizon()}
+	return Snapshot{hasher: t.hasher, pages: t.directory.share(), digest: t.digest, horizon: t.Horizon()}
 }
 
 // Snapshot returns the leader's keys together with its clocks. It writes nothing, so keys whose time is up may be Present.
@@ -38,7 +41,7 @@ func (tx *Txn) Snapshot() Snapshot {
 func (tx *Txn) Freeze() Basis {
 	s, b := tx.Snapshot(), &tx.basis
 	keys := *b.Keys
-	keys.index, keys.heap.shelves = b.Keys.index.share(), s.shelves
+	keys.directory.setPages(s.pages)
 	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now,
 		Horizon: s.horizon, CommittedHorizon: s.horizon}
 }
@@ -68,9 +71,10 @@ func (s Snapshot) Present(e Entry) bool { return !s.horizon.Ends(e) && !IsHorizo
 // All yields every entry that was stored, Present or not.
 func (s Snapshot) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for c := range s.shelves.chunks() {
-			for e := range c.entries {
-				if !yield(e) {
+		for i := range s.pages {
+			p := &s.pages[i]
+			for slot := range p.visit(p.slots, 0) {
+				if !yield(p.entry(slot)) {
 					return
 				}
 			}
@@ -82,7 +86,7 @@ func (s Snapshot) All() iter.Seq[Entry] {
 // of keys may have ended and not be swept yet, so they are not counted under a lock.
 type Census struct {
 	stored int
-	// doubtful has the shelves that may hold keys that have ended.
+	// doubtful has the pages that may hold keys that have ended.
 	doubtful Snapshot
 }
 
@@ -91,13 +95,13 @@ func (tx *Txn) Census() Census {
 	t := tx.basis.Keys
 	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: tx.readEverything()}}
 	if latest := c.doubtful.horizon.latest(); latest.Reaches(t.NextExpiry()) {
-		c.doubtful.shelves = t.heap.shareDue(latest)
+		c.doubtful.pages = t.directory.shareDue(latest)
 	}
 	return c
 }
 
 // Known reports whether Count has no keys to look at.
-func (c Census) Known() bool { return len(c.doubtful.shelves) == 0 }
+func (c Census) Known() bool { return len(c.doubtful.pages) == 0 }
 
 // Count may be called on any goroutine, without a lock.
 func (c Census) Count() int {
@@ -111,14 +115,29 @@ func (c Census) Count() int {
 }
 
 // Fork returns a table with the same entries, after which the two change independently. It counts
-// as a change of t. Like Snapshot it copies no entry.
+// as a change of t. Like Snapshot it copies no entry, only a few words for each page.
 func (t *Table) Fork() *Table {
-	t.index.copied = 0
-	fork := *t
-	fork.index, fork.heap = t.index.share(), t.heap.fork()
+	t.copied = 0
+	fork, forked, kept := *t, t.directory.share(), t.directory.pages()
+	// Only one of the two may append to a page's records. The fork is expected to change more, so it
+	// gets the spare room, and t moves the records before it adds one.
+	for i := range kept {
+		kept[i].borrowed, forked[i].borrowed = true, true
+		kept[i].records = slices.Clip(kept[i].records)
+	}
+	fork.directory.setPages(forked)
 	return &fork
 }
 
-// Copied returns about how much memory the table has taken since a Fork in place of what it used to share.
+// Copied returns about how much memory the table has taken since a Fork for pages that it used to share.
 // That leaves out large entries, which are never copied.
-func (t *Table) Copied() int { return t.index.copied + t.heap.copied }
+func (t *Table) Copied() int { return t.copied }
+
+func (p *page) unshare() {
+	if !p.shared {
+		return
+	}
+	p.slots = slices.Clone(p.slots)
+	p.large = slices.Clone(p.large)
+	p.shared = false
+}

@@ -1,30 +1,30 @@
 package kv
 
-import (
-	"bytes"
-	"iter"
-
-	"github.com/brightgate/tutti/internal/base/prefetch"
-)
+import "iter"
 
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
 // peers can find what differs without sending what does not. The zero Table is empty, and has
 // the zero Hasher.
 // Methods that change nothing may run concurrently.
 //
-// Its heap holds the entries, and its index finds them by their hashes. A write changes one slot and
-// appends one record, and the collector has one pointer to follow for dozens of keys.
+// A key is two cache misses away in a table of one page, and three in a larger one: its page, its
+// slot and its record. A write changes that slot, and appends a record to the page.
 type Table struct {
-	index  index
-	heap   heap
-	hasher Hasher
-	keys   int
-	bytes  int
-	digest Digest
+	// directory is zero if there are no keys.
+	directory directory
+	hasher    Hasher
+	keys      int
+	bytes     int
+	digest    Digest
 	// reserved is the sum of the entries' allowances.
 	reserved int
 	// durations and dates count the timers on each clock.
 	durations, dates int
+	// soonest is no later than that of any page.
+	soonest Times
+	// largeFootprint is the memory that large entries take.
+	largeFootprint int
+	copied         int
 }
 
 // NewTable returns an empty table.
@@ -48,58 +48,51 @@ func (t *Table) Get(key []byte) (Entry, bool) {
 		return Entry{}, false
 	}
 	tag := tagOf(t.hasher.Hash(key))
-	p := t.index.pageOf(tag)
-	if i, c := t.find(p, tag, key); c != nil {
-		return c.entry(p.slots[i].place()), true
+	p := t.directory.pageOf(tag)
+	if i, found := p.find(tag, key); found {
+		return p.entry(p.slots[i]), true
 	}
 	return Entry{}, false
-}
-
-// find returns a key's slot and chunk, or else where its slot belongs and nil.
-func (t *Table) find(p *page, tag tag, key []byte) (int, *chunk) {
-	i := p.search(tag)
-	for ; p.holds(i, tag); i++ {
-		at := p.slots[i].place()
-		if c := t.heap.chunk(at.chunk()); bytes.Equal(c.key(at), key) {
-			return i, c
-		}
-	}
-	return i, nil
 }
 
 // Apply sets or deletes one key. It copies what it keeps.
 func (t *Table) Apply(change Entry) {
 	if t.keys == 0 {
-		t.index.replace(0, 1, newPage(0, lastTag, 0))
-		t.heap.soonest = NoExpiry
+		t.directory.only[0], t.soonest = page{index: newIndex(0, 0), soonest: NoExpiry}, NoExpiry
 	}
 	hash := t.hasher.Hash(change.Key)
 	tag := tagOf(hash)
-	p := t.index.pageOf(tag)
-	i, c := t.find(p, tag, change.Key)
-	if c != nil {
-		at := p.slots[i].place()
-		old := c.entry(at)
-		t.count(&old, c.digest(at), -1)
-		t.heap.remove(at)
+	p := t.directory.pageOf(tag)
+	p.unshare()
+	borrowed := p.borrowed
+	i, found := p.find(tag, change.Key)
+	if found {
+		old, digest := p.forget(p.slots[i], t.hasher, hash)
+		t.count(&old, digest, -1)
 	}
-	if !change.Deletes() {
-		digest := t.hasher.digest(change, hash)
+	switch {
+	case !change.Deletes():
+		digest := t.hasher.digest(&change, hash)
 		t.count(&change, digest, +1)
-		if s := slotOf(tag, t.heap.add(&change, digest)); c == nil {
-			t.index.insert(p, i, s)
+		if found {
+			p.slots[i] = gap // so that a compaction leaves the old record behind
+			p.slots[i] = p.store(tag, &change, digest)
 		} else {
-			t.index.own(p)
-			p.slots[i] = s
+			p.insert(i, p.store(tag, &change, digest))
 		}
-	} else if c != nil {
-		t.index.delete(p, i)
+		t.soonest = Earliest(t.soonest, p.soonest)
+	case found:
+		p.delete(i)
+	}
+	p.tidy()
+	t.directory.recount(p)
+	if borrowed && !p.borrowed {
+		t.copied += p.footprint
 	}
 	if t.keys == 0 {
-		t.index, t.heap = index{copied: t.index.copied}, heap{copied: t.heap.copied}
-	} else if t.heap.isWasteful() {
-		t.clean()
+		t.directory = directory{}
 	}
+	t.directory.resize(t.hasher, t.keys)
 }
 
 func (t *Table) count(e *Entry, digest Digest, sign int) {
@@ -110,34 +103,15 @@ func (t *Table) count(e *Entry, digest Digest, sign int) {
 	} else if e.Expiry != 0 {
 		t.dates += sign
 	}
+	if e.isLarge() {
+		t.largeFootprint += sign * (allocated(len(e.Key)) + allocated(len(e.Value)))
+	}
 	t.bytes += sign * (len(e.Key) + len(e.Value))
 	t.reserved += sign * (e.ConfirmAllowance() + e.ShortAllowance())
 }
 
-// clean frees at most one chunk, by moving its live records.
-func (t *Table) clean() {
-	id, found := t.heap.emptiest()
-	if !found {
-		return
-	}
-	c := *t.heap.chunk(id)
-	var room [chunkRecords]slot
-	moving := room[:0]
-	for offset, r := range c.liveRecords() {
-		tag := tagOf(t.hasher.Hash(r.key()))
-		p := t.index.pageOf(tag)
-		prefetch.Value(&p.slots[p.home(tag)])
-		moving = append(moving, slotOf(tag, placeOf(id, offset)))
-	}
-	for _, s := range moving {
-		r := c.record(s.place())
-		t.index.move(s.tag(), s.place(), t.heap.addAgain(r[:r.size()]))
-	}
-	t.heap.release(id)
-}
-
 // All yields every entry, in an order that depends only on the table's history. The table must not change meanwhile.
-func (t *Table) All() iter.Seq[Entry] { return Snapshot{shelves: t.heap.shelves}.All() }
+func (t *Table) All() iter.Seq[Entry] { return Snapshot{pages: t.directory.pages()}.All() }
 
 // Scan visits at least limit entries, if there are that many, starting at a cursor below
 // 2^MaxDepth. It returns the next cursor, or zero at the end. A key that stays in the table
@@ -146,12 +120,12 @@ func (t *Table) Scan(cursor, limit int, visit func(Entry)) (next int) {
 	if cursor >= MaxDepth.Buckets() {
 		return 0
 	}
-	for s, c := range t.walk(tag(cursor)<<(tagBits-MaxDepth), lastTag) {
+	for p, s := range t.walk(tag(cursor)<<(tagBits-MaxDepth), lastTag) {
 		bucket := s.tag().bucket(MaxDepth)
 		if limit <= 0 && bucket != cursor {
 			return bucket
 		}
-		visit(c.entry(s.place()))
+		visit(p.entry(s))
 		cursor, limit = bucket, limit-1
 	}
 	return 0

@@ -50,13 +50,14 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 	r.plan(Summarize(own), source)
 	// Copying a bucket may delete every key that the receiver has in it, so those count as work too.
 	// The source stops when its reply is full; asking for more makes up for buckets that are equal.
-	work := 0
-	for len(r.request.Questions) < r.limits.Keys && work < 2*r.limits.Keys {
+	work, hashed := 0, 0
+	for len(r.request.Questions) < r.limits.Keys && work < 2*r.limits.Keys && hashed < r.limits.hashedKeys() {
 		bucket, ok := r.nextBucket()
 		if !ok {
 			return
 		}
 		question := Question{Bucket: bucket}
+		hashed += own.WorkOf(bucket)
 		ownKeys := own.LenOf(bucket)
 		sourceKeys := source.Keys >> bucket.Depth
 		isLeaf := bucket.Depth >= r.leafDepth && ownKeys <= r.limits.Keys
@@ -75,7 +76,7 @@ func (r *Receiver) plan(own, source Summary) {
 	keys := max(own.Keys, source.Keys)
 	bytes := max(own.Size(), source.Size())
 
-	// A leaf has 8 to 16 keys, which is as fine as a table keeps digests, or fewer if they are large.
+	// A leaf has 8 to 16 keys, or fewer if they are large.
 	leafKeys := min(16, max(2, r.limits.Keys/8))
 	leafBytes := max(1, r.limits.Bytes/16)
 	r.leafDepth = min(max(depthFor(keys, leafKeys), depthFor(bytes, leafBytes)), depthFor(keys, 1))

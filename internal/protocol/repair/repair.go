@@ -25,6 +25,9 @@ type Limits struct {
 	Bytes int
 }
 
+// hashedKeys is about how many entries each side may hash in one step, to work out the digests of fine buckets.
+func (l Limits) hashedKeys() int { return 16 * l.Keys }
+
 // DefaultLimits makes a step last a millisecond or two.
 var DefaultLimits = Limits{Keys: 1024, Bytes: 256 << 10}
 

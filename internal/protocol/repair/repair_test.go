@@ -138,6 +138,32 @@ func TestAFewDifferencesCostLittle(t *testing.T) {
 	}
 }
 
+// Tables keep digests only for buckets of hundreds of keys, and must read the entries of any finer one.
+func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
+	limits := Limits{Keys: 64, Bytes: 1 << 20}
+	table := filled(20_000, 10, 1)
+	work := func(questions []Question) (keys int) {
+		for _, q := range questions {
+			keys += table.WorkOf(q.Bucket)
+		}
+		return keys
+	}
+	most := limits.hashedKeys() + 2*limits.Keys
+	receiver := NewReceiver(limits, 0)
+	if keys := work(receiver.Ask(table, Summarize(table)).Questions); keys == 0 || keys > most {
+		t.Errorf("the receiver hashes %d keys", keys)
+	}
+	var request Request
+	for i := range limits.Keys {
+		bucket := kv.Bucket{Depth: 9, Index: i}
+		request.Questions = append(request.Questions, Question{Bucket: bucket, Digest: table.DigestOf(bucket)})
+	}
+	reply := Source{table, limits}.Answer(&request)
+	if keys := work(request.Questions[:reply.Answered]); keys == 0 || keys > most {
+		t.Errorf("the source hashes %d keys", keys)
+	}
+}
+
 func TestAReplyIsTakenOnce(t *testing.T) {
 	x := newExchange(filled(5000, 30, 1), new(kv.Table), DefaultLimits)
 	request := x.receiver.Ask(x.own, Summarize(x.source.Keys))

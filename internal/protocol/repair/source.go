@@ -11,8 +11,12 @@ type Source struct {
 // Answer answers as many of a request's questions as fit in one reply, and at least one.
 func (s Source) Answer(request *Request) Reply {
 	reply := Reply{ID: request.ID}
-	room := s.Limits
+	room, hashed := s.Limits, 0
 	for i, question := range request.Questions {
+		if hashed >= s.Limits.hashedKeys() {
+			break
+		}
+		hashed += s.Keys.WorkOf(question.Bucket)
 		if s.Keys.DigestOf(question.Bucket) != question.Digest {
 			difference := Difference{Question: i}
 			if question.Copy {

@@ -66,7 +66,7 @@ const (
 
 // A snapshot copies a few words for each page of the table. A change then copies its page's index, and
 // in time the short entries that are packed around it.
-const snapshotBytesPerKey, copiedPerChange, longestPacked = 2, 1500, 1 << 10
+const snapshotBytesPerKey, copiedPerChange, longestPacked = 1, 4000, 1 << 10
 
 // size is about how much memory the record keeps alive.
 func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() }

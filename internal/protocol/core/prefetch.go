@@ -21,8 +21,8 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 			// A peer that is in use is not worth waiting for.
 			if h := c.peer(same[0].Ensemble); h != nil && h.mu.TryLock() {
 				h.Peer.Prefetch(step, same[0].Write)
-				for _, hint := range same {
-					h.Keys.Prefetch(step, hint)
+				for i := range same {
+					h.Keys.Prefetch(step, &same[i])
 				}
 				h.mu.Unlock()
 			}

@@ -156,8 +156,8 @@ func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []
 		if len(m.Changes) == 0 {
 			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Write: true})
 		}
-		for _, change := range m.Changes[:min(len(m.Changes), kv.HintsPerRequest)] {
-			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Key: hasher.Hash(change.Key), Write: true})
+		for i := range min(len(m.Changes), kv.HintsPerRequest) {
+			hints = append(hints, hasher.HintOf(m.Ensemble, &m.Changes[i]))
 		}
 		enough := n == lookahead || m.IsRepairStep() || available-r.Len() >= turnBytes
 		if enough || !r.Skip(tagEnsemble) {

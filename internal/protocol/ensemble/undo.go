@@ -39,11 +39,11 @@ func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable m
 		return
 	}
 	u.writes = append(u.writes, undoWrite{seq, len(changes), passable, sender})
-	for _, change := range changes {
-		old, ok := keys.Get(change.Key)
+	for i := range changes {
+		old, ok := keys.Before(&changes[i])
 		if !ok {
 			// The key is the request's, and is not read after the request has timed out.
-			old = kv.Entry{Key: change.Key}
+			old = kv.Entry{Key: changes[i].Key}
 		}
 		u.replaced = append(u.replaced, old)
 	}

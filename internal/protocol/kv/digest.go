@@ -29,6 +29,14 @@ func NewHasher(secret [32]byte) Hasher {
 // Hash places a key in its bucket.
 func (h Hasher) Hash(key []byte) uint64 { return h.names.hash(key) }
 
+// hashOnce returns the hash of a change's key, and leaves it with the change.
+func (h *Hasher) hashOnce(change *Entry) uint64 {
+	if change.hash == 0 {
+		change.hash = h.Hash(change.Key)
+	}
+	return change.hash
+}
+
 // Bucket returns the bucket of a key at the given depth.
 func (h Hasher) Bucket(depth Depth, key []byte) int { return int(h.Hash(key) >> (64 - depth)) }
 

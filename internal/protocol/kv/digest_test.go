@@ -13,7 +13,7 @@ func TestEveryFieldCountsInADigest(t *testing.T) {
 	words := [][]byte{nil, []byte("a"), []byte("b"), []byte("ab"), long[2:], long[1:], long, append([]byte("b"), long[1:]...)}
 	seen := map[Digest]Entry{}
 	for n := range 8 * 8 * 16 * 16 {
-		e := Entry{words[n%8], words[n/8%8], Seq(n / 64 % 16), Timer(n / 1024)}
+		e := Entry{Key: words[n%8], Value: words[n/8%8], Version: Seq(n / 64 % 16), Expiry: Timer(n / 1024)}
 		digest := testHasher.Digest(e)
 		if other, ok := seen[digest]; ok {
 			t.Fatalf("%+v and %+v have one digest", e, other)

@@ -1,16 +1,40 @@
 package kv
 
 import (
+	"bytes"
+
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// Hint says that an ensemble is about to be used. It affects nothing but speed.
+// Hint says that an ensemble is about to be used, and perhaps for which key.
 type Hint struct {
-	// Key is the hash of a key, or zero if none is concerned.
-	Key      uint64
+	// key is nil in the hint for a change, which has its hash itself.
+	key []byte
+	// hash is that of the key, or zero if none is concerned.
+	hash     uint64
 	Ensemble quorum.EnsembleID
 	Write    bool
+}
+
+// Hint returns the hint for a key, which must stay unchanged while that is in use.
+func (h Hasher) Hint(id quorum.EnsembleID, key []byte, write bool) Hint {
+	return Hint{key: key, hash: h.Hash(key), Ensemble: id, Write: write}
+}
+
+// HintOf returns the hint for a change. The change keeps its key's hash, so it is only for tables that have this Hasher.
+func (h Hasher) HintOf(id quorum.EnsembleID, change *Entry) Hint {
+	return Hint{hash: h.hashOnce(change), Ensemble: id, Write: true}
+}
+
+// hashAmong returns a key's hash if one of the hints is for that key, and otherwise zero.
+func hashAmong(hints []Hint, key []byte) uint64 {
+	for i := range hints {
+		if hints[i].key != nil && bytes.Equal(hints[i].key, key) {
+			return hints[i].hash
+		}
+	}
+	return 0
 }
 
 // HintsPerRequest is how many keys of one request are worth a hint.
@@ -28,12 +52,12 @@ const (
 )
 
 // Prefetch takes one step towards a key.
-func (t *Table) Prefetch(step Step, h Hint) {
-	if t.keys == 0 || h.Key == 0 {
+func (t *Table) Prefetch(step Step, h *Hint) {
+	if t.keys == 0 || h.hash == 0 {
 		return
 	}
 	const nearSlots = 4
-	tag := tagOf(h.Key)
+	tag := tagOf(h.hash)
 	switch p := t.directory.pageOf(tag); step {
 	case ToPage:
 		if len(t.directory.many) > 0 {

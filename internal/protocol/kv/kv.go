@@ -31,6 +31,9 @@ type Entry struct {
 	Key, Value []byte
 	Version    Seq
 	Expiry     Timer
+	// hash is that of Key, or zero if it has yet to be worked out. Only a change on its way to a table has one,
+	// so that all the steps of a write share it. Its Key must then stay as it is.
+	hash uint64
 }
 
 // Append encodes e.

@@ -55,7 +55,7 @@ func (s *sale) pick(skew float64) (blocks batch) {
 }
 
 // run prefetches and then visits the seats of a batch, as a node would. It returns how long that took.
-func (s *sale) run(blocks *batch, write bool, visit func(t *Table, key []byte, request, seat int)) time.Duration {
+func (s *sale) run(blocks *batch, write bool, visit func(t *Table, h *Hint, request, seat int)) time.Duration {
 	for i, b := range blocks {
 		for j := range b.count {
 			_ = fmt.Appendf(s.names[4*i+j][:0], "57z2dcuo:{%06d}:%02d", b.first/rowSeats, b.first%rowSeats+j)
@@ -65,14 +65,16 @@ func (s *sale) run(blocks *batch, write bool, visit func(t *Table, key []byte, r
 	s.hints = s.hints[:0]
 	for i, b := range blocks {
 		for j := range b.count {
-			s.hints = append(s.hints, Hint{Key: testHasher.Hash(s.names[4*i+j][:]), Ensemble: quorum.EnsembleID(s.tableOf(b.first)), Write: write})
+			s.hints = append(s.hints, testHasher.Hint(quorum.EnsembleID(s.tableOf(b.first)), s.names[4*i+j][:], write))
 		}
 	}
 	prefetchAll(s.tables, s.hints)
+	hints := s.hints
 	for i, b := range blocks {
 		t := &s.tables[s.tableOf(b.first)]
 		for j := range b.count {
-			visit(t, s.names[4*i+j][:], i, b.first+j)
+			visit(t, &hints[0], i, b.first+j)
+			hints = hints[1:]
 		}
 	}
 	return time.Since(start)
@@ -81,11 +83,11 @@ func (s *sale) run(blocks *batch, write bool, visit func(t *Table, key []byte, r
 // write gives each seat of the blocks what fate returns for its request: a timer, or else whether it is to be kept.
 func (s *sale) write(blocks *batch, fate func(request int) (Timer, bool)) time.Duration {
 	s.seq++
-	took := s.run(blocks, true, func(t *Table, key []byte, request, _ int) {
+	took := s.run(blocks, true, func(t *Table, h *Hint, request, _ int) {
 		if timer, kept := fate(request); kept {
-			t.Apply(Entry{Key: key, Value: s.value, Version: s.seq, Expiry: timer})
+			t.Apply(Entry{Key: h.key, hash: h.hash, Value: s.value, Version: s.seq, Expiry: timer})
 		} else {
-			t.Apply(Entry{Key: key})
+			t.Apply(Entry{Key: h.key, hash: h.hash})
 		}
 	})
 	for i, b := range blocks {
@@ -128,8 +130,8 @@ func (s *sale) read(batches int, skew float64) float64 {
 	var got [batchRequests][rowSeats]Seq
 	for range batches {
 		blocks := s.pick(skew)
-		took += s.run(&blocks, false, func(t *Table, key []byte, request, seat int) {
-			e, _ := t.Get(key)
+		took += s.run(&blocks, false, func(t *Table, h *Hint, request, seat int) {
+			e, _ := t.get(h.key, h.hash)
 			got[request][seat%rowSeats] = e.Version
 		})
 		for i, b := range blocks {
@@ -210,8 +212,8 @@ func prefetchAll(tables []Table, hints []Hint) {
 		prefetch.Value(&tables[h.Ensemble])
 	}
 	for step := range Steps {
-		for _, h := range hints {
-			tables[h.Ensemble].Prefetch(step, h)
+		for i := range hints {
+			tables[hints[i].Ensemble].Prefetch(step, &hints[i])
 		}
 	}
 }

@@ -43,11 +43,23 @@ func (t *Table) Bytes() int { return t.bytes }
 func (t *Table) Digest() Digest { return t.digest }
 
 // Get returns a key's entry, whose slices stay valid for ever.
-func (t *Table) Get(key []byte) (Entry, bool) {
+func (t *Table) Get(key []byte) (Entry, bool) { return t.get(key, 0) }
+
+// Before returns the entry that a change would replace. The change keeps its key's hash for Apply, so it is
+// then only for tables that have this one's Hasher.
+func (t *Table) Before(change *Entry) (Entry, bool) {
+	return t.get(change.Key, t.hasher.hashOnce(change))
+}
+
+// get takes the key's hash, or zero.
+func (t *Table) get(key []byte, hash uint64) (Entry, bool) {
 	if t.keys == 0 {
 		return Entry{}, false
 	}
-	tag := tagOf(t.hasher.Hash(key))
+	if hash == 0 {
+		hash = t.hasher.Hash(key)
+	}
+	tag := tagOf(hash)
 	p := t.directory.pageOf(tag)
 	if i, found := p.find(tag, key); found {
 		return p.entry(p.slots[i]), true
@@ -60,7 +72,7 @@ func (t *Table) Apply(change Entry) {
 	if t.keys == 0 {
 		t.directory.only[0], t.soonest = page{index: newIndex(0, 0), soonest: NoExpiry}, NoExpiry
 	}
-	hash := t.hasher.Hash(change.Key)
+	hash := t.hasher.hashOnce(&change)
 	tag := tagOf(hash)
 	p := t.directory.pageOf(tag)
 	p.unshare()

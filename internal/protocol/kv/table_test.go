@@ -33,7 +33,9 @@ func same(a, b Entry) bool {
 
 func (m *model) set(n, size int, expiry Timer) {
 	m.seq++
-	entry := func() Entry { return Entry{keyOf(n), bytes.Repeat([]byte{byte(m.seq)}, size), m.seq, expiry} }
+	entry := func() Entry {
+		return Entry{Key: keyOf(n), Value: bytes.Repeat([]byte{byte(m.seq)}, size), Version: m.seq, Expiry: expiry}
+	}
 	m.want[string(keyOf(n))] = entry()
 	lent := entry()
 	m.Apply(lent)
@@ -205,7 +207,7 @@ func TestALargeTableGrowsAndEmpties(t *testing.T) {
 }
 
 func FuzzReadEntry(f *testing.F) {
-	want := Entry{[]byte("key"), []byte("value"), 1 << 50, 7}
+	want := Entry{Key: []byte("key"), Value: []byte("value"), Version: 1 << 50, Expiry: 7}
 	f.Add(want.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		got, _ := codectest.Decode(t, b, Entry.Append, ReadEntry)

@@ -32,14 +32,14 @@ type Basis struct {
 	passed int
 }
 
-func (b *Basis) get(key []byte) (Entry, bool) {
+func (b *Basis) get(key []byte, hash uint64) (Entry, bool) {
 	for i, old := range b.Replaced {
 		if bytes.Equal(old.Key, key) {
 			b.passed = max(b.passed, len(b.Replaced)-i)
 			return old, !old.Deletes()
 		}
 	}
-	return b.Keys.Get(key)
+	return b.Keys.get(key, hash)
 }
 
 // Erasures remembers the seq of the last delete in each of a few classes of keys. With no
@@ -62,6 +62,8 @@ type Txn struct {
 	Arrived mono.Time
 	// Pass is that of the op's client, and outlasts Begin as well.
 	Pass Pass
+	// Hints spares hashing the keys that it has again, and outlasts Begin too. They must be from the table's Hasher.
+	Hints []Hint
 
 	basis     Basis
 	changes   []Entry
@@ -83,7 +85,7 @@ const searchLimit = 16
 // Begin empties tx and points it at a leader's state.
 func (tx *Txn) Begin(b Basis) {
 	clear(tx.changes)
-	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, Pass: tx.Pass, basis: b, changes: tx.changes[:0]}
+	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, Pass: tx.Pass, Hints: tx.Hints, basis: b, changes: tx.changes[:0]}
 }
 
 // Get returns a key's entry, as this transaction has left it so far. A key whose time is up is
@@ -96,7 +98,7 @@ func (tx *Txn) Get(key []byte) (Entry, bool) {
 	if tx.draft != nil {
 		return tx.draft.fetch(key)
 	}
-	e, ok := tx.basis.get(key)
+	e, ok := tx.basis.get(key, hashAmong(tx.Hints, key))
 	if !ok {
 		if !tx.basis.Settled && len(tx.basis.Replaced) == 0 {
 			tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
@@ -158,7 +160,7 @@ func (tx *Txn) Stamp(key []byte) Seq {
 		return e.Version
 	}
 	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
-	if _, stored := tx.basis.get(key); stored && tx.find(key) < 0 {
+	if _, stored := tx.basis.get(key, hashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
 		tx.change(Entry{Key: key})
 	}
 	const absent = 1 << 63

@@ -76,3 +76,26 @@ func TestTransactionsMatchAMap(t *testing.T) {
 		}
 	})
 }
+
+// A hint spares hashing its own key, and must not be taken for any other.
+func TestHintsChangeNoAnswer(t *testing.T) {
+	m := newModel()
+	for n := range 4 {
+		m.set(n, 1, 0)
+	}
+	change := Entry{Key: keyOf(3)}
+	tx := Txn{Hints: []Hint{testHasher.HintOf(0, &change), testHasher.Hint(0, keyOf(1), false), testHasher.Hint(0, keyOf(9), false)}}
+	tx.Begin(Basis{Keys: &m.Table, Settled: true})
+	for n := range 10 {
+		want, present := m.want[string(keyOf(n))]
+		if got, ok := tx.Get(keyOf(n)); ok != present || !same(got, want) {
+			t.Errorf("key %d is %+v, want %+v", n, got, want)
+		}
+	}
+	if old, _ := m.Before(&change); !same(old, m.want["3"]) {
+		t.Errorf("the change would replace %+v", old)
+	}
+	m.Apply(change)
+	delete(m.want, "3")
+	m.check(t)
+}

@@ -364,14 +364,16 @@ func (c *conn) runBatch() *wire.Error {
 	rest := c.input
 	for !c.quitting {
 		size, err := c.parseAhead(ahead, rest)
-		for _, args := range ahead.requests {
+		for i, args := range ahead.requests {
 			if c.visit != nil {
 				c.visit.requests++
 				if c.visit.requests > maxStrangerRequests {
 					return errTalkative
 				}
 			}
+			c.executor.expect(ahead.hintsOf(i))
 			c.handle(args)
+			c.executor.expect(nil)
 			c.afterReply()
 			if c.quitting {
 				return nil

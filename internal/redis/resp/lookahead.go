@@ -17,6 +17,8 @@ type lookahead struct {
 	requests []command.Args
 	args     command.Args // of all the requests
 	hints    []kv.Hint
+	// hintsBefore is where the hints of each request begin, and then where the last one's end.
+	hintsBefore [aheadRequests + 1]uint8
 }
 
 const aheadRequests, aheadArgs = 16, 256
@@ -31,6 +33,8 @@ func newLookahead() *lookahead { return lookaheads.Get().(*lookahead) }
 func (a *lookahead) reset() {
 	clear(a.requests)
 	clear(a.args)
+	clear(a.hints)
+	clear(a.hintsBefore[:])
 	a.requests, a.args, a.hints = a.requests[:0], a.args[:0], a.hints[:0]
 }
 
@@ -72,11 +76,18 @@ func (l *local) prefetch(a *lookahead) {
 	backend := l.conn.server.Backend
 	cluster := backend.Meta().Cluster
 	hasher := kv.NewHasher(cluster.Secret)
-	for _, args := range a.requests {
+	for i, args := range a.requests {
 		a.hint(args, cluster.Ensembles, hasher)
+		a.hintsBefore[i+1] = uint8(len(a.hints))
 	}
 	backend.Prefetch(a.hints)
 }
+
+func (a *lookahead) hintsOf(request int) []kv.Hint {
+	return a.hints[a.hintsBefore[request]:a.hintsBefore[request+1]]
+}
+
+func (l *local) expect(hints []kv.Hint) { l.tx.Hints = hints }
 
 // hint notes the first keys of a request, which has not been checked yet.
 func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
@@ -91,14 +102,13 @@ func (a *lookahead) hint(args command.Args, ensembles int, hasher kv.Hasher) {
 	if h == nil || !h.Accepts(len(args)) {
 		return
 	}
-	hint, keys := kv.Hint{Write: h.Writes}, 0
+	id, keys := quorum.EnsembleID(0), 0
 	call := command.Call{Spec: h.Spec, Args: args}
 	for key := range call.Keys() {
 		if keys == 0 {
-			hint.Ensemble = quorum.EnsembleID(slot.Ensemble(slot.Of(key), ensembles))
+			id = quorum.EnsembleID(slot.Ensemble(slot.Of(key), ensembles))
 		}
-		hint.Key = hasher.Hash(key)
-		a.hints = append(a.hints, hint)
+		a.hints = append(a.hints, hasher.Hint(id, key, h.Writes))
 		if keys++; keys == kv.HintsPerRequest {
 			break
 		}

@@ -10,6 +10,12 @@ import "unsafe"
 // Value prefetches all of *p.
 func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Range prefetches the fields of one struct from first to last inclusive.
+func Range[A, B any](first *A, last *B) {
+	from := unsafe.Pointer(first)
+	lines(from, max(uintptr(unsafe.Pointer(last)), uintptr(from))-uintptr(from)+unsafe.Sizeof(*last))
+}
+
 // Slice prefetches the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

@@ -12,17 +12,24 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 		return // There is nothing to overlap with.
 	}
 	for same := range byEnsemble(hints) {
-		if h := c.peer(same[0].Ensemble); h != nil {
+		switch h := c.peer(same[0].Ensemble); {
+		case h == nil:
+		case same[0].Write:
 			prefetch.Value(h)
+		default:
+			prefetch.Value(&h.mu)
+			h.Peer.Prefetch(kv.ToPeer, false)
+			h.Keys.Prefetch(kv.ToPeer, &same[0])
 		}
 	}
-	for step := range kv.Steps {
+	for step, more := kv.FromPeer, true; more; step++ {
+		more = step < kv.Onward
 		for same := range byEnsemble(hints) {
 			// A peer that is in use is not worth waiting for.
 			if h := c.peer(same[0].Ensemble); h != nil && h.mu.TryLock() {
 				h.Peer.Prefetch(step, same[0].Write)
 				for i := range same {
-					h.Keys.Prefetch(step, &same[i])
+					more = h.Keys.Prefetch(step, &same[i]) || more
 				}
 				h.mu.Unlock()
 			}

@@ -40,37 +40,47 @@ func hashAmong(hints []Hint, key []byte) uint64 {
 // HintsPerRequest is how many keys of one request are worth a hint.
 const HintsPerRequest = 4
 
-// Step is one link in the chain of pointers that leads to a key. A step reads what the one before
+// Step is one link in the chain of pointers that leads from a peer to a key. A step reads what the one before
 // it prefetched, so taking each for many keys before the next lets all their waits overlap.
 type Step uint8
 
 const (
-	ToPage Step = iota
-	ToSlot
-	ToRecord
-	Steps
+	// ToPeer reads nothing, and so needs no lock.
+	ToPeer Step = iota
+	FromPeer
+	Onward
+	// Last is needed only by tables of several pages.
+	Last
 )
 
-// Prefetch takes one step towards a key.
-func (t *Table) Prefetch(step Step, h *Hint) {
+// Prefetch takes one step towards a key, and reports whether it needs another.
+func (t *Table) Prefetch(step Step, h *Hint) (more bool) {
+	if step == ToPeer {
+		prefetch.Range(&t.keys, &t.directory.only[0].records)
+		return true
+	}
 	if t.keys == 0 || h.hash == 0 {
-		return
+		return false
+	}
+	if len(t.directory.many) == 0 {
+		step++ // The page came with the peer.
 	}
 	const nearSlots = 4
 	tag := tagOf(h.hash)
-	switch p := t.directory.pageOf(tag); step {
-	case ToPage:
-		if len(t.directory.many) > 0 {
-			prefetch.Value(p)
-		}
-	case ToSlot:
+	switch p := t.directory.pageOf(tag); {
+	case step == FromPeer && h.Write:
+		prefetch.Value(p)
+	case step == FromPeer:
+		prefetch.Range(&p.slots, &p.records)
+	case step == Onward:
 		prefetch.Next(p.slots[:p.home(tag)], nearSlots)
 		if h.Write {
 			prefetch.Next(p.records, 2*usualRecord)
 		}
-	case ToRecord:
+	case step == Last:
 		if i := p.search(tag); p.holds(i, tag) {
 			p.prefetch(p.slots[i])
 		}
 	}
+	return step < Last
 }

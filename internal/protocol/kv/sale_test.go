@@ -208,12 +208,15 @@ func BenchmarkSale(b *testing.B) {
 }
 
 func prefetchAll(tables []Table, hints []Hint) {
-	for _, h := range hints {
-		prefetch.Value(&tables[h.Ensemble])
-	}
-	for step := range Steps {
+	for step, more := ToPeer, true; more; step++ {
+		more = false
 		for i := range hints {
-			tables[hints[i].Ensemble].Prefetch(step, &hints[i])
+			if t := &tables[hints[i].Ensemble]; step == ToPeer && hints[i].Write {
+				prefetch.Value(t)
+				more = true
+			} else {
+				more = t.Prefetch(step, &hints[i]) || more
+			}
 		}
 	}
 }

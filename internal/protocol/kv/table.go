@@ -10,10 +10,11 @@ import "iter"
 // A key is two cache misses away in a table of one page, and three in a larger one: its page, its
 // slot and its record. A write changes that slot, and appends a record to the page.
 type Table struct {
+	// A read uses only what lies from keys to the records of the directory's own page.
+	keys   int
+	hasher Hasher
 	// directory is zero if there are no keys.
 	directory directory
-	hasher    Hasher
-	keys      int
 	bytes     int
 	digest    Digest
 	// reserved is the sum of the entries' allowances.

@@ -44,6 +44,15 @@ An independent tester had redis-py time out on a pipeline of a megabyte, through
 The question is put only for a caller with 4 KiB unread, and then until its socket has nothing unsent. To find such callers the epoll set now reports arrivals too, each once. One is looked at only if its caller has a write under way,
 which a caller who waits for each reply never has. So that caller's commands take as many system calls as before. The doubt is now kept for each caller, which replaced the marks on slots.
 
+The gateway's microseconds for each `INCR`, in three alternating runs of 60,000 on four cores of a busy machine:
+
+| | 50 callers, 100,000 keys | 50 callers, one key | 500 callers, one key | 50 callers, one key, `-P 16` | 8 callers, 100,000 keys, `-P 1000` |
+|---|---|---|---|---|---|
+| Before | 44, 34, 32 | 26, 21, 32 | 31, 31, 30 | 6.0, 5.5, 5.7 | 6.5, 5.0, 5.8 |
+| After | 41, 34, 34 | 21, 30, 33 | 32, 33, 32 | 6.0, 5.7, 5.5 | 6.0, 5.2, 6.0 |
+
+Only the third differs by more than the noise, by about 6%. The likely cause is that the kernel now lists each arrival for the set.
+
 ## Tried and rejected: refusing whatever may be a copy
 
 These are earlier measurements. A library that times out often sends the write again ([W7](w07-pipelines-sent-again.md)). In a trial, a gateway answered `TIMEOUT` for 6 s to any write that might be such a copy,

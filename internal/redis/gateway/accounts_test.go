@@ -12,8 +12,8 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
-func TestALoginSaysThatTheGatewayHasAnotherClustersName(t *testing.T) {
-	t.Parallel()
+// startSecureNode returns a node with TLS, to which the password "right" gives the read role, and the means to trust it.
+func startSecureNode(t *testing.T) (*testNode, *tls.Config) {
 	dir := t.TempDir()
 	must(t, auth.Generate(dir, []string{"127.0.0.1"}, time.Hour))
 	credentials, err := auth.LoadNode(dir)
@@ -21,8 +21,15 @@ func TestALoginSaysThatTheGatewayHasAnotherClustersName(t *testing.T) {
 	caFile, _ := auth.ClientFiles(dir, auth.Read)
 	trust, err := auth.ClientTLS(caFile)
 	must(t, err)
-	n := startNode(t, tls.NewListener(listenAnywhere(t), credentials.PublicTLS()), func(_, _ string) auth.Role { return auth.Write })
-	log, err := os.Create(filepath.Join(dir, "log"))
+	return startNode(t, tls.NewListener(listenAnywhere(t), credentials.PublicTLS()), func(_, password string) auth.Role {
+		return map[string]auth.Role{"right": auth.Read}[password]
+	}), trust
+}
+
+func TestALoginSaysThatTheGatewayHasAnotherClustersName(t *testing.T) {
+	t.Parallel()
+	n, trust := startSecureNode(t)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer log.Close()
 	g := startGateway(t, Config{Addrs: []string{"0123456789abcdef@" + n.addr}, ClusterTLS: trust, Log: slog.New(slog.NewTextHandler(log, nil))})

@@ -310,16 +310,7 @@ func TestACallerHasJustItsOwnRights(t *testing.T) {
 // A first login cannot be told from a first guess, and the cluster checks only so many guesses a second.
 func TestKnownA16GuessesFromEverNewAddressesKeepAFirstLoginOut(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	must(t, auth.Generate(dir, []string{"127.0.0.1"}, time.Hour))
-	credentials, err := auth.LoadNode(dir)
-	must(t, err)
-	caFile, _ := auth.ClientFiles(dir, auth.Read)
-	trust, err := auth.ClientTLS(caFile)
-	must(t, err)
-	n := startNode(t, tls.NewListener(listenAnywhere(t), credentials.PublicTLS()), func(_, password string) auth.Role {
-		return map[string]auth.Role{"right": auth.Read}[password]
-	})
+	n, trust := startSecureNode(t)
 	accounts := startGateway(t, Config{Addrs: []string{n.addr}, ClusterTLS: trust}).accounts
 	login := func(from int, password string) *wire.Error {
 		_, err := accounts.login(time.Now().Add(answerWithin), netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "default", password)

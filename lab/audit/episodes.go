@@ -27,6 +27,7 @@ const (
 type backup struct {
 	dir      string
 	from, to int64
+	holds    []longHold
 }
 
 // X is a running scenario.
@@ -1204,7 +1205,8 @@ func init() {
 			x.even("P68")
 		},
 		"backup": func(x *X) {
-			b := backup{dir: filepath.Join(x.dir, fmt.Sprint("backup", now()/ms)), from: now()}
+			b := backup{dir: filepath.Join(x.dir, fmt.Sprint("backup", now()/ms)), holds: x.takeLongHolds()}
+			b.from = now()
 			wait := x.background(func() {
 				if expect("P79", x.admin("backup", b.dir), "the backup failed in %s", x.name) {
 					b.to = now()

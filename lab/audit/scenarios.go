@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -258,7 +259,7 @@ func restoreBackups(x *X) {
 		w := dialGo(c, "127.0.0.1", false, d(10000))
 		w.at = "~"
 		var mu sync.Mutex
-		newestIn, oldestOut := map[int]int64{}, map[int]int64{}
+		newestIn, oldestOut := int64(0), int64(math.MaxInt64)
 		parallel(len(groups), 32, func(j int) {
 			g := groups[j]
 			o := w.do(&Group{tag: g.tag}, "", readAll)
@@ -272,22 +273,19 @@ func restoreBackups(x *X) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if e := x.ensembleOf(g.tag); g.kind == "ledger" && len(g.ops) > 0 && g.ops[0].Out == OK && g.ops[0].writes() {
-				if t, ok := oldestOut[e]; r.Vals[0] != 0 {
-					newestIn[e] = max(newestIn[e], g.ops[0].Call)
-				} else if !ok || g.ops[0].Ret < t {
-					oldestOut[e] = g.ops[0].Ret
+			if g.kind == "ledger" && len(g.ops) > 0 && g.ops[0].Out == OK && g.ops[0].writes() {
+				if r.Vals[0] != 0 {
+					newestIn = max(newestIn, g.ops[0].Call)
+				} else {
+					oldestOut = min(oldestOut, g.ops[0].Ret)
 				}
 			}
 			// A duration stands still from the instant of the backup until some moment of the restore.
 			g.add(&Op{Who: "backup", Call: b.from, Ret: b.to, From: b.from + o.Call - restored, To: b.to + o.Ret - began, M: []Micro{{Op: "snap", K: allKeys}}, R: []Res{{Vals: r.Vals}}})
 		})
 		checked("P79 P80", "groups read from restored backups", len(groups))
-		for e, t := range oldestOut {
-			if t < newestIn[e] {
-				broken("P79", "ensemble %d of a backup lacks a write that was acknowledged at %.3f s, and has one sent at %.3f s", e, secs(t), secs(newestIn[e]))
-			}
-		}
+		expect("P79", newestIn <= oldestOut, "a backup lacks a write that was acknowledged at %.3f s, and has one sent at %.3f s", secs(oldestOut), secs(newestIn))
+		b.checkLongHolds(w, began, restored)
 		w.Close()
 		kill(c.nodes...)
 	}

@@ -15,8 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/client/seating"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/brightgate/tutti/client/seating"
 )
 
 // Group is four keys with one hash tag, and their history.

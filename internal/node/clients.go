@@ -48,7 +48,7 @@ func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
 	return requests
 }
 
-// Behind reports whether writes are piling up, on their way to a majority or to this node's checkpoints.
+// Behind reports whether writes are piling up, on their way to a majority or on this node's disk.
 // It takes no lock.
 func (n *Node) Behind() bool { return n.waitingBytes.Load() >= kv.MaxValueBytes || n.cfg.Store.Lags() }
 

@@ -143,19 +143,6 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func load(s *store.Store, genesis meta.Delta) (*core.Image, error) {
-	image := new(core.Image)
-	if err := s.Scan(image.Load, core.Splits()...); err != nil || !image.Empty() || len(genesis.Records) == 0 {
-		return image, err
-	}
-	batch := s.NewBatch()
-	core.Seed(batch, genesis)
-	if err := s.Commit(batch); err != nil {
-		return nil, err
-	}
-	return image, s.Scan(image.Load)
-}
-
 // ServePeers accepts other nodes' connections until l or the node is closed.
 func (n *Node) ServePeers(l net.Listener) { n.transport.Serve(l) }
 
@@ -205,10 +192,14 @@ func (n *Node) unlockQuietly() {
 	needsSync := n.core.NeedsSync()
 	n.mu.Unlock()
 	if needsSync {
-		select {
-		case n.sync <- struct{}{}:
-		default:
-		}
+		n.wakeSyncs()
+	}
+}
+
+func (n *Node) wakeSyncs() {
+	select {
+	case n.sync <- struct{}{}:
+	default:
 	}
 }
 
@@ -259,74 +250,17 @@ func (n *Node) tick() {
 	}
 }
 
-// syncBatches is the group commit: while one batch is being synced, the next one fills.
-func (n *Node) syncBatches() {
-	var cutAt mono.Time
-	for {
-		select {
-		case <-n.sync:
-		case <-n.closing.Done():
-			return
-		}
-		n.awaitNextSync(cutAt)
-		n.mu.Lock()
-		if !n.core.NeedsSync() {
-			n.mu.Unlock()
-			continue
-		}
-		n.judgeDisk()
-		n.core.Cut()
-		cutAt = n.clock.Now()
-		batch := n.batch
-		n.batch = n.cfg.Store.NewBatch()
-		n.mu.Unlock()
-
-		n.holdWhileSyncing(batch.Len())
-		// After a failed sync nothing is known of the disk, and a retry could falsely succeed.
-		if err := n.commit(batch); err != nil {
-			n.fail(fmt.Errorf("cannot write to the disk: %w", err))
-			return
-		}
-		n.mu.Lock()
-		n.judgeDisk()
-		n.core.Synced()
-		n.holdUntil.Store(0)
-		n.unlock()
-	}
-}
-
-// judgeDisk tells the core what the disk has room for. The caller holds the lock.
-func (n *Node) judgeDisk() {
-	n.cfg.Store.Expect(n.core.DiskNeeds())
-	n.core.SetDiskRoom(n.cfg.Store.Room())
-	n.core.SetDiskCapacity(n.cfg.Store.Capacity())
-}
-
-// commit waits for room, however long that takes. To the core and to the other nodes, the disk has
-// stalled meanwhile.
-func (n *Node) commit(batch *store.Batch) error {
-	for {
-		err := n.cfg.Store.Commit(batch)
-		if !errors.Is(err, store.ErrNoRoom) {
-			return err
-		}
-		select {
-		case <-time.After(50 * time.Millisecond):
-		case <-n.closing.Done():
-			return ErrClosed
-		}
-	}
-}
-
 // watch looks, now and then, at what no event reports.
 func (n *Node) watch() {
 	for {
 		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
 			n.fail(ErrRemoved)
 		}
+		// Even with nothing to save, the disk's room may have changed, and the snapshot may have to go on.
 		n.mu.Lock()
 		n.judgeDisk()
 		n.mu.Unlock()
+		n.wakeSyncs()
 		select {
 		case <-time.After(time.Second):
 		case <-n.closing.Done():
@@ -345,9 +279,7 @@ func (n *Node) fail(err error) {
 // output is a Node as its core sees it: core.Disk and core.Net. The node's lock is held.
 type output Node
 
-func (o *output) Set(key, value []byte)       { o.batch.Set(key, value) }
-func (o *output) Delete(key []byte)           { o.batch.Delete(key) }
-func (o *output) DeleteRange(from, to []byte) { o.batch.DeleteRange(from, to) }
+func (o *output) Save(partition int, record []byte) { o.batch.Save(partition, record) }
 
 func (o *output) Loss(to quorum.NodeID) float64 { return o.transport.Loss(to) }
 

@@ -25,7 +25,8 @@ const (
 	identityFile = "identity"
 	storeDir     = "store"
 
-	identityFormat = 1
+	// Format 1 differs only in its store, which is converted when it is opened.
+	identityFormat, oldestIdentityFormat = 2, 1
 )
 
 // identity is whose data directory this is. It is one line of JSON and then its checksum.
@@ -96,7 +97,7 @@ func (d *dataDir) load(name string, at address.Address) error {
 		return d.damaged(errors.New("its identity file fails its checksum"))
 	}
 	switch err := json.Unmarshal(line, &d.identity); {
-	case d.Format != identityFormat:
+	case d.Format < oldestIdentityFormat || d.Format > identityFormat:
 		return refusal("data directory %s has format %d, and this binary reads format %d: run the release that wrote it", d.path, d.Format, identityFormat)
 	case err != nil:
 		return d.damaged(err)
@@ -111,6 +112,17 @@ func (d *dataDir) load(name string, at address.Address) error {
 		return d.damaged(errors.New("its store is missing"))
 	}
 	return nil
+}
+
+// raiseFormat follows the opening of the store. Earlier releases refuse a converted store in any case, but without
+// this they would call it damaged.
+func (d *dataDir) raiseFormat() error {
+	if d.Format == identityFormat {
+		return nil
+	}
+	raised := d.identity
+	raised.Format = identityFormat
+	return d.save(raised)
 }
 
 func (d *dataDir) storePath() string { return filepath.Join(d.path, storeDir) }

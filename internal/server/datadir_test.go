@@ -53,7 +53,7 @@ func TestDamageIsNeverTakenForEmptiness(t *testing.T) {
 		"empty store":             func() { replaceStore(t.TempDir()) },
 		"another cluster's store": func() { replaceStore(filepath.Join(other.Node("n0").Data, storeDir)) },
 		"no logs": func() {
-			logs, _ := filepath.Glob(filepath.Join(store, "*.log"))
+			logs, _ := filepath.Glob(filepath.Join(store, "segment-*"))
 			for _, log := range logs {
 				must(t, os.Remove(log))
 			}
@@ -106,15 +106,17 @@ func TestRecordsThatCannotBeReadAreRefusedForGood(t *testing.T) {
 	c := devtest.Start(t, devcluster.Config{Nodes: 1})
 	n := c.Node("n0")
 	n.Kill() // Killing the whole cluster would give its ports up to other tests.
-	for _, change := range []struct{ key, value, phrase string }{
-		{"z", "no such record", "is damaged"},
-		{"a", "\x01", "run the release that wrote it"},
+	for _, change := range []struct {
+		partition      int
+		record, phrase string
+	}{
+		{1, "z: no such record", "is damaged"},
+		{0, "a\x01", "run the release that wrote it"},
 	} {
 		s, err := store.Open(filepath.Join(n.Data, storeDir), store.Options{})
 		must(t, err)
-		must(t, s.Scan(func(_, _ []byte) error { return nil }))
 		batch := s.NewBatch()
-		batch.Set([]byte(change.key), []byte(change.value))
+		batch.Save(change.partition, []byte(change.record))
 		must(t, errors.Join(s.Commit(batch), s.Close()))
 		wantRefusal(t, change.phrase, n.Argv()[1:]...)
 	}

@@ -1,95 +1,201 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"strconv"
-	"strings"
+	"fmt"
+	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	ballastPrefix = "BALLAST"
-	// maxPieceBytes is as much ballast as an empty store wants.
-	maxPieceBytes = 2 << 20
-	// firstPause is how long the ballast is left alone after some was given up in vain.
-	firstPause = 100 * time.Millisecond
-)
+// firstPause is how long the ballast is left alone after some was given up in vain.
+const firstPause = 100 * time.Millisecond
 
-// ballast is numbered pieces, each an empty file with blocks allocated to it. Blocks that it gives up
-// go to whichever program writes next, and the one that has filled the disk may still be writing. So
-// it never gives up more than one write needs, and keeps its pieces through a restart.
+var errNoSegment = errors.New("cannot add a file to the log")
+
+// ballast is the segments that hold nothing. The log grows into them without asking the filesystem
+// for anything, so a program that fills the disk cannot take their room.
 type ballast struct {
-	fs         vfs.FS
-	dir        string
-	pieceBytes int64
+	dir   directory
+	space *space
 
-	mu     sync.Mutex
-	pieces int
-	bytes  atomic.Int64
+	// sizing is held while a file is made or removed, so that the disk is not measured halfway.
+	sizing sync.Mutex
+	// allocated is the capacity of all segments, in the log or not, and numbered their highest number.
+	allocated int64
+	numbered  int
+
+	// mu is never held during I/O, since commits take it.
+	mu sync.Mutex
+	// spare ends with the segment that is best to use next.
+	spare []*segment
+	bytes int64
 	// Nothing is spent before pausedUntil. The pause doubles each time that spending does not help,
 	// until spending helps or the ballast grows again.
 	pause       time.Duration
 	pausedUntil time.Time
 }
 
-func pieceName(number int) string { return ballastPrefix + "-" + strconv.Itoa(number) }
-
-// load takes over the pieces of the last process, as far as their numbers have no gap.
-func (b *ballast) load() {
-	names, _ := b.fs.List(b.dir)
-	b.setPieces(0)
-	strays := make(map[string]bool)
-	for _, name := range names {
-		if strings.HasPrefix(name, ballastPrefix) {
-			strays[name] = true
-		}
-	}
-	for strays[pieceName(b.pieces)] {
-		delete(strays, pieceName(b.pieces))
-		// A copy of a piece has no blocks. A failure means little, since some filesystems refuse
-		// this when they are full, even for a file that has them all.
-		_ = b.allocate(b.pieces)
-		b.setPieces(b.pieces + 1)
-	}
-	for name := range strays {
-		_ = b.fs.Remove(b.fs.PathJoin(b.dir, name))
-	}
+// byUse prefers a file that has been written all through, since its syncs are cheaper, and then a large one.
+func byUse(a, b *segment) int {
+	return cmp.Or(cmp.Compare(a.size/a.capacity, b.size/b.capacity), cmp.Compare(a.capacity, b.capacity))
 }
 
-// grow adds as many whole pieces as the size allows. It does its best: a store works without ballast.
-func (b *ballast) grow(bytes int64) {
+func (b *ballast) size() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.bytes.Load()+b.pieceBytes <= bytes {
-		if err := b.allocate(b.pieces); err != nil {
-			_ = b.fs.Remove(b.path(b.pieces))
-			return
+	return b.bytes
+}
+
+func (b *ballast) put(s *segment) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.snapshotBytes = 0
+	at, _ := slices.BinarySearchFunc(b.spare, s, byUse)
+	b.spare = slices.Insert(b.spare, at, s)
+	b.bytes += int64(s.capacity)
+}
+
+// pick takes out the segment at the index that choose returns. If there is no such index it returns nil.
+func (b *ballast) pick(choose func(spare []*segment) int) *segment {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	i := choose(b.spare)
+	if i < 0 || i >= len(b.spare) {
+		return nil
+	}
+	s := b.spare[i]
+	b.spare = slices.Delete(b.spare, i, i+1)
+	b.bytes -= int64(s.capacity)
+	return s
+}
+
+// take returns the best segment with at least the given capacity. If it has to make one, it does so for the
+// bytes that are waiting.
+func (b *ballast) take(capacity, waiting int) (*segment, error) {
+	for {
+		if s := b.pick(func(spare []*segment) int {
+			i := len(spare) - 1
+			for i >= 0 && spare[i].capacity < capacity {
+				i--
+			}
+			return i
+		}); s != nil {
+			return s, nil
 		}
-		b.setPieces(b.pieces + 1)
-		// There was room for a piece, so nobody is taking every free byte any more.
-		b.pause = 0
-		b.pausedUntil = time.Time{}
+		if err := b.add(1, max(b.space.segmentBytes(waiting), capacity), true); err != nil {
+			return nil, err
+		}
 	}
 }
 
+// provide makes sure that the ballast has room for frames with the given number of bytes.
+func (b *ballast) provide(bytes int) error {
+	lacking := int64(bytes+bytes/(minUnitBytes/headerBytes)+headerBytes) - b.size()
+	if lacking <= 0 {
+		return nil
+	}
+	capacity := b.space.segmentBytes(bytes)
+	return b.add(int((lacking-1)/int64(capacity))+1, capacity, true)
+}
+
+// grow adds as many whole segments as the size allows.
+func (b *ballast) grow(bytes int64) error {
+	capacity := b.space.segmentBytes(0)
+	return b.add(int((bytes-b.size())/int64(capacity)), capacity, false)
+}
+
+// add makes segments, and keeps those that it has made if it fails. Some filesystems cannot allocate ahead.
+// There a store has no ballast but what its log has given back, and makes a segment only when that is needed.
+func (b *ballast) add(count, capacity int, needed bool) (err error) {
+	var made []*segment
+	for len(made) < count && err == nil {
+		var s *segment
+		if s, err = b.make(capacity, needed); s == nil {
+			break
+		}
+		made = append(made, s)
+	}
+	if len(made) == 0 {
+		return err
+	}
+	// A commit must not be in a file whose name a power cut can take.
+	if err := b.dir.sync(); err != nil {
+		for _, s := range made {
+			b.remove(s)
+		}
+		return err
+	}
+	for _, s := range made {
+		b.put(s)
+	}
+	// There was room for a segment, so nobody is taking every free byte any more.
+	b.noteOutcome(false)
+	return err
+}
+
+func (b *ballast) make(capacity int, needed bool) (*segment, error) {
+	b.sizing.Lock()
+	defer b.sizing.Unlock()
+	b.numbered++
+	s := &segment{number: b.numbered, capacity: capacity}
+	err := b.allocate(s)
+	if unsupported := errors.Is(err, errors.ErrUnsupported); err != nil && !(unsupported && needed) {
+		_ = b.dir.fs.Remove(b.dir.join(s.name()))
+		if unsupported {
+			return nil, nil
+		}
+		return nil, fmt.Errorf("%w: %w", errNoSegment, err)
+	}
+	b.allocated += int64(capacity)
+	return s, nil
+}
+
+func (b *ballast) allocate(s *segment) error {
+	file, err := b.dir.openForWrites(s.name())
+	if err != nil {
+		return err
+	}
+	return errors.Join(uninterrupted(func() error { return file.Preallocate(0, int64(s.capacity)) }), file.Close())
+}
+
+func (b *ballast) remove(s *segment) {
+	b.sizing.Lock()
+	defer b.sizing.Unlock()
+	_ = b.dir.fs.Remove(b.dir.join(s.name()))
+	b.allocated -= int64(s.capacity)
+}
+
+// removeEach removes segments for as long as choose returns the index of one.
+func (b *ballast) removeEach(choose func(spare []*segment) int) {
+	for s := b.pick(choose); s != nil; s = b.pick(choose) {
+		b.remove(s)
+	}
+}
+
+// shrink gives the worst segments back to the filesystem.
 func (b *ballast) shrink(bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.removeAbove(bytes)
+	b.removeEach(func([]*segment) int {
+		if b.bytes <= bytes {
+			return -1
+		}
+		return 0
+	})
 }
 
-// spend gives up some bytes, and reports whether it did.
+// spend is for a write that finds no room although its blocks were allocated, as happens where the filesystem
+// copies on write. What is given up goes to whichever program writes next, and the one that has filled the
+// disk may still be writing. So it gives up no more than the write needs, and reports whether it did.
 func (b *ballast) spend(bytes int64) bool {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.pieces == 0 || time.Now().Before(b.pausedUntil) {
+	has, paused := b.bytes, time.Now().Before(b.pausedUntil)
+	b.mu.Unlock()
+	if has == 0 || paused {
 		return false
 	}
-	b.removeAbove(b.bytes.Load() - bytes)
+	b.shrink(has - bytes)
 	return true
 }
 
@@ -105,24 +211,22 @@ func (b *ballast) noteOutcome(inVain bool) {
 	b.pausedUntil = time.Now().Add(b.pause)
 }
 
-func (b *ballast) removeAbove(bytes int64) {
-	for b.pieces > 0 && b.bytes.Load() > bytes {
-		b.setPieces(b.pieces - 1)
-		_ = b.fs.Remove(b.path(b.pieces))
+// measure finds out how much room the store has. A commit does not wait for a file that is being made, since
+// whoever makes it measures afterwards.
+func (b *ballast) measure(wait bool) error {
+	if wait {
+		b.sizing.Lock()
+	} else if !b.sizing.TryLock() {
+		return nil
 	}
-}
-
-func (b *ballast) allocate(number int) error {
-	file, err := b.fs.OpenReadWrite(b.path(number), vfs.WriteCategoryUnspecified)
+	defer b.sizing.Unlock()
+	const unlimited = math.MaxInt64 / 8
+	usage, err := b.dir.fs.GetDiskUsage(b.dir.path)
 	if err != nil {
-		return err
+		usage.AvailBytes = unlimited // A disk that cannot say is taken for one with room.
 	}
-	return errors.Join(file.Preallocate(0, b.pieceBytes), file.Close())
+	unclaimed := int64(min(usage.AvailBytes, unlimited))
+	b.space.unclaimed.Store(unclaimed)
+	b.space.all.Store(unclaimed + b.allocated)
+	return err
 }
-
-func (b *ballast) setPieces(pieces int) {
-	b.pieces = pieces
-	b.bytes.Store(int64(pieces) * b.pieceBytes)
-}
-
-func (b *ballast) path(number int) string { return b.fs.PathJoin(b.dir, pieceName(number)) }

@@ -1,44 +1,34 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
 )
 
-// Batch is a list of changes, which take effect in order and all together. Its methods
-// copy their arguments and do no I/O.
+// Batch is a list of records, which reach the disk all together or not at all. Its methods copy their
+// arguments and do no I/O.
 type Batch struct {
 	// A batch grows large when the disk is slow, and its caller holds a lock while adding to it. So it
 	// never moves what it has: earlier holds pieces that are full, and bytes the one that is filling.
 	earlier      [][]byte
 	earlierBytes int
 	bytes        []byte
-	// removes is set if any change is not a set, and oversized if any is beyond the limits.
-	removes, oversized bool
+
+	// snapshotBytes is how much of it is slices of the snapshot, and advance how far those move the cursor.
+	snapshotBytes int
+	advance       snapshot.Cursor
+	// owed is how much of the snapshot is due with it, and catchesUp is set if that is more than its share.
+	owed      int
+	catchesUp bool
+	// written is how much a commit that found no room has already made durable.
+	written int
 }
 
-// Commit refuses a batch that is beyond these limits, before it writes any of it. They keep the
-// 32-bit lengths and offsets in frames, in checkpoints and in Pebble from overflowing.
-const (
-	maxKeyBytes   = 64 << 10
-	maxValueBytes = 64 << 20
-	maxBatchBytes = 1 << 30
-)
-
-type changeKind uint8
-
-const (
-	set changeKind = iota
-	remove
-	removeRange
-)
-
-// change is one change of a batch. In a removeRange, value is the end of the range.
-type change struct {
-	kind       changeKind
-	key, value []byte
-}
+// pieceBytes is about how large a piece of a batch gets.
+const pieceBytes = 768 << 10
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
@@ -52,51 +42,51 @@ func (b *Batch) recycle() {
 	}
 }
 
-// Set gives a key a value.
-func (b *Batch) Set(key, value []byte) { b.add(set, key, value) }
-
-// Delete removes a key.
-func (b *Batch) Delete(key []byte) { b.add(remove, key, nil) }
-
-// DeleteRange removes every key at or after from and before to.
-func (b *Batch) DeleteRange(from, to []byte) { b.add(removeRange, from, to) }
-
-// Len returns the size of the batch in bytes, which is zero if it has no changes.
-func (b *Batch) Len() int { return b.earlierBytes + len(b.bytes) }
-
-// pieceBytes is about how large a piece of a batch gets.
-const pieceBytes = 768 << 10
-
-// join puts the whole batch in bytes.
-func (b *Batch) join() {
-	if len(b.earlier) > 0 {
-		whole := make([]byte, 0, b.Len())
-		for _, piece := range append(b.earlier, b.bytes) {
-			whole = appendGently(whole, piece)
-		}
-		b.bytes = whole
-		b.earlier = nil
-		b.earlierBytes = 0
-	}
-}
-
-func (b *Batch) add(kind changeKind, key, value []byte) {
-	longestValue := maxValueBytes
-	if kind != set {
-		b.removes = true
-		longestValue = maxKeyBytes
-	}
-	if len(key) > maxKeyBytes || len(value) > longestValue {
-		b.oversized = true
-	}
+// Save adds a record to a partition.
+func (b *Batch) Save(partition int, record []byte) {
 	if len(b.bytes) >= pieceBytes {
 		b.earlier = append(b.earlier, b.bytes)
 		b.earlierBytes += len(b.bytes)
 		b.bytes = make([]byte, 0, pieceBytes+pieceBytes/8)
 	}
-	b.bytes = codec.AppendBytes(codec.AppendBytes(append(b.bytes, byte(kind)), key), value)
+	b.bytes = codec.AppendBytes(codec.AppendUint(b.bytes, partition), record)
 }
 
-func readChange(r *codec.Reader) change {
-	return change{kind: changeKind(r.UintUpTo(int(removeRange))), key: r.Bytes(), value: r.Bytes()}
+// Len returns the size of the batch in bytes, which is zero if it has no records.
+func (b *Batch) Len() int { return b.earlierBytes + len(b.bytes) }
+
+// Source saves again what is at a cursor and after it, and returns the cursor at which it stopped. It
+// saves about the given number of bytes, or less at the end of a round.
+type Source func(from snapshot.Cursor, bytes int) snapshot.Cursor
+
+// addSlice has the source, which must save to b, go on from where b has brought the given cursor.
+func (b *Batch) addSlice(source Source, committed snapshot.Cursor, bytes int) {
+	before := b.Len()
+	b.advance = source(committed+b.advance, bytes) - committed
+	b.snapshotBytes += b.Len() - before
 }
+
+// copyTo fills a buffer from the first byte that has not been written.
+func (b *Batch) copyTo(to []byte) {
+	skip := b.written
+	take := func(piece []byte) {
+		from := piece[min(skip, len(piece)):]
+		skip -= len(piece) - len(from)
+		for step := range slices.Chunk(from[:min(len(from), len(to))], longestStep) {
+			to = to[copyStep(to, step):]
+		}
+	}
+	for _, piece := range b.earlier {
+		take(piece)
+	}
+	take(b.bytes)
+}
+
+// longestStep bounds what is copied or summed at once. Go cannot interrupt either, so a collection that starts
+// or ends meanwhile keeps the whole process waiting, and its heartbeats too.
+const longestStep = 256 << 10
+
+// copyStep is a call of its own, since the start of one is where a goroutine notices that it must stop.
+//
+//go:noinline
+func copyStep(to, step []byte) int { return copy(to, step) }

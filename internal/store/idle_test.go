@@ -6,14 +6,17 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // BenchmarkIdle measures a process that has a store open and does nothing. Run it alone.
 func BenchmarkIdle(b *testing.B) {
-	s, err := Open(b.TempDir(), Options{})
+	s, err := start(vfs.Default, b.TempDir())
 	must(b, err)
 	defer s.Close()
-	must(b, put(s, "key", "value"))
+	must(b, s.put("key", "value"))
+	s.keeper.running.Go(s.keeper.run)
 	time.Sleep(time.Second)
 	var before, after syscall.Rusage
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))

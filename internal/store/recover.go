@@ -4,124 +4,214 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
-	"strings"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/store/witness"
 )
 
-// Damage must not pass for a write that a crash cut short. Commits are numbered, and every whole
-// frame in the logs is found wherever it lies, so none can go missing before a later one. And the
-// witness is a file that is given each commit's number once that commit is durable, so none can
-// go missing from the end. The witness is synced within a second, not with the commit: a power
-// cut can make it forget, but never accuse falsely.
-const witnessName = "WITNESS"
+// Damage must not pass for a write that a crash cut short. Writes are numbered, and every whole frame is
+// found wherever it lies, so none can go missing before a later one. The newest says where the log starts,
+// so none can go missing from the start. And the witness keeps any from going missing from the end.
 
-var logNames = [2]string{"commits-a.log", "commits-b.log"}
+// mostReaders bounds the goroutines, and so the files and the buffers, that a start uses at once.
+const mostReaders = 16
 
-// ErrFormat means that the store is whole, but in a format that this release cannot read.
-var ErrFormat = errors.New("the store was written by another release; run that one")
+func readers() int { return min(runtime.GOMAXPROCS(0), mostReaders) }
+
+// located is a frame and its place.
+type located struct {
+	header
+	segment *segment
+	at      int
+}
 
 // load opens everything. Unless the store is new, that needs no space but what it has set aside (see
 // writeAgain), and changes nothing that a damaged store might still hold.
 func (s *Store) load() error {
-	names, err := s.fs.List(s.dir)
+	// The last process may have died between making a file and syncing the directory.
+	if err := s.dir.sync(); err != nil {
+		return err
+	}
+	if isNew, err := s.isNew(); err != nil {
+		return err
+	} else if isNew {
+		if err := s.create(); err != nil {
+			return err
+		}
+	}
+	var err error
+	if s.log.head.salt, err = s.dir.readFormat(); err != nil {
+		return err
+	}
+	segments, frames, err := s.survey()
 	if err != nil {
 		return err
 	}
-	// The logs are made only after the first checkpoint. Until then there is nothing to lose.
-	isNew := !slices.ContainsFunc(names, func(name string) bool { return name == witnessName || slices.Contains(logNames[:], name) })
-	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
-	// The last process may have died between a rename and the sync of the directory.
-	if err := syncDir(s.fs, s.dir); err != nil {
+	if s.witness.File, err = s.dir.openForWrites(witness.Name); err != nil {
 		return err
 	}
-	options := s.tuning()
-	options.ReadOnly = !isNew
-	options.ErrorIfNotExists = hasTables
-	if s.db, err = pebble.Open(s.dir, options); err != nil {
+	witnessed, err := witness.Read(s.witness.File)
+	if err != nil {
 		return err
 	}
-	s.writable = isNew
-	if err := s.recover(isNew); err != nil {
-		return errors.Join(err, s.closeFiles())
+	if err := s.chain(frames, witnessed); err != nil {
+		return err
+	}
+	if err := s.resume(segments, frames, witnessed); err != nil {
+		return err
+	}
+	// A copy of a directory has no blocks allocated ahead. A failure means little, since some filesystems
+	// refuse this when they are full, even for a file that has them all.
+	for _, segment := range slices.Backward(append(slices.Clone(s.ballast.spare), s.log.head.segment)) {
+		if segment != nil {
+			_ = s.ballast.allocate(segment)
+		}
+	}
+	s.log.publish(&s.space)
+	_ = s.ballast.measure(true)
+	// The ballast for the data comes when its size is known.
+	if err := s.ballast.grow(min(ballastSegments*min(leastSegmentBytes, s.space.unit), s.space.unclaimed.Load())); unlessNoRoom(err) != nil {
+		return err
+	}
+	_ = s.ballast.measure(true)
+	return s.dir.sync()
+}
+
+// isNew reports whether nothing has ever been written to the store.
+func (s *Store) isNew() (bool, error) {
+	names, err := s.dir.fs.List(s.dir.path)
+	if err != nil || slices.Contains(names, formatName) {
+		return false, err
+	}
+	for _, name := range names {
+		info, err := s.dir.fs.Stat(s.dir.join(name))
+		if err != nil {
+			return false, err
+		}
+		if !info.IsDir() && info.Size() > 0 && name != temporaryName {
+			return false, errors.New("it has data, but no file " + formatName)
+		}
+	}
+	return true, nil
+}
+
+func (s *Store) create() error {
+	b := &ballast{dir: s.dir, space: &s.space}
+	if err := b.add(1, s.space.segmentBytes(0), true); err != nil {
+		return err
+	}
+	return s.dir.writeFormat(newSalt())
+}
+
+func newSalt() uint64 { return rand.Uint64() | 1 }
+
+// survey returns every segment, and every whole frame in them.
+func (s *Store) survey() (segments []*segment, frames []located, err error) {
+	names, err := s.dir.fs.List(s.dir.path)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if segment := segmentNamed(name); segment != nil {
+			segments = append(segments, segment)
+			s.ballast.allocated += int64(segment.capacity)
+			s.ballast.numbered = max(s.ballast.numbered, segment.number)
+		}
+	}
+	if len(segments) == 0 {
+		return nil, nil, errors.New("its log is missing")
+	}
+	found, step := make([][]located, len(segments)), readers()
+	var group errgroup.Group
+	for first := range step {
+		group.Go(func() (err error) {
+			var contents []byte
+			for i := first; i < len(segments) && err == nil; i += step {
+				contents, err = segments[i].read(s.dir, contents)
+				segments[i].size = len(contents)
+				for at := 0; at < len(contents); at += blockBytes {
+					if h, _, whole := readFrame(contents[at:], s.log.head.salt); whole {
+						found[i] = append(found[i], located{h, segments[i], at})
+					}
+				}
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return segments, slices.Concat(found...), err
+}
+
+// chain finds the frames that make up the log. They overlap: a short one may have a longer copy.
+func (s *Store) chain(frames []located, witnessed uint64) error {
+	l, newest := &s.log, witnessed
+	for _, f := range frames {
+		l.start = max(l.start, f.start)
+		newest = max(newest, f.last)
+	}
+	slices.SortStableFunc(frames, func(a, b located) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
+	l.last = l.start - 1
+	for _, f := range frames {
+		if f.first != l.last+1 {
+			continue
+		}
+		s.found = append(s.found, f)
+		l.last = f.last
+		f.segment.snapshotBytes += f.snapshotBytes
+		if f.part&hasLater == 0 {
+			l.cursor = f.cursor
+		}
+	}
+	if l.last < newest {
+		return fmt.Errorf("its log should go from write %d to %d, and write %d is missing", l.start, newest, l.last+1)
 	}
 	return nil
 }
 
-func (s *Store) recover(isNew bool) error {
-	at, found, err := s.readPosition()
-	switch {
-	case err != nil:
-		return err
-	case !found && !isNew:
-		return errors.New("it has a log but no checkpoint")
-	case isNew && at.commits > 0:
-		return errors.New("its logs are missing")
-	}
-	s.commits = at.commits
-	s.salt = at.salt
-	if !found {
-		// A new store needs a checkpoint even of nothing, to save its salt.
-		s.salt = rand.Uint64() | 1
-		if err := s.ingestChanges(nil, 0); err != nil {
-			return err
-		}
-	}
-	if err := s.recoverLogs(); err != nil {
-		return err
-	}
-	return syncDir(s.fs, s.dir)
-}
-
-// recoverLogs leaves the logs as they were: the newer goes on, and the older awaits its checkpoint.
-func (s *Store) recoverLogs() (err error) {
-	if s.witness, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, witnessName), vfs.WriteCategoryUnspecified); err != nil {
-		return err
-	}
-	witnessed, err := s.witnessed()
-	if err != nil {
-		return err
-	}
-	newest := witnessed
-	var logs [2]*logFile
-	var frames []frame
-	for i, name := range logNames {
-		if logs[i], err = openLog(s.fs, s.fs.PathJoin(s.dir, name), s.salt); err != nil {
-			return err
-		}
-		s.current, s.other = logs[0], logs[1]
-		found, err := logs[i].load(s.commits)
-		if err != nil {
-			return err
-		}
-		frames = append(frames, found...)
-		bypassCache(logs[i].file)
-	}
-
-	// Frames overlap: a short one may have a longer copy, and a commit that found no room in one
-	// log may be whole in both. Applying a run of commits a second time changes nothing.
-	slices.SortFunc(frames, func(a, b frame) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
-	var chain []frame
+// resume tells the log from the ballast, and goes on in the segment that has the last frame.
+func (s *Store) resume(segments []*segment, frames []located, witnessed uint64) error {
+	l := &s.log
+	used := map[*segment]int{}
+	// If the last write is not on the disk after all, the log starts at earlierStart.
+	var earlierStart uint64
 	for _, f := range frames {
-		newest = max(newest, f.last)
-		if f.first <= s.commits+1 && f.last > s.commits {
-			chain = append(chain, f)
-			s.commits = f.last
+		if f.last > f.segment.last {
+			f.segment.last, f.segment.cursor = f.last, f.cursor
+		}
+		if f.last >= l.start {
+			used[f.segment] = max(used[f.segment], f.at+f.blocks())
+		}
+		if f.last < l.last {
+			earlierStart = max(earlierStart, f.start)
 		}
 	}
-	if s.commits < newest {
-		return fmt.Errorf("only %d of its %d commits are left", s.commits, newest)
+	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
+	var lastFreed []*segment
+	for i, segment := range segments {
+		switch {
+		case segment.last < max(earlierStart, 1):
+			s.ballast.put(segment)
+		case segment.last < l.start:
+			lastFreed = append(lastFreed, segment)
+		case i < len(segments)-1:
+			l.close(segment)
+		default:
+			if err := l.moveTo(segment, used[segment]); err != nil {
+				return err
+			}
+		}
 	}
-	s.resume(chain)
-	if len(chain) > 0 && witnessed < s.commits {
-		return s.writeAgain(chain[len(chain)-1])
+	if len(s.found) > 0 && witnessed < l.last {
+		if err := s.writeAgain(s.found[len(s.found)-1]); err != nil {
+			return err
+		}
+	}
+	for _, segment := range lastFreed {
+		s.ballast.put(segment)
 	}
 	return nil
 }
@@ -129,75 +219,45 @@ func (s *Store) recoverLogs() (err error) {
 // writeAgain makes sure of the last frame, when nothing shows that its sync succeeded. If that failed,
 // the frame may have been read from a cache that no later sync will write out. But it may as well be
 // the only copy of an acknowledged commit, so it is never written over, even if there is no room for another.
-func (s *Store) writeAgain(f frame) error {
-	l := s.current
-	f.at = l.used
-	// Room that an earlier process set aside may be all there is, so no zeroes are written ahead.
-	l.reserved = max(l.reserved, f.end())
-	bytes := int64(f.end() - f.at)
-	write := func() error { return l.write(f, nil, f.changes) }
-	err := write()
-	if isNoRoom(err) {
-		// Not before the first try, since pieces that lack their blocks take whatever is free.
-		s.ballast.load()
-		err = s.withRoom(bytes, write)
+func (s *Store) writeAgain(f located) error {
+	contents, err := f.segment.read(s.dir, nil)
+	if err != nil {
+		return err
 	}
+	records, err := f.recordsIn(contents, s.log.head.salt)
+	if err != nil {
+		return err
+	}
+	h := &s.log.head
+	err = s.withRoom(f.blocks(), func() error {
+		if h.room() < f.length {
+			next, err := s.ballast.take(f.blocks(), 0)
+			if err != nil {
+				return err
+			}
+			if err := s.log.moveTo(next, 0); err != nil {
+				return err
+			}
+		}
+		// Room that an earlier process set aside may be all there is, so no zeroes are written ahead.
+		buffer := h.bufferOf(f.blocks())
+		copy(buffer[headerBytes:], records)
+		return h.write(f.header, buffer, h.used)
+	})
 	if isNoRoom(err) {
-		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w", bytes>>10, err)
+		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w",
+			max(f.blocks(), s.space.segmentBytes(0))>>10, err)
 	} else if err != nil {
 		return err
 	}
-	l.used = f.end()
-	return s.testify()
+	return unlessNoRoom(s.witness.Testify(f.last))
 }
 
-// resume goes on in the log that has the last frame. The other log answers for every frame up to its own last.
-func (s *Store) resume(chain []frame) {
-	if len(chain) == 0 {
-		return
+// recordsIn returns the frame's records, from a second reading of its segment.
+func (f located) recordsIn(contents []byte, salt uint64) ([]byte, error) {
+	h, records, whole := readFrame(contents[min(f.at, len(contents)):], salt)
+	if !whole || h != f.header {
+		return nil, fmt.Errorf("write %d has changed in %s while it was being read", f.last, f.segment.name())
 	}
-	if chain[len(chain)-1].log != s.current {
-		s.current, s.other = s.other, s.current
-	}
-	older := len(chain)
-	for older > 0 && chain[older-1].log == s.current {
-		older--
-	}
-	for _, f := range chain[:older] {
-		s.other.remember(f.last, f.changes)
-	}
-	for _, f := range chain[older:] {
-		s.current.remember(f.last, f.changes)
-	}
-	s.current.removesSince = time.Now() // It may have some.
-	// With no room, the background may never get as far as changing logs, and a whole one would go unused.
-	if s.other.empty() {
-		s.current, s.other = s.other, s.current
-	}
-}
-
-// testify writes the number and its complement, so that a torn write says nothing.
-func (s *Store) testify() error {
-	_, err := s.witness.WriteAt(codec.AppendFixed(codec.AppendFixed(s.testimony[:0], s.commits), ^s.commits), 0)
-	s.witnessUnsynced.Store(true)
-	return unlessNoRoom(err)
-}
-
-func (s *Store) syncWitness() error {
-	if !s.witnessUnsynced.Swap(false) {
-		return nil
-	}
-	return unlessNoRoom(s.witness.SyncData())
-}
-
-func (s *Store) witnessed() (uint64, error) {
-	n, err := s.witness.ReadAt(s.testimony[:], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
-	}
-	r := codec.NewReader(s.testimony[:n])
-	if commits := r.Fixed(); r.Fixed() == ^commits {
-		return commits, nil
-	}
-	return 0, nil
+	return records, nil
 }

@@ -24,7 +24,7 @@ func TestALongCopyDoesNotHoldUpTheProcess(t *testing.T) {
 		defer close(stopped)
 		for !stop.Load() {
 			buffer[0], buffer[len(buffer)-1] = 0, 0
-			(&logFile{changes: buffer[:0]}).remember(1, changes)
+			(&Batch{bytes: changes}).copyTo(buffer)
 			copies.Add(1)
 		}
 	}()

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,313 +15,197 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/store/witness"
 )
 
-const dir = "/node/store"
-
-type contents map[string]string
-
-func mustOpen(t rapid.TB, disk vfs.FS) *Store {
-	t.Helper()
-	s, err := Open(dir, Options{FS: disk})
-	must(t, err)
-	return s
-}
-
-func must(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// load does what a starting node does, and closes the store again.
-func load(disk vfs.FS) (contents, error) {
-	s, err := Open(dir, Options{FS: disk})
-	if err != nil {
-		return nil, err
-	}
-	defer s.Close()
-	got, last := contents{}, ""
-	return got, s.Scan(func(key, value []byte) error {
-		if len(got) > 0 && string(key) <= last {
-			return fmt.Errorf("%q came after %q", key, last)
-		}
-		last = string(key)
-		got[last] = string(value)
-		return nil
-	})
-}
-
-func put(s *Store, key, value string) error {
-	b := s.NewBatch()
-	b.Set([]byte(key), []byte(value))
-	return s.Commit(b)
-}
-
-func checkpointNow(s *Store) error {
-	return s.fuse.run(func() error {
-		s.work.Lock()
-		defer s.work.Unlock()
-		if !s.other.empty() {
-			if err := s.checkpoint(); err != nil {
-				return err
-			}
-		}
-		return s.checkpoint()
-	})
-}
-
-// compactNow takes at most the given number of steps.
-func compactNow(s *Store, steps int) error {
-	return s.fuse.run(func() (err error) {
-		s.work.Lock()
-		defer s.work.Unlock()
-		if s.compaction == nil {
-			err = s.beginCompaction()
-		}
-		for ; err == nil && s.compaction != nil && steps > 0; steps-- {
-			err = s.compactStep()
-		}
-		return err
-	})
-}
-
-func crash(disk *vfs.MemFS, keepPercent int, seed uint64) *vfs.MemFS {
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
-}
-
 func TestABatchOfManyPiecesKeepsItsOrder(t *testing.T) {
-	disk, want := vfs.NewMem(), contents{}
+	disk := vfs.NewMem()
 	s := mustOpen(t, disk)
 	b := s.NewBatch()
 	for i := range 100 {
-		key, value := fmt.Sprint(i%70), fmt.Sprint(i, string(make([]byte, pieceBytes/20)))
-		b.Set([]byte(key), []byte(value))
-		want[key] = value
+		s.save(b, fmt.Sprint(i%70), fmt.Sprint(i, string(make([]byte, pieceBytes/20))))
 	}
 	must(t, s.Commit(b))
 	must(t, s.Close())
 	got, err := load(disk)
 	must(t, err)
-	if !maps.Equal(got, want) {
+	if !maps.Equal(got, s.want) {
 		t.Errorf("%d keys were read back, and some are wrong or missing", len(got))
 	}
 }
 
 func TestCommitsSurviveCrashes(t *testing.T) {
+	t.Parallel()
 	key := rapid.StringOfN(rapid.RuneFrom([]rune("\x00adt")), 0, 2, -1)
+	padding := rapid.SampledFrom([]int{0, 0, 0, 3000, 20_000, minUnitBytes})
 	rapid.Check(t, func(t *rapid.T) {
-		disk, want := vfs.NewCrashableMem(), contents{}
-		linking := &exclusiveLinks{FS: disk}
-		// Each step of a compaction copies a key or two.
-		open := func() *Store {
-			s := mustOpen(t, linking)
-			s.stepBytes = 4
-			return s
-		}
-		s := open()
+		disk := vfs.NewCrashableMem()
+		s := mustOpen(t, disk)
 		defer func() { s.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
 			"commit": func(t *rapid.T) {
 				b := s.NewBatch()
 				for range rapid.IntRange(0, 4).Draw(t, "changes") {
 					k, other := key.Draw(t, "key"), key.Draw(t, "other")
-					switch kind := rapid.IntRange(0, 3).Draw(t, "kind"); {
-					case kind == 0:
-						b.Delete([]byte(k))
-						delete(want, k)
-					case kind == 1:
-						b.DeleteRange([]byte(k), []byte(other))
-						maps.DeleteFunc(want, func(x, _ string) bool { return k <= x && x < other })
+					switch kind := rapid.IntRange(0, 7).Draw(t, "kind"); {
+					case kind == 7:
+						s.clear(b)
+					case kind >= 5:
+						s.delete(b, k)
 					default:
-						b.Set([]byte(k), []byte(other))
-						want[k] = other
+						s.save(b, k, other+string(make([]byte, padding.Draw(t, "padding"))))
 					}
 				}
-				must(t, s.Commit(b))
+				must(t, s.commit(b))
 			},
-			"checkpoint": func(t *rapid.T) { must(t, checkpointNow(s)) },
-			"compact":    func(t *rapid.T) { must(t, compactNow(s, 1)) },
+			"round": func(t *rapid.T) { must(t, s.snapshotRound()) },
+			"slice": func(t *rapid.T) { must(t, s.snapshotSlice(1)) },
+			"tend":  func(t *rapid.T) { must(t, s.tend()) },
 			"crash": func(t *rapid.T) {
 				kept, seed := rapid.IntRange(0, 100).Draw(t, "kept"), rapid.Uint64().Draw(t, "seed")
-				linking.mu.Lock()
 				disk = crash(disk, kept, seed)
-				linking.mu.Unlock()
 				must(t, s.Close())
-				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, want) {
-					t.Fatalf("after a crash: %q, %v; want %q", got, err, want)
+				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, s.want) {
+					t.Fatalf("after a crash: %.3q, %v; want %.3q", got, err, s.want)
 				}
-				linking = &exclusiveLinks{FS: disk}
-				s = open()
+				s = mustOpen(t, disk)
 			},
 		})
 	})
 }
 
-// exclusiveLinks lets a test keep MemFS.CrashClone from overlapping MemFS.Link, with which it deadlocks.
-type exclusiveLinks struct {
-	vfs.FS
-	mu sync.Mutex
-}
-
-func (fs *exclusiveLinks) Link(from, to string) error {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.FS.Link(from, to)
-}
-
-// A crash before any one disk operation, from creation through flushes to a restart, leaves
-// every acknowledged commit, and nothing that passes for corruption.
-func TestCrashAtEveryOperation(t *testing.T) {
-	type image struct {
-		disk         *vfs.MemFS
-		acknowledged int
-	}
-	var acknowledged atomic.Int64
-	images := make(chan image, 10_000)
-	disk := vfs.NewCrashableMem()
-	linking := &exclusiveLinks{FS: disk}
-	watched := errorfs.Wrap(linking, errorfs.InjectorFunc(func(op errorfs.Op) error {
+// beforeWrites calls a function before each operation that changes the disk.
+func beforeWrites(disk vfs.FS, before func(errorfs.Op)) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			linking.mu.Lock()
-			defer linking.mu.Unlock()
-			n := int(acknowledged.Load())
-			images <- image{crash(disk, len(images)%3*50, uint64(len(images))), n}
+			before(op)
 		}
 		return nil
 	}))
+}
+
+// A crash before any one disk operation, from creation through rounds of the snapshot to a restart, leaves
+// every acknowledged commit, all or nothing of the next, and nothing that passes for corruption.
+func TestCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	disk, acknowledged, crashes := vfs.NewCrashableMem(), 0, 0
+	watched := beforeWrites(disk, func(errorfs.Op) {
+		crashes++
+		after := crash(disk, crashes%3*50, uint64(crashes))
+		s := mustOpen(t, after)
+		for i := range acknowledged {
+			if len(s.want[fmt.Sprint(i)]) != 30_000 {
+				t.Fatalf("commit %d of %d is lost", i, acknowledged)
+			}
+		}
+		if s.want[fmt.Sprint(acknowledged)] != s.want[fmt.Sprint("twin", acknowledged)] {
+			t.Fatalf("half of commit %d is there", acknowledged)
+		}
+		// What is left of that commit must not get mixed up with a later one.
+		must(t, errors.Join(s.put("later", strings.Repeat("l", minUnitBytes)), s.Close()))
+		if got, err := load(after); err != nil || !maps.Equal(got, s.want) {
+			t.Fatalf("a second start finds %d of %d keys: %v", len(got), len(s.want), err)
+		}
+	})
 	for range 2 {
 		s := mustOpen(t, watched)
 		for range 12 {
-			must(t, put(s, fmt.Sprint(acknowledged.Load()), strings.Repeat("v", 30_000)))
-			if acknowledged.Add(1)%4 == 3 {
-				must(t, checkpointNow(s))
+			b := s.NewBatch()
+			s.delete(b, fmt.Sprint("twin", acknowledged-1))
+			s.save(b, fmt.Sprint("twin", acknowledged), strings.Repeat("v", 30_000))
+			s.save(b, fmt.Sprint(acknowledged), strings.Repeat("v", 30_000))
+			must(t, s.commit(b))
+			if acknowledged++; acknowledged%4 == 3 {
+				must(t, errors.Join(s.snapshotRound(), s.tend()))
 			}
 		}
-		s.stepBytes = 200_000
-		must(t, compactNow(s, 100))
+		if s.log.start == 1 {
+			t.Fatal("no segment was ever freed")
+		}
 		must(t, s.Close())
-	}
-	close(images)
-	for im := range images {
-		got, err := load(im.disk)
-		must(t, err)
-		for i := range im.acknowledged {
-			if len(got[fmt.Sprint(i)]) != 30_000 {
-				t.Fatalf("commit %d of %d is lost", i, im.acknowledged)
-			}
-		}
 	}
 }
 
-// A node goes on committing while checkpoints and compactions run. Here the power fails before each
-// of their writes to the disk, and each round has a commit before a later one of them.
-func TestCrashWhileCommitsOverlapCheckpoints(t *testing.T) {
-	type image struct {
-		disk         *vfs.MemFS
-		acknowledged int
-	}
-	// turn is held by whoever is committing, and guards these. s is nil unless commits may overlap.
+// A node goes on committing while the keeper makes, fills and removes segments. Here the power fails before each
+// of its writes to the disk, and each round has a commit before a later one of them.
+func TestCrashWhileCommitsOverlapTheKeeper(t *testing.T) {
+	t.Parallel()
 	var (
-		turn         sync.Mutex
-		s            *Store
-		acknowledged int
-		images       []image
-		// writesLeft is how many of those writes go by before the next commit.
-		writesLeft int
+		s       *user
+		keeping bool
+		// writesLeft is how many of the keeper's writes go by before the next commit.
+		writesLeft, overlapped, crashes int
 	)
 	disk := vfs.NewCrashableMem()
-	linking := &exclusiveLinks{FS: disk}
-	commit := func() {
-		err := put(s, fmt.Sprint(acknowledged), "v")
-		if err != nil {
-			t.Error(err)
+	commit := func() { must(t, s.put(fmt.Sprint(len(s.want)), strings.Repeat("v", 20_000))) }
+	s = mustOpen(t, beforeWrites(disk, func(errorfs.Op) {
+		if !keeping {
 			return
 		}
-		acknowledged++
-	}
-	opened := mustOpen(t, errorfs.Wrap(linking, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		// A commit would wait for the lock that is held while the witness or a log is written.
-		ofCommit := strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, witnessName)
-		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || ofCommit || !turn.TryLock() {
-			return nil
-		}
-		defer turn.Unlock()
-		if s == nil {
-			return nil
-		}
-		if writesLeft == 0 {
+		if writesLeft--; writesLeft == -1 {
+			keeping = false
 			commit()
+			keeping = true
+			overlapped++
 		}
-		writesLeft--
-		linking.mu.Lock()
-		defer linking.mu.Unlock()
-		images = append(images, image{crash(disk, len(images)%3*50, uint64(len(images))), acknowledged})
-		return nil
-	})))
+		crashes++
+		if got, err := load(crash(disk, crashes%3*50, uint64(crashes))); err != nil || !maps.Equal(got, s.want) {
+			t.Fatalf("a crash leaves %d of %d commits: %v", len(got), len(s.want), err)
+		}
+	}))
+	defer s.Close()
 	const rounds = 20
 	for round := range rounds {
-		turn.Lock()
-		s = opened
-		writesLeft = round
 		commit()
-		turn.Unlock()
-		must(t, checkpointNow(opened))
-		turn.Lock()
-		writesLeft = round
-		turn.Unlock()
-		must(t, compactNow(opened, 100))
+		s.ballast.shrink(0)
+		must(t, s.ballast.grow(10*s.space.unit))
+		keeping, writesLeft = true, round
+		must(t, errors.Join(s.ballast.prepare(), s.ballast.grow(20*s.space.unit)))
+		s.ballast.shrink(10 * s.space.unit)
+		keeping = false
 	}
-	turn.Lock()
-	s = nil
-	turn.Unlock()
-	must(t, opened.Close())
-
-	if acknowledged < 2*rounds {
-		t.Fatalf("only %d commits overlapped", acknowledged-rounds)
-	}
-	for _, im := range images {
-		got, err := load(im.disk)
-		must(t, err)
-		if len(got) != im.acknowledged {
-			t.Fatalf("a crash leaves %d of %d commits", len(got), im.acknowledged)
-		}
+	if overlapped < rounds {
+		t.Fatalf("only %d commits overlapped", overlapped)
 	}
 }
 
 func TestAFailedSyncIsFinal(t *testing.T) {
-	for _, file := range []string{".log", tableName, replacementName, "directory"} {
+	t.Parallel()
+	for _, file := range []string{"log", "zeroes", witness.Name, "directory"} {
 		t.Run(file, func(t *testing.T) {
-			var armed atomic.Bool
+			t.Parallel()
+			var target atomic.Value
 			var syncs atomic.Int32
 			disk := vfs.NewCrashableMem()
 			s := mustOpen(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
-				isTarget := strings.Contains(op.Path, file) || file == "directory" && op.Path == dir
-				if armed.Load() && isSync && isTarget && syncs.Add(1) == 1 {
+				if isSync && op.Path == target.Load() && syncs.Add(1) == 1 {
 					return errorfs.ErrInjected
 				}
 				return nil
 			})))
-			must(t, put(s, "first", "kept"))
-			armed.Store(true)
-			acknowledged, value := 1, strings.Repeat("v", 1<<20)
-			for ; put(s, fmt.Sprint(acknowledged), value) == nil; acknowledged++ {
-				if acknowledged > 200 {
-					t.Fatal("commits go on succeeding")
-				}
+			must(t, s.put("first", "kept"))
+			next := s.ballast.spare[len(s.ballast.spare)-1]
+			target.Store(map[string]string{"log": s.dir.join(s.log.head.name()), "zeroes": s.dir.join(next.name()),
+				witness.Name: s.dir.join(witness.Name), "directory": dir}[file])
+			if file != "log" {
+				s.ballast.shrink(s.ballast.size() - s.space.unit)
+				s.keeper.wake()
+				s.keeper.run() // until it has failed
 			}
-			for _, err := range []error{put(s, "later", ""), s.Close()} {
+			for _, err := range []error{s.put("next", ""), s.put("later", ""), s.Close()} {
 				if !errors.Is(err, errorfs.ErrInjected) {
 					t.Errorf("after the failure: %v", err)
 				}
 			}
-			if file == ".log" && (acknowledged != 1 || syncs.Load() != 1) {
-				t.Errorf("%d commits succeeded, with %d syncs", acknowledged, syncs.Load())
+			if syncs.Load() != 1 {
+				t.Errorf("there were %d syncs", syncs.Load())
 			}
-			if got, err := load(crash(disk, 0, 0)); err != nil || len(got) < acknowledged {
-				t.Errorf("a restart finds %d of %d commits: %v", len(got), acknowledged, err)
+			if got, err := load(crash(disk, 0, 0)); err != nil || got["first"] != "kept" {
+				t.Errorf("a restart finds %q: %v", got, err)
 			}
 		})
 	}
@@ -333,57 +216,42 @@ type unlocked struct{ vfs.FS }
 
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// A process dies after replacing the manifest and before syncing the directory. The next one finds
-// the new manifest in the kernel's cache and builds on it, and then the power fails.
-func TestARestartDoesNotBuildOnAnUnsyncedManifest(t *testing.T) {
-	for name, work := range map[string]func(*Store) error{
-		"checkpoint": func(s *Store) error { must(t, put(s, "b", "2")); return checkpointNow(s) },
-		"compaction": func(s *Store) error { return compactNow(s, 1) },
-	} {
-		var armed, replaced atomic.Bool
-		disk := vfs.NewCrashableMem()
-		dying := mustOpen(t, errorfs.Wrap(unlocked{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if armed.Load() && op.Kind == errorfs.OpRename {
-				replaced.Store(true)
-			}
-			if replaced.Load() && op.Kind == errorfs.OpFileSync {
-				return errorfs.ErrInjected
-			}
-			return nil
-		})))
-		must(t, put(dying, "a", "1"))
-		must(t, checkpointNow(dying))
-		must(t, put(dying, "b", "2"))
-		must(t, checkpointNow(dying))
-		armed.Store(true)
-		if work(dying) == nil {
-			t.Fatalf("the %s did not fail", name)
-		}
+// A process dies after making a segment and before syncing the directory. The next one finds the file in
+// the kernel's cache and commits to it, and then the power fails.
+func TestARestartDoesNotBuildOnAnUnsyncedSegment(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	dying := mustOpen(t, unlocked{disk})
+	must(t, dying.put("a", "1"))
+	dying.ballast.shrink(0)
+	must(t, dying.dir.sync())
+	for range 2 * ballastSegments {
+		_, err := dying.ballast.make(minUnitBytes, true)
+		must(t, err)
+	}
 
-		s := mustOpen(t, unlocked{disk})
-		must(t, put(s, "c", "3"))
-		must(t, s.Close())
-		if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, contents{"a": "1", "b": "2", "c": "3"}) {
-			t.Errorf("after dying in a %s: %q, %v", name, got, err)
-		}
+	s := mustOpen(t, unlocked{disk})
+	must(t, errors.Join(s.put("b", strings.Repeat("2", minUnitBytes)), s.Close()))
+	if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, s.want) {
+		t.Errorf("%d keys are left: %v", len(got), err)
 	}
 }
 
-// killed returns the disk of a store whose process was killed, with commits in tables and
-// in the log.
+// killed returns the disk of a store whose process was killed, with commits in several segments, of
+// which some have been used before.
 func killed(t *testing.T) (*vfs.MemFS, contents) {
-	disk, want := vfs.NewCrashableMem(), contents{}
+	disk := vfs.NewCrashableMem()
 	s := mustOpen(t, disk)
 	defer s.Close()
 	for i := range 40 {
-		key := fmt.Sprint("key", i)
-		want[key] = fmt.Sprint(rand.New(rand.NewPCG(uint64(i), 0)).Perm(20))
-		must(t, put(s, key, want[key]))
+		must(t, s.put(fmt.Sprint("key", i), fmt.Sprint(rand.New(rand.NewPCG(uint64(i), 0)).Perm(20+i%3*600))))
 		if i%10 == 9 && i < 30 {
-			must(t, checkpointNow(s))
+			must(t, s.snapshotRound())
 		}
 	}
-	return crash(disk, 100, 0), want
+	if s.log.start == 1 || len(s.log.closed) == 0 {
+		t.Fatal("the log is too short")
+	}
+	return crash(disk, 100, 0), s.want
 }
 
 func rewrite(t *testing.T, disk vfs.FS, path string, edit func([]byte) []byte) {
@@ -398,7 +266,13 @@ func rewrite(t *testing.T, disk vfs.FS, path string, edit func([]byte) []byte) {
 }
 
 func TestDamageIsHarmlessOrReported(t *testing.T) {
+	t.Parallel()
 	original, want := killed(t)
+	damageEachFile(t, original, want, 40, "segment", formatName)
+}
+
+// damageEachFile hurts each file in the given number of places. That must matter to files with each of the given parts of their names.
+func damageEachFile(t *testing.T, original *vfs.MemFS, want contents, places int64, kinds ...string) {
 	names, err := original.List(dir)
 	must(t, err)
 	reported := map[string]int{}
@@ -408,7 +282,7 @@ func TestDamageIsHarmlessOrReported(t *testing.T) {
 			disk := crash(original, 100, 0)
 			damage(disk)
 			if got, err := load(disk); errors.Is(err, ErrCorrupt) {
-				reported[strings.Trim(name, "0123456789-")]++
+				reported[name]++
 			} else if err != nil || !maps.Equal(got, want) {
 				t.Errorf("%s %s: %d of %d keys, error %v", name, what, len(got), len(want), err)
 			}
@@ -416,7 +290,7 @@ func TestDamageIsHarmlessOrReported(t *testing.T) {
 		try("removed", func(disk vfs.FS) { must(t, disk.Remove(path)) })
 		info, err := original.Stat(path)
 		must(t, err)
-		for at := int64(0); at < info.Size(); at += info.Size()/40 + 1 {
+		for at := int64(0); at < info.Size(); at += info.Size()/places + 1 {
 			try(fmt.Sprint("cut at ", at), func(disk vfs.FS) {
 				rewrite(t, disk, path, func(b []byte) []byte { return b[:at] })
 			})
@@ -425,18 +299,18 @@ func TestDamageIsHarmlessOrReported(t *testing.T) {
 			})
 		}
 	}
-	for _, kind := range []string{logNames[1], ".sst", "MANIFEST"} {
-		if reported[kind] == 0 {
+	for _, kind := range kinds {
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, kind) && reported[name] > 0 }) {
 			t.Errorf("no damage to %s mattered: %v", kind, reported)
 		}
 	}
 }
 
 func TestLosingAllButOneFileIsNotEmptiness(t *testing.T) {
-	for _, kept := range []string{witnessName, ".sst"} {
+	for _, kept := range []string{witness.Name, "segment", formatName} {
 		disk, _ := killed(t)
 		names, _ := disk.List(dir)
-		for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasSuffix(n, kept) }) {
+		for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasPrefix(n, kept) }) {
 			must(t, disk.Remove(dir+"/"+name))
 		}
 		for range 2 {
@@ -449,13 +323,13 @@ func TestLosingAllButOneFileIsNotEmptiness(t *testing.T) {
 
 func TestOnARealDisk(t *testing.T) {
 	path := t.TempDir() + "/a/b"
-	s, err := Open(path, Options{})
+	s, err := start(vfs.Default, path)
 	must(t, err)
 	if _, err := Open(path, Options{}); !errors.Is(err, ErrInUse) {
 		t.Errorf("second Open: %v", err)
 	}
 	before := s.DiskBytes()
-	must(t, put(s, "key", strings.Repeat("v", 5000)))
+	must(t, s.put("key", strings.Repeat("v", 5000)))
 	if free, err := s.FreeBytes(); err != nil || free == 0 || s.DiskBytes() < before+5000 {
 		t.Errorf("free %d, %v; used %d, then %d", free, err, before, s.DiskBytes())
 	}
@@ -464,32 +338,65 @@ func TestOnARealDisk(t *testing.T) {
 		t.Error("closed twice")
 	}
 
-	s, err = Open(path, Options{})
+	again, err := Open(path, Options{})
 	must(t, err)
-	defer s.Close()
+	defer again.Close()
 	stop := errors.New("stop")
-	if err := s.Scan(func(_, _ []byte) error { return stop }); err != stop {
-		t.Errorf("Scan returned %v", err)
+	if err := again.Replay(func(int, []byte) error { return stop }); err != stop {
+		t.Errorf("Replay returned %v", err)
 	}
 }
 
-// BenchmarkCommit writes 100-byte values to ten million keys under 4,096 prefixes.
+func TestAStoreOfALaterFormatIsNotCalledDamaged(t *testing.T) {
+	disk, _ := killed(t)
+	rewrite(t, disk, dir+"/"+formatName, func([]byte) []byte {
+		later := []byte{formatVersion + 1}
+		return codec.AppendFixed(later, uint64(checksum(later)))
+	})
+	if _, err := load(disk); !errors.Is(err, ErrFormat) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("the start returned %v", err)
+	}
+}
+
+func TestPartitionZeroIsReplayedFirst(t *testing.T) {
+	disk, _ := killed(t)
+	s, err := Open(dir, Options{FS: disk})
+	must(t, err)
+	defer s.Close()
+	var own, others atomic.Int64
+	must(t, s.Replay(func(partition int, _ []byte) error {
+		if partition > 0 {
+			others.Add(1)
+		} else if own.Add(1); others.Load() > 0 {
+			return errors.New("a record of partition zero came late")
+		}
+		return nil
+	}))
+	if own.Load() == 0 || others.Load() == 0 {
+		t.Errorf("there were %d and %d records", own.Load(), others.Load())
+	}
+}
+
+// BenchmarkCommit writes 100-byte values, and as much again of the snapshot of 100 MB of data.
 func BenchmarkCommit(b *testing.B) {
+	const dataBytes = 100 << 20
 	for _, writes := range []int{1, 16, 256, 1024} {
 		b.Run(fmt.Sprint(writes), func(b *testing.B) {
 			s, err := Open(b.TempDir(), Options{})
 			must(b, err)
 			defer s.Close()
-			random := rand.NewChaCha8([32]byte{})
-			key, value := []byte{}, make([]byte, 100)
+			s.Expect(dataBytes, 0)
+			value := make([]byte, 100)
 			var took []time.Duration
 			for b.Loop() {
 				batch := s.NewBatch()
-				for range writes {
-					n := random.Uint64() % 10_000_000
-					key = fmt.Appendf(key[:0], "%03x:seat:%d", n%4096, n)
-					random.Read(value)
-					batch.Set(key, value)
+				for i := range writes {
+					batch.Save(i, value)
+				}
+				for s.Snapshot(batch, func(at snapshot.Cursor, bytes int) snapshot.Cursor {
+					batch.Save(1, zeroes()[:bytes])
+					return at + snapshot.Round/dataBytes*snapshot.Cursor(bytes)
+				}) {
 				}
 				start := time.Now()
 				must(b, s.Commit(batch))

@@ -1,19 +1,18 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/brightgate/tutti/internal/store/witness"
 )
 
 // tearingDisk cuts the power before each sync, in copies of itself. In each copy, the blocks that
@@ -37,13 +36,6 @@ func (d *tearingDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 func (d *tearingDisk) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.MemFS.OpenReadWrite(path, category)
 	return &tearingFile{File: file, disk: d, path: path}, err
-}
-
-// Link must not overlap CrashClone, with which it deadlocks.
-func (d *tearingDisk) Link(from, to string) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.MemFS.Link(from, to)
 }
 
 func (d *tearingDisk) cut() {
@@ -107,9 +99,10 @@ func (f *tearingFile) Sync() error {
 
 func (f *tearingFile) SyncData() error { return f.Sync() }
 
-// The commits are of many sizes, and go through checkpoints, reused logs, compactions and restarts.
+// The commits are of many sizes, and go through rounds of the snapshot, reused segments and restarts.
 func TestTornWritesSpareAcknowledgedCommits(t *testing.T) {
-	sizes := []int{10, 10, 10, 900, 900, 2500, 10, 4040, 4060, 10, 9000, 10, 10}
+	t.Parallel()
+	sizes := []int{10, 10, 10, 900, 900, 2500, 10, 4040, 4060, 10, 9000, 10, 10, 4016, 4036, 70_000}
 	value := func(i int) string { return strings.Repeat(string(rune('a'+i%26)), sizes[i%len(sizes)]) }
 	var acknowledged atomic.Int64
 	disk := &tearingDisk{MemFS: vfs.NewCrashableMem(), t: t, random: rand.New(rand.NewPCG(1, 2)), unsynced: map[string][]int{}}
@@ -127,13 +120,13 @@ func TestTornWritesSpareAcknowledgedCommits(t *testing.T) {
 		s := mustOpen(t, disk)
 		for range 25 {
 			i := int(acknowledged.Load())
-			must(t, put(s, fmt.Sprint(i), value(i)))
+			must(t, s.put(fmt.Sprint(i), value(i)))
 			acknowledged.Add(1)
 			if i%11 == 10 {
-				must(t, checkpointNow(s))
+				must(t, s.snapshotRound())
 			}
 			if i%30 == 29 {
-				must(t, compactNow(s, 100))
+				must(t, s.tend())
 			}
 		}
 		must(t, s.Close())
@@ -143,79 +136,46 @@ func TestTornWritesSpareAcknowledgedCommits(t *testing.T) {
 // A power cut has taken the witness, and a block of the log is damaged as well. Only the very
 // last commit may go missing in silence, since nothing tells that from a write that was torn.
 func TestDamageIsNotTakenForTheEndOfTheLog(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{4, 1000, 5000} {
 		for commits := 29; commits <= 31; commits++ {
 			disk := vfs.NewCrashableMem()
 			s := mustOpen(t, disk)
 			for i := range commits {
-				must(t, put(s, fmt.Sprint("seat", i), strings.Repeat("s", size)))
+				must(t, s.put(fmt.Sprint("seat", i), strings.Repeat("s", size)))
 			}
 			must(t, s.Close())
-			rewrite(t, disk, dir+"/"+witnessName, func([]byte) []byte { return nil })
-			for at := 0; at < s.current.used; at += blockBytes {
-				damaged := crash(disk, 100, 0)
-				rewrite(t, damaged, s.current.path, func(b []byte) []byte { clear(b[at : at+blockBytes]); return b })
-				if got, err := load(damaged); !errors.Is(err, ErrCorrupt) && len(got) < commits-1 {
-					t.Errorf("without the block at %d, %d of %d commits of %d bytes are left: %v", at, len(got), commits, size, err)
+			rewrite(t, disk, dir+"/"+witness.Name, func([]byte) []byte { return nil })
+			for _, segment := range append(s.log.closed, s.log.head.segment) {
+				for at := 0; at < segment.size; at += blockBytes {
+					damaged := crash(disk, 100, 0)
+					rewrite(t, damaged, s.dir.join(segment.name()), func(b []byte) []byte { clear(b[at : at+blockBytes]); return b })
+					if got, err := load(damaged); !errors.Is(err, ErrCorrupt) && len(got) < commits-1 {
+						t.Errorf("without the block at %d, %d of %d commits of %d bytes are left: %v", at, len(got), commits, size, err)
+					}
 				}
 			}
 		}
 	}
 }
 
+// No frame is larger than a segment, so no length can overflow, and a batch or a record may have any size.
 func TestWhatIsCommittedCanBeReadBack(t *testing.T) {
-	longKey, longValue := bytes.Repeat([]byte{0xff}, maxKeyBytes), make([]byte, maxValueBytes+1)
-	for name, fill := range map[string]func(*Batch){
-		"key":   func(b *Batch) { b.Set(append(longKey, 0), nil) },
-		"range": func(b *Batch) { b.DeleteRange(nil, append(longKey, 0)) },
-		"value": func(b *Batch) { b.Set(nil, longValue) },
-		// Nothing reads this, so it takes no memory.
-		"batch": func(b *Batch) { b.bytes = make([]byte, maxBatchBytes+1) },
-	} {
-		disk := vfs.NewCrashableMem()
-		s := mustOpen(t, disk)
-		must(t, put(s, "first", "kept"))
-		b := s.NewBatch()
-		fill(b)
-		if err := s.Commit(b); !errors.Is(err, errTooLarge) {
-			t.Errorf("too large a %s: %v", name, err)
-		}
-		_ = s.Close()
-		if got, err := load(crash(disk, 100, 0)); err != nil || !maps.Equal(got, contents{"first": "kept"}) {
-			t.Errorf("after too large a %s: %d keys, %v", name, len(got), err)
-		}
+	if testing.Short() {
+		t.Skip("it writes 200 MiB")
 	}
-
-	// The largest batch takes several GiB of memory.
-	values := 1
-	// So it is tried only with this variable set, which gains a test of the limit and nothing to measure. Set it after a
-	// change to the log's frames. See journal/torn-writes.md.
-	if os.Getenv("TUTTI_TEST_LARGE") != "" {
-		values = maxBatchBytes/maxValueBytes - 1
-	} else if testing.Short() {
-		return
-	}
+	t.Parallel()
 	path := t.TempDir()
-	s, err := Open(path, Options{})
+	s, err := start(vfs.Default, path)
 	must(t, err)
-	b := s.NewBatch()
-	for i := range values {
-		b.Set(append(slices.Clone(longKey[1:]), byte(i)), longValue[1:])
-	}
-	must(t, s.Commit(b))
-	for _, step := range []func(*Store) error{checkpointNow, func(s *Store) error { return compactNow(s, 100) }, (*Store).Close} {
+	must(t, s.put(strings.Repeat("\xff", 64<<10), strings.Repeat("v", 64<<20)))
+	want := s.want
+	for _, step := range []func(*user) error{(*user).snapshotRound, (*user).tend, (*user).Close} {
 		must(t, s.Close())
-		s, err = Open(path, Options{})
+		s, err = start(vfs.Default, path)
 		must(t, err)
-		found := 0
-		must(t, s.Scan(func(key, value []byte) error {
-			if len(key) == maxKeyBytes && bytes.Equal(value, longValue[1:]) {
-				found++
-			}
-			return nil
-		}))
-		if found != values {
-			t.Fatalf("read back %d of %d values", found, values)
+		if !maps.Equal(s.want, want) {
+			t.Fatalf("read back %d keys, and not the one that was written", len(s.want))
 		}
 		must(t, step(s))
 	}

@@ -159,16 +159,16 @@ func fewFiles(s *story) {
 	for row := range 200 {
 		write(fmt.Sprint(row, ":"), 1000, 200)
 	}
-	// Overwrites make the checkpoints come sooner.
+	// Overwrites make the log go through many files.
 	big, most := []string{"SET", "big", strings.Repeat("\x00", 1<<20)}, 0
 	for turn := 0; turn < 450 && most < 190; turn++ {
 		write(fmt.Sprint(turn, ":"), 30, 1, big, big, big, big)
-		tables, _ := filepath.Glob(n.dir + "/store/*.sst")
-		most = max(most, len(tables))
+		files, _ := filepath.Glob(n.dir + "/store/segment-*")
+		most = max(most, len(files))
 	}
 	term(n)
 	start(n)
-	checked("P63", "worst number of tables under a limit of 512 files", most)
+	checked("P63", "worst number of the store's files under a limit of 512 files", most)
 	if until(30*time.Second, func() bool { code, _ := n.get("/readyz"); return code == 200 || !n.alive() }); n.alive() {
 		s.settle("P63", n, "after a restart with few descriptors")
 	}

@@ -249,7 +249,7 @@ func (l *load) ledger() {
 	}
 }
 
-// bulk rewrites large values, so that faults meet checkpoints, compactions and long repairs.
+// bulk rewrites large values, so that faults meet rounds of the snapshot, reused segments and long repairs.
 func (l *load) bulk() {
 	var gs []*Group
 	for range 10 {

@@ -14,7 +14,7 @@ const (
 // The types that are still too large have ceilings of their own. Lower one when its type shrinks, and never raise it.
 var (
 	methodCeilings = map[string]int{
-		"core.Core": 99,
+		"core.Core": 94,
 
 		"ensemble.Peer": 128,
 
@@ -27,8 +27,6 @@ var (
 		"onsale.Config": 26,
 
 		"resp.conn": 43,
-
-		"store.Store": 30,
 	}
 )
 

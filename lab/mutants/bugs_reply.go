@@ -50,8 +50,6 @@ var replyBugs = []mutant{
 		[]edit{{"redis/resp", "c.outstandingNear(slot).Load() == 0", "c.outstandingNear(slot+1).Load() == 0"}}},
 	{"tunnel-without-deadline", "a write may come through a tunnel without a deadline (F6)",
 		[]edit{{"redis/resp", "c.sender.Leave() return confirm(c.out, nil)", "return confirm(c.out, nil)"}}},
-	{"checkpoint-keeps-oldest", "a checkpoint keeps the first change of a key instead of the last",
-		[]edit{{"store", "yield(group[n-1])", "yield(group[0])"}}},
 	{"versions-restart", "giving up lost data does not start a new generation of versions",
 		[]edit{{"protocol/ensemble", "max(chosen.Seq, kv.FirstSeq(p.View.Generation))", "max(chosen.Seq, kv.FirstSeq(p.View.Generation)*kv.Seq(max(0, -p.id)))"}}},
 }

@@ -31,6 +31,8 @@ func (m mutant) suite() string {
 		return "./lab/workload"
 	case pkg == "redis/lua":
 		return "./internal/redis/script" // The language is tested with its libraries.
+	case pkg == "store/legacy":
+		return "./internal/store" // It is tested through the migration.
 	case slices.Contains(unsimulated, pkg):
 		return "./internal/" + pkg
 	}

@@ -1,19 +1,21 @@
 package sim
 
 import (
-	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
 )
 
 // batch implements core.Disk.
 type batch struct {
-	changes []change
+	records []record
+	// ofSnapshot is how many of the records are its slice of the snapshot, and cursor is where that ends.
+	ofSnapshot int
+	cursor     snapshot.Cursor
 	// peers is what each peer had in memory when the batch was cut, at its ensemble's id plus
 	// one. It is what the checkers take to be on disk, and every restart verifies that.
 	peers []standing
@@ -21,10 +23,9 @@ type batch struct {
 	reached []ensemble.Mark
 }
 
-// change sets a key, deletes it, or deletes up to another.
-type change struct {
-	key, upTo string
-	value     []byte
+type record struct {
+	partition int
+	bytes     string
 }
 
 type standing struct {
@@ -42,37 +43,47 @@ func standingOf(p *ensemble.Peer) standing {
 	return standing{p.Promised, p.View.Version, p.View.Origin(), p.Mark, p.Keys.Digest()}
 }
 
-func (b *batch) Set(key, value []byte) {
-	b.changes = append(b.changes, change{key: string(key), value: append([]byte{}, value...)})
+func (b *batch) Save(partition int, bytes []byte) {
+	b.records = append(b.records, record{partition, string(bytes)})
 }
 
-func (b *batch) Delete(key []byte) { b.changes = append(b.changes, change{key: string(key)}) }
-
-func (b *batch) DeleteRange(from, to []byte) {
-	b.changes = append(b.changes, change{key: string(from), upTo: string(to)})
+// addSnapshot has a node save about as much of its snapshot as it has of changes, as one with room does. Any
+// amount must do, so it varies, and so do the points at which crashes find the cursor.
+func (b *batch) addSnapshot(c *core.Core, d *disk) {
+	b.cursor = d.cursor()
+	changes := len(b.records)
+	bytes := 0
+	for _, r := range b.records {
+		bytes += len(r.bytes)
+	}
+	if bytes = bytes * (len(d.synced) % 4); bytes > 0 {
+		b.cursor = c.Snapshot(b.cursor, bytes)
+	}
+	b.ofSnapshot = len(b.records) - changes
 }
 
 // disk is the batches that have been synced. An old disk is a prefix of them.
 type disk struct {
-	synced   []batch
-	contents map[string][]byte
+	synced []batch
+	// start is the first that the snapshot has not lapped. A node never sees those before it again.
+	start int
 }
 
+func (d *disk) cursor() snapshot.Cursor { return d.synced[len(d.synced)-1].cursor }
+
 func (d *disk) commit(b batch) {
-	if d.contents == nil {
-		d.contents = map[string][]byte{}
-	}
 	d.synced = append(d.synced, b)
-	for _, c := range b.changes {
-		switch {
-		case c.value != nil:
-			d.contents[c.key] = c.value
-		case c.upTo == "":
-			delete(d.contents, c.key)
-		default:
-			maps.DeleteFunc(d.contents, func(key string, _ []byte) bool { return c.key <= key && key < c.upTo })
-		}
+	for b.cursor.Laps(d.synced[d.start].cursor) {
+		d.start++
 	}
+}
+
+// log returns the records that a start would find.
+func (d *disk) log() (records []record) {
+	for _, b := range d.synced[d.start:] {
+		records = append(records, b.records...)
+	}
+	return records
 }
 
 // asOf returns the disk as it was after its first n batches.
@@ -91,16 +102,30 @@ func (d *disk) peer(id quorum.EnsembleID) standing {
 	return d.synced[len(d.synced)-1].peers[id+1]
 }
 
-// has reports whether the disk holds everything that b sets.
+// has reports whether the disk holds every record of b.
 func (d *disk) has(b batch) bool {
-	return !slices.ContainsFunc(b.changes, func(c change) bool { return !bytes.Equal(d.contents[c.key], c.value) })
+	return !slices.ContainsFunc(b.records, func(r record) bool {
+		for _, kept := range slices.Backward(d.synced[d.start:]) {
+			if slices.Contains(kept.records, r) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
-func (d *disk) load() (*core.Image, error) {
+func (d *disk) load() (*core.Image, error) { return load(d.log()) }
+
+func load(log []record) (*core.Image, error) {
 	image := new(core.Image)
-	for _, key := range slices.Sorted(maps.Keys(d.contents)) {
-		if err := image.Load([]byte(key), d.contents[key]); err != nil {
-			return nil, err
+	for _, own := range []bool{true, false} {
+		for _, r := range log {
+			if own != (r.partition == 0) {
+				continue
+			}
+			if err := image.Load(r.partition, []byte(r.bytes)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return image, nil

@@ -31,7 +31,7 @@ func TestAStallShorterThanTheTermCausesNoElection(t *testing.T) {
 	})
 }
 
-// At the peak of writes, a node's checkpoints and collections stall it like this.
+// At the peak of writes, a node's collections stall it like this.
 func TestANodeThatHasStalledIsWaitedForLongerForAWhile(t *testing.T) {
 	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -107,19 +106,20 @@ func TestGarbledMessagesCauseNoPanic(t *testing.T) {
 
 func FuzzDisk(f *testing.F) {
 	s, _ := fuzzed(f)
-	good := s.nodes[0].disk.contents
-	for _, key := range slices.Sorted(maps.Keys(good)) {
-		f.Add(key, good[key], false)
-		f.Add(key, []byte(nil), true)
+	for i, r := range s.nodes[0].disk.log() {
+		f.Add(uint16(i), uint16(r.partition), r.bytes, false)
+		f.Add(uint16(i), uint16(0), "", true)
 	}
-	f.Fuzz(func(t *testing.T, key string, value []byte, missing bool) {
+	f.Fuzz(func(t *testing.T, at, partition uint16, bytes string, missing bool) {
 		s, _ := fuzzed(t)
 		n := s.nodes[0]
 		before := standingOf(n.peer(0))
-		if n.disk.contents[key] = value; missing {
-			delete(n.disk.contents, key)
+		log := n.disk.log()
+		i := int(at) % len(log)
+		if log[i] = (record{int(partition), bytes}); missing {
+			log = slices.Delete(log, i, i+1)
 		}
-		image, err := n.disk.load()
+		image, err := load(log)
 		if err != nil {
 			return
 		}

@@ -190,7 +190,7 @@ func (n *node) crash() {
 	if n.syncing != nil && w.chance(0.5) {
 		w.reach("crash keeps the batch being synced")
 		n.commit()
-	} else if n.syncing != nil || len(n.open.changes) > 0 {
+	} else if n.syncing != nil || len(n.open.records) > 0 {
 		w.reach("crash drops unsynced writes")
 	}
 	w.say(n, "stops")
@@ -272,6 +272,7 @@ func (n *node) tick() {
 
 func (n *node) sync() {
 	w := n.w
+	n.open.addSnapshot(n.core, &n.disk)
 	n.core.Cut()
 	b := n.open
 	for _, l := range w.ledgers {

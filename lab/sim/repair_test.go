@@ -194,7 +194,7 @@ func TestARepairIsSavedInSmallBatches(t *testing.T) {
 				behind.boot()
 				s.await("the peer is in step", func() bool { return s.inStep(behind) })
 				for _, b := range behind.disk.synced[before:] {
-					s.require(len(b.changes) <= 8*s.repairLimits.Keys, "a batch has %d changes", len(b.changes))
+					s.require(len(b.records)-b.ofSnapshot <= 8*s.repairLimits.Keys, "a batch has %d changes", len(b.records)-b.ofSnapshot)
 				}
 			})
 		})
@@ -227,7 +227,7 @@ func TestARetiredPeerDropsItsKeysAndItsDraftAtOnce(t *testing.T) {
 		s.move(0, cast[0], cast[1], cast[3])
 		s.await("it has retired", func() bool { return behind.disk.peer(0).mark.IsZero() })
 		for _, b := range behind.disk.synced[before:] {
-			s.require(len(b.changes) < 20, "a batch has %d changes", len(b.changes))
+			s.require(len(b.records)-b.ofSnapshot < 20, "a batch has %d changes", len(b.records)-b.ofSnapshot)
 		}
 		behind.crash()
 		behind.boot()

@@ -156,6 +156,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	}
 	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
+	c.records.disk = cfg.Disk
 	c.Cuts = newCuts(c)
 	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, awake)}
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
@@ -182,10 +183,6 @@ func New(cfg Config, image *Image) (*Core, error) {
 		wallclock.RosterOf(state, image.lost))
 	c.wallNews.unknownSince = now
 	c.adoptToken(image, state)
-	if image.layout < layoutVersion {
-		c.set([]byte{layoutTag}, appendLayout(nil, image.secret))
-		cfg.Disk.Delete([]byte{outvotedTag})
-	}
 	stillProven := 0
 	for _, p := range image.peers() {
 		if c.host(p.id, p.Durable, cfg.Token.vouchesFor(p.id)).Proven() {

@@ -1,13 +1,7 @@
 package core
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"slices"
-
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -15,250 +9,129 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// The disk is an ordered map:
+// Disk collects the open batch. It copies the record, and does no I/O.
+type Disk interface {
+	Save(partition int, record []byte)
+}
+
+// The disk is a log of records, each of which begins with a tag. The log may start at any batch that the
+// snapshot has lapped. So a record must say what something is, never how it differs from what it was, and
+// whatever a record can say, snapshot.go must say again.
 //
-//	a                 the version of this layout, and the cluster's secret, without which no key can be loaded
-//	d                 the odometer
-//	e <id> k <key>    a key's version, expiry and value
-//	e <id> m          a peer's mark, the digest of its keys and, from layout 6 on, its elapsed clock
-//	e <id> o <key>    a key's original: what it is under the mark, where version zero means absent
-//	e <id> s          a peer's standing: promised and view
-//	l                 the lost nodes
-//	m <record's key>  a record of the metadata
-//	o                 only in layout 5: lists of wrong clocks, which are of no use any more
-//	r                 the metadata's revision
-//	t                 the stamp of the last batch; see Token
+// Partition zero is the node's own:
+//
+//	a  the version of this layout, and the cluster's secret, without which no key can be loaded
+//	d  the odometer
+//	l  the lost nodes
+//	m  a record of the metadata
+//	r  the metadata's revision
+//	t  the stamp of the last batch; see Token
+//
+// Each peer has another:
+//
+//	k  a key, where version zero means absent
+//	K  there are no keys
+//	m  the mark, the digest of the keys, and the elapsed clock
+//	n  a key, whose original is absent
+//	o  a key's original: what it is under the mark
+//	O  there are no originals
+//	p  a key has no original
+//	s  the standing: promised and view
 //
 // Originals exist only during a repair. The keys' records then hold the peer's draft, and with the
 // originals laid over them, the state that its mark names. So a repair of any size is saved in small
-// batches, and takes effect in one more, which sets the mark and deletes the range of originals.
+// batches, and takes effect in one more, which sets the mark and drops the originals.
 const (
-	layoutVersion = 6
-	// oldestLayout lacks only what later ones have added, so it is read as it is, and then given the new number.
-	oldestLayout = 4
+	layoutVersion = 7
+
+	ownPartition = 0
 
 	layoutTag   = 'a'
 	odometerTag = 'd'
-	peerTag     = 'e'
 	lostTag     = 'l'
 	recordTag   = 'm'
-	outvotedTag = 'o'
 	revisionTag = 'r'
 	stampTag    = 't'
 
-	keyTag      = 'k'
-	markTag     = 'm'
-	originalTag = 'o'
-	standingTag = 's'
+	keyTag         = 'k'
+	noKeysTag      = 'K'
+	markTag        = 'm'
+	newKeyTag      = 'n'
+	originalTag    = 'o'
+	noOriginalsTag = 'O'
+	noOriginalTag  = 'p'
+	standingTag    = 's'
 )
 
-// ErrLayout means that the disk was written by a release with another layout.
-var ErrLayout = errors.New("run the release that wrote it")
+func partitionOf(id quorum.EnsembleID) int { return int(id-quorum.Root) + 1 }
 
-// ErrDamaged means that the disk holds something that no node wrote.
-var ErrDamaged = errors.New("the node's data is damaged")
+func ensembleOf(partition int) quorum.EnsembleID { return quorum.EnsembleID(partition-1) + quorum.Root }
 
-func peerKey(b []byte, id quorum.EnsembleID, tag byte) []byte {
-	return append(binary.BigEndian.AppendUint16(append(b, peerTag), uint16(id+1)), tag)
+// recorder encodes records. Each method returns the size of what it has saved.
+type recorder struct {
+	disk Disk
+	buf  []byte
 }
 
-func (c *Core) set(key, value []byte) {
-	c.cfg.Disk.Set(key, value)
-	c.open.saved += len(key) + len(value)
+func (r *recorder) start(tag byte) []byte { return append(r.buf[:0], tag) }
+
+func (r *recorder) save(partition int, record []byte) int {
+	r.disk.Save(partition, record)
+	r.buf = record
+	return len(record)
 }
 
-func (c *Core) writeStanding(id quorum.EnsembleID, d *ensemble.Durable) {
-	c.key, c.buf = peerKey(c.key[:0], id, standingTag), d.View.Append(d.Promised.Append(c.buf[:0]))
-	c.set(c.key, c.buf)
+func (r *recorder) layout(secret meta.Secret) int {
+	return r.save(ownPartition, codec.AppendBytes(codec.AppendUint(r.start(layoutTag), layoutVersion), secret[:]))
 }
 
-func (c *Core) writeMark(h *hosted) {
-	h.markDirty = false
-	c.key, c.buf = peerKey(c.key[:0], h.id, markTag), h.Clock.Append(codec.AppendFixed(h.Mark.Append(c.buf[:0]), h.Keys.Digest()))
-	c.set(c.key, c.buf)
+func (r *recorder) odometer(mileage elapsed.Mileage) int {
+	return r.save(ownPartition, codec.AppendInt(r.start(odometerTag), mileage))
 }
 
-func (c *Core) writeKey(id quorum.EnsembleID, e kv.Entry) {
-	if e.Deletes() {
-		c.deleteEntry(id, keyTag, e.Key)
-	} else {
-		c.writeEntry(id, keyTag, e)
+func (r *recorder) lost(lost quorum.List) int {
+	return r.save(ownPartition, lost.Append(r.start(lostTag)))
+}
+
+func (r *recorder) stamp(stamp uint64) int {
+	return r.save(ownPartition, codec.AppendFixed(r.start(stampTag), stamp))
+}
+
+func (r *recorder) record(rec meta.Record) int {
+	return r.save(ownPartition, meta.AppendRecord(r.start(recordTag), rec, meta.RevisionOf(rec)))
+}
+
+func (r *recorder) meta(records []meta.Record, revision meta.Revision) (bytes int) {
+	for _, rec := range records {
+		bytes += r.record(rec)
 	}
+	return bytes + r.save(ownPartition, codec.AppendUint(r.start(revisionTag), revision))
 }
 
-func (c *Core) writeEntry(id quorum.EnsembleID, tag byte, e kv.Entry) {
-	c.key = append(peerKey(c.key[:0], id, tag), e.Key...)
-	c.buf = append(codec.AppendInt(codec.AppendUint(c.buf[:0], e.Version), e.Expiry), e.Value...)
-	c.set(c.key, c.buf)
+func (r *recorder) standing(id quorum.EnsembleID, d *ensemble.Durable) int {
+	return r.save(partitionOf(id), d.View.Append(d.Promised.Append(r.start(standingTag))))
 }
 
-func readEntry(k, r *codec.Reader) kv.Entry {
-	e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Timer(r.Int()), Value: r.Rest()}
-	r.Require(len(e.Key) <= kv.MaxKeyBytes && len(e.Value) <= kv.MaxValueBytes)
-	return e
+func (r *recorder) mark(id quorum.EnsembleID, d *ensemble.Durable) int {
+	return r.save(partitionOf(id), d.Clock.Append(codec.AppendFixed(d.Mark.Append(r.start(markTag)), d.Keys.Digest())))
 }
 
-func (c *Core) deleteEntry(id quorum.EnsembleID, tag byte, key []byte) {
-	c.key = append(peerKey(c.key[:0], id, tag), key...)
-	c.cfg.Disk.Delete(c.key)
-	c.open.saved += len(c.key)
+func (r *recorder) entry(id quorum.EnsembleID, tag byte, e kv.Entry) int {
+	return r.save(partitionOf(id), e.Append(r.start(tag)))
 }
 
-func (c *Core) deleteEntries(id quorum.EnsembleID, tag byte) {
-	c.cfg.Disk.DeleteRange(peerKey(nil, id, tag), peerKey(nil, id, tag+1))
-	c.open.saved++
-}
-
-func appendLayout(b []byte, secret meta.Secret) []byte {
-	return codec.AppendBytes(codec.AppendUint(b, layoutVersion), secret[:])
+// absence saves that something is not there: all of a kind, or what belongs to one key.
+func (r *recorder) absence(id quorum.EnsembleID, tag byte, key []byte) int {
+	return r.save(partitionOf(id), append(r.start(tag), key...))
 }
 
 // Seed writes a node's first metadata, from init or from joining, to an empty disk.
 func Seed(disk Disk, d meta.Delta) {
+	r := recorder{disk: disk}
 	for _, rec := range d.Records {
 		if cluster, ok := rec.(*meta.Cluster); ok {
-			disk.Set([]byte{layoutTag}, appendLayout(nil, cluster.Secret))
+			r.layout(cluster.Secret)
 		}
 	}
-	writeMeta(disk, d.Records, d.To)
-}
-
-func writeMeta(disk Disk, records []meta.Record, revision meta.Revision) (bytes int) {
-	var value []byte
-	for _, rec := range records {
-		value = meta.AppendRecord(value[:0], rec, meta.RevisionOf(rec))
-		disk.Set(append([]byte{recordTag}, rec.Key()...), value)
-		bytes += len(value)
-	}
-	disk.Set([]byte{revisionTag}, codec.AppendUint(nil, revision))
-	return bytes + 1
-}
-
-// Image is a disk's contents, being read back. The zero Image is an empty disk.
-type Image struct {
-	versioned bool
-	layout    uint64
-	secret    meta.Secret
-	meta      meta.Delta
-	lost      quorum.List
-	mileage   elapsed.Mileage
-	stamp     uint64
-	// parts groups the peers by the first byte of their ids, as written in keys.
-	parts [slot.Count>>8 + 1][]*peerImage
-}
-
-// Splits returns the keys at which a disk may be divided, to be loaded on several goroutines.
-// What comes before the first must be loaded first.
-func Splits() (splits [][]byte) {
-	for part := range len(Image{}.parts) {
-		splits = append(splits, []byte{peerTag, byte(part)})
-	}
-	return append(splits, []byte{peerTag + 1})
-}
-
-func (im *Image) peers() []*peerImage { return slices.Concat(im.parts[:]...) }
-
-type peerImage struct {
-	ensemble.Durable
-	id     quorum.EnsembleID
-	digest kv.Digest
-}
-
-// Empty reports whether nothing has been loaded.
-func (im *Image) Empty() bool { return !im.versioned }
-
-// Load takes in one entry of the disk. Between any two Splits, entries must come one at a time,
-// in the order of their keys.
-func (im *Image) Load(key, value []byte) error {
-	k, r := codec.NewReader(key), codec.NewReader(value)
-	tag := k.Byte()
-	r.Require(im.versioned || tag == layoutTag)
-	switch tag {
-	case layoutTag:
-		if im.layout = r.Uint(); (im.layout < oldestLayout || im.layout > layoutVersion) && r.Err() == nil {
-			return fmt.Errorf("the data has layout %d and this program reads layouts %d to %d: %w", im.layout, oldestLayout, layoutVersion, ErrLayout)
-		}
-		im.versioned = true
-		im.secret = meta.ReadSecret(&r)
-	case peerTag:
-		im.loadPeer(&k, &r)
-	case lostTag:
-		im.lost = quorum.ReadList(&r, meta.MaxNodes)
-	case outvotedTag:
-		r.Rest()
-	case odometerTag:
-		im.mileage = elapsed.Mileage(r.Int())
-	case recordTag:
-		im.meta.Records = append(im.meta.Records, meta.ReadRecord(&r))
-	case stampTag:
-		im.stamp = r.Fixed()
-	case revisionTag:
-		im.meta.To = meta.Revision(r.Uint())
-	default:
-		r.Require(false)
-	}
-	if r.Finish() != nil || k.Err() != nil {
-		return fmt.Errorf("%w: cannot read the record %q", ErrDamaged, key)
-	}
-	return nil
-}
-
-func (im *Image) loadPeer(k, r *codec.Reader) {
-	part := k.Byte()
-	id := quorum.EnsembleID(part)<<8 + quorum.EnsembleID(k.Byte()) - 1
-	if r.Require(id < slot.Count && k.Err() == nil); r.Err() != nil {
-		return
-	}
-	peers := im.parts[part]
-	if len(peers) == 0 || peers[len(peers)-1].id != id {
-		peers = append(peers, &peerImage{id: id, Durable: ensemble.Durable{Keys: kv.NewTable(kv.NewHasher(im.secret))}})
-		im.parts[part] = peers
-	}
-	switch p := peers[len(peers)-1]; k.Byte() {
-	case keyTag:
-		e := readEntry(k, r)
-		r.Require(!e.Deletes())
-		if r.Err() == nil {
-			p.Keys.Apply(e)
-		}
-	case originalTag:
-		// These come after all of the peer's keys, and after its mark.
-		e := readEntry(k, r)
-		r.Require(!p.Mark.IsZero())
-		if r.Err() != nil {
-			return
-		}
-		if p.Draft == nil {
-			p.Draft = p.Keys.Fork()
-		}
-		p.Keys.Apply(e)
-	case markTag:
-		p.Mark, p.digest = ensemble.ReadMark(r), kv.Digest(r.Fixed())
-		if r.More() {
-			p.Clock = elapsed.ReadClock(r)
-		}
-	case standingTag:
-		p.Promised, p.View = quorum.ReadEpoch(r), quorum.ReadView(r)
-	default:
-		r.Require(false)
-	}
-}
-
-// finish checks what must hold between records. The digests catch keys that have gone
-// missing or come back, which no checksum of the store would.
-func (im *Image) finish() (*meta.State, error) {
-	if im.Empty() {
-		return nil, ErrNoCluster
-	}
-	state, _ := new(meta.State).Merge(im.meta)
-	if state.Cluster == nil || state.Ensemble(quorum.Root) == nil || state.Cluster.Secret != im.secret {
-		return nil, fmt.Errorf("%w: the cluster's settings are missing", ErrDamaged)
-	}
-	for _, p := range im.peers() {
-		if int(p.id) >= state.Cluster.Ensembles || p.View.Version == 0 || p.Promised.Less(p.Mark.Epoch) ||
-			!p.Mark.IsZero() && p.digest != p.Keys.Digest() {
-			return nil, fmt.Errorf("%w: the records of ensemble %d contradict each other", ErrDamaged, p.id)
-		}
-	}
-	return state, nil
+	r.meta(d.Records, d.To)
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -10,22 +11,29 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
-type mapDisk map[string][]byte
+// logDisk has the records of each partition.
+type logDisk map[int][][]byte
 
-func (d mapDisk) Set(key, value []byte)   { d[string(key)] = slices.Clone(value) }
-func (d mapDisk) Delete(key []byte)       { delete(d, string(key)) }
-func (d mapDisk) DeleteRange(_, _ []byte) {}
+func (d logDisk) Save(partition int, record []byte) {
+	d[partition] = append(d[partition], slices.Clone(record))
+}
 
-func (d mapDisk) load() (*Image, error) {
+func (d logDisk) load() (*Image, error) {
 	image := new(Image)
-	for _, key := range slices.Sorted(maps.Keys(d)) {
-		if err := image.Load([]byte(key), d[key]); err != nil {
-			return nil, err
+	for _, partition := range slices.Sorted(maps.Keys(d)) {
+		for _, record := range d[partition] {
+			if err := image.Load(partition, record); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return image, nil
@@ -37,32 +45,125 @@ func (stoppedClock) Now() mono.Time                      { return mono.Time(time
 func (c stoppedClock) Awake() (mono.Time, time.Duration) { return c.Now(), 0 }
 func (c stoppedClock) Read() wallclock.Reading           { return wallclock.Reading{Now: c.Now()} }
 
-// The disks of 47501fc have layout 4. That release cannot read what this one adds, so it must be told by the number.
-func TestADiskOfTheLastLayoutIsReadAndRenumbered(t *testing.T) {
-	genesis, err := root.Genesis(meta.Cluster{ID: 1, Ensembles: 1, Peers: 1, Lease: time.Second}, []*meta.Node{{ID: 1, Name: "a"}})
+func must(t *testing.T, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	disk := mapDisk{}
+}
+
+func seeded(t *testing.T) logDisk {
+	genesis, err := root.Genesis(meta.Cluster{ID: 1, Ensembles: 2, Peers: 1, Lease: time.Second}, []*meta.Node{{ID: 1, Name: "a"}})
+	must(t, err)
+	disk := logDisk{}
 	Seed(disk, genesis)
-	layout := func() *byte { return &disk[string(rune(layoutTag))][0] }
-	for _, unknown := range []byte{3, layoutVersion + 1} {
-		*layout() = unknown
-		if _, err := disk.load(); !errors.Is(err, ErrLayout) {
+	return disk
+}
+
+func startOn(t *testing.T, disk logDisk) *Core {
+	image, err := disk.load()
+	must(t, err)
+	c, err := New(Config{Self: 1, Boot: 1, Clock: stoppedClock{}, Rand: rand.New(rand.NewPCG(1, 2)), Disk: disk, Log: slog.New(slog.DiscardHandler)}, image)
+	must(t, err)
+	return c
+}
+
+func TestADiskOfAnEarlierLayoutIsConverted(t *testing.T) {
+	convert := func(layout byte) (logDisk, error) {
+		old := new(OldImage)
+		for i, record := range append(seeded(t)[ownPartition], []byte{outvotedTag, 1, 0, 0}, []byte{stampTag, 7, 0, 0, 0, 0, 0, 0, 0}, []byte{odometerTag, 10}) {
+			if i == 0 {
+				record[1] = layout
+			}
+			if err := old.LoadOld(record[:1], record[1:]); err != nil {
+				return nil, err
+			}
+		}
+		disk := logDisk{}
+		source, err := old.Converted(disk)
+		for at := snapshot.Cursor(0); err == nil && !at.Laps(0); {
+			at = source(at, 1)
+		}
+		return disk, err
+	}
+	for _, unknown := range []byte{oldestLayout - 1, lastMapLayout + 1} {
+		if _, err := convert(unknown); !errors.Is(err, ErrLayout) {
 			t.Errorf("layout %d gives the error %v", unknown, err)
 		}
 	}
-	*layout() = 4
-	disk[string(rune(outvotedTag))] = []byte{1, 0, 0} // Layout 5 may have such a record.
-	image, err := disk.load()
-	if err != nil {
-		t.Fatal(err)
+	for layout := byte(oldestLayout); layout <= lastMapLayout; layout++ {
+		disk, err := convert(layout)
+		must(t, err)
+		if image, err := disk.load(); err != nil || image.stamp != 7 || image.mileage != 5 {
+			t.Fatalf("layout %d has lost its stamp or its odometer: %v", layout, err)
+		}
+		if c := startOn(t, disk); c.Meta().Ensemble(quorum.Root) == nil || c.Meta().Node(1) == nil {
+			t.Errorf("layout %d has lost metadata", layout)
+		}
 	}
-	cfg := Config{Self: 1, Boot: 1, Clock: stoppedClock{}, Rand: rand.New(rand.NewPCG(1, 2)), Disk: disk, Log: slog.New(slog.DiscardHandler)}
-	if _, err := New(cfg, image); err != nil {
-		t.Fatal(err)
+}
+
+func TestADiskOfALaterLayoutIsRefused(t *testing.T) {
+	disk := seeded(t)
+	disk[ownPartition][0][1] = layoutVersion + 1
+	if _, err := disk.load(); !errors.Is(err, ErrLayout) {
+		t.Errorf("the error is %v", err)
 	}
-	if _, err := disk.load(); err != nil || *layout() != layoutVersion || disk[string(rune(outvotedTag))] != nil {
-		t.Errorf("the disk has layout %d, and gives the error %v", *layout(), err)
+}
+
+// A round may begin anywhere, and be cut into slices of any size. The draft has changed, added and deleted keys.
+func TestOneRoundOfTheSnapshotIsAllThatAStartNeeds(t *testing.T) {
+	disk := seeded(t)
+	c := startOn(t, disk)
+	p := c.Peer(quorum.Root)
+	entry := func(i int, version kv.Seq) kv.Entry {
+		return kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, i%50), Version: version}
+	}
+	for i := range 1000 {
+		p.Keys.Apply(entry(i, 1))
+	}
+	p.Promised.Number = 1
+	p.Mark = ensemble.Mark{Epoch: p.Promised, Seq: 1}
+	p.Draft = p.Keys.Fork()
+	for i := 700; i < 1200; i++ {
+		p.Draft.Apply(entry(i, kv.Seq(i%3)))
+	}
+	c.MarkLost(9, func() {})
+
+	at := snapshot.Cursor(0)
+	for _, bytes := range []int{1, 100, 3000, 1 << 20, 7} {
+		for range 20 {
+			at = c.Snapshot(at, 500)
+		}
+		clear(disk)
+		for from := at; !at.Laps(from); {
+			at = c.Snapshot(at, bytes)
+		}
+		again := startOn(t, disk)
+		q := again.Peer(quorum.Root)
+		if q.Keys.Digest() != p.Keys.Digest() || q.Draft == nil || q.Draft.Digest() != p.Draft.Digest() || q.Mark != p.Mark {
+			t.Errorf("slices of %d bytes leave %d keys of %d, or another draft", bytes, q.Keys.Len(), p.Keys.Len())
+		}
+		if !again.env.Lost.Has(9) || again.Meta().Revision != c.Meta().Revision || again.Meta().Ensemble(quorum.Root) == nil {
+			t.Errorf("slices of %d bytes leave the lost nodes %v, and revision %d", bytes, again.env.Lost, again.Meta().Revision)
+		}
+	}
+}
+
+func TestAKeyThatGoesMissingOrComesBackIsNoticed(t *testing.T) {
+	for name, e := range map[string]kv.Entry{"missing": {Key: []byte("sold")}, "back": {Key: []byte("deleted"), Version: 1}} {
+		disk := seeded(t)
+		c := startOn(t, disk)
+		p := c.Peer(quorum.Root)
+		p.Keys.Apply(kv.Entry{Key: []byte("sold"), Version: 1})
+		p.Promised.Number = 1
+		p.Mark = ensemble.Mark{Epoch: p.Promised, Seq: 1}
+		c.Snapshot(0, 1<<20)
+		c.records.entry(quorum.Root, keyTag, e)
+		image, err := disk.load()
+		must(t, err)
+		if _, err := New(c.cfg, image); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with a key %s, the start returns %v", name, err)
+		}
 	}
 }

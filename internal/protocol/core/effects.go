@@ -26,7 +26,7 @@ func (e *effects) Answer(to quorum.NodeID, m *ensemble.Message) {
 }
 
 func (e *effects) SaveStanding(id quorum.EnsembleID, d *ensemble.Durable) {
-	e.core().writeStanding(id, d)
+	e.open.saved += e.records.standing(id, d)
 }
 
 // SaveMark puts the mark off until the batch is cut, since it may change many times before.
@@ -37,19 +37,25 @@ func (e *effects) SaveMark(id quorum.EnsembleID) {
 	}
 }
 
-func (e *effects) SaveKey(id quorum.EnsembleID, change kv.Entry) { e.core().writeKey(id, change) }
+func (e *effects) SaveKey(id quorum.EnsembleID, change kv.Entry) {
+	e.open.saved += e.records.entry(id, keyTag, change)
+}
 
-func (e *effects) DropKeys(id quorum.EnsembleID) { e.core().deleteEntries(id, keyTag) }
+func (e *effects) DropKeys(id quorum.EnsembleID) {
+	e.open.saved += e.records.absence(id, noKeysTag, nil)
+}
 
 func (e *effects) SaveOriginal(id quorum.EnsembleID, marked kv.Entry) {
-	e.core().writeEntry(id, originalTag, marked)
+	e.open.saved += e.records.entry(id, originalTag, marked)
 }
 
 func (e *effects) DropOriginal(id quorum.EnsembleID, key []byte) {
-	e.core().deleteEntry(id, originalTag, key)
+	e.open.saved += e.records.absence(id, noOriginalTag, key)
 }
 
-func (e *effects) DropOriginals(id quorum.EnsembleID) { e.core().deleteEntries(id, originalTag) }
+func (e *effects) DropOriginals(id quorum.EnsembleID) {
+	e.open.saved += e.records.absence(id, noOriginalsTag, nil)
+}
 
 func (e *effects) Notify(id quorum.EnsembleID, event ensemble.Event) {
 	c := e.core()
@@ -83,13 +89,13 @@ func (e *effects) Gossip(to quorum.List, m *gossip.Message) {
 }
 
 func (e *effects) SaveMeta(records []meta.Record, revision meta.Revision, saved func()) {
-	e.open.saved += writeMeta(e.cfg.Disk, records, revision)
+	e.open.saved += e.records.meta(records, revision)
 	e.core().afterSync(saved)
 }
 
 func (e *effects) SaveLost(lost quorum.List) {
 	c := e.core()
-	c.set([]byte{lostTag}, lost.Append(nil))
+	c.open.saved += c.records.lost(lost)
 	c.env.Lost, c.reportDue = lost, 0
 	c.updateRoster()
 }

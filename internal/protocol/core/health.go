@@ -22,8 +22,11 @@ type fitness struct {
 // Leave makes the node hand over what it leads, and stand last in elections.
 func (c *Core) Leave() { c.leaving, c.peersDue = true, 0 }
 
-// SetDiskRoom says which writes the disk has room for.
-func (c *Core) SetDiskRoom(level room.Level) { c.diskRoom = level }
+// SetDiskRoom says which writes the disk has room for, and reports whether those are fewer than before.
+func (c *Core) SetDiskRoom(level room.Level) (fewer bool) {
+	fewer, c.diskRoom = level > c.diskRoom, level
+	return fewer
+}
 
 // SetDiskCapacity says how many bytes of keys make the disk full, and how many leave it no room for repairs.
 func (c *Core) SetDiskCapacity(full, cramped int64) {
@@ -90,8 +93,15 @@ func (c *Core) account(h *hosted) {
 	}
 }
 
-// DiskNeeds returns what the keys may come to take on disk, if nothing about them can be compressed,
-// without any write that counts as growth.
+// DiskHolds returns about the most that a round of the snapshot takes now.
+func (c *Core) DiskHolds() int64 {
+	// That is for a record of the metadata, or a peer's standing and mark.
+	const smallRecordBytes = 256
+	state := c.Meta()
+	return c.needs.disk.held + smallRecordBytes*int64(len(c.hosted)+state.Cluster.Ensembles+len(state.Nodes()))
+}
+
+// DiskNeeds returns what the keys may come to take on disk, without any write that counts as growth.
 func (c *Core) DiskNeeds() int64 { return c.needs.disk.needed }
 
 // leastMargin is for writes that were under way when the node became full.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
@@ -22,8 +21,7 @@ type odometer struct {
 // save must go with every batch, so that no clock starts again from less than its mark was saved with.
 func (o *odometer) save() {
 	c := o.core
-	c.key, c.buf = append(c.key[:0], odometerTag), codec.AppendInt(c.buf[:0], c.env.Mileage)
-	c.set(c.key, c.buf)
+	c.open.saved += c.records.odometer(c.env.Mileage)
 	o.saveAt = c.env.Now.Add(odometerSaveGap)
 }
 

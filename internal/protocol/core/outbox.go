@@ -13,13 +13,6 @@ import (
 // The driver cuts it, syncs it, and says so; meanwhile the next one fills. Whatever reports on
 // saved state waits here for the batch that holds the latest save.
 
-// Disk collects the open batch. Its methods copy their arguments and do no I/O.
-type Disk interface {
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeleteRange(from, to []byte)
-}
-
 // Traffic is a class of messages.
 type Traffic uint8
 
@@ -93,8 +86,9 @@ type outbox struct {
 	// loopback is this node's messages to itself, handled at the end of each event.
 	loopback []byte
 	// Scratch space for encoding and decoding.
-	key, buf []byte
-	inbox    inbox
+	buf     []byte
+	inbox   inbox
+	records recorder
 }
 
 // NeedsSync reports whether the driver should call Cut.
@@ -107,7 +101,8 @@ func (c *Core) Cut() {
 		prefetch.Value(&h.Durable)
 	}
 	for _, h := range c.dirtyMarks {
-		c.writeMark(h)
+		h.markDirty = false
+		c.open.saved += c.records.mark(h.id, &h.Durable)
 	}
 	c.dirtyMarks = c.dirtyMarks[:0]
 	c.Odometer.save()

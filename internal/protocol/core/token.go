@@ -3,7 +3,6 @@ package core
 import (
 	"sync/atomic"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -69,9 +68,7 @@ func (c *Core) adoptToken(image *Image, state *meta.State) {
 // stampBatch stamps the batch that is being cut.
 func (c *Core) stampBatch() {
 	c.stamp++
-	c.key = append(c.key[:0], stampTag)
-	c.buf = codec.AppendFixed(c.buf[:0], c.stamp)
-	c.set(c.key, c.buf)
+	c.open.saved += c.records.stamp(c.stamp)
 	c.cfg.Token.syncing.Store(c.stamp)
 }
 

@@ -207,7 +207,7 @@ func (p *Peer) originalSize(key []byte) int {
 
 // originalsLimit bounds the originals that a repair saves at a time. A delete is a few bytes in a
 // message, but its original may be a MiB, and a nearly full disk has no room for a large batch.
-// Nor has a small disk, at any level: a batch is in the log, a checkpoint and a compaction at once.
+// Nor has a small disk, at any level: a batch is in the log and in the snapshot at once.
 func (p *Peer) originalsLimit() int {
 	least := 2 * repair.DefaultLimits.Bytes
 	if p.env.Health.Room >= room.Overfull {

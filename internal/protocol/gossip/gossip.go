@@ -185,6 +185,9 @@ func (g *Gossip) Publish(d meta.Delta) { g.merge(d, true) }
 // Merged returns the revision that State will have once the disk has caught up.
 func (g *Gossip) Merged() meta.Revision { return g.merged.Revision }
 
+// Saved returns the metadata as it was last saved, whether or not that is on disk yet.
+func (g *Gossip) Saved() *meta.State { return g.merged }
+
 // MarkLost adds to the nodes that are known to be lost, and tells the neighbours.
 func (g *Gossip) MarkLost(ids quorum.List) {
 	lost := slices.Clip(g.lost)

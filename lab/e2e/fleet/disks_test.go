@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -209,16 +210,16 @@ func TestADamagedDiskIsRefusedAndThenRepaired(t *testing.T) {
 	f := start(t, 5, 16)
 	f.play(func() {
 		n := f.rootPeers()[0]
-		// A restart moves the log into tables, so that the damage is not just a torn tail.
+		// A restart adds to the log, so that the damage is not just a torn tail.
 		f.must(n.Restart(f.ctx()))
 		f.must(f.WaitHealthy(f.ctx()))
 		f.must(n.Terminate(f.ctx()))
 		f.must(filepath.WalkDir(n.Data, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || filepath.Ext(path) != ".sst" {
+			if err != nil || !strings.HasPrefix(filepath.Base(path), "segment-") {
 				return err
 			}
 			data, err := os.ReadFile(path)
-			if err != nil {
+			if err != nil || len(data) == 0 {
 				return err
 			}
 			data[10] ^= 0x40

@@ -1,0 +1,118 @@
+package core
+
+import (
+	"math/bits"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
+)
+
+// Snapshot adds the next slice of the rolling snapshot to the open batch, and returns where it stopped. That is
+// after about the given number of bytes, or at the end of a round. Memory and the open batch agree between any
+// two events, so nothing has to be frozen or copied.
+func (c *Core) Snapshot(from snapshot.Cursor, bytes int) snapshot.Cursor {
+	// The driver decides how much of this there is, so it does not count towards the backlog.
+	c.open.saved++
+	all := holdings{recorder: &c.records, state: c.gossip.Saved(), lost: c.gossip.Lost(),
+		withPeer: func(id quorum.EnsembleID, use func(*ensemble.Durable)) {
+			if h := c.peer(id); h != nil && h.View.Version != 0 {
+				h.mu.Lock()
+				use(&h.Durable)
+				h.mu.Unlock()
+			}
+		}}
+	return all.saveSlice(from, bytes)
+}
+
+// holdings is all that a node keeps on disk, but for the odometer and the stamp, which every batch has.
+type holdings struct {
+	*recorder
+	state *meta.State
+	lost  quorum.List
+	// withPeer calls use if the node has a peer of the ensemble.
+	withPeer func(id quorum.EnsembleID, use func(*ensemble.Durable))
+}
+
+// mostBucketBytes is about the most keys that are saved while an ensemble's reads wait.
+const mostBucketBytes = 16 << 10
+
+func (all holdings) saveSlice(at snapshot.Cursor, bytes int) snapshot.Cursor {
+	for left := bytes; left > 0; {
+		id, next := ensembleOf(at.Partition()), at.NextPartition()
+		switch {
+		case at.Partition() == ownPartition:
+			if int(at.Place()) < partitionOf(quorum.EnsembleID(all.state.Cluster.Ensembles)) {
+				left -= all.saveOwn(int(at.Place()))
+				next = at + 1
+			}
+		case int(id) >= all.state.Cluster.Ensembles:
+			return at.NextRound()
+		default:
+			all.withPeer(id, func(d *ensemble.Durable) {
+				if at.Place() == 0 {
+					left -= all.standing(id, d) + all.mark(id, d)
+				}
+				bucket := bucketAt(at.Place(), d, min(bytes, mostBucketBytes))
+				left -= all.saveKeys(id, d, bucket)
+				next = at + snapshot.Places>>bucket.Depth
+			})
+		}
+		at = next
+	}
+	return at
+}
+
+// saveOwn saves the record of one ensemble, whose place is the number of its partition. The rest is at place zero.
+func (all holdings) saveOwn(place int) int {
+	state := all.state
+	if place > 0 {
+		if rec := state.Ensemble(ensembleOf(place)); rec != nil {
+			return all.record(rec)
+		}
+		return 0
+	}
+	records := []meta.Record{state.Cluster}
+	for _, n := range state.Nodes() {
+		records = append(records, n)
+	}
+	return all.layout(state.Cluster.Secret) + all.recorder.lost(all.lost) + all.meta(records, state.Revision)
+}
+
+// bucketAt returns a bucket that starts at a place, and holds about the given number of bytes or fewer. A key's
+// place is the top of its hash, so it stays the same however the table changes. The cursor outlasts a restart, so
+// another hash needs another layout.
+func bucketAt(place uint32, d *ensemble.Durable, bytes int) kv.Bucket {
+	const placeBits = 32
+	size, keys := needsOf(&d.Keys).disk.held, d.Keys.Len()
+	if d.Draft != nil {
+		size, keys = size+needsOf(d.Draft).disk.held, keys+d.Draft.Len()
+	}
+	buckets := min(uint(size)/uint(bytes), uint(keys))
+	depth := max(min(bits.Len(buckets), int(kv.FinestDepth)), placeBits-bits.TrailingZeros32(place))
+	return kv.Bucket{Depth: kv.Depth(depth), Index: int(uint64(place) >> (placeBits - depth))}
+}
+
+func (all holdings) saveKeys(id quorum.EnsembleID, d *ensemble.Durable, bucket kv.Bucket) (bytes int) {
+	if d.Draft == nil {
+		for e := range d.Keys.In(bucket) {
+			bytes += all.entry(id, keyTag, e)
+		}
+		return bytes
+	}
+	for e := range d.Draft.In(bucket) {
+		tag := byte(keyTag)
+		if _, marked := d.Keys.Get(e.Key); !marked {
+			tag = newKeyTag
+		}
+		bytes += all.entry(id, tag, e)
+	}
+	for marked := range d.Keys.In(bucket) {
+		if drafted, _ := d.Draft.Get(marked.Key); !drafted.Equal(marked) {
+			bytes += all.entry(id, originalTag, marked)
+		}
+	}
+	return bytes
+}

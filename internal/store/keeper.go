@@ -1,0 +1,156 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// lookEvery is how often the keeper looks at the free space, and syncs the witness.
+	lookEvery = time.Second
+	// ballastSegments is what the ballast has beyond all that is promised. With that much, a store whose disk another
+	// program has filled is not even exhausted.
+	ballastSegments = 20
+	// readySegments is how many of them a busy store keeps written all through.
+	readySegments = 2
+)
+
+// keeper is the store's one goroutine, which does what no commit should wait for.
+type keeper struct {
+	store *Store
+	// work is held for each piece of work.
+	work            sync.Mutex
+	started, closed sync.Once
+	running         sync.WaitGroup
+	// moved has a token when the log has gone on in another segment.
+	moved, closing chan struct{}
+}
+
+// start is put off until the store knows the size of its data. Before that it would give its ballast away.
+func (k *keeper) start() { k.started.Do(func() { k.running.Go(k.run) }) }
+
+func (k *keeper) stop() {
+	k.started.Do(func() {})
+	k.closed.Do(func() { close(k.closing) })
+	k.running.Wait()
+}
+
+func (k *keeper) wake() {
+	select {
+	case k.moved <- struct{}{}:
+	default:
+	}
+}
+
+func (k *keeper) run() {
+	s := k.store
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for s.fuse.check() == nil {
+		var err error
+		select {
+		case <-k.moved:
+			err = k.tend(true)
+		case <-look.C:
+			s.fuse.blow(s.syncWitness())
+			err = k.tend(false)
+		case <-k.closing:
+			return
+		}
+		// A failure fails the next commit.
+		s.fuse.blow(unlessNoRoom(err))
+	}
+}
+
+func (k *keeper) tend(busy bool) error {
+	k.work.Lock()
+	defer k.work.Unlock()
+	b := &k.store.ballast
+	if busy {
+		if err := b.prepare(); err != nil {
+			return err
+		}
+	}
+	return b.resize(2 * b.space.unit)
+}
+
+// wanted returns the size that the ballast should have.
+func (b *ballast) wanted() int64 {
+	space := b.space
+	log, held := space.log.Load(), space.held.Load()
+	// Whatever the changes have added must be copied before they are freed.
+	copies := max(held-log.snapshot, min(held, log.changes()))
+	// What is expected has been promised, so no other program may take its room either.
+	promised := space.expected.Load() - held
+	return ballastSegments*max(log.grain, int64(space.segmentBytes(0))) + copies + promised
+}
+
+// resize gives the ballast the size that it should have, as far as that leaves the given number of bytes free.
+func (b *ballast) resize(leave int64) error {
+	space := b.space
+	_ = b.measure(true)
+	wanted := b.wanted()
+	if space.unclaimed.Load() > wanted+space.reserve() {
+		// Those that were made for a much smaller store would split its commits.
+		least := space.segmentBytes(0) / 2
+		b.removeEach(func(spare []*segment) int {
+			return slices.IndexFunc(spare, func(s *segment) bool { return s.capacity < least })
+		})
+	}
+	if b.size() > wanted+wanted/4 {
+		b.shrink(wanted + space.unit)
+	}
+	err := b.grow(min(wanted, b.size()+space.unclaimed.Load()-leave))
+	_ = b.measure(true)
+	return err
+}
+
+// prepare writes zeroes over the segments that come next, if they are new. Otherwise commits would make the files
+// grow, and each of those would wait for the filesystem's journal.
+func (b *ballast) prepare() error {
+	for range readySegments {
+		s := b.pick(func(spare []*segment) int {
+			// The last is left, in case a commit needs it meanwhile.
+			i := len(spare) - 1
+			for i > 0 && spare[i].size == spare[i].capacity {
+				i--
+			}
+			if i == 0 || len(spare)-i > readySegments {
+				return -1
+			}
+			return i
+		})
+		if s == nil {
+			return nil
+		}
+		err := b.writeZeroes(s)
+		if b.put(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var zeroes = sync.OnceValue(func() []byte { return aligned(maxGrowth) })
+
+// writeZeroes takes small steps, since the disk may make a commit wait for the one under way.
+func (b *ballast) writeZeroes(s *segment) error {
+	file, err := b.dir.openForWrites(s.name())
+	if err != nil {
+		return err
+	}
+	bypassCache(file)
+	at := s.size / blockBytes * blockBytes
+	for ; at+maxGrowth < s.capacity && err == nil; at += maxGrowth {
+		_, err = file.WriteAt(zeroes(), int64(at))
+	}
+	if err == nil {
+		err = writeAndSync(file, zeroes()[:s.capacity-at], at)
+	}
+	if err == nil {
+		s.size = s.capacity
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
+
+// The snapshot goes round once for each allowance of changes, a little with every batch. So the log holds
+// one copy of the data and one allowance, which bounds the disk's size and the time of a start. With room,
+// the allowance is as large as the data, and each byte of changes costs one byte of snapshot.
+const (
+	// leastAllowanceUnits keeps a small store from saving all that it has over and over.
+	leastAllowanceUnits = 4
+	// leastSliceBytes spares most small commits a slice, and mostSliceBytes bounds the time for which the
+	// caller holds its lock for one.
+	leastSliceBytes = 4 << 10
+	mostSliceBytes  = 64 << 10
+	// mostCatchUpBytes is what one commit adds for a snapshot that is behind, unless that is urgent.
+	mostCatchUpBytes = 1 << 20
+	// restFactor is how many times as long as such a commit took the snapshot then rests, if there is room.
+	restFactor = 8
+)
+
+// allowance returns how many bytes of changes may pile up during a round. Three times as much must fit: the
+// changes, the copies of what they added, and what the next round adds before these are freed.
+func (s *space) allowance() int64 {
+	affordable := max((s.outlook()-s.reserve())/3, min(s.slack(), s.needed())/4, blockBytes)
+	return min(max(s.held.Load(), leastAllowanceUnits*s.unit), affordable)
+}
+
+// packed reports whether the log cannot afford to leave the ends of segments unused.
+func (s *space) packed() bool { return s.allowance() < s.held.Load()/2 }
+
+func (s *space) catchUpBytes() int64 { return min(2*s.unit, mostCatchUpBytes) }
+
+// behind reports whether the snapshot must go on even without changes: after deletes, after a burst, or
+// because the room has shrunk. The padding of frames, and the segments at the log's ends, are garbage that
+// no round would remove.
+func (s *space) behind() bool {
+	removable := s.garbage() - 2*s.log.Load().grain
+	padding := s.held.Load() / s.catchUpBytes() * 2 * blockBytes
+	return removable > padding && (removable > s.allowance()*5/4 || s.urgency() > room.Plenty)
+}
+
+// sliceRoom returns how much snapshot may go with a batch. It must be written before it frees anything.
+func (s *space) sliceRoom(batchBytes int) int64 {
+	log := s.log.Load()
+	return (s.all.Load() - log.bytes - int64(batchBytes) - log.grain) / 2
+}
+
+// pacer is the committing goroutine's account of the snapshot.
+type pacer struct {
+	// debt is what earlier commits have left unsaved. It is negative if they saved too much.
+	debt int64
+	// No commit catches up before restUntil.
+	restUntil time.Time
+}
+
+// debtWith returns the debt once a batch is counted.
+func (p *pacer) debtWith(b *Batch, s *space) int64 {
+	held := s.held.Load()
+	due := float64(b.Len()-b.snapshotBytes) * float64(held) / float64(s.allowance())
+	return min(p.debt+int64(min(due, float64(held))), held)
+}
+
+func (p *pacer) committed(b *Batch, s *space, began time.Time) {
+	p.debt = p.debtWith(b, s) - int64(b.snapshotBytes)
+	if b.catchesUp {
+		p.debt = max(p.debt, 0)
+		p.restUntil = time.Now()
+		if s.level() == room.Plenty {
+			p.restUntil = p.restUntil.Add(restFactor * p.restUntil.Sub(began))
+		}
+	}
+}
+
+// Snapshot adds to a batch the next slice of the snapshot that is due with it, and reports whether it should be
+// called again. The source must save to that batch, which must be the next to be committed. What it saves must
+// be the state that all records so far have made. Records may be added between two calls.
+func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
+	space := &s.space
+	if b.advance == 0 {
+		owed := s.pacer.debtWith(b, space)
+		wait, behind := s.CatchUpIn()
+		if b.catchesUp = behind && wait <= 0; b.catchesUp {
+			owed = max(owed, 0) + space.catchUpBytes()
+			if space.urgency() > room.Plenty {
+				owed += 2 * space.unit
+			}
+		}
+		// A large debt is spread over several commits, so that none takes much longer than its own changes would.
+		b.owed = int(min(owed, space.sliceRoom(b.Len()), 4*space.unit+2*int64(b.Len())))
+	}
+	if b.owed < leastSliceBytes {
+		return false
+	}
+	b.addSlice(source, s.log.cursor, min(b.owed-b.snapshotBytes, mostSliceBytes))
+	return b.snapshotBytes < b.owed && !b.advance.Laps(0)
+}
+
+// CatchUpIn says whether, and how soon, a batch should be committed for the sake of the snapshot alone. It must not
+// overlap with a Commit.
+func (s *Store) CatchUpIn() (wait time.Duration, behind bool) {
+	if !s.space.behind() || s.space.sliceRoom(0) < leastSliceBytes {
+		return 0, false
+	}
+	return time.Until(s.pacer.restUntil), true
+}
+
+// Lags reports whether commits are outrunning the snapshot on a disk that cannot afford it. If that goes on writes
+// will be refused, so those that can be put off should be. It may be called on any goroutine.
+func (s *Store) Lags() bool {
+	space := &s.space
+	return space.slack()-space.garbage() < space.needed() && space.behind()
+}

@@ -26,7 +26,7 @@ var (
 
 		"onsale.Config": 26,
 
-		"resp.conn": 43,
+		"resp.conn": 34,
 	}
 )
 

@@ -65,8 +65,13 @@ type Txn struct {
 	// Hints spares hashing the keys that it has again, and outlasts Begin too. They must be from the table's Hasher.
 	Hints []Hint
 
-	basis     Basis
-	changes   []Entry
+	basis   Basis
+	changes []Entry
+	findings
+}
+
+// findings is the part of a Txn that Begin zeroes.
+type findings struct {
 	index     map[string]int // of changes, once there are too many to search
 	depends   Seq
 	needsWall bool
@@ -85,7 +90,7 @@ const searchLimit = 16
 // Begin empties tx and points it at a leader's state.
 func (tx *Txn) Begin(b Basis) {
 	clear(tx.changes)
-	*tx = Txn{MayPass: tx.MayPass, Arrived: tx.Arrived, Pass: tx.Pass, Hints: tx.Hints, basis: b, changes: tx.changes[:0]}
+	tx.basis, tx.changes, tx.findings = b, tx.changes[:0], findings{}
 }
 
 // Get returns a key's entry, as this transaction has left it so far. A key whose time is up is

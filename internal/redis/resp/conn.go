@@ -91,7 +91,14 @@ type conn struct {
 	arrived  time.Time
 	answered [Kinds]int
 
-	// The request in hand. These are fields so that passing them on allocates nothing.
+	request
+	session
+}
+
+// request is the request in hand. It is part of its connection, so that passing it on allocates nothing.
+type request struct {
+	// parsed is nil between requests.
+	parsed  *parsed
 	call    command.Call
 	slot    int
 	op      operation
@@ -105,8 +112,6 @@ type conn struct {
 	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
 	// may have got stuck behind unread requests, and only a reply brings it to light.
 	replyFirst bool
-
-	session
 }
 
 // session is what a client has told the server about itself.
@@ -364,16 +369,14 @@ func (c *conn) runBatch() *wire.Error {
 	rest := c.input
 	for !c.quitting {
 		size, err := c.parseAhead(ahead, rest)
-		for i, args := range ahead.requests {
+		for i := range ahead.requests {
 			if c.visit != nil {
 				c.visit.requests++
 				if c.visit.requests > maxStrangerRequests {
 					return errTalkative
 				}
 			}
-			c.executor.expect(ahead.hintsOf(i))
-			c.handle(args)
-			c.executor.expect(nil)
+			c.handle(&ahead.requests[i])
 			c.afterReply()
 			if c.quitting {
 				return nil

@@ -62,6 +62,14 @@ const (
 // queueable reports whether the command may be part of a transaction.
 func (h *handler) queueable() bool { return h.run == nil || h.Spec == command.Unwatch }
 
+// slotOf checks the keys and sizes of a call that h accepts, and returns its slot.
+func (h *handler) slotOf(call *command.Call) (int, *wire.Error) {
+	if h.flags&lua != 0 {
+		return scriptSlot(call)
+	}
+	return call.Slot()
+}
+
 // handlers is filled by init because some of them refer to it.
 var (
 	handlers     = make(map[string]*handler)
@@ -133,6 +141,9 @@ func init() {
 	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly)
 	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
+	for _, name := range handlerNames {
+		register(handlers[name])
+	}
 }
 
 var (
@@ -140,20 +151,16 @@ var (
 	errCaching = wire.Errorf(wire.Err, "Tutti does not support client-side caching, since a cached read can be stale")
 )
 
-func lookup(name []byte) *handler {
-	var word wire.Word
-	return handlers[string(word.Lower(name))]
-}
-
 // handle answers one request, or submits it.
-func (c *conn) handle(args command.Args) {
-	c.startBy = 0
-	if isWatch(args) {
+func (c *conn) handle(p *parsed) {
+	c.parsed, c.startBy = p, 0
+	if isWatch(p.args) {
 		// This comes before every check, so that no way of failing can leave EXEC unguarded.
 		c.transaction().failedWatches++
 	}
 	caching := c.caching
-	c.answer(args)
+	c.answer(p.args)
+	c.parsed = nil
 	if caching && !c.inMulti() {
 		c.caching = false
 	}
@@ -226,10 +233,10 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, err
 	}
 	c.call = command.Call{Spec: h.Spec, Args: args}
-	if h.flags&lua != 0 {
-		return scriptSlot(&c.call)
+	if c.parsed.holds(args) {
+		return c.parsed.slot, c.parsed.refusal
 	}
-	return c.call.Slot()
+	return h.slotOf(&c.call)
 }
 
 func (l *local) clock(command.Args) *wire.Error {

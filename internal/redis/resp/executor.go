@@ -19,8 +19,6 @@ type executor interface {
 	noteInput()
 	// prefetch is told of the next few requests.
 	prefetch(a *lookahead)
-	// expect is told the hints of the request that is about to be handled, and nil once its arguments may change.
-	expect(hints []kv.Hint)
 	// slim is called when that input has been run. It lets go of what an unusually large request left behind.
 	slim()
 

@@ -235,7 +235,6 @@ func (g *forwarder) noteInput() {
 
 // A gateway has no keys to load, no transaction of the store's, and no scripts that wait for a commit.
 func (*forwarder) prefetch(*lookahead) {}
-func (*forwarder) expect([]kv.Hint)    {}
 func (*forwarder) slim()               {}
 func (*forwarder) releaseHeldBack()    {}
 

@@ -107,7 +107,12 @@ func (o *operation) kind() Kind {
 
 // setOperation makes a body the operation in hand.
 func (c *conn) setOperation(body command.Body, writes bool) {
-	c.op = operation{body: body, writes: writes, out: c.out, start: c.out.Mark(), budget: &c.budget, loan: &c.replyLoan, terms: c.terms}
+	// A literal would be built on the stack and then copied, which a read notices.
+	o := &c.op
+	*o = operation{}
+	o.body, o.writes, o.terms = body, writes, c.terms
+	o.out, o.start = c.out, c.out.Mark()
+	o.budget, o.loan = &c.budget, &c.replyLoan
 }
 
 // runKeyless runs a body that needs no store, as a gateway can too.
@@ -137,7 +142,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
 	l.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
-	done = c.server.Backend.Read(slot, &l.tx, &c.op)
+	done = l.read(slot)
 	if c.op.toll.short() && !c.terms.shared {
 		done, err = l.tryPaying(slot)
 		if err != nil {
@@ -156,6 +161,15 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	return true, c.op.err
 }
 
+// read runs the operation in hand, and reports whether that settled it.
+func (l *local) read(slot int) bool {
+	c := l.conn
+	l.tx.Hints = c.parsed.hints
+	done := c.server.Backend.Read(slot, &l.tx, &c.op)
+	l.tx.Hints = nil // Their keys lie in the input buffer.
+	return done
+}
+
 // tryPaying runs the operation in hand again and again, until what has been paid for it is enough.
 func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 	c := l.conn
@@ -172,7 +186,7 @@ func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 			t.paid += more
 			c.op.out = c.out
 			c.op.start = c.out.Mark()
-			done = c.server.Backend.Read(slot, &l.tx, &c.op)
+			done = l.read(slot)
 		}
 	}
 	c.budget.store.Adjust(c.budget.account, min(t.due-t.paid, 0))

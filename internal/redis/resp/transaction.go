@@ -109,10 +109,10 @@ func (t *transaction) makeRoom(call *command.Call) *wire.Error {
 // isWatch reports whether a request is meant as a WATCH, however malformed it is.
 func isWatch(args command.Args) bool {
 	const by, watch = "tutti.by", "watch"
-	for len(args) > 3 && len(args[0]) == len(by) && wire.Is(args[0], by) {
+	for len(args) > 3 && wire.Is(args[0], by) {
 		args = args[3:]
 	}
-	return len(args[0]) == len(watch) && wire.Is(args[0], watch)
+	return wire.Is(args[0], watch)
 }
 
 // watch serves WATCH, which handle has counted as failed. Only its last step takes that back.

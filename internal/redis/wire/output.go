@@ -255,27 +255,28 @@ func (o *Output) null(kind byte) {
 	if o.RESP3 {
 		o.bytes = append(o.bytes, "_\r\n"...)
 	} else {
-		o.number(kind, -1)
+		o.bytes = append(o.bytes, kind, '-', '1', '\r', '\n')
 	}
 }
 
-func (o *Output) number(kind byte, n int64) {
-	o.bytes = append(strconv.AppendInt(append(o.bytes, kind), n, 10), "\r\n"...)
+func (o *Output) number(kind byte, n int64) { o.bytes = appendNumber(o.bytes, kind, n) }
+
+// appendNumber appends a line such as "$5\r\n".
+func appendNumber(b []byte, kind byte, n int64) []byte {
+	switch {
+	case uint64(n) < 10:
+		return append(b, kind, byte('0'+n), '\r', '\n')
+	case uint64(n) < 100:
+		return append(b, kind, byte('0'+n/10), byte('0'+n%10), '\r', '\n')
+	}
+	return append(strconv.AppendInt(append(b, kind), n, 10), "\r\n"...)
 }
 
 func bulk[S string | []byte](o *Output, s S) { o.bytes = AppendBulk(o.bytes, s) }
 
 // AppendBulk appends s as a bulk string, which is also how the arguments of a request are encoded.
 func AppendBulk[S string | []byte](b []byte, s S) []byte {
-	switch n := len(s); {
-	case n < 10:
-		b = append(b, '$', byte('0'+n), '\r', '\n')
-	case n < 100:
-		b = append(b, '$', byte('0'+n/10), byte('0'+n%10), '\r', '\n')
-	default:
-		b = append(strconv.AppendInt(append(b, '$'), int64(n), 10), "\r\n"...)
-	}
-	return append(append(b, s...), "\r\n"...)
+	return append(append(appendNumber(b, '$', int64(len(s))), s...), "\r\n"...)
 }
 
 // AppendBulkInt appends a number as a bulk string.

@@ -178,6 +178,15 @@ func (p *Parser) bulks(b []byte, limits Limits, keep bool) (int, *Error) {
 // header reads a line such as "$5\r\n" at b[at]. It returns where the next line starts, or
 // zero if this one is incomplete.
 func header(b []byte, at int) (n int64, next int, ok bool) {
+	// Nearly every count and length has one digit or two.
+	if line := b[at:]; len(line) > 4 && line[1]-'1' < 9 {
+		switch first := int64(line[1] - '0'); {
+		case line[2] == '\r':
+			return first, at + 4, line[3] == '\n'
+		case line[2]-'0' < 10 && line[3] == '\r':
+			return 10*first + int64(line[2]-'0'), at + 5, line[4] == '\n'
+		}
+	}
 	for i := at + 1; i+1 < len(b); i++ {
 		if b[i] == '\r' {
 			n, ok = ParseInt(b[at+1 : i])
@@ -289,16 +298,27 @@ func (w *Word) Lower(arg []byte) []byte {
 		return nil
 	}
 	for i, c := range arg {
-		if c-'A' < 26 {
-			c += 'a' - 'A'
-		}
-		w[i] = c
+		w[i] = lower(c)
 	}
 	return w[:len(arg)]
 }
 
 // Is reports whether arg is the given lower-case keyword, in any case.
 func Is(arg []byte, keyword string) bool {
-	var w Word
-	return string(w.Lower(arg)) == keyword
+	if len(arg) != len(keyword) {
+		return false
+	}
+	for i, c := range arg {
+		if lower(c) != keyword[i] {
+			return false
+		}
+	}
+	return true
+}
+
+func lower(c byte) byte {
+	if c-'A' < 26 {
+		c += 'a' - 'A'
+	}
+	return c
 }

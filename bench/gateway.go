@@ -49,13 +49,13 @@ func quiet(ctx context.Context, t *trial) error {
 // pool for each master, and the busiest needs more than a fifth of the connections. So it may open
 // 18,000 in all, which still fits a limit of 20,000 open files.
 func crowd(ctx context.Context, t *trial) error {
-	const workers, masters = 10, 5
+	const workers = 10
 	c := t.closed(25, 1)
 	c.Workers = workers
 	c.Concurrency = cmp.Or(t.concurrency, 10_000)
 	pool := c.Concurrency / workers
 	if t.cluster.gateway == 0 {
-		pool = pool * 18 / 10 / masters
+		pool = pool * 18 / 10 / valkeyMasters
 	}
 	c.Connect = t.cluster.connect(pool)
 	return t.measureWarm(ctx, c)

@@ -1,4 +1,4 @@
-// Command bench runs the on-sale of tutti bench against Tutti, etcd and Redis Cluster side by side.
+// Command bench runs the on-sale of tutti bench against Tutti, etcd and Valkey side by side.
 // It starts and stops each system itself, in turn, with the servers on one set of cores and the
 // load on another. It is a module of its own so that Tutti does not depend on etcd.
 package main
@@ -23,6 +23,7 @@ type options struct {
 	systems, json, dir string
 	tutti, baseline    string
 	runs, concurrency  int
+	ioThreads          int
 	duration           time.Duration
 	serverCPUs         cpuSet
 	gatewayCPUs        cpuSet
@@ -62,6 +63,7 @@ func parseFlags() *options {
 	flag.Var(&o.serverCPUs, "server-cpus", "cores for the servers, such as 0-15")
 	flag.Var(&o.gatewayCPUs, "gateway-cpus", "cores for the gateway (default: the servers')")
 	flag.Var(&o.loadCPUs, "load-cpus", "cores for the load")
+	flag.IntVar(&o.ioThreads, "io-threads", 0, "threads of each Valkey master, with its main one (default: a fifth of the servers' cores)")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the servers keep their data; it must be on a real disk")
 	flag.StringVar(&o.json, "json", "", "append each result to this `file`, as a line of JSON")
 	flag.StringVar(&o.tutti, "tutti", "", "tutti `binary` to measure (default: build this checkout)")

@@ -102,7 +102,7 @@ func (t *trial) spawnOn(cpus cpuSet, name, program string, args ...string) (err 
 	}
 	t.cluster.pids = append(t.cluster.pids, cmd.Process.Pid)
 	t.cleanUp = append(t.cleanUp, func() {
-		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // with the children that Redis forks
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // with the children that Valkey forks
 		cmd.Wait()
 	})
 	return nil

@@ -18,7 +18,7 @@ type scenario struct {
 }
 
 var (
-	everyStore = []string{"tutti", "tutti-rueidis", "etcd", "redis"}
+	everyStore = []string{"tutti", "tutti-rueidis", "etcd", "valkey", "valkey-majority"}
 	tuttiAlone = []string{"tutti"}
 )
 
@@ -35,8 +35,8 @@ var scenarios = []scenario{
 	{"peak-writes", "closed loop, writes that nearly all win", everyStore,
 		single(func(t *trial) onsale.Config { return winning(t.closed(0, 1)) })},
 	{"sweep", "latency against load, doubling until the system falls behind", everyStore, sweep},
-	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-rueidis", "redis"}, unpipelined},
-	{"crowd", "the same with 10,000 fans, through a gateway and on Redis Cluster", []string{"tutti-gateway", "redis"}, crowd},
+	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-rueidis", "valkey"}, unpipelined},
+	{"crowd", "the same with 10,000 fans, through a gateway and on Valkey", []string{"tutti-gateway", "valkey"}, crowd},
 	{"values", "the peak with values of 16 B to 16 KiB", everyStore, values},
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},

@@ -15,7 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
-var systemNames = []string{"tutti", "tutti-rueidis", "tutti-gateway", "tutti-tls", "baseline", "etcd", "redis", "floor"}
+var systemNames = []string{"tutti", "tutti-rueidis", "tutti-gateway", "tutti-tls", "baseline", "etcd", "valkey", "valkey-majority", "floor"}
 
 // connector opens a store for one worker.
 type connector = func(context.Context) (onsale.Store, error)
@@ -78,8 +78,10 @@ func (t *trial) hold(ctx context.Context, s scenario) (err error) {
 		err = t.startTutti(starting, t.baseline, "", goClient(auth.Client{}))
 	case "etcd":
 		err = t.startEtcd(starting)
-	case "redis":
-		err = t.startRedis(starting)
+	case "valkey":
+		err = t.startValkey(starting, 0)
+	case "valkey-majority":
+		err = t.startValkey(starting, 4)
 	case "floor":
 		return t.measureFloor(ctx)
 	default:

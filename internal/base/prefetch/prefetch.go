@@ -23,5 +23,11 @@ func Slice[T any](s []T) {
 	}
 }
 
+// String prefetches the bytes of s.
+func String(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
+
+// Closure prefetches what a function has captured, or the start of that.
+func Closure[T any](f func(T)) { lines(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }
+
 // Next prefetches where an append of n elements to s would put them.
 func Next[T any](s []T, n int) { Slice(s[len(s):min(len(s)+n, cap(s))]) }

@@ -65,15 +65,15 @@ func (w *worker) planAudit() {
 func (w *worker) runAudit(ctx context.Context) {
 	const concurrency = 32
 	for ctx.Err() == nil {
+		for w.check() {
+		}
 		room := w.await(ctx, concurrency)
-		w.mu.Lock()
 		now, unread := w.sale.now(), w.audit.Unread
 		for ; room > 0; room-- {
 			if row, ok := w.audit.rows.pop(now); ok {
 				w.prepare(Read, errand{auditing, row}, now, now)
 			}
 		}
-		w.mu.Unlock()
 		if unread == 0 {
 			return
 		}

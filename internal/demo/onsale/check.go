@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/prefetch"
 )
 
 // Fault is a kind of wrong answer. A single answer cannot always tell them apart: a read that
@@ -91,6 +93,22 @@ func (c *checker) wrong(fault Fault, e *event, format string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.verdict.add(Verdict{map[Fault]int{fault: 1}, []string{example}})
+}
+
+func (c *checker) prefetchRow(row int32) { prefetch.Value(&c.rows[row]) }
+
+// prefetchTenures loads what observe will need of a row. One that is locked is in use, and so in some cache.
+func (c *checker) prefetchTenures(row int32, kind Kind) {
+	r := &c.rows[row]
+	if !r.TryLock() {
+		return
+	}
+	defer r.Unlock()
+	prefetch.Slice(r.standing)
+	if kind == Hold {
+		prefetch.Next(r.asking[:0], len(r.asking)+1)
+		prefetch.Next(r.standing, 1)
+	}
 }
 
 func (c *checker) observe(e *event) {

@@ -87,7 +87,7 @@ func (s *sale) connect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		w := &worker{sale: s, store: store, room: make(chan struct{}, 1), fans: fans{
+		w := &worker{sale: s, store: store, inbox: &inbox{sale: s, arrived: make(chan struct{}, 1)}, fans: fans{
 			config: c, venue: s.venue, worker: i,
 			random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64())),
 			quota:  int(c.Occupancy * float64(c.Seats) / float64(c.Copies*c.Workers)),

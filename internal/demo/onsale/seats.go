@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+
+	"github.com/brightgate/tutti/internal/base/prefetch"
 )
 
 const (
@@ -86,6 +88,7 @@ func newVenue(c *Config) *venue {
 
 func (v *venue) appendKeys(keys []string, b block) []string {
 	at := (int(b.row)*rowSeats + int(b.first)) * v.keyBytes
+	prefetch.String(v.keys[at : at+int(b.count)*v.keyBytes])
 	for range b.count {
 		keys, at = append(keys, v.keys[at:at+v.keyBytes]), at+v.keyBytes
 	}

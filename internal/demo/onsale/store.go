@@ -56,18 +56,21 @@ type Op struct {
 
 	// Version is set by a Hold or Confirm that is Done. Within a row, versions must only grow.
 	Version uint64
-	// Found is set by a Read that is Done, with an item for each key. It is used until Finish returns.
+	// Found is set by a Read that is Done, with an item for each key. It must stay unchanged until the op is started again.
 	Found []client.Item
 
-	worker *worker
+	inbox  *inbox
 	errand errand
 	due    int64
 	sent   int64
 	call   client.Call
+	// These spare most operations memory elsewhere, which would be cold.
+	usualKeys  [maxParty]string
+	usualValue [32]byte
 }
 
 // Finish reports the outcome, and the reason for a failure. The store must not touch op again.
-func (op *Op) Finish(o Outcome, err error) { op.worker.finish(op, o, err) }
+func (op *Op) Finish(o Outcome, err error) { op.inbox.put(op, o, err) }
 
 // Tutti returns a Config.Connect that reaches a cluster through the Go client.
 func Tutti(o client.Options) func(context.Context) (Store, error) {
@@ -92,11 +95,12 @@ func (t *tutti) Start(ops []*Op) {
 	t.calls = t.calls[:0]
 	for _, op := range ops {
 		if op.call.Done == nil {
-			op.call.Done = op.answered
+			op.call.Done = op.answered()
 		}
 		t.calls = append(t.calls, &op.call)
 		if op.Kind == Read {
 			op.call.Get(op.Keys...)
+			op.Found = op.call.Items
 			continue
 		}
 		t.items = t.items[:0]
@@ -112,18 +116,24 @@ func (t *tutti) Start(ops []*Op) {
 	t.client.Start(t.calls...)
 }
 
-func (op *Op) answered(call *client.Call) {
-	op.Version, op.Found = uint64(call.Version), call.Items
-	switch err := call.Err; {
-	case err == nil:
-		op.Finish(Done, nil)
-	case errors.Is(err, client.ErrRefused):
-		op.Finish(Refused, nil)
-	case errors.Is(err, client.ErrNotApplied):
-		op.Finish(NotApplied, err)
-	case errors.Is(err, client.ErrUnknown):
-		op.Finish(Unknown, err)
-	default:
-		op.Finish(Unsettled, err)
+// answered returns the call's Done. For a read that touches nothing of the op, which is in another core's cache.
+func (op *Op) answered() func(*client.Call) {
+	inbox := op.inbox
+	return func(call *client.Call) {
+		if call.Version != 0 {
+			op.Version = uint64(call.Version)
+		}
+		switch err := call.Err; {
+		case err == nil:
+			inbox.put(op, Done, nil)
+		case errors.Is(err, client.ErrRefused):
+			inbox.put(op, Refused, nil)
+		case errors.Is(err, client.ErrNotApplied):
+			inbox.put(op, NotApplied, err)
+		case errors.Is(err, client.ErrUnknown):
+			inbox.put(op, Unknown, err)
+		default:
+			inbox.put(op, Unsettled, err)
+		}
 	}
 }

@@ -8,27 +8,30 @@ import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 )
 
-// burst is how many requests are made under one hold of the lock.
-const burst = 128
+// burst is how many requests are made, or answers checked, together. Their memory is fetched at once, and fits the nearest caches.
+const burst = 32
 
-// worker is one generator, with its own connections.
+// worker is one generator, with its own connections. All but inbox and tally belongs to its goroutine.
 type worker struct {
 	sale  *sale
 	store Store
-	// room is signalled when a request ends, if the worker is waiting for that.
-	room chan struct{}
-	ops  []*Op // about to be started
+	ops   []*Op // about to be started
+	// taken came from the inbox, and the first checked of them have been dealt with.
+	taken   []answer
+	checked int
 
-	mu       sync.Mutex
 	fans     fans
 	spare    []*Op
-	underWay int
-	waiting  bool
+	underWay int // until their answers have been checked
 	mix      int // writes are owed when this reaches Reads+Writes
 	seen     []sighting
-	tally    tally
 	audit    auditor
 	recorder *recorder
+
+	mu    sync.Mutex
+	tally tally
+
+	inbox *inbox
 }
 
 // openLoop sends each tick's requests when it falls due, or as soon after as it can. Their
@@ -54,7 +57,9 @@ func (w *worker) openLoop(ctx context.Context, first int64) error {
 				w.compose(n, due)
 				owed -= float64(n)
 			}
-			w.start() // only now, so that all the tick's requests for a node share a packet
+			w.start()       // only now, so that all the tick's requests for a node share a packet
+			for w.check() { // afterwards, so that it adds nothing to their waits
+			}
 		}
 	}
 }
@@ -75,16 +80,14 @@ func (w *worker) closedLoop(ctx context.Context, concurrency int) {
 // await returns how many more requests fit under a limit, once some do or the context has ended.
 func (w *worker) await(ctx context.Context, limit int) int {
 	for ctx.Err() == nil {
-		w.mu.Lock()
-		room := limit - w.underWay
-		w.waiting = room <= 0
-		w.mu.Unlock()
-		if room > 0 {
-			return room
+		if w.underWay < limit {
+			return limit - w.underWay
 		}
-		select {
-		case <-w.room:
-		case <-ctx.Done():
+		if !w.check() {
+			select {
+			case <-w.inbox.arrived:
+			case <-ctx.Done():
+			}
 		}
 	}
 	return 0
@@ -108,15 +111,12 @@ func (w *worker) finished(ctx context.Context, now int64) bool {
 // compose makes the sale's next n requests, for start to send.
 func (w *worker) compose(n int, due int64) {
 	c := &w.sale.config
-	w.mu.Lock()
-	now := w.sale.now()
-	second := w.tally.at(due)
-	second.Lag.add(now-due, n)
+	now, first, dropped := w.sale.now(), len(w.ops), int64(0)
 	w.settle(now)
 	prefetchOps(w.spare[max(len(w.spare)-n, 0):])
 	for range n {
 		if c.Concurrency == 0 && w.underWay >= maxUnderWay/c.Workers {
-			second.Dropped++
+			dropped++
 		} else if w.mix += c.Writes; w.mix >= c.Reads+c.Writes {
 			w.mix -= c.Reads + c.Writes
 			kind, claim := w.fans.nextWrite(now)
@@ -125,17 +125,33 @@ func (w *worker) compose(n int, due int64) {
 			w.prepare(Read, errand{browsing, claim{block: w.sale.venue.pick(w.fans.random)}}, due, now)
 		}
 	}
-	w.mu.Unlock()
+	w.announce(w.ops[first:])
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	second := w.tally.at(due)
+	second.Lag.add(now-due, n)
+	second.Dropped += dropped
 }
 
-// prefetchOps overlaps the waits for operations that finished on another core.
+// announce tells the checker of the writes, before they can take effect.
+func (w *worker) announce(ops []*Op) {
+	for _, op := range ops {
+		if op.Kind != Read {
+			w.sale.checker.prefetchTenures(op.errand.block.row, op.Kind)
+		}
+	}
+	for _, op := range ops {
+		if op.Kind != Read {
+			w.note(&event{kind: op.Kind, block: op.errand.block, id: op.errand.id, sent: op.sent})
+		}
+	}
+}
+
+// prefetchOps overlaps the waits for operations that were last used long ago, or on another core.
 func prefetchOps(ops []*Op) {
 	for _, op := range ops {
 		prefetch.Value(op)
-	}
-	for _, op := range ops {
-		prefetch.Slice(op.Keys)
-		prefetch.Slice(op.Found)
 	}
 }
 
@@ -150,10 +166,12 @@ func (w *worker) prepare(kind Kind, why errand, due, now int64) {
 	if last := len(w.spare) - 1; last >= 0 {
 		op, w.spare = w.spare[last], w.spare[:last]
 	} else {
-		op = &Op{worker: w}
+		op = &Op{inbox: w.inbox}
+		op.Keys, op.Value = op.usualKeys[:0], op.usualValue[:0]
 	}
 	op.Kind, op.errand, op.due, op.sent = kind, why, due, now
 	op.Keys = w.sale.venue.appendKeys(op.Keys[:0], why.block)
+	op.Found = op.Found[:0]
 	op.Value, op.Expect, op.TTL, op.Version = op.Value[:0], why.version, 0, 0
 	if kind == Hold {
 		op.TTL = w.sale.config.Hold
@@ -162,7 +180,7 @@ func (w *worker) prepare(kind Kind, why errand, due, now int64) {
 		op.Value = w.sale.venue.appendValue(op.Value, why.id, kind == Confirm)
 	}
 	if kind != Read {
-		w.note(&event{kind: kind, block: why.block, id: why.id, sent: now})
+		w.sale.checker.prefetchRow(why.block.row)
 	}
 	w.underWay++
 	w.ops = append(w.ops, op)
@@ -182,12 +200,41 @@ func (w *worker) note(e *event) {
 	}
 }
 
-func (w *worker) finish(op *Op, outcome Outcome, err error) {
+// check deals with a burst of answers, and reports whether there were any. Each leads to its operation, that to its
+// row, and that to the row's tenures. So each of those steps is taken for all the answers before the next.
+func (w *worker) check() bool {
+	if w.checked == len(w.taken) {
+		w.taken, w.checked = w.inbox.take(w.taken), 0
+	}
+	answers := w.taken[w.checked:min(w.checked+burst, len(w.taken))]
+	w.checked += len(answers)
+	for i := range answers {
+		prefetch.Value(answers[i].op)
+	}
+	for i := range answers {
+		op := answers[i].op
+		w.sale.checker.prefetchRow(op.errand.block.row)
+		prefetch.Slice(op.Found)
+	}
+	for i := range answers {
+		op := answers[i].op
+		w.sale.checker.prefetchTenures(op.errand.block.row, op.Kind)
+		for j := range op.Found {
+			prefetch.Slice(op.Found[j].Value)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for i := range answers {
+		w.finish(&answers[i])
+	}
+	return len(answers) > 0
+}
+
+func (w *worker) finish(a *answer) {
+	op, outcome, err := a.op, a.outcome, a.err
 	why := op.errand
-	e := event{kind: op.Kind, block: why.block, id: why.id, sent: op.sent, outcome: outcome, version: op.Version}
-	e.ended = w.sale.now() // under the lock, so that a worker's record is in order
+	e := event{kind: op.Kind, block: why.block, id: why.id, sent: op.sent, ended: a.ended, outcome: outcome, version: op.Version}
 	if op.Kind != Read {
 		w.note(&e)
 		w.fans.wrote(&e, why.claim)
@@ -212,13 +259,7 @@ func (w *worker) finish(op *Op, outcome Outcome, err error) {
 	if len(w.spare) < keptSpare {
 		w.spare = append(w.spare, op)
 	}
-	if w.underWay--; w.waiting {
-		w.waiting = false
-		select {
-		case w.room <- struct{}{}:
-		default:
-		}
-	}
+	w.underWay--
 }
 
 func (w *worker) parse(op *Op, e *event) bool {

@@ -189,37 +189,44 @@ type sluggish struct{ Store }
 
 func (s sluggish) Start(ops []*Op) { startAfter(5*time.Second, s.Store, ops) }
 
-// stalling blocks the generator itself, once.
+// stalling blocks the generator itself, once. Otherwise it answers at once.
 type stalling struct {
-	Store
+	*fakeStore
 	once sync.Once
 }
 
 func (s *stalling) Start(ops []*Op) {
 	s.once.Do(func() { time.Sleep(300 * time.Millisecond) })
-	s.Store.Start(ops)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, op := range ops {
+		op.Finish(s.run(op), nil)
+	}
 }
 
 func TestOpenLoopCountsFromTheSchedule(t *testing.T) {
 	store := newFakeStore(flawless)
 	store.quiet = true
 	c := smallSale(store)
-	c.Connect = func(context.Context) (Store, error) { return &stalling{Store: store}, nil }
+	c.Connect = func(context.Context) (Store, error) { return &stalling{fakeStore: store}, nil }
 	c.Concurrency, c.Reads, c.Writes, c.Duration, c.AuditWithin = 0, 3000, 1000, 400*time.Millisecond, time.Minute
 	r := run(t, c)
 	s := r.Summary
 	if writes := s.Holds.Count + s.FollowUps.Count + s.Refusals.Count; s.Reads.Count != 1200 || writes != 400 || r.Err() != nil {
 		t.Errorf("%d reads and %d writes: %v", s.Reads.Count, writes, r.Err())
 	}
-	if s.Reads.P50 < 90 || s.Lag.P50 < 90 || s.OutageMs < 300 {
+	if s.Reads.P50 < 90 || s.Lag.P50 < 90 || s.Reads.Max < 300 {
 		t.Errorf("the stall was hidden: %+v", s)
+	}
+	if s.OutageMs > s.Lag.Max/2 {
+		t.Errorf("a lag of %v ms was taken for an outage of %v ms", s.Lag.Max, s.OutageMs)
 	}
 }
 
 func TestOutageSpansFailures(t *testing.T) {
 	var tally tally
 	request := func(row int32, due, ended time.Duration, o Outcome) {
-		tally.count(&event{block: block{row: row}, ended: int64(ended), outcome: o}, int64(due), nil, nil)
+		tally.count(&event{block: block{row: row}, sent: int64(due), ended: int64(ended), outcome: o}, int64(due), nil, nil)
 	}
 	request(1, 0, time.Second, Unknown)
 	request(2, 0, time.Second, NotApplied)
@@ -228,6 +235,27 @@ func TestOutageSpansFailures(t *testing.T) {
 	request(2, 9*time.Second, 10*time.Second, Done)
 	if a, b := tally.seconds.at(2).Outage, tally.seconds.at(9).Outage; a != 3*time.Second || b != time.Second {
 		t.Errorf("outages of %v and %v", a, b)
+	}
+}
+
+func TestLagIsNoOutage(t *testing.T) {
+	const ms = int64(time.Millisecond)
+	for name, c := range map[string]struct{ due, sent, ended, outage int64 }{
+		"answered before the stall":     {900, 900, 950, 50},
+		"sent late":                     {1000, 2000, 2003, 3},
+		"its answer lay unread":         {995, 995, 2010, 15},
+		"seen as the stall was noticed": {995, 995, 1999, 5},
+		"unanswered before the stall":   {200, 200, 2010, 810},
+		"unanswered long after it":      {995, 995, 2995, 2000},
+	} {
+		var tally tally
+		tally.ran(1000*ms, 2000*ms)
+		tally.ran(2020*ms, 2040*ms)
+		tally.count(&event{sent: c.sent * ms, ended: c.ended * ms}, c.due*ms, nil, nil)
+		s := tally.at(c.due * ms).summarize(time.Second)
+		if s.OutageMs != float64(c.outage) || s.Reads.Max != float64(c.ended-c.due) {
+			t.Errorf("%s: an outage of %v ms, and a wait of %v ms", name, s.OutageMs, s.Reads.Max)
+		}
 	}
 }
 

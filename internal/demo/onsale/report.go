@@ -136,7 +136,7 @@ func (s Summary) print(w io.Writer) {
 		}
 	}
 	table.Flush()
-	fmt.Fprintf(w, "  longest outage of any slot: %.1f ms\n", s.OutageMs)
+	fmt.Fprintf(w, "  longest outage of any slot: %.1f ms, apart from the generator's own lag of up to %.1f ms\n", s.OutageMs, s.Lag.Max)
 	if s.Dropped > 0 {
 		fmt.Fprintf(w, "  never sent, because too many requests were waiting: %d\n", s.Dropped)
 	}

@@ -23,8 +23,8 @@ type Second struct {
 	Lag Histogram `json:"lag"`
 	// Dropped requests were never sent, because too many were under way.
 	Dropped int64 `json:"dropped,omitempty"`
-	// Outage is the longest that a row went unanswered, from when one request fell due, through
-	// any that failed, until an answer.
+	// Outage is the longest that a row went unanswered, from when one request was sent, through
+	// any that failed, until an answer. The generator's own lag is no part of it.
 	Outage time.Duration `json:"outage_ns"`
 }
 
@@ -110,10 +110,35 @@ type tally struct {
 	seconds  Timeline
 	failures Failures
 	// failing has the rows whose latest request failed.
-	failing map[int32]outage
+	failing map[int32]span
+	// stall is the latest time in which the worker should have run, and did not.
+	stall span
 }
 
-type outage struct{ from, to int64 }
+type span struct{ from, to int64 }
+
+// shortestStall is above the usual jitter of a schedule.
+const shortestStall = 10 * time.Millisecond
+
+// ran notes that the worker is running now, and should have been since another time.
+func (t *tally) ran(since, now int64) {
+	// A short stall does not displace a long one that still matters. Nor are they joined, or many could hide a real outage.
+	if length := now - since; length >= int64(shortestStall) && (length > t.stall.to-t.stall.from || !t.recovering(now)) {
+		t.stall = span{since, now}
+	}
+}
+
+// recovering reports whether a time is so soon after the stall that answers from during it may still be unread.
+func (t *tally) recovering(at int64) bool { return at-t.stall.to < (t.stall.to-t.stall.from)/2 }
+
+// stalledFor returns how much of a wait the generator may have caused. An answer that is seen just after a stall may
+// have lain unread throughout. One that comes well after it was late all along, so the stall excuses nothing.
+func (t *tally) stalledFor(wait span) int64 {
+	if s := t.stall; t.recovering(wait.to) {
+		return max(min(wait.to, s.to)-max(wait.from, s.from), 0)
+	}
+	return 0
+}
 
 func (t *tally) at(due int64) *Second { return t.seconds.at(due / 1e9) }
 
@@ -144,13 +169,14 @@ func (t *tally) count(e *event, due int64, err error, bystanders []bool) {
 	if err != nil {
 		t.failures.add(err.Error(), 1)
 	}
-	s.Outage = max(s.Outage, time.Duration(e.ended-t.unansweredSince(e, due)))
+	unanswered := span{t.unansweredSince(e, due), e.ended}
+	s.Outage = max(s.Outage, time.Duration(unanswered.to-unanswered.from-t.stalledFor(unanswered)))
 }
 
 // unansweredSince joins a request to the failures just before it on its row. After a longer gap
 // it does not: nobody knows whether the row was unavailable while nobody asked.
 func (t *tally) unansweredSince(e *event, due int64) int64 {
-	from := due
+	from := e.sent
 	if len(t.failing) > 0 {
 		if before, ok := t.failing[e.block.row]; ok && due <= before.to+int64(2*think) {
 			from = min(from, before.from)
@@ -159,9 +185,9 @@ func (t *tally) unansweredSince(e *event, due int64) int64 {
 	}
 	if e.outcome != Done && e.outcome != Refused {
 		if t.failing == nil {
-			t.failing = map[int32]outage{}
+			t.failing = map[int32]span{}
 		}
-		t.failing[e.block.row] = outage{from, e.ended}
+		t.failing[e.block.row] = span{from, e.ended}
 	}
 	return from
 }

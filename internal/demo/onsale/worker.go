@@ -11,7 +11,7 @@ import (
 // burst is how many requests are made, or answers checked, together. Their memory is fetched at once, and fits the nearest caches.
 const burst = 32
 
-// worker is one generator, with its own connections. All but inbox and tally belongs to its goroutine.
+// worker is one generator, with its own connections. All but inbox and the tally's figures belongs to its goroutine.
 type worker struct {
 	sale  *sale
 	store Store
@@ -19,6 +19,8 @@ type worker struct {
 	// taken came from the inbox, and the first checked of them have been dealt with.
 	taken   []answer
 	checked int
+	// runsBy is when the worker will next run, unless it is stalled. It is zero outside an open loop, where nothing tells.
+	runsBy int64
 
 	fans     fans
 	spare    []*Op
@@ -44,11 +46,14 @@ func (w *worker) openLoop(ctx context.Context, first int64) error {
 	}
 	defer ticker.stop()
 	perTick, owed := float64(c.Reads+c.Writes)*c.Tick.Seconds()/float64(c.Workers), 0.0
+	w.runsBy = first
+	defer func() { w.runsBy = 0 }()
 	for due := first; ; {
 		if err := ticker.wait(); err != nil {
 			return err
 		}
 		for now := w.sale.now(); due <= now; due += int64(c.Tick) {
+			w.running(due + int64(c.Tick))
 			if w.finished(ctx, due) {
 				return nil
 			}
@@ -62,6 +67,14 @@ func (w *worker) openLoop(ctx context.Context, first int64) error {
 			}
 		}
 	}
+}
+
+// running notes that the worker is at work, and will be again by some time. Only a gap is a stall: a worker that
+// is behind but busy still sees its answers as they come.
+func (w *worker) running(next int64) {
+	now := w.sale.now()
+	w.tally.ran(w.runsBy, now)
+	w.runsBy = max(now, next)
 }
 
 // closedLoop keeps a number of requests under way.
@@ -205,6 +218,9 @@ func (w *worker) note(e *event) {
 func (w *worker) check() bool {
 	if w.checked == len(w.taken) {
 		w.taken, w.checked = w.inbox.take(w.taken), 0
+	}
+	if w.runsBy != 0 {
+		w.running(w.runsBy)
 	}
 	answers := w.taken[w.checked:min(w.checked+burst, len(w.taken))]
 	w.checked += len(answers)

@@ -192,7 +192,7 @@ func concernsOneNode(args []string) bool {
 func (c *Call) describe(k kind, write bool, name string) {
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
 	c.request, c.Items, c.relay = c.request[:0], c.Items[:0], Relay{}
-	prefetch.Next(c.request, 256)
+	prefetch.Next(c.request, usualBytes)
 	addArg(c, name)
 }
 

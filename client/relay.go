@@ -69,18 +69,6 @@ func (c *Call) withdrawn(now instant, client *Client) bool {
 	return c.write && c.relay.Sender != nil && !c.relay.Sender.Waiting(client.born.Add(now))
 }
 
-// prefetchSender tells the sender of a call shortly after calls[i] that its turn is coming. Telling
-// all at once would load more than the processor's caches hold.
-func prefetchSender(calls []*Call, i int) {
-	const ahead = 3
-	if i+ahead >= len(calls) {
-		return
-	}
-	if call := calls[i+ahead]; call != nil && call.relay.Sender != nil {
-		call.relay.Sender.Prefetch()
-	}
-}
-
 // splitReplies fills Replies. It returns an error that stands for the whole call if the node refused
 // the request as such, or turned down the first command and every write for a reason that may pass.
 func (c *Call) splitReplies(reply []byte) (ServerError, bool) {

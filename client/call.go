@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,50 +29,52 @@ type Item struct {
 // runs, the call belongs to the client. A call that is used again allocates nothing, and
 // overwrites its earlier results. The methods copy their arguments.
 type Call struct {
-	// Done runs on one of the client's goroutines, and holds up other replies meanwhile. It
-	// may start calls, but must neither wait for one nor close the client.
-	Done func(*Call)
 	// Timeout replaces Options.Timeout unless it is zero.
 	Timeout time.Duration
 
-	// Err is nil or wraps an Outcome. The other results are valid only if it is nil.
-	Err     error
-	Items   []Item  // of Get
-	Version Version // of CompareAndSet
-	Reply   any     // of Do
+	Reply any // of Do
 	// Replies has one for each command of a Relay, as it was encoded. They last until Done returns.
 	Replies [][]byte
 	// Cost is the time that nodes have said they spent on a costly Relay. It is valid whatever Err is.
 	Cost time.Duration
+	// Err is nil or wraps an Outcome. The other results are valid only if it is nil.
+	Err     error
+	Items   []Item  // of Get
+	Version Version // of CompareAndSet
 
-	kind    kind
-	write   bool
+	// Done runs on one of the client's goroutines, and holds up other replies meanwhile. It
+	// may start calls, but must neither wait for one nor close the client.
+	Done func(*Call)
+
+	// The order of the fields keeps what one goroutine needs in few cache lines: see prefetch.go.
+	values    []byte // backs the values of Items
+	request   []byte // the arguments, encoded, without the array's header
+	argc      int
+	kind      kind
+	write     bool
+	cancelled atomic.Bool
+	attempt
+
 	slot    int
-	argc    int
-	request []byte // the arguments, encoded, without the array's header
-	values  []byte // backs the values of Items
 	invalid error
 	pinned  *node // the only node that may be asked, if any
-	relay   Relay
-
-	attempt
-	cancelled atomic.Bool
+	relay   Relay // zero for other kinds
 }
 
 // attempt is how far a call has got. At any moment a call is in one queue, or in the hands of
 // the one goroutine that took it out.
 type attempt struct {
 	deadline instant
-	route    route   // of the slot when the call was last dispatched
 	queued   instant // on a connection, most recently
 	sent     instant // a write, most recently
 	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
 	late     uint8 // refusals so slow that it may have missed startBy
-	obstacle error // why the last attempt failed
 	// downAt is its route when its last refusal was for want of a majority, and otherwise zero.
-	downAt route
+	downAt   route
+	route    route // of the slot when the call was last dispatched
+	obstacle error // why the last attempt failed
 }
 
 // window is how long a node has to start the write.
@@ -93,12 +96,13 @@ var errNoKeys = errors.New("a call needs a command and at least one key")
 // Get makes c a read of keys of one slot, like [Client.MGet].
 func (c *Call) Get(keys ...string) {
 	c.describe(kindGet, false, "CAS.GET")
-	if cap(c.Items) < len(keys) {
-		c.Items = make([]Item, 0, len(keys))
-	}
-	for _, key := range keys {
+	c.Items = slices.Grow(c.Items, len(keys))[:len(keys)]
+	prefetch.Slice(c.Items)
+	for i, key := range keys {
 		c.addKey(key)
-		c.Items = append(c.Items, Item{Key: key})
+		// A whole Item would be copied through the stack, which waits for every earlier store to reach the cache.
+		item := &c.Items[i]
+		item.Key, item.Value, item.Version = key, nil, 0
 	}
 }
 
@@ -190,8 +194,11 @@ func concernsOneNode(args []string) bool {
 }
 
 func (c *Call) describe(k kind, write bool, name string) {
+	if c.kind == kindRelay {
+		c.relay = Relay{}
+	}
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
-	c.request, c.Items, c.relay = c.request[:0], c.Items[:0], Relay{}
+	c.request, c.Items = c.request[:0], c.Items[:0]
 	prefetch.Next(c.request, usualBytes)
 	addArg(c, name)
 }
@@ -262,8 +269,13 @@ func (c *Call) decodeItems(r *parser) {
 	r.rest = c.values
 	r.array(len(c.Items))
 	for i := range c.Items {
+		item := &c.Items[i]
+		if r.absentKey() {
+			item.Value, item.Version = nil, 0
+			continue
+		}
 		r.array(2)
-		c.Items[i].Value = r.bulk()
-		c.Items[i].Version = Version(r.number(':'))
+		item.Value = r.bulk()
+		item.Version = Version(r.number(':'))
 	}
 }

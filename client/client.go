@@ -237,6 +237,9 @@ func (c *Client) Start(calls ...*Call) {
 	b := batch{client: c, now: now}
 	for _, call := range calls {
 		call.begin(now + cmp.Or(call.Timeout, c.options.Timeout))
+		c.prefetchRoute(call)
+	}
+	for _, call := range calls {
 		b.dispatch(call)
 	}
 	b.flush()

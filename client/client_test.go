@@ -107,7 +107,8 @@ func TestOneNodesAnswerNeverPassesForTheClusters(t *testing.T) {
 }
 
 func TestRepliesSplitAnywhere(t *testing.T) {
-	want := []string{"*2\r\n$4\r\na\r\nb\r\n:-12\r\n", "-ERR no\r\n", "$-1\r\n", "*0\r\n", "$0\r\n\r\n", "+\r\n"}
+	want := []string{"*2\r\n$4\r\na\r\nb\r\n:-12\r\n", "-ERR no\r\n", "$-1\r\n", "*0\r\n", "$0\r\n\r\n",
+		"*2\r\n*2\r\n$-1\r\n:0\r\n*2\r\n$-1\r\n:07\r\n", "+\r\n"}
 	r := replyReader{from: iotest.OneByteReader(strings.NewReader(strings.Join(want, "") + "HTTP"))}
 	var got []string
 	for err := error(nil); !errors.Is(err, errMalformed); {

@@ -5,8 +5,8 @@ import "github.com/brightgate/tutti/internal/base/prefetch"
 // A call passes from its caller's core to the writer's and the reader's, and each would wait for its memory. So a loop over
 // calls has that loaded a few turns ahead. Loading it for all at once would take more than the nearest caches hold.
 
-// lookAhead is how many turns before its use memory is asked for.
-const lookAhead = 4
+// Memory is asked for this many turns before its use. A turn that finishes a call takes far longer than the others.
+const shortTurns, longTurns = 16, 4
 
 // upcoming returns the calls that come within some distance as a loop reaches calls[i].
 func upcoming(calls []*Call, i, distance int) []*Call {
@@ -16,27 +16,36 @@ func upcoming(calls []*Call, i, distance int) []*Call {
 	return calls[min(i+distance, len(calls)):min(i+distance+1, len(calls))]
 }
 
-// prefetchAttempt is for a loop that uses only the calls themselves.
-func prefetchAttempt(calls []*Call, i int) {
-	for _, call := range upcoming(calls, i, 2*lookAhead) {
-		if call != nil {
-			prefetch.Value(call)
+// prefetchRequest is for a loop that sends calls.
+func prefetchRequest(calls []*Call, i int) {
+	for _, call := range upcoming(calls, i, 2*shortTurns) {
+		if call != nil { // Without this the compiler would check by reading the call, and so wait for it.
+			prefetch.Range(&call.request, &call.deadline)
+		}
+	}
+	for _, call := range upcoming(calls, i, shortTurns) {
+		prefetch.Slice(call.request)
+		if call.write {
+			prefetch.Range(&call.sent, &call.downAt)
+		}
+		if call.kind == kindRelay {
+			prefetch.Slice(call.relay.Encoded[:min(len(call.relay.Encoded), usualBytes)])
 		}
 	}
 }
 
-// prefetchRequest is for a loop that sends calls.
-func prefetchRequest(calls []*Call, i int) {
-	prefetchAttempt(calls, i)
-	for _, call := range upcoming(calls, i, lookAhead) {
-		prefetch.Slice(call.request)
-		prefetch.Slice(call.relay.Encoded[:min(len(call.relay.Encoded), usualBytes)])
+// prefetchAnswered is for a loop that matches calls with their replies.
+func prefetchAnswered(calls []*Call, i int) {
+	for _, call := range upcoming(calls, i, shortTurns) {
+		if call != nil {
+			prefetch.Range(&call.Err, &call.queued)
+		}
 	}
 }
 
 // prefetchResults is for a loop that finishes calls.
 func prefetchResults(calls []*Call, i int) {
-	for _, call := range upcoming(calls, i, lookAhead) {
+	for _, call := range upcoming(calls, i, longTurns) {
 		if call == nil || call == clockProbe {
 			continue
 		}
@@ -44,11 +53,18 @@ func prefetchResults(calls []*Call, i int) {
 		if call.kind == kindGet {
 			prefetch.Slice(call.Items)
 			prefetch.Next(call.values[:0], usualBytes)
-		} else if call.relay.Sender != nil {
+		} else if call.kind == kindRelay && call.relay.Sender != nil {
 			call.relay.Sender.Prefetch()
 		}
 	}
 }
 
 // usualBytes covers most requests, and the values of most replies.
-const usualBytes = 256
+const usualBytes = 192
+
+func (c *Client) prefetchRoute(call *Call) {
+	if call.invalid == nil {
+		table := *c.routes.Load()
+		prefetch.Value(&table[table.ensemble(call.slot)])
+	}
+}

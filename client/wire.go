@@ -30,6 +30,9 @@ func appendBulk[S string | []byte](b []byte, s S) []byte {
 }
 
 func appendBulkNumber(b []byte, n int64) []byte {
+	if uint64(n) < 10 {
+		return append(b, '$', '1', '\r', '\n', byte('0'+n), '\r', '\n')
+	}
 	var digits [20]byte
 	return appendBulk(b, strconv.AppendInt(digits[:0], n, 10))
 }
@@ -121,6 +124,16 @@ func (p *parser) null() bool {
 	return bytes.HasPrefix(p.rest, []byte("$-1")) || bytes.HasPrefix(p.rest, []byte("*-1"))
 }
 
+// absentKey passes over what CAS.GET says of a key that is absent, if that comes next. It is most of what a sale reads.
+func (p *parser) absentKey() bool {
+	const text = "*2\r\n$-1\r\n:0\r\n"
+	if len(p.rest) < len(text) || string(p.rest[:len(text)]) != text {
+		return false
+	}
+	p.rest = p.rest[len(text):]
+	return true
+}
+
 // skip passes over one value of any type.
 func (p *parser) skip(depth int) {
 	switch mark := p.peek(); {
@@ -130,7 +143,9 @@ func (p *parser) skip(depth int) {
 		p.number(':')
 	case (mark == '*' || mark == '~') && depth < maxReplyDepth:
 		for n := p.number(mark); n > 0 && !p.bad; n-- {
-			p.skip(depth + 1)
+			if !p.absentKey() {
+				p.skip(depth + 1)
+			}
 		}
 	case mark == '%' && depth < maxReplyDepth:
 		for n := 2 * p.number('%'); n > 0 && !p.bad; n-- {

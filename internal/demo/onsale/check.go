@@ -108,6 +108,9 @@ func (c *checker) prefetchTenures(row int32, kind Kind) {
 	if kind == Hold {
 		prefetch.Next(r.asking[:0], len(r.asking)+1)
 		prefetch.Next(r.standing, 1)
+	} else if kind == Release {
+		prefetch.Next(r.over[:0], 1)
+		prefetch.Next(r.over, 1)
 	}
 }
 

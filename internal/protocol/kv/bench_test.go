@@ -103,3 +103,41 @@ func BenchmarkPauses(b *testing.B) {
 	b.ReportMetric((liveHeap()-empty)/1024, "KiB-for-last-100")
 	runtime.KeepAlive(&t)
 }
+
+// BenchmarkLoadInOrder fills tables in the order of their hashes, as a start does, which crowds one page after another.
+func BenchmarkLoadInOrder(b *testing.B) {
+	for _, keys := range []int{220, 3000, 1_000_000} {
+		b.Run(strconv.Itoa(keys), func(b *testing.B) {
+			var buf [100]byte
+			var source Table
+			for n := range keys {
+				source.Apply(seat(&buf, n))
+			}
+			for b.Loop() {
+				var t Table
+				for e := range source.In(Bucket{}) {
+					t.Apply(e)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keys), "ns/key")
+		})
+	}
+}
+
+// BenchmarkLoneExpiry ends one key at a time in a table where all have timers, so that each costs the search of a page.
+func BenchmarkLoneExpiry(b *testing.B) {
+	var buf [100]byte
+	var t Table
+	const keys = 3000
+	for n := range keys {
+		t.Apply(seat(&buf, 4*n))
+	}
+	for n := 0; b.Loop(); n++ {
+		first := seat(&buf, 4*n)
+		for now, cursor := (Times{Elapsed: first.Expiry.Due().Elapsed}), -1; cursor != 0; {
+			cursor = t.Expired(now, max(cursor, 0), func(Entry) {})
+		}
+		t.Apply(Entry{Key: first.Key})
+		t.Apply(seat(&buf, 4*(n+keys)))
+	}
+}

@@ -105,11 +105,16 @@ func (x *index) home(t tag) int {
 
 // search returns where the slots of a tag begin, or would. The tag must be in the bucket.
 func (x *index) search(t tag) int {
-	i := x.home(t)
-	for x.slots[i] < t.slot() {
-		i++
+	const nearSlots = 16
+	home := x.home(t)
+	for i := home; i < home+nearSlots; i++ {
+		if x.slots[i] >= t.slot() {
+			return i
+		}
 	}
-	return i
+	// Keys that come in the order of their tags make long runs. Nothing after a gap is before t, so gaps do not mislead a bisection.
+	i, _ := slices.BinarySearch(x.slots[home:], t.slot())
+	return home + i
 }
 
 // holds reports whether slot i is that of a key with the given tag.

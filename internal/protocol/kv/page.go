@@ -50,12 +50,19 @@ func (p *page) entry(s slot) Entry {
 	return p.large[s.place()].Entry
 }
 
-// key is cheaper than entry.
+// key and timer are cheaper than entry.
 func (p *page) key(s slot) []byte {
 	if s.isRecord() {
 		return p.record(s).key()
 	}
 	return p.large[s.place()].Key
+}
+
+func (p *page) timer(s slot) Timer {
+	if s.isRecord() {
+		return p.record(s).timer()
+	}
+	return p.large[s.place()].Expiry
 }
 
 // digestOf returns the digest of the entries of some slots.
@@ -175,8 +182,11 @@ func (p *page) tidy() {
 	}
 }
 
-// roomFor returns new memory for records. The spare third is the price of copying each byte about three times before it dies.
-func roomFor(live, more int) []byte { return slices.Grow([]byte(nil), live+live/3+more) }
+// roomFor returns new memory for records. The spare third is the price of copying each byte about three
+// times before it dies, and a few records more keep a small page from being copied at every write.
+func roomFor(live, more int) []byte {
+	return slices.Grow([]byte(nil), live+live/3+max(more, 4*usualRecord))
+}
 
 // compact moves the live records to new memory, with room for more.
 func (p *page) compact(more int) {
@@ -235,15 +245,15 @@ func gather(depth Depth, digest Digest, portions ...portion) page {
 
 // expired is Table.Expired for one page. It returns how many entries it read.
 func (p *page) expired(now Times, visit func(Entry)) (read int) {
-	p.soonest = NoExpiry
+	soonest := NoExpiry
 	for s := range p.visit(p.slots, timedFlag) {
 		read++
-		e := p.entry(s)
-		if due := e.Expiry.Due(); now.Reaches(due) {
-			visit(e)
+		if due := p.timer(s).Due(); now.Reaches(due) {
+			visit(p.entry(s))
 		} else {
-			p.soonest = Earliest(p.soonest, due)
+			soonest = Earliest(soonest, due)
 		}
 	}
+	p.soonest = soonest
 	return read
 }

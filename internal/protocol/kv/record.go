@@ -69,10 +69,15 @@ func (r record) number(at, width int) uint64 {
 	return binary.LittleEndian.Uint64(r[at:]) & (1<<uint(8*width) - 1)
 }
 
+func (r record) timer() Timer {
+	h := r.head()
+	folded := r.number(numbersAt+h.versionWidth(), h.timerWidth())
+	return Timer(folded>>1) ^ -Timer(folded&1)
+}
+
 func (r record) entry() Entry {
 	h := r.head()
 	valueAt, end := h.valueAt(), h.end()
-	folded := r.number(numbersAt+h.versionWidth(), h.timerWidth())
 	return Entry{Key: r[h.keyAt():valueAt:valueAt], Value: r[valueAt:end:end],
-		Version: Seq(r.number(numbersAt, h.versionWidth())), Expiry: Timer(folded>>1) ^ -Timer(folded&1)}
+		Version: Seq(r.number(numbersAt, h.versionWidth())), Expiry: r.timer()}
 }

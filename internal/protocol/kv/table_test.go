@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -204,6 +205,43 @@ func TestALargeTableGrowsAndEmpties(t *testing.T) {
 	}
 	a.check(t)
 	a.checkBuckets(t, 1)
+}
+
+// A start loads keys in the order of their hashes, and a client may delete them as it scans. Both crowd the slots.
+func TestKeysMayComeAndGoInTheOrderOfTheirHashes(t *testing.T) {
+	const keys = 5000
+	order := make([]int, keys)
+	for n := range order {
+		order[n] = n
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(testHasher.Hash(keyOf(a)), testHasher.Hash(keyOf(b))) })
+	for range 2 {
+		m := newModel()
+		for i, n := range slices.Concat(order, order) {
+			if i < keys {
+				m.set(n, 10, 0)
+			} else {
+				m.delete(keyOf(n))
+			}
+			if i%900 == 200 {
+				m.check(t)
+				m.checkBuckets(t, n)
+			}
+		}
+		slices.Reverse(order)
+	}
+}
+
+func TestARecordKeepsAnyEntryWithinItsOwnBytes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keyBytes := rapid.IntRange(0, largeBytes).Draw(t, "key")
+		e := Entry{Key: bytes.Repeat([]byte("k"), keyBytes), Value: bytes.Repeat([]byte("v"), rapid.IntRange(0, largeBytes-keyBytes).Draw(t, "value")),
+			Version: Seq(rapid.Uint64().Draw(t, "version")), Expiry: Timer(rapid.Int64().Draw(t, "timer"))}
+		r := make(record, recordSize(&e))
+		if r.write(&e); !same(r.entry(), e) || r.size() != len(r) {
+			t.Fatalf("%d bytes say %+v, and that they are %d", len(r), r.entry(), r.size())
+		}
+	})
 }
 
 func FuzzReadEntry(f *testing.F) {

@@ -141,6 +141,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	go collectEarly(s.ctx)
+	go gatherHugePages(s.ctx)
 	s.guesses = auth.NewGuessLimiter(cfg.Log)
 	if err := s.shareDescriptors(); err != nil {
 		return err

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package memory
+
+// GatherHugePages does nothing here.
+func GatherHugePages(uintptr) {}

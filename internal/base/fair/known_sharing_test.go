@@ -25,26 +25,10 @@ func TestKnownS4GreedOverManyConnectionsMakesAnotherProgramPay(t *testing.T) {
 }
 
 func TestKnownS9ALongPipelineAtAFloodsAddressWaitsAsTheFloodDoes(t *testing.T) {
-	const crowd, usual = 1000, 10_000
-	l := NewLedger()
-	r, busy := l.NewRota(), l.Open(ann, nil)
-	r.free = 0
-	for turn := range 3 * crowd {
-		if turn >= crowd {
-			r.passOn()
-		}
-		r.join(busy.client, usual)
-	}
-	admitted := r.join(l.Open(ann, nil).client, 2*usual)
-	for range crowd / 2 {
-		r.passOn()
-		r.join(busy.client, usual)
-	}
+	const crowd = 1000
 	var failure error
-	select {
-	case <-admitted:
-	default:
-		failure = fmt.Errorf("it is still waiting after %d of the flood's turns", crowd/2)
+	if rounds := roundsUntilTurn(crowd, ann, 2*shortRound); rounds > crowd/2 {
+		failure = fmt.Errorf("it waited for %d of the flood's turns", rounds)
 	}
 	knownbug.Expect(t, "S9", failure)
 }

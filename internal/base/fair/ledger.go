@@ -4,7 +4,8 @@
 // A client is an address and a password. It has an Account for each of its connections, and the rule
 // is applied again among those, because programs behind one address often share a password.
 //
-// A Pool is something that is held, such as memory. A Queue is something that takes time.
+// A Pool is something that is held, such as memory. A Queue is something that takes time. The Rota shares the
+// processors among all that is too small to go through a Queue.
 package fair
 
 import (

@@ -1,122 +1,206 @@
 package fair
 
 import (
-	"container/heap"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Rota keeps a crowd of busy connections out of Go's run queue, where heartbeats would wait behind them.
-// It is for ordinary work, so it refuses nothing, and while that queue is short it does next to nothing.
+// Rota shares the processors among ordinary work: first by user, then by address, then by connection. It refuses
+// nothing, and leaves no processor idle while anybody waits.
 //
-// Otherwise it lets connections go on a few at a time. Clients take turns. Within a client, each connection
-// gets an equal share of size, so small work goes soon and large work is not passed over for long.
+// Work is done in rounds, and a round ends when Go has looked for new input. A connection is charged for its work
+// afterwards, and once a round's time is spent, it sleeps until its turn in a later one. So a flood stays out of Go's
+// run queue, and heartbeats, peers' messages and modest clients wait for one round of it at most.
 type Rota struct {
-	ledger *Ledger
-	// probing is when the goroutine that is timing the run queue joined it, or zero. These are the ledger's times.
-	probing, nextProbe, crowdedUntil atomic.Int64
+	now        func() time.Duration
+	awaitInput func()
+	processors time.Duration
+	// waiting counts the members that are asleep. It changes with mu held.
+	waiting atomic.Int32
 
-	mu sync.Mutex
-	// free is how many more goroutines may be on their way to a processor.
-	free    int
-	lines   map[*client]*rotaLine
-	inOrder []*rotaLine
+	mu      sync.Mutex
+	root    share
+	users   map[[32]byte]*share
+	clients map[ClientID]*share
+	// left is what remained of the round at asOf. It is negative if the round is overdrawn.
+	left, asOf time.Duration
+	// ending is set while a goroutine waits to begin the next round. That is so whenever a member waits.
+	ending bool
+	// shortUntil is for how long the rounds are short.
+	shortUntil time.Duration
 }
 
 const (
-	// The run queue is timed every probeEvery. If it takes over crowdedAfter, the rota is used for crowdedFor.
-	probeEvery, crowdedAfter, crowdedFor = 5 * time.Millisecond, 10 * time.Millisecond, time.Second
+	// A round has so much time on each processor. Long rounds make large batches, which are cheaper, so they are
+	// short only for shortFor after somebody has been seen who takes less than its share.
+	longRound, shortRound, shortFor = 4 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
+	// longestCharge is the most that one turn costs. A longer time is the fault of a busy machine, or has been paid for in a Queue.
+	longestCharge = time.Millisecond
+	// overdraft is how many more rounds' time may go to members that have had less than others, without their waiting.
+	overdraft = 2
+	// A round also grows by one part in freeShare of the time that passes. Below that load it never has to end, and
+	// background work that keeps Go from looking for input cannot starve the clients.
+	freeShare = 4
 )
-
-// rotaLine is one client's waiters. Each is ranked by what share will be when it has had its size.
-type rotaLine struct {
-	client *client
-	waiters
-	share float64
-}
 
 // NewRota returns a rota that nobody is waiting in.
 func (l *Ledger) NewRota() *Rota {
-	return &Rota{ledger: l, free: runtime.GOMAXPROCS(0), lines: make(map[*client]*rotaLine)}
+	r := &Rota{now: l.Now, awaitInput: thePoller().await, processors: time.Duration(runtime.GOMAXPROCS(0)),
+		users: make(map[[32]byte]*share), clients: make(map[ClientID]*share)}
+	r.left = r.round()
+	return r
 }
 
-// Wait returns when the account may do work of the given size, with how long it had to queue.
-// The account must not be moved meanwhile.
-func (r *Rota) Wait(a *Account, size int) (queued time.Duration) {
-	now := r.ledger.Now()
-	if !r.crowded(now) {
-		if int64(now) < r.nextProbe.Load() || !r.probing.CompareAndSwap(0, int64(now)) {
-			return 0
-		}
-		runtime.Gosched()
-		now = r.ledger.Now()
-		r.crowded(now)
-		r.nextProbe.Store(int64(now + probeEvery))
-		r.probing.Store(0)
-		return 0
-	}
-	if admitted := r.join(a.client, size); admitted != nil {
-		<-admitted
-	}
-	// The place is held for one pass through the run queue. So the rest of the crowd find none, and leave it.
-	runtime.Gosched()
-	r.passOn()
-	queued = r.ledger.Now() - now
-	if queued > crowdedAfter {
-		r.crowdedUntil.Store(int64(now + queued + crowdedFor))
-	}
-	return queued
+// Member is one connection's place in a Rota. Its methods are for one goroutine.
+type Member struct {
+	rota  *Rota
+	id    ClientID
+	share *share
+	// unpaid is its work since its last turn. From Ask until the turn comes, it is the rota's to read.
+	unpaid time.Duration
+	// since is from when its time has yet to be counted, and steps counts the calls of Step since then.
+	since time.Duration
+	steps int
+	turn  chan struct{}
 }
 
-func (r *Rota) crowded(now time.Duration) bool {
-	if int64(now) < r.crowdedUntil.Load() {
-		return true
-	}
-	since := time.Duration(r.probing.Load())
-	if since == 0 || now-since <= crowdedAfter {
-		return false
-	}
-	r.crowdedUntil.Store(int64(now + crowdedFor))
-	return true
-}
-
-// join takes a place and returns nil, or else returns a channel that is closed when it has one.
-func (r *Rota) join(c *client, size int) <-chan struct{} {
+// Join returns a new member, which must Leave.
+func (r *Rota) Join(id ClientID) *Member {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.free > 0 {
-		r.free--
-		return nil
+	if r.users[id.Password] == nil {
+		r.users[id.Password] = newShare(&r.root)
 	}
-	line := r.lines[c]
-	if line == nil {
-		line = &rotaLine{client: c}
-		r.lines[c] = line
-		r.inOrder = append(r.inOrder, line)
+	if r.clients[id] == nil {
+		r.clients[id] = newShare(r.users[id.Password])
 	}
-	w := &waiter{cost: time.Duration(size), rank: line.share + float64(size), admitted: make(chan struct{})}
-	heap.Push(&line.waiters, w)
-	return w.admitted
+	m := &Member{rota: r, id: id, share: newShare(r.clients[id]), since: r.now(), turn: make(chan struct{}, 1)}
+	m.share.member = m
+	for at := m.share.parent; at != nil; at = at.parent {
+		at.members++
+	}
+	return m
 }
 
-func (r *Rota) passOn() {
+// Leave ends the membership.
+func (m *Member) Leave() {
+	r := m.rota
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.inOrder) == 0 {
-		r.free++
-		return
+	for at := m.share.parent; at != nil; at = at.parent {
+		at.members--
 	}
-	line := r.inOrder[0]
-	r.inOrder[0] = nil
-	r.inOrder = r.inOrder[1:]
-	w := heap.Pop(&line.waiters).(*waiter)
-	line.share += float64(w.cost) / float64(line.Len()+1)
-	if line.Len() > 0 {
-		r.inOrder = append(r.inOrder, line)
+	if r.clients[m.id].members == 0 {
+		delete(r.clients, m.id)
+	}
+	if r.users[m.id.Password].members == 0 {
+		delete(r.users, m.id.Password)
+	}
+}
+
+// Start begins to count time as the member's work, and Stop ends that.
+func (m *Member) Start() { m.since = m.rota.now() }
+func (m *Member) Stop()  { m.countTo(m.rota.now()) }
+
+func (m *Member) countTo(now time.Duration) {
+	m.unpaid += now - m.since
+	m.since, m.steps = now, 0
+}
+
+// Charge adds work that cannot be timed.
+func (m *Member) Charge(cost time.Duration) { m.unpaid += cost }
+
+// Step comes before each piece of work, and reports whether the member must Ask first.
+func (m *Member) Step() (spent bool) {
+	const stepsPerReading = 8
+	if m.steps++; m.steps == stepsPerReading {
+		m.countTo(m.rota.now())
+	}
+	return m.unpaid >= shortRound
+}
+
+// Busy reports whether anybody is waiting. A member should then Ask before each batch, however small, since
+// otherwise a crowd of small ones would seldom wait, but for long.
+func (m *Member) Busy() bool { return m.rota.waiting.Load() > 0 }
+
+// Ask pays for what has been charged. It returns zero if the member may go on. Otherwise it returns how many are
+// waiting, the member included, and Await must be the next call.
+func (m *Member) Ask() (waiting int) {
+	r := m.rota
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.grow()
+	m.countTo(r.asOf)
+	m.unpaid = min(m.unpaid, longestCharge)
+	modest, sparing := m.share.arrive(m.unpaid)
+	if sparing {
+		r.shortUntil = r.asOf + shortFor
+	}
+	if r.left > 0 && !m.Busy() || modest && r.left > -overdraft*r.round() {
+		r.admit(m)
 	} else {
-		delete(r.lines, line.client)
+		m.share.line()
+		waiting = int(r.waiting.Add(1))
 	}
-	close(w.admitted)
+	r.endIfDue()
+	return waiting
+}
+
+// Await returns when it is the member's turn.
+func (m *Member) Await() {
+	<-m.turn
+	m.Start()
+}
+
+func (r *Rota) round() time.Duration {
+	if r.asOf < r.shortUntil {
+		return r.processors * shortRound
+	}
+	return r.processors * longRound
+}
+
+func (r *Rota) grow() {
+	most := r.round()
+	if r.ending {
+		most = r.processors * longRound
+	}
+	now := r.now()
+	r.left = min(r.left+min(now-r.asOf, time.Second)*r.processors/freeShare, most)
+	r.asOf = now
+}
+
+func (r *Rota) admit(m *Member) {
+	m.share.admit(m.unpaid)
+	r.left -= m.unpaid
+	m.unpaid = 0
+}
+
+// endIfDue begins to wait for input when half of the round is left. If a processor is idle, that is over before
+// anybody has to sleep.
+func (r *Rota) endIfDue() {
+	if !r.ending && (r.left <= r.round()/2 || r.waiting.Load() > 0) {
+		r.ending = true
+		go func() {
+			r.awaitInput()
+			r.nextRound()
+		}()
+	}
+}
+
+func (r *Rota) nextRound() {
+	// Those who have input go first. Go would run the goroutine that was woken last before them.
+	runtime.Gosched()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.grow()
+	r.left, r.ending = max(r.left, r.round()), false
+	for r.left > 0 && r.waiting.Load() > 0 {
+		m := r.root.first().member
+		r.admit(m)
+		r.waiting.Add(-1)
+		m.turn <- struct{}{}
+	}
+	r.endIfDue()
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 )
 
 // This file says what a server's clients share, and what things cost. Package fair has the rule by
-// which they share it. An ordinary request costs nothing here, so it is never refused, and unless the
-// processors are overloaded it never waits, and changes nothing that other connections touch.
+// which they share it. An ordinary request counts only in the rota, so it is never refused, and unless the
+// processors are overloaded it never waits.
 
 const (
 	// allowance is the memory that a connection may hold without borrowing, for each of four purposes:
@@ -85,6 +86,8 @@ func newResources(c Config) *resources {
 type budget struct {
 	*resources
 	account *fair.Account
+	// member is for the connection's own goroutine only.
+	member *fair.Member
 	// life ends when the connection is evicted, or has ended.
 	life context.Context
 	end  context.CancelFunc
@@ -140,29 +143,53 @@ func (c *conn) paceInput(size int) bool {
 func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duration) bool {
 	// A reply that is sent meanwhile gives the next request more time.
 	for patience := left(); patience > 0 && !c.budget.evicted(); patience = left() {
-		c.waited()
 		began := time.Now()
+		c.budget.member.Stop()
 		entered := c.budget.enterWithin(patience, q, cost)
-		c.heldUntil = time.Now()
-		c.held += c.heldUntil.Sub(began)
+		c.budget.member.Start()
+		c.noteHeld(began)
 		if entered {
+			if cost > turnCost {
+				// A queue lets many go at once, and they would fill Go's run queue.
+				c.budget.member.Charge(min(cost, script.Slice))
+				c.takeTurn(keepBatch)
+			}
 			return true
 		}
 	}
 	return false
 }
 
-// takeTurn comes before work of about so many bytes. It waits only if the process is short of processors.
-func (c *conn) takeTurn(bytes int) {
-	// perTurn is worth about as much as the calls to the kernel.
-	const perTurn = 256
+// perBatch is about what it takes to wake a connection and read its socket, which cannot be told from waiting.
+const perBatch = 5 * time.Microsecond
+
+// A batch is kept together through a wait behind shortLine others, since large batches are cheaper.
+const shortLine, keepBatch = 32, math.MaxInt
+
+// takeTurn pays for the connection's work so far. It waits only if the process is short of processors, and
+// first breaks the batch if more than so many are waiting.
+func (c *conn) takeTurn(breakBeyond int) {
 	if c.visit != nil {
 		return // A stranger can do very little, and keeps a scarce place until it has logged in.
 	}
-	if queued := c.budget.rota.Wait(c.budget.account, perTurn+bytes); queued > 0 {
-		c.held = c.waited() + queued
-		c.heldUntil = time.Now()
+	waiting := c.budget.member.Ask()
+	if waiting == 0 {
+		return
 	}
+	if waiting > breakBeyond {
+		c.breakBatch()
+	}
+	c.executor.releaseHeldBack()
+	began := time.Now()
+	c.budget.member.Await()
+	c.noteHeld(began)
+}
+
+// noteHeld adds to waited the time since a wait began.
+func (c *conn) noteHeld(began time.Time) {
+	before := c.waited()
+	c.heldUntil = time.Now()
+	c.held = before + c.heldUntil.Sub(began)
 }
 
 // countReading adds to waited the time since input was last attended to, if a large request is half read. That takes

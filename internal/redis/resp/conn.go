@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -136,6 +135,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.budget.life, c.budget.end = context.WithCancel(context.Background())
 	c.chargedAs.Address = c.address
 	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
+	c.budget.member = c.budget.rota.Join(c.chargedAs)
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
@@ -210,6 +210,7 @@ func (c *conn) ending() bool {
 func (c *conn) serve() {
 	defer c.budget.account.Close()
 	defer c.budget.end()
+	defer func() { c.budget.member.Leave() }() // A login replaces it.
 	c.setDeadline()
 	if c.visit != nil {
 		c.visit.shakeHands(c)
@@ -217,13 +218,13 @@ func (c *conn) serve() {
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {
-			c.takeTurn(min(len(c.input), busyInput))
+			c.budget.member.Start()
+			c.budget.member.Charge(perBatch)
+			if c.budget.member.Busy() {
+				c.takeTurn(keepBatch)
+			}
 			fatal = c.runBatch()
-		}
-		if c.filled {
-			// There is more, so the next read will not wait. Go would let this client run for 10 ms,
-			// and a few dozen like it would keep heartbeats waiting for as long as a lease.
-			runtime.Gosched()
+			c.budget.member.Stop()
 		}
 	}
 	if c.stream != nil {
@@ -405,7 +406,6 @@ func (c *conn) afterReply() {
 		c.budget.cover(&c.replyLoan, 0)
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()
-		c.takeTurn(batchOutput)
 	}
 }
 
@@ -450,7 +450,9 @@ func (c *conn) breakBatch() {
 // settle waits until everything that this client has asked so far is answered.
 func (c *conn) settle() {
 	c.endBatch()
+	c.budget.member.Stop()
 	c.replies.settle()
+	c.budget.member.Start()
 	c.beginBatch()
 }
 

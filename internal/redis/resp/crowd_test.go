@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,6 +71,30 @@ func TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue(t *testing.T) {
 				t.Fatalf("%d batches went ahead of another goroutine", passed)
 			}
 		}
+	}
+}
+
+// As above, it counts the flood's batches, of which Go would run a hundred between two looks at the sockets.
+func TestAFloodOfOrdinaryRequestsGivesWayToAnotherAddress(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	f := start(t, Config{})
+	var batches atomic.Int64
+	var stop atomic.Bool
+	defer stop.Store(true)
+	for range 10 {
+		socket, _ := net.Pipe()
+		f.admit(fromAddress{&endlessClient{Conn: socket, batch: encode("GET", "a"), batches: &batches, stop: &stop}, 1})
+	}
+	polite := f.dial()
+	passed := make([]int64, 201)
+	for i := range passed {
+		before := batches.Load()
+		polite.script("GET a => nil")
+		passed[i] = batches.Load() - before
+	}
+	slices.Sort(passed)
+	if usual := passed[len(passed)/2]; usual > 20 || batches.Load() < int64(len(passed)) {
+		t.Errorf("%d of the flood's %d batches went ahead of a usual request", usual, batches.Load())
 	}
 }
 

@@ -168,6 +168,9 @@ func (c *conn) handle(p *parsed) {
 
 // answer answers or submits one command: a request, or one of those in a TUTTI.RELAY.
 func (c *conn) answer(args command.Args) {
+	if c.budget.member.Step() {
+		c.takeTurn(shortLine)
+	}
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
 		if invitesResend(err) || err == errCostly {

@@ -100,6 +100,9 @@ func (c *conn) login(user, password string) *wire.Error {
 	}
 	c.chargedAs.Password = sha256.Sum256([]byte(password))
 	c.budget.account.Move(c.chargedAs)
+	former := c.budget.member
+	c.budget.member = c.budget.rota.Join(c.chargedAs)
+	former.Leave()
 	c.setRole(role)
 	return nil
 }

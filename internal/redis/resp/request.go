@@ -443,10 +443,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:
-		kind, err = Other, failures[s.outcome]
-	}
-	if s.outcome == kv.HungUp && s.conn.tunnelled.Load() {
-		err = errTunnelledWrite
+		kind, err = Other, s.conn.failure(s.outcome)
 	}
 	if s.guarded && invitesResend(err) {
 		// As when a watched key has changed, the client must start again from WATCH.
@@ -501,6 +498,14 @@ var failures = [...]*wire.Error{
 	kv.Closed:     errClosed,
 	kv.Renamed:    errRenamed,
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
+}
+
+// failure returns the error for an outcome. It may be called on any goroutine.
+func (c *conn) failure(outcome kv.Outcome) *wire.Error {
+	if outcome == kv.HungUp && c.tunnelled.Load() {
+		return errTunnelledWrite
+	}
+	return failures[outcome]
 }
 
 func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {

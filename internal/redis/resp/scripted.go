@@ -342,9 +342,6 @@ func (s *scripted) compile(source []byte) (*script.Script, *wire.Error) {
 func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 	c := s.conn
 	for first := true; first || s.elapsed() < costlyPatience; first = false {
-		if s.writes && c.tooLate() {
-			return true, failures[kv.Late]
-		}
 		if err := s.run(); err != nil {
 			return true, err
 		}
@@ -431,10 +428,29 @@ func (s *scripted) begin() *wire.Error {
 	return err
 }
 
+// checkCaller refuses a request whose write the backend would refuse for want of a caller. On a hot key there is
+// otherwise no time left for those who are still there. A client may close its side and still read, so one that
+// has not waited is run, in case it changes nothing.
+func (s *scripted) checkCaller() *wire.Error {
+	const worthAsking = 10 * time.Millisecond
+	c := s.conn
+	switch {
+	case !s.writes:
+	case c.tooLate():
+		return failures[kv.Late]
+	case s.turnstile != nil && c.startBy == 0 && c.waited() > worthAsking && c.sender.HungUp():
+		return c.failure(kv.HungUp)
+	}
+	return nil
+}
+
 // run runs the request on a draft, and leaves an attempt that has been paid for.
 func (s *scripted) run() *wire.Error {
-	if err := s.begin(); err != nil {
-		return err
+	// The caller may go during the wait, and if it has gone already, it should not wait.
+	for _, step := range [...]func() *wire.Error{s.checkCaller, s.begin, s.checkCaller} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	c := s.conn
 	a := &attempt{unchecked: s.slot == command.NoSlot, terms: c.terms}

@@ -142,6 +142,34 @@ func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 	c.script(fmt.Sprint("GET k => ", runs+counts[0]+counts[1]))
 }
 
+func TestAScriptIsNotRunIfItsCallerGoesWhileItWaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix, reply string
+		leave         func(*fixture, *conn)
+	}{
+		"a hang-up":  {"", "ERR the write was not run...", func(_ *fixture, c *conn) { c.sender.HungUp = func() bool { return true } }},
+		"a deadline": {"TUTTI.BY abcdef0123456789 2000 ", "TRYAGAIN the request could not start...", func(f *fixture, _ *conn) { f.node.passed.Store(1000) }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{t: t, node: newFakeNode()}
+			f.Server = NewServer(Config{Backend: f.node})
+			defer f.Shutdown(t.Context())
+			f.node.afterRead = func() { t.Errorf("after %s, the script has read a key", name) }
+			turn, rival := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
+			turn.TryEnter(rival, turnCost)
+			client := f.dialFrom(1)
+			defer client.Close()
+			client.send(c.prefix + "EVAL return(1) 1 a")
+			time.Sleep(costlyPatience / 2)
+			for served := range f.conns {
+				c.leave(f, served)
+			}
+			turn.Leave(rival, turnCost, turnCost)
+			client.expect(c.reply)
+		})
+	}
+}
+
 func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 	c := start(t, Config{BufferBytes: 450 << 10}).dial()
 	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"

@@ -77,7 +77,9 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 		defer c.endWait.Store(nil)
 	}
 
+	c.budget.member.Stop()
 	entries, err := c.executor.wait(ctx, end, seen)
+	c.budget.member.Start()
 	// The time of later commands starts now, and the wait is not counted as latency.
 	c.breakBatch()
 	c.replyFirst = true

@@ -1,0 +1,197 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// flood is a stock client that sends ordinary requests as fast as they are answered.
+type flood struct {
+	name               string
+	connections, depth int
+	// request must get a reply of one line.
+	request func(key string) []byte
+}
+
+func floodOfReads(key string) []byte  { return request("STRLEN", key) }
+func floodOfWrites(key string) []byte { return request("SET", key, "a bot") }
+func floodOfScripts(key string) []byte {
+	tag, _, _ := strings.Cut(key, "}")
+	return request("EVAL", "return redis.call('incr', KEYS[1])", "1", tag+"}hot")
+}
+
+var floods = []flood{
+	{name: "calm"},
+	{"reads", 500, 1, floodOfReads}, {"reads", 50, 1000, floodOfReads},
+	{"writes", 500, 1, floodOfWrites}, {"writes", 50, 200, floodOfWrites},
+	{"scripts", 500, 1, floodOfScripts}, {"scripts", 50, 200, floodOfScripts},
+}
+
+// floodVariable makes the test binary a flood, given its number, the node's address and the hash tags. In the
+// sale's process, the flood's goroutines would keep the sale's waiting.
+const floodVariable = "TUTTI_TEST_FLOOD"
+
+func init() {
+	words := strings.Fields(os.Getenv(floodVariable))
+	if len(words) == 0 {
+		return
+	}
+	number, _ := strconv.Atoi(words[0])
+	var answered atomic.Int64
+	for range floods[number].connections {
+		go floods[number].send(words[1], words[2:], &answered)
+	}
+	// Each line of input asks for the replies since the last.
+	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		fmt.Println(answered.Swap(0))
+	}
+	os.Exit(0)
+}
+
+// send keeps one connection busy, and counts the replies that are not errors.
+func (f flood) send(addr string, tags []string, answered *atomic.Int64) {
+	socket, err := net.Dial("tcp", addr)
+	if err != nil {
+		log.Fatal(err)
+	}
+	var batch []byte
+	for range f.depth {
+		batch = append(batch, f.request(fmt.Sprint(tags[rand.IntN(len(tags))], "bot", rand.IntN(1000)))...)
+	}
+	for replies := bufio.NewReaderSize(socket, 16<<10); ; {
+		socket.Write(batch)
+		good := int64(0)
+		for range f.depth {
+			line, err := replies.ReadSlice('\n')
+			if err != nil {
+				return
+			}
+			if line[0] != '-' {
+				good++
+			}
+		}
+		answered.Add(good)
+	}
+}
+
+// sellPolitely reads and holds seats from an address of its own. It returns how long each took, in milliseconds, from
+// when it was due, so that a stall counts against every request that it keeps from being sent.
+func sellPolitely(t testing.TB, addr string, tags []string, lasting time.Duration) (reads, holds []float64, failed int64) {
+	const connections, every = 8, 8 * time.Millisecond
+	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	var mu sync.Mutex
+	var selling sync.WaitGroup
+	for i := range 2 * connections {
+		socket, err := elsewhere.Dial("tcp", addr)
+		devtest.Must(t, err)
+		defer socket.Close()
+		selling.Go(func() {
+			replies := bufio.NewReader(socket)
+			time.Sleep(rand.N(every))
+			for end := time.Now().Add(lasting); time.Now().Before(end); {
+				seat := fmt.Sprint(tags[rand.IntN(len(tags))], "seat", rand.Int())
+				times, next := &reads, request("STRLEN", seat)
+				if i < connections {
+					times, next = &holds, request("CAS.SET", seat, "0", "a fan", "PX", "60000")
+				}
+				sent := time.Now()
+				socket.Write(next)
+				reply, err := replies.ReadSlice('\n')
+				taken := time.Since(sent)
+				mu.Lock()
+				for late := taken; late > 0; late -= every {
+					*times = append(*times, late.Seconds()*1000)
+				}
+				if err != nil || !bytes.HasPrefix(reply, []byte(":")) {
+					failed++
+				}
+				mu.Unlock()
+				time.Sleep(every - taken%every)
+			}
+		})
+	}
+	selling.Wait()
+	return reads, holds, failed
+}
+
+// BenchmarkFlood times a polite sale on one of three nodes, in calm and beside each flood from another address. It
+// also counts the flood's replies, before the sale and beside it. Run it with -benchtime 1x.
+func BenchmarkFlood(b *testing.B) {
+	// Each node, the flood and the sale have a core. On shared ones it would be the kernel that decided who waits.
+	const nodes, lasting = 3, 3 * time.Second
+	var allowed unix.CPUSet
+	devtest.Must(b, unix.SchedGetaffinity(0, &allowed))
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	taskset, err := exec.LookPath("taskset")
+	if err != nil || len(cores) < nodes+2 {
+		b.Skipf("this needs taskset and %d cores", nodes+2)
+	}
+	devtest.Binary(b)
+	self := strconv.Itoa(os.Getpid())
+	devtest.Must(b, exec.Command(taskset, "-apc", cores[nodes], self).Run())
+	defer exec.Command(taskset, "-apc", strings.Join(cores, ","), self).Run()
+
+	for number, f := range floods {
+		b.Run(fmt.Sprintf("%s/%dx%d", f.name, f.connections, f.depth), func(b *testing.B) {
+			var started atomic.Int32
+			c := devtest.Start(b, devcluster.Config{Nodes: nodes, Ensembles: greedEnsembles, Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
+				cmd.Path, cmd.Args = taskset, append([]string{taskset, "-c", cores[started.Add(1)%nodes]}, cmd.Args...)
+				return nil
+			}})
+			views, err := c.Views(b.Context())
+			devtest.Must(b, err)
+			a := arena{cluster: c, process: c.Nodes()[0]}
+			a.tags = keyOfEachEnsemble(views, a.process)[:16]
+			before := a.epochs(b)
+
+			flooder := exec.Command(taskset, "-c", cores[nodes+1], os.Args[0])
+			flooder.Env = append(os.Environ(), fmt.Sprintf("%s=%d %s %s", floodVariable, number, a.process.Addr, strings.Join(a.tags, " ")))
+			ask, _ := flooder.StdinPipe()
+			counts, _ := flooder.StdoutPipe()
+			devtest.Must(b, flooder.Start())
+			defer flooder.Wait()
+			defer ask.Close()
+			reportRate := func(unit string, over time.Duration) {
+				var answered float64
+				fmt.Fprintln(ask)
+				_, err := fmt.Fscanln(counts, &answered)
+				devtest.Must(b, err)
+				b.ReportMetric(answered/over.Seconds(), unit)
+			}
+			time.Sleep(lasting / 2)
+			reportRate("alone/s", lasting/2)
+			reads, holds, failed := sellPolitely(b, a.process.Addr, a.tags, lasting)
+			reportRate("beside/s", lasting)
+			for name, taken := range map[string][]float64{"read": reads, "hold": holds} {
+				b.ReportMetric(quantile(taken, 0.5), name+"-p50-ms")
+				b.ReportMetric(quantile(taken, 0.9), name+"-p90-ms")
+				b.ReportMetric(quantile(taken, 0.99), name+"-p99-ms")
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(failed), "failed")
+			b.ReportMetric(float64(a.epochs(b)-before), "elections")
+		})
+	}
+}

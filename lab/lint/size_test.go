@@ -17,16 +17,12 @@ var (
 		"core.Core": 94,
 
 		"ensemble.Peer": 128,
-
-		"resp.conn": 70,
 	}
 	fieldCeilings = map[string]int{
 		"ensemble.Env":        47,
 		"ensemble.leadership": 27,
 
 		"onsale.Config": 26,
-
-		"resp.conn": 34,
 	}
 )
 

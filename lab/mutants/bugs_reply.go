@@ -47,7 +47,7 @@ var replyBugs = []mutant{
 	{"sweep-without-bound", "a sweep deletes every expired key in one turn at the node's lock",
 		[]edit{{"protocol/ensemble", "!complete && work < allowed", "!complete"}}},
 	{"pass-own-write", "a pipelined read passes its own connection's write",
-		[]edit{{"redis/resp", "c.outstandingNear(slot).Load() == 0", "c.outstandingNear(slot+1).Load() == 0"}}},
+		[]edit{{"redis/resp", "c.outstanding.near(slot).Load() == 0", "c.outstanding.near(slot+1).Load() == 0"}}},
 	{"tunnel-without-deadline", "a write may come through a tunnel without a deadline (F6)",
 		[]edit{{"redis/resp", "c.sender.Leave() return confirm(c.out, nil)", "return confirm(c.out, nil)"}}},
 	{"versions-restart", "giving up lost data does not start a new generation of versions",

@@ -185,37 +185,6 @@ func (c *conn) takeTurn(breakBeyond int) {
 	c.noteHeld(began)
 }
 
-// noteHeld adds to waited the time since a wait began.
-func (c *conn) noteHeld(began time.Time) {
-	before := c.waited()
-	c.heldUntil = time.Now()
-	c.held = before + c.heldUntil.Sub(began)
-}
-
-// countReading adds to waited the time since input was last attended to, if a large request is half read. That takes
-// dozens of turns on a processor, and its sender may have finished long ago. But it may also just be on a slow
-// link, which cannot be told from here, so only mostReading counts.
-func (c *conn) countReading() {
-	if len(c.input) < idleInput && !c.parser.Skipping() {
-		return
-	}
-	now, waited := time.Now(), c.waited()
-	c.reading = min(c.reading, waited)
-	more := min(now.Sub(c.arrived), now.Sub(c.heldUntil), now.Sub(c.replies.lastSent()), mostReading-c.reading)
-	c.reading += more
-	c.held, c.heldUntil = waited+more, now
-}
-
-// waited returns how long the connection has been kept in queues since it was last sent a reply. That counts
-// against the time of the request in hand, even if it was still in the socket. There it may have kept its
-// sender's hang-up from arriving, whereas a reply to a closed socket brings a reset.
-func (c *conn) waited() time.Duration {
-	if c.held > 0 {
-		c.held = max(min(c.held, c.heldUntil.Sub(c.replies.lastSent())), 0)
-	}
-	return c.held
-}
-
 // payUntil returns a way to pay for work that no request is waiting for. It fails only when ctx ends.
 func (b *budget) payUntil(ctx context.Context) func(*fair.Queue, time.Duration) *wire.Error {
 	return func(q *fair.Queue, cost time.Duration) *wire.Error {

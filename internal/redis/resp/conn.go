@@ -42,30 +42,22 @@ var (
 // conn is one client. Apart from budget, replies, counters, sender, outstanding, its other atomic fields
 // and a forwarder's overdue, it belongs to the goroutine in serve.
 type conn struct {
-	server    *Server
-	socket    net.Conn
-	id        uint64
-	address   netip.Addr
-	chargedAs fair.ClientID
-	budget    budget
-	replies   replies
-	counters  counters
-	sender    kv.Sender
-	// outstanding counts the requests that are submitted and not finished, by class of slot.
-	outstanding [32]atomic.Int32
+	server      *Server
+	socket      net.Conn
+	id          uint64
+	address     netip.Addr
+	chargedAs   fair.ClientID
+	budget      budget
+	replies     replies
+	counters    counters
+	sender      kv.Sender
+	outstanding outstanding
 	referrals   referrals
 
 	executor executor
 
-	input     []byte // read and not yet parsed; its capacity is the buffer
-	inputLoan fair.Loan
-	parser    wire.Parser
-	argsLoan  fair.Loan // for the parser's list
-	filled    bool      // the last read filled the buffer
-	activity  activity
-	// held is for waited, and heldUntil is when the last of that time ended. reading is countReading's part of it.
-	held, reading time.Duration
-	heldUntil     time.Time
+	inbox
+	delays
 
 	// visit is nil exactly while the connection has a role, and has finished its TLS handshake.
 	visit          *visit
@@ -85,14 +77,23 @@ type conn struct {
 	stream        *stream
 	subscriptions subscriptions
 
-	// The batch in hand.
-	out      *wire.Output
-	arrived  time.Time
-	answered [Kinds]int
-
+	batch
 	request
 	session
 }
+
+// batch is the batch in hand.
+type batch struct {
+	// out is nil between batches.
+	out      *wire.Output
+	arrived  time.Time
+	answered [Kinds]int
+}
+
+// outstanding counts a connection's requests that are submitted and not finished, by class of slot.
+type outstanding [32]atomic.Int32
+
+func (o *outstanding) near(slot int) *atomic.Int32 { return &o[slot%len(o)] }
 
 // request is the request in hand. It is part of its connection, so that passing it on allocates nothing.
 type request struct {
@@ -128,7 +129,8 @@ type session struct {
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
-	c := &conn{server: s, socket: socket, id: id, input: make([]byte, 0, idleInput)}
+	c := &conn{server: s, socket: socket, id: id, inbox: inbox{input: make([]byte, 0, idleInput)}}
+	c.delays.sent = &c.replies
 	c.sender.HungUp = tcp.HangUpProbe(socket)
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.budget.resources = s.resources
@@ -145,18 +147,6 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 		c.executor = newLocal(c)
 	}
 	return c
-}
-
-func (c *conn) outstandingNear(slot int) *atomic.Int32 {
-	return &c.outstanding[slot%len(c.outstanding)]
-}
-
-func (c *conn) resetSession() {
-	c.subscriptions.endAll(c.executor)
-	c.endTransaction()
-	c.executor.logout()
-	c.session = session{}
-	c.setRole(c.server.firstRole())
 }
 
 // drop closes the connection for the client's fault, after the reply in hand.
@@ -204,7 +194,7 @@ func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} 
 
 // ending reports whether the connection must read nothing more.
 func (c *conn) ending() bool {
-	return c.server.closing.Load() && time.Now().After(c.graceEnd()) || c.budget.evicted()
+	return c.server.closing.Load() && time.Now().After(c.graceEnd(c.server)) || c.budget.evicted()
 }
 
 func (c *conn) serve() {
@@ -238,7 +228,7 @@ func (c *conn) serve() {
 		c.counters.dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
 		c.beginBatch()
-		c.fail(fatal)
+		c.failAt(command.NoSlot, fatal)
 		c.endBatch()
 	} else if c.hasClock && c.server.closing.Load() {
 		// A closed socket looks like a crash. This tells the Go client that the writes which
@@ -275,14 +265,14 @@ func (c *conn) read() *wire.Error {
 	if c.budget.account.Recalled() && c.giveBack() {
 		return nil
 	}
-	c.countReading()
+	c.countReading(&c.inbox, c.arrived)
 	size, full := cap(c.input), len(c.input) == cap(c.input)
 	if full || c.filled && size < busyInput {
 		size = min(2*size, memberLimits.Bytes+idleInput)
 		var refusal *wire.Error
 		if !c.paceInput(size) {
 			refusal = errNoTime
-		} else if !c.resize(size) {
+		} else if !c.inbox.resize(&c.budget, size) {
 			refusal = errNoBuffer
 		}
 		if refusal != nil && full && !c.ending() {
@@ -302,7 +292,7 @@ func (c *conn) read() *wire.Error {
 		// This input arrived between the flag and the deadline, which is too late to be run.
 		return nil
 	}
-	c.countReading()
+	c.countReading(&c.inbox, c.arrived)
 	c.input = c.input[:len(c.input)+n]
 	c.filled = len(c.input) == cap(c.input) && c.role != auth.None
 	c.activity.longestInput = max(c.activity.longestInput, len(c.input))
@@ -345,18 +335,9 @@ func (c *conn) refuseUnread(err *wire.Error) {
 			err = errNoRoom
 		}
 	}
-	c.fail(err)
+	c.failAt(command.NoSlot, err)
 	c.answered[Other]++
 	c.endBatch()
-}
-
-// resize replaces the input buffer, if the budget allows.
-func (c *conn) resize(size int) bool {
-	if !c.budget.cover(&c.inputLoan, size) {
-		return false
-	}
-	c.input = append(make([]byte, 0, size), c.input...)
-	return true
 }
 
 // runBatch runs every complete request in the input.
@@ -411,13 +392,9 @@ func (c *conn) afterReply() {
 
 // slim lets go of what an unusually large request left behind.
 func (c *conn) slim() {
-	c.parser.Release()
-	c.budget.cover(&c.argsLoan, 0)
+	c.inbox.slim(&c.budget)
 	c.call, c.op = command.Call{}, operation{}
 	c.executor.slim()
-	if cap(c.input) > busyInput && len(c.input) < busyInput {
-		c.resize(busyInput)
-	}
 }
 
 func (c *conn) beginBatch() {
@@ -455,8 +432,6 @@ func (c *conn) settle() {
 	c.budget.member.Start()
 	c.beginBatch()
 }
-
-func (c *conn) fail(err *wire.Error) { c.failAt(command.NoSlot, err) }
 
 func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)

@@ -159,9 +159,9 @@ func (s *session) mayLoseWatch(slot int) bool {
 }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
-func (c *conn) graceEnd() time.Time {
-	if !c.watching() {
+func (s *session) graceEnd(server *Server) time.Time {
+	if !s.watching() {
 		return time.Time{}
 	}
-	return c.server.closedAt.Load().Add(watchGrace)
+	return server.closedAt.Load().Add(watchGrace)
 }

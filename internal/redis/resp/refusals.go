@@ -60,7 +60,7 @@ func (a audience) isStock() bool { return a == stockClient || a == silentReader 
 // It may be called on any goroutine.
 func (c *conn) putTo(a audience, at int, arrived time.Time, watched bool, err *wire.Error) *wire.Error {
 	if a.isStock() && at != command.NoSlot && err == failures[kv.NoQuorum] {
-		err = cmp.Or(c.referral(at, arrived), err)
+		err = cmp.Or(c.referrals.refer(c.server, at, arrived), err)
 	}
 	if err.Code == wire.Moved && watched {
 		err = errWatchLost
@@ -80,12 +80,12 @@ func (a audience) word(err *wire.Error) *wire.Error {
 	return err
 }
 
-// referral returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
+// refer returns a redirect to give a stock client in place of a refusal for want of a majority, or nil.
 // It may be this node that is cut off, and without CLUSTERDOWN only a redirect makes a cluster client look
 // elsewhere. A connection gets the refusal first and then for every other input, so no client is sent round for ever.
-func (c *conn) referral(at int, arrived time.Time) *wire.Error {
-	backend := c.server.Backend
-	choice, refers := c.referrals.next(arrived, time.Now())
+func (r *referrals) refer(s *Server, at int, arrived time.Time) *wire.Error {
+	backend := s.Backend
+	choice, refers := r.next(arrived, time.Now())
 	if !refers || !backend.Confirmed() {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (c *conn) referral(at int, arrived time.Time) *wire.Error {
 	if len(others) == 0 {
 		return nil
 	}
-	return c.server.redirect(state, at, others[choice%len(others)])
+	return s.redirect(state, at, others[choice%len(others)])
 }
 
 const (

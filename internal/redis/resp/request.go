@@ -141,7 +141,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	}
 	// A write without a deadline may be a stock client's resend, which settles the first copy
 	// only by coming after it.
-	l.tx.MayPass = c.outstandingNear(slot).Load() == 0 && (!writes || c.startBy != 0)
+	l.tx.MayPass = c.outstanding.near(slot).Load() == 0 && (!writes || c.startBy != 0)
 	done = l.read(slot)
 	if c.op.toll.short() && !c.terms.shared {
 		done, err = l.tryPaying(slot)
@@ -177,7 +177,7 @@ func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 	for t.short() && err == nil {
 		// Paying for more than is known to be due keeps the runs few. What is left over is given back.
 		more := 2*t.due + t.due/4 - t.paid
-		if c.op.writes && c.tooLate() {
+		if c.op.writes && c.tooLate(c.server.Backend) {
 			err = failures[kv.Late]
 		} else {
 			err = c.pay(c.budget.store, more)
@@ -195,7 +195,7 @@ func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 		c.out.Rewind(c.op.start)
 		c.budget.cover(&c.replyLoan, 0)
 		err = c.pay(c.budget.hugeWrites, priceOfHuge(t.due))
-		if err == nil && c.tooLate() {
+		if err == nil && c.tooLate(c.server.Backend) {
 			// It will stall nothing. If it paid all the same, its repeat would have to wait just as long, and be late too.
 			c.budget.hugeWrites.Adjust(c.budget.account, -priceOfHuge(t.due))
 			err = failures[kv.Late]
@@ -209,7 +209,7 @@ func (l *local) tryPaying(slot int) (done bool, err *wire.Error) {
 }
 
 // tooLate reports whether the request in hand can no longer start a write, so that paying for one is futile.
-func (c *conn) tooLate() bool { return c.startBy != 0 && c.server.Backend.Now() >= c.startBy }
+func (r *request) tooLate(b Backend) bool { return r.startBy != 0 && b.Now() >= r.startBy }
 
 // tollFor returns the toll of a body, which was made from the given call.
 func tollFor(body command.Body, call *command.Call) toll {
@@ -281,7 +281,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 // keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
 func (c *conn) keepPlace(s *submitted) bool {
 	room := c.replies.enqueue(c.out, s)
-	c.outstandingNear(s.Slot).Add(1)
+	c.outstanding.near(s.Slot).Add(1)
 	c.queued = true
 	return room
 }
@@ -407,7 +407,7 @@ func (s *submitted) init() {
 			a.decide(answered)
 		}
 		s.op.body = nil // A script's draft has values that may since have been replaced.
-		s.conn.outstandingNear(s.Slot).Add(-1)
+		s.conn.outstanding.near(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
 }
@@ -443,7 +443,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:
-		kind, err = Other, s.conn.failure(s.outcome)
+		kind, err = Other, failureOf(s.outcome, s.conn.tunnelled.Load())
 	}
 	if s.guarded && invitesResend(err) {
 		// As when a watched key has changed, the client must start again from WATCH.
@@ -500,9 +500,9 @@ var failures = [...]*wire.Error{
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
 }
 
-// failure returns the error for an outcome. It may be called on any goroutine.
-func (c *conn) failure(outcome kv.Outcome) *wire.Error {
-	if outcome == kv.HungUp && c.tunnelled.Load() {
+// failureOf returns the error for an outcome, on a connection that may be the end of a tunnel.
+func failureOf(outcome kv.Outcome, tunnelled bool) *wire.Error {
+	if outcome == kv.HungUp && tunnelled {
 		return errTunnelledWrite
 	}
 	return failures[outcome]

@@ -44,7 +44,7 @@ func (c *conn) setDeadline() {
 	}
 	c.socket.SetReadDeadline(deadline)
 	if c.server.closing.Load() && c.watching() {
-		c.socket.SetReadDeadline(c.graceEnd())
+		c.socket.SetReadDeadline(c.graceEnd(c.server))
 	}
 }
 
@@ -63,17 +63,13 @@ func (c *conn) review() *wire.Error {
 		}
 	}
 	if max(past.longestInput, len(c.input)) <= cap(c.input)/4 {
-		c.shrinkInput()
+		c.inbox.shrink(&c.budget)
 	}
 	if c.activity.unfinishedReviews >= reviewsInPatience {
 		return errSlow
 	}
 	c.setDeadline()
 	return nil
-}
-
-func (c *conn) shrinkInput() {
-	c.resize(min(len(c.input)+idleInput-len(c.input)%idleInput, cap(c.input)))
 }
 
 // repayWithin is longer than any one request waits, so a connection that is given that long can repay by itself.
@@ -118,7 +114,7 @@ func (c *conn) giveBack() (refused bool) {
 		return true
 	}
 	if c.inputLoan > 0 {
-		c.shrinkInput()
+		c.inbox.shrink(&c.budget)
 	}
 	return false
 }

@@ -436,10 +436,10 @@ func (s *scripted) checkCaller() *wire.Error {
 	c := s.conn
 	switch {
 	case !s.writes:
-	case c.tooLate():
+	case c.tooLate(c.server.Backend):
 		return failures[kv.Late]
 	case s.turnstile != nil && c.startBy == 0 && c.waited() > worthAsking && c.sender.HungUp():
-		return c.failure(kv.HungUp)
+		return failureOf(kv.HungUp, c.tunnelled.Load())
 	}
 	return nil
 }

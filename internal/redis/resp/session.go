@@ -151,7 +151,11 @@ func (c *conn) quit(command.Args) *wire.Error {
 }
 
 func (c *conn) reset(command.Args) *wire.Error {
-	c.resetSession()
+	c.subscriptions.endAll(c.executor)
+	c.endTransaction()
+	c.executor.logout()
+	c.session = session{}
+	c.setRole(c.server.firstRole())
 	c.out.RESP3 = false
 	c.out.Status("RESET")
 	return nil

@@ -219,32 +219,11 @@ func (q *Queue) remove(c *client, w *waiter) {
 	if len(*line) == 0 {
 		delete(q.waiting, c)
 	}
-	w.index = -1
 	w.account.queued -= w.cost
 }
 
 // waiters is a heap of one client's waiters, with the lowest rank first.
-type waiters []*waiter
+type waiters = line[*waiter]
 
-func (h waiters) Len() int           { return len(h) }
-func (h waiters) Less(i, j int) bool { return h[i].rank < h[j].rank }
-
-func (h waiters) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index = i
-	h[j].index = j
-}
-
-func (h *waiters) Push(x any) {
-	w := x.(*waiter)
-	w.index = len(*h)
-	*h = append(*h, w)
-}
-
-func (h *waiters) Pop() any {
-	last := len(*h) - 1
-	w := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return w
-}
+func (w *waiter) before(other *waiter) bool { return w.rank < other.rank }
+func (w *waiter) place(index int)           { w.index = index }

@@ -141,7 +141,7 @@ func (m *Member) Ask() (waiting int) {
 	if r.left > 0 && !m.Busy() || modest && r.left > -overdraft*r.round() {
 		r.admit(m)
 	} else {
-		m.share.line()
+		m.share.lineUp()
 		waiting = int(r.waiting.Add(1))
 	}
 	r.endIfDue()

@@ -14,7 +14,7 @@ type share struct {
 	// level is the most that any member had had when its turn came. A new member starts there.
 	level time.Duration
 	// waiting has the members with work waiting. It is itself in its parent's at index, unless that is -1.
-	waiting shares
+	waiting line[*share]
 	index   int
 	// members counts the connections under it.
 	members int
@@ -45,8 +45,8 @@ func (s *share) arrive(cost time.Duration) (modest, sparing bool) {
 	return modest, sparing
 }
 
-// line makes a connection's share wait.
-func (s *share) line() {
+// lineUp makes a connection's share wait.
+func (s *share) lineUp() {
 	for at := s; at.parent != nil && at.index < 0; at = at.parent {
 		heap.Push(&at.parent.waiting, at)
 	}
@@ -78,27 +78,5 @@ func (s *share) admit(cost time.Duration) {
 	}
 }
 
-// shares is a heap, with the one that has had the least first.
-type shares []*share
-
-func (h shares) Len() int           { return len(h) }
-func (h shares) Less(i, j int) bool { return h[i].had < h[j].had }
-
-func (h shares) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *shares) Push(x any) {
-	s := x.(*share)
-	s.index = len(*h)
-	*h = append(*h, s)
-}
-
-func (h *shares) Pop() any {
-	last := len(*h) - 1
-	s := (*h)[last]
-	(*h)[last], s.index = nil, -1
-	*h = (*h)[:last]
-	return s
-}
+func (s *share) before(other *share) bool { return s.had < other.had }
+func (s *share) place(index int)          { s.index = index }

@@ -14,7 +14,7 @@ var electionBugs = []mutant{
 		[]edit{{"protocol/ensemble", "Node: p.env.Self, Boot: p.env.Boot}", "Node: p.env.Self}"},
 			{"protocol/ensemble", "n.Supported && n.Boot == p.leader.Boot", "n.Supported"}}},
 	{"obey-lower-epoch", "a peer answers epochs below its promise",
-		[]edit{{"protocol/ensemble", "p.retired() || m.Epoch.Less(p.Promised)", "p.retired()"}}},
+		[]edit{{"protocol/ensemble", "p.retired() || e.Less(p.Promised)", "p.retired()"}}},
 	{"keep-own-state", "a candidate keeps its own state, whoever has a higher mark",
 		[]edit{{"protocol/ensemble", "c.ballots[c.source].mark.Less(c.ballots[id].mark)", "c.ballots[c.source].mark.IsZero() && !c.ballots[id].mark.IsZero()"}}},
 	{"mark-by-seq", "marks are compared by seq before epoch",

@@ -93,6 +93,8 @@ type hosted struct {
 	due       mono.Time // mono.Never unless in Core.active
 	needs     needs     // as counted in Core.needs
 	markDirty bool
+	// lastAck is for mail.addAck. Any other answer clears it, so that answers stay in order.
+	lastAck uint32
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
 	// listedStuck is set while it is in monitor.stuck.
@@ -157,7 +159,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1), regroup: true}
 	c.records.disk = cfg.Disk
-	c.Cuts = newCuts(c)
+	c.Cuts, c.inbox.core = newCuts(c), c
 	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, awake)}
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.env = ensemble.Env{
@@ -318,6 +320,11 @@ func (c *Core) learn(rec *meta.Ensemble) {
 // release unlocks a peer after an event, and arranges for its tick.
 func (c *Core) release(h *hosted, tickBy mono.Time) {
 	c.account(h)
+	c.unlock(h, tickBy)
+}
+
+// unlock is release after an event that has changed no keys.
+func (c *Core) unlock(h *hosted, tickBy mono.Time) {
 	h.mu.Unlock()
 	if tickBy < h.due {
 		c.wake(h, tickBy)

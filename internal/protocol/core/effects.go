@@ -23,6 +23,31 @@ func (e *effects) Send(to quorum.NodeID, m *ensemble.Message) {
 func (e *effects) Answer(to quorum.NodeID, m *ensemble.Message) {
 	e.buf = m.Append(e.core().start(tagEnsemble))
 	e.core().answer(to, e.buf)
+	e.core().peer(m.Ensemble).lastAck = 0
+}
+
+func (e *effects) Replicate(to quorum.List, m *ensemble.WriteMessage) {
+	e.buf = m.Append(e.core().start(tagWrite))
+	for _, id := range to {
+		e.core().transmit(id, DataTraffic, e.buf)
+	}
+}
+
+func (e *effects) Acknowledge(m *ensemble.AckMessage) {
+	if b := e.core().unsynced(); b != nil {
+		b.answers.addAck(m, &e.core().peer(m.Ensemble).lastAck)
+	} else {
+		e.sendAck(m)
+	}
+}
+
+func (e *effects) sendAck(m *ensemble.AckMessage) {
+	if m.Epoch.Node == e.cfg.Self {
+		e.ownAcks = append(e.ownAcks, *m)
+		return
+	}
+	e.buf = m.Append(e.core().start(tagAck))
+	e.core().transmit(m.Epoch.Node, DataTraffic, e.buf)
 }
 
 func (e *effects) SaveStanding(id quorum.EnsembleID, d *ensemble.Durable) {

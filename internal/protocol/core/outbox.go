@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
@@ -43,48 +44,15 @@ type batch struct {
 	then    []func()
 }
 
-// mail is a queue of payloads, packed so that a busy node does not allocate for them.
-type mail struct {
-	bytes   []byte
-	letters []letter
-}
-
-type letter struct {
-	to  quorum.NodeID
-	end int
-}
-
-func (m *mail) add(to quorum.NodeID, payload []byte) {
-	m.bytes = append(m.bytes, payload...)
-	m.letters = append(m.letters, letter{to, len(m.bytes)})
-}
-
-// drain delivers the letters and empties the queue.
-func (m *mail) drain(deliver func(quorum.NodeID, []byte)) {
-	start := 0
-	for _, l := range m.letters {
-		deliver(l.to, m.bytes[start:l.end])
-		start = l.end
-	}
-	m.bytes, m.letters = recycle(m.bytes), m.letters[:0]
-}
-
-// recycle empties a buffer for reuse, unless one large message has bloated it.
-func recycle(b []byte) []byte {
-	if cap(b) > 1<<20 {
-		return nil
-	}
-	return b[:0]
-}
-
 type outbox struct {
 	open, syncing batch
 	cutAt         mono.Time // zero unless a sync is under way
 	dirtyMarks    []*hosted
 	stamp         uint64 // of the batch last cut; see Token
 
-	// loopback is this node's messages to itself, handled at the end of each event.
+	// loopback and ownAcks are this node's messages to itself, handled at the end of each event.
 	loopback []byte
+	ownAcks  []ensemble.AckMessage
 	// Scratch space for encoding and decoding.
 	buf     []byte
 	inbox   inbox
@@ -120,7 +88,7 @@ func (c *Core) Synced() {
 	c.stats.Syncs++
 	// A disk without this batch is an old one as soon as the first answer has left.
 	c.cfg.Token.synced.Store(c.stamp)
-	b.answers.drain(func(to quorum.NodeID, payload []byte) { c.transmit(to, DataTraffic, payload) })
+	b.answers.drain(func(to quorum.NodeID, payload []byte) { c.transmit(to, DataTraffic, payload) }, (*effects)(c).sendAck)
 	for _, f := range then {
 		f()
 	}
@@ -162,7 +130,7 @@ func (c *Core) backlogged() bool {
 	if c.diskRoom > room.Plenty {
 		limit /= 4
 	}
-	return c.open.saved+len(c.open.answers.bytes)+len(c.syncing.answers.bytes) > limit
+	return c.open.saved+c.open.answers.size()+c.syncing.answers.size() > limit
 }
 
 func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
@@ -183,7 +151,13 @@ func (c *Core) transmit(to quorum.NodeID, class Traffic, payload []byte) {
 
 // end finishes an event.
 func (c *Core) end() {
-	for done := 0; done < len(c.loopback); {
+	// Handling either kind may add to both.
+	for done, acked := 0, 0; done < len(c.loopback) || acked < len(c.ownAcks); {
+		if acks := c.ownAcks[acked:min(acked+lookahead, len(c.ownAcks))]; len(acks) > 0 {
+			c.inbox.deliverAcks(c.cfg.Self, acks)
+			acked += len(acks)
+			continue
+		}
 		payload := c.loopback[done:]
 		rest, err := c.dispatch(c.cfg.Self, payload)
 		if err != nil {
@@ -191,5 +165,5 @@ func (c *Core) end() {
 		}
 		done += len(payload) - len(rest)
 	}
-	c.loopback = recycle(c.loopback)
+	c.loopback, c.ownAcks = recycle(c.loopback), recycle(c.ownAcks)
 }

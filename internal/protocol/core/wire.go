@@ -7,7 +7,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/health"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -31,6 +30,8 @@ const (
 	tagPing          // a health.Stamp
 	tagListen        // the nodes that the root's leader watches, and does not hear
 	tagHeard         // those of them that a member of the root hears
+	tagWrite
+	tagAck
 )
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -64,14 +65,12 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 	repaired := false
 	for r.More() && !repaired && len(payload)-r.Len() < turnBytes {
 		switch tag := r.Byte(); tag {
+		case tagWrite:
+			c.inbox.receiveWrites(from, &r)
+		case tagAck:
+			c.inbox.receiveAcks(from, &r)
 		case tagEnsemble:
-			messages, hints := c.inbox.read(&r, c.hasher)
-			c.Prefetch(hints)
-			for i := range messages {
-				c.onEnsemble(from, &messages[i])
-				repaired = messages[i].IsRepairStep()
-			}
-			c.inbox.forget(len(messages))
+			repaired = c.inbox.receiveMessage(from, &r)
 		case tagBeat:
 			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
 				c.heardRoster(roster)
@@ -134,68 +133,6 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 	return r.Rest(), nil
 }
 
-// inbox is room to decode several of the ensembles' messages before handling any.
-type inbox struct {
-	messages [lookahead]ensemble.Message
-	hints    []kv.Hint
-}
-
-// lookahead is about how many loads a processor can wait for at once.
-const lookahead = 16
-
-// read decodes the message whose tag has just been read, and some that follow it.
-func (in *inbox) read(r *codec.Reader, hasher kv.Hasher) ([]ensemble.Message, []kv.Hint) {
-	hints, n := in.hints[:0], 0
-	available := r.Len()
-	for {
-		m := &in.messages[n]
-		if m.Read(r); r.Err() != nil {
-			break
-		}
-		n++
-		if len(m.Changes) == 0 {
-			hints = append(hints, kv.Hint{Ensemble: m.Ensemble, Write: true})
-		}
-		for i := range min(len(m.Changes), kv.HintsPerRequest) {
-			hints = append(hints, hasher.HintOf(m.Ensemble, &m.Changes[i]))
-		}
-		enough := n == lookahead || m.IsRepairStep() || available-r.Len() >= turnBytes
-		if enough || !r.Skip(tagEnsemble) {
-			break
-		}
-	}
-	in.hints = hints
-	return in.messages[:n], hints
-}
-
-// forget lets go of the payload, and of the room that a large message took.
-func (in *inbox) forget(used int) {
-	for i := range used {
-		m := &in.messages[i]
-		if clear(m.Changes); cap(m.Changes) > lookahead {
-			m.Changes = nil
-		}
-		m.Request.Questions = nil
-		m.Reply.Differences = nil
-	}
-}
-
-func (c *Core) onEnsemble(from quorum.NodeID, m *ensemble.Message) {
-	bringsKeys := m.Kind == ensemble.Write || m.Kind == ensemble.Seal || m.Kind == ensemble.State
-	if bringsKeys && from != c.cfg.Self && c.backlogged() {
-		return
-	}
-	h := c.peer(m.Ensemble)
-	if h == nil {
-		if !m.HasLists() || int(m.Ensemble)+1 >= len(c.peers) {
-			return
-		}
-		h = c.hostEmpty(m.Ensemble)
-	}
-	h.mu.Lock()
-	c.release(h, h.Receive(from, m))
-}
-
 // start begins a payload in the scratch buffer.
 func (c *Core) start(tag byte) []byte { return append(recycle(c.buf), tag) }
 
@@ -212,9 +149,19 @@ func (c *Core) sendBeat(to quorum.NodeID, b lease.Beat) {
 // traces to look at.
 func Peek(payload []byte, m *ensemble.Message) bool {
 	r := codec.NewReader(payload)
-	if r.Byte() != tagEnsemble {
+	switch r.Byte() {
+	case tagWrite:
+		write := ensemble.WriteMessage{Changes: m.Changes}
+		write.Read(&r)
+		*m = write.Message()
+	case tagAck:
+		var ack ensemble.AckMessage
+		ack.Read(&r)
+		*m = ack.Message()
+	case tagEnsemble:
+		m.Read(&r)
+	default:
 		return false
 	}
-	m.Read(&r)
 	return r.Err() == nil
 }

@@ -23,43 +23,48 @@ type absence struct {
 	waitedBefore  time.Duration
 }
 
-func (p *Peer) tickAbsence() {
+func (a *absence) tick(p *Peer) {
 	env := p.env
 	hasLeader := !p.Committed().IsZero() || p.led()
-	p.heard = p.heard && hasLeader
-	if p.retired() || p.proven && hasLeader && (p.heard || p.lead != nil || p.leaderlessSince == 0) {
-		p.absence = absence{}
+	a.heard = a.heard && hasLeader
+	if p.retired() || p.proven && hasLeader && (a.heard || p.lead != nil || a.leaderlessSince == 0) {
+		*a = absence{}
 		return
 	}
-	if p.leaderlessSince == 0 {
-		p.leaderlessSince = env.Now
+	if a.leaderlessSince == 0 {
+		a.leaderlessSince = env.Now
 	}
-	p.waitedBefore = p.waited()
-	p.waitRunsSince = 0
+	a.waitedBefore = a.waited(env.Now)
+	a.waitRunsSince = 0
 	if hasLeader {
-		p.waitedBefore = 0
+		a.waitedBefore = 0
 	} else if p.rule.Absent(p.membersUp()) <= 1 {
-		p.waitRunsSince = env.Now
+		a.waitRunsSince = env.Now
 	}
 }
 
 // waited returns how long the last member has been waited for.
-func (p *Peer) waited() time.Duration {
-	if p.waitRunsSince == 0 {
-		return p.waitedBefore
+func (a *absence) waited(now mono.Time) time.Duration {
+	if a.waitRunsSince == 0 {
+		return a.waitedBefore
 	}
-	return p.waitedBefore + p.env.Now.Sub(p.waitRunsSince)
+	return a.waitedBefore + now.Sub(a.waitRunsSince)
+}
+
+// desperate reports whether the ensemble has lacked a leader for so long that a poor one is better than none.
+func (a *absence) desperate(env *Env) bool {
+	return a.leaderlessSince != 0 && env.Now >= a.leaderlessSince.Add(env.lastResort())
 }
 
 // excuses reports whether this node's copy of the settings lets an election do without one member.
 func (e *Env) excuses() bool { return e.ResumeAfter > 0 }
 
 // resumesIn returns how much longer the last member must be waited for, if there is a limit.
-func (p *Peer) resumesIn() (wait time.Duration, limited bool) {
-	if !p.env.excuses() || p.waitRunsSince == 0 {
+func (a *absence) resumesIn(env *Env) (wait time.Duration, limited bool) {
+	if !env.excuses() || a.waitRunsSince == 0 {
 		return 0, false
 	}
-	return max(0, p.env.ResumeAfter-p.waited()), true
+	return max(0, env.ResumeAfter-a.waited(env.Now)), true
 }
 
 func (p *Peer) membersUp() quorum.Set {

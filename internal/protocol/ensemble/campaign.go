@@ -320,7 +320,7 @@ func (c *campaign) elects(ballots map[quorum.NodeID]ballot, counts func(ballot) 
 
 func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) bool) (v quorum.Votes) {
 	p, env := c.peer, c.peer.env
-	wait, limited := p.resumesIn()
+	wait, limited := p.resumesIn(p.env)
 	waitIsOver := limited && wait == 0
 	for i, id := range p.members {
 		if env.Lost.Has(id) {

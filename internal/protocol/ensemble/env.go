@@ -21,6 +21,10 @@ type Effects interface {
 	Send(to quorum.NodeID, m *Message)
 	// Answer sends a message once everything saved so far is on disk.
 	Answer(to quorum.NodeID, m *Message)
+	// Replicate is Send for a write, to other nodes.
+	Replicate(to quorum.List, m *WriteMessage)
+	// Acknowledge is Answer for an acknowledgement, which goes to the node of its epoch.
+	Acknowledge(m *AckMessage)
 
 	// SaveStanding saves a peer's Promised and View.
 	SaveStanding(id quorum.EnsembleID, d *Durable)
@@ -166,8 +170,11 @@ type Env struct {
 
 // scratch is space that every write uses, so that it allocates nothing.
 type scratch struct {
-	txn        kv.Txn
-	write, ack Message
+	txn   kv.Txn
+	write WriteMessage
+	ack   AckMessage
+	// recipients is those of write.
+	recipients quorum.List
 }
 
 // Every timeout scales with the lease, the one setting that says how slow the fleet may be.

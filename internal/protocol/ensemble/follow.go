@@ -52,10 +52,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		}
 	case m.Kind == Fetch && m.Epoch.IsZero():
 		p.onFetch(from, m)
-	case m.Epoch.Node != from || from == p.env.Self && !p.holds(m.Epoch):
-		// Not the sender's to use, or a leftover of this peer's own campaign.
-	case p.retired() || m.Epoch.Less(p.Promised):
-		p.reply(from, m, &Message{Kind: Refuse, Promised: p.Promised})
+	case !p.heeds(from, m.Epoch, m.View.Version):
 	case m.Kind == Prepare:
 		p.onPrepare(from, m)
 	case m.Kind == Confirm && m.Epoch == p.Promised:
@@ -64,9 +61,20 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		p.onFetch(from, m)
 	case m.Kind == Seal:
 		p.onSeal(from, m)
-	case m.Kind == Write:
-		p.onWrite(from, m)
 	}
+}
+
+// heeds reports whether this peer acts on a request under the given epoch and view. If not, it may have refused it.
+func (p *Peer) heeds(from quorum.NodeID, e quorum.Epoch, view quorum.Version) bool {
+	switch {
+	case e.Node != from || from == p.env.Self && !p.holds(e):
+		// Not the sender's to use, or a leftover of this peer's own campaign.
+		return false
+	case p.retired() || e.Less(p.Promised):
+		p.replyUnder(from, e, view, &Message{Kind: Refuse, Promised: p.Promised})
+		return false
+	}
+	return true
 }
 
 func (p *Peer) onFetch(from quorum.NodeID, m *Message) {
@@ -102,16 +110,11 @@ func (p *Peer) candidate() (quorum.NodeID, mono.Time) {
 
 // field returns what the succession knows of the members.
 func (p *Peer) field() succession.Field {
-	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate()}
+	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate(p.env)}
 	for id := range meta.Succession(p.id, p.members, p.preferred) {
 		field.Members = append(field.Members, succession.Member{ID: id, Neighbour: p.env.neighbour(id), Stays: p.stays(id)})
 	}
 	return field
-}
-
-// desperate reports whether the ensemble has lacked a leader for so long that a poor one is better than none.
-func (p *Peer) desperate() bool {
-	return p.leaderlessSince != 0 && p.env.Now >= p.leaderlessSince.Add(p.env.lastResort())
 }
 
 // giveTurn notes who is trying to lead. Others wait for it for the given time.
@@ -201,34 +204,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 	if m.Vouch == p.env.Boot {
 		p.setProven(true)
 	}
-	p.acknowledge(from, m)
-}
-
-func (p *Peer) onWrite(from quorum.NodeID, m *Message) {
-	sitsOut := p.sitsOutWrite(m)
-	if sitsOut {
-		p.suspendRepair(m.Epoch)
-	}
-	if sitsOut || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
-		if p.repairsFrom(m.Epoch) {
-			p.draftWrite(m)
-		} else {
-			p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
-		}
-		return
-	}
-	p.follow(m.Epoch)
-	if m.Seq == p.Mark.Seq+1 {
-		for _, change := range m.Changes {
-			p.change(change)
-		}
-		p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env))
-	}
-	if p.repair != nil {
-		// The write came after the seal that described it, and no other seal may follow.
-		p.endLeftoverRepair()
-	}
-	p.acknowledge(from, m)
+	p.acknowledge(m.Epoch, m.View.Version, progress{m.Round, m.Seq})
 }
 
 // endLeftoverRepair ends any repair, if this peer has all that it has heard of from its leader.
@@ -236,14 +212,6 @@ func (p *Peer) endLeftoverRepair() {
 	if !p.repairsFrom(p.Mark.Epoch) || p.repair.seq <= p.Mark.Seq {
 		p.endRepair()
 	}
-}
-
-// acknowledge says that this peer holds all that the leader had written when it sent m, and
-// is bound to it for as long as the named generation of support lasts.
-func (p *Peer) acknowledge(to quorum.NodeID, m *Message) {
-	p.boundBy = p.env.Leases.Count(to)
-	p.env.ack = Message{Kind: Ack, Round: m.Round, Seq: m.Seq, Count: p.boundBy}
-	p.reply(to, m, &p.env.ack)
 }
 
 func (p *Peer) follow(e quorum.Epoch) {

@@ -102,13 +102,13 @@ type progress struct {
 	seq   kv.Seq
 }
 
-func (p *progress) advance(m *Message) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
+func (p *progress) advance(m *AckMessage) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{peer: p, epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), worriedAt: p.env.Now}
 	l.handover = handover{lead: l}
 	l.expiry = newExpiring(l)
-	if p.env.Health.Aside && p.desperate() {
+	if p.env.Health.Aside && p.desperate(p.env) {
 		// All the others have just failed, so a handover would only begin the outage again.
 		l.keepUntil = p.env.Now.Add(p.env.lastResort())
 	}
@@ -214,7 +214,7 @@ func (l *leadership) write(changes []kv.Entry, passable mono.Time, sender *kv.Se
 func (l *leadership) replicate(changes []kv.Entry) {
 	p, env := l.peer, l.peer.env
 	m := &env.write
-	*m = Message{Kind: Write, Ensemble: p.id, View: quorum.View{Version: p.View.Version},
+	*m = WriteMessage{Ensemble: p.id, View: p.View.Version,
 		Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq + 1, Changes: changes, Elapsed: p.Clock.At(env.Mileage)}
 	bytes := sizeOf(changes)
 	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
@@ -234,6 +234,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	if watched {
 		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon)
 	}
+	env.recipients = env.recipients[:0]
 	for i := range l.followers {
 		f := &l.followers[i]
 		if f.acked.seq == p.Mark.Seq && f.streaming {
@@ -241,29 +242,36 @@ func (l *leadership) replicate(changes []kv.Entry) {
 		}
 		wantsWrites := f.streaming || f.pulling
 		if wantsWrites && f.id != env.Self {
-			env.Send(f.id, m)
+			env.recipients = append(env.recipients, f.id)
 		}
 	}
+	env.Replicate(env.recipients, m)
 	p.setMark(Mark{l.epoch, m.Seq}, p.Clock)
-	p.acknowledge(env.Self, m)
+	p.acknowledge(l.epoch, m.View, progress{m.Round, m.Seq})
 	m.Changes = nil
 	p.writes++
 }
 
-func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
-	l := p.lead
-	if l == nil || m.Epoch != l.epoch || m.Round > l.round || m.Seq > p.Mark.Seq {
-		return
+// answering returns the follower that has sent an answer, or nil if that is to nothing which this leadership
+// has sent. The leadership may be nil.
+func (l *leadership) answering(from quorum.NodeID, m *AckMessage) *follower {
+	if l == nil || m.Epoch != l.epoch || m.Round > l.round || m.Seq > l.peer.Mark.Seq {
+		return nil
 	}
-	f := l.follower(from)
+	return l.follower(from)
+}
+
+func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
+	l, said := p.lead, m.ack()
+	f := l.answering(from, said)
 	if f == nil {
 		return
 	}
 	switch m.Kind {
 	case Ack:
-		l.onAck(f, m)
+		l.onAck(f, said)
 	case SitsOut:
-		l.tryBoot(f, m)
+		l.tryBoot(f, said)
 		l.advance()
 	case Reached:
 		l.onReached(from, m)
@@ -303,7 +311,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 	}
 }
 
-func (l *leadership) onAck(f *follower, m *Message) {
+func (l *leadership) onAck(f *follower, m *AckMessage) {
 	p, env := l.peer, l.peer.env
 	if m.Round < l.viewRound {
 		return
@@ -335,7 +343,7 @@ func (l *leadership) onAck(f *follower, m *Message) {
 }
 
 // tryBoot takes the trial of the boot that sent an answer a step further, and reports whether that began a round.
-func (l *leadership) tryBoot(f *follower, m *Message) bool {
+func (l *leadership) tryBoot(f *follower, m *AckMessage) bool {
 	if m.Boot == f.trial && m.Round >= f.trialRound {
 		f.trialPassed = true
 	}
@@ -354,6 +362,7 @@ func (l *leadership) advance() {
 	if !p.rule.Met(counted) {
 		return
 	}
+	before := l.committed
 	for i := range l.followers {
 		f := &l.followers[i]
 		seq := f.counted.seq
@@ -382,9 +391,11 @@ func (l *leadership) advance() {
 		p.env.Notify(p.id, Installed)
 	}
 	l.handover.timeFollowers()
-	l.undo.forget(l.committed)
-	l.forgetTail(l.committed)
-	l.expiry.noteCommit(l.committed)
+	if l.committed > before {
+		l.undo.forget(l.committed)
+		l.forgetTail(l.committed)
+		l.expiry.noteCommit(l.committed)
+	}
 	l.publish()
 	l.finishCommitted()
 	l.handover.finish()

@@ -56,6 +56,7 @@ const (
 	Seal
 	Pull
 	// Write carries one write. Ack or Gap answers. A Gap with no Seq answers a seal whose Pull must wait.
+	// Writes travel as a WriteMessage, and most acknowledgements as an AckMessage. Probes take this form.
 	Write
 	Ack
 	Gap

@@ -44,6 +44,7 @@ type Peer struct {
 
 	members   quorum.List // of View
 	rule      quorum.Rule // of View
+	member    bool        // is set if members has this node
 	preferred quorum.NodeID
 	// adoptedAt is when this boot first had View.
 	adoptedAt mono.Time
@@ -80,7 +81,7 @@ type Peer struct {
 // so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), adoptedAt: env.Now, proven: proven}
-	p.Watchdog.peer = p
+	p.member, p.Watchdog.peer = p.members.Has(env.Self), p
 	if p.Draft != nil {
 		for e := range p.Draft.All() {
 			marked, _ := p.Keys.Get(e.Key)
@@ -130,21 +131,14 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.Watchdog.onProbe(from, m)
 		return mono.Never
 	}
-	// The steady flow of writes and acknowledgements changes nothing that Tick acts on at once.
-	steady := m.View.Version <= p.View.Version && m.Epoch == p.leader &&
-		(m.Kind == Write || m.Kind == Ack && p.lead != nil && p.lead.established)
 	if m.View.Version > p.View.Version {
 		if !m.HasLists() {
-			// Acting on it before adopting its view would be F4. A Gap makes the leader seal.
-			if m.Kind == Write {
-				p.reply(from, m, &Message{Kind: Gap, Seq: m.Seq})
-			}
-			return mono.Never
+			return mono.Never // Acting on it before adopting its view would be F4.
 		}
 		p.adopt(m.View)
 	}
 	switch m.Kind {
-	case Poll, Prepare, Confirm, Fetch, Seal, Write:
+	case Poll, Prepare, Confirm, Fetch, Seal:
 		p.onRequest(from, m)
 	case Willing, Unwilling, Promise, Confirmed, State:
 		p.onVote(from, m)
@@ -161,12 +155,6 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 	case Reach:
 		p.onReach(m)
 	}
-	switch {
-	case steady && m.Kind == Write && p.Draft == nil && (p.leaderlessSince == 0 || !p.proven):
-		return mono.Never
-	case steady && p.lead != nil && p.lead.calm() && !p.backlogged:
-		return min(p.env.Now.Add(p.env.retry()), p.nextWatchedSweep())
-	}
 	p.reroute()
 	return p.env.Now
 }
@@ -176,7 +164,7 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 // Learn, and whenever the Env's health or neighbours change.
 func (p *Peer) Tick() mono.Time {
 	due := mono.Never
-	p.tickAbsence()
+	p.absence.tick(p)
 	if p.lead != nil {
 		due = p.lead.tick()
 	}
@@ -191,7 +179,7 @@ func (p *Peer) Tick() mono.Time {
 	return min(due, p.expireRequests(), p.Watchdog.tick())
 }
 
-func (p *Peer) retired() bool { return !p.members.Has(p.env.Self) }
+func (p *Peer) retired() bool { return !p.member }
 
 func (p *Peer) adopt(v quorum.View) {
 	if v.Version <= p.View.Version {
@@ -201,6 +189,7 @@ func (p *Peer) adopt(v quorum.View) {
 	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
 	p.View, p.members, p.rule = v, v.Members(), v.Rule()
+	p.member = p.members.Has(p.env.Self)
 	p.adoptedAt, p.efforts, p.failures = p.env.Now, nil, nil
 	p.heldUp = holdUp{}
 	p.env.SaveStanding(p.id, &p.Durable)
@@ -320,8 +309,13 @@ func (p *Peer) send(to quorum.NodeID, m *Message) {
 
 // reply answers a request once what the answer reports is on disk.
 func (p *Peer) reply(to quorum.NodeID, request, m *Message) {
-	m.Ensemble, m.Epoch, m.View = p.id, request.Epoch, p.View
-	if request.View.Version >= p.View.Version {
+	p.replyUnder(to, request.Epoch, request.View.Version, m)
+}
+
+// replyUnder is reply, given the request's epoch and view.
+func (p *Peer) replyUnder(to quorum.NodeID, e quorum.Epoch, view quorum.Version, m *Message) {
+	m.Ensemble, m.Epoch, m.View = p.id, e, p.View
+	if view >= p.View.Version {
 		m.View = quorum.View{Version: p.View.Version}
 	}
 	m.Boot, m.Proven, m.Elapsed = p.env.Boot, p.proven, p.Clock.At(p.env.Mileage)

@@ -178,7 +178,7 @@ func (p *Peer) takeReply(reply *repair.Reply) {
 
 // draftWrite takes in a write of the leader that is repairing this peer, so that what has been
 // copied stays current. It acknowledges nothing.
-func (p *Peer) draftWrite(m *Message) {
+func (p *Peer) draftWrite(m *WriteMessage) {
 	if m.Seq <= p.repair.seq {
 		return
 	}

@@ -303,7 +303,7 @@ func (p *Peer) lacksRoomToFetch(source repair.Summary) bool {
 	return p.lacksRoomToCopy(source, true) || tooLarge && p.id != quorum.Root
 }
 
-func (p *Peer) sitsOutWrite(m *Message) bool {
+func (p *Peer) sitsOutWrite(m *WriteMessage) bool {
 	own := p.env.Health.Room
 	repeated := p.Mark.Epoch == m.Epoch && m.Seq <= p.Mark.Seq
 	if own < room.Overfull || p.id == quorum.Root || repeated {

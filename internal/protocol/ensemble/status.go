@@ -78,7 +78,7 @@ func (p *Peer) Status() Status {
 		if p.leaderlessSince != 0 {
 			s.Waited = env.Now.Sub(p.leaderlessSince)
 		}
-		s.ResumesIn, s.Resumes = p.resumesIn()
+		s.ResumesIn, s.Resumes = p.resumesIn(p.env)
 		for _, id := range p.members {
 			b, answered := ballot{}, env.neighbour(id).Up
 			if p.campaign != nil {

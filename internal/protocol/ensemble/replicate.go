@@ -1,0 +1,178 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Nearly all messages are writes and their acknowledgements, so those two have small types and entry
+// points of their own. Their fields mean what they do in a Message, but View is only a version.
+
+// WriteMessage is a leader's write on its way to a follower.
+type WriteMessage struct {
+	Ensemble quorum.EnsembleID
+	View     quorum.Version
+	Epoch    quorum.Epoch
+	Round    uint64
+	Seq      kv.Seq
+	Elapsed  elapsed.Time
+	Changes  []kv.Entry
+}
+
+// AckMessage says that its sender holds all that the leader had written up to Seq. It is bound to
+// that leader for as long as the generation of support that Boot and Count name lasts.
+type AckMessage struct {
+	Ensemble quorum.EnsembleID
+	Proven   bool
+	View     quorum.Version
+	Epoch    quorum.Epoch
+	Round    uint64
+	Seq      kv.Seq
+	Boot     quorum.Boot
+	Count    uint64
+}
+
+// Append encodes m.
+func (m *WriteMessage) Append(b []byte) []byte {
+	b = m.Epoch.Append(codec.AppendUint(codec.AppendInt(b, m.Ensemble), m.View))
+	b = codec.AppendUint(codec.AppendUint(b, m.Round), m.Seq)
+	return appendEntries(codec.AppendUint(b, uint64(m.Elapsed)), m.Changes)
+}
+
+// Read decodes into m what Append wrote. Keys and values alias the input, and Changes reuses m's old slice.
+func (m *WriteMessage) Read(r *codec.Reader) {
+	m.Ensemble, m.View, m.Epoch = meta.ReadEnsembleID(r), quorum.Version(r.Uint()), quorum.ReadEpoch(r)
+	m.Round, m.Seq, m.Elapsed = r.Uint(), kv.Seq(r.Uint()), elapsed.Time(r.Uint())
+	r.Require(m.Elapsed >= 0)
+	m.Changes = readEntries(r, m.Changes[:0])
+}
+
+// Append encodes m.
+func (m *AckMessage) Append(b []byte) []byte {
+	b = m.Epoch.Append(codec.AppendUint(codec.AppendInt(b, m.Ensemble), m.View))
+	b = codec.AppendUint(codec.AppendUint(b, m.Round), m.Seq)
+	return codec.AppendUint(codec.AppendBool(codec.AppendFixed(b, m.Boot), m.Proven), m.Count)
+}
+
+// Read decodes into m what Append wrote.
+func (m *AckMessage) Read(r *codec.Reader) {
+	m.Ensemble, m.View, m.Epoch = meta.ReadEnsembleID(r), quorum.Version(r.Uint()), quorum.ReadEpoch(r)
+	m.Round, m.Seq = r.Uint(), kv.Seq(r.Uint())
+	m.Boot, m.Proven, m.Count = quorum.Boot(r.Fixed()), r.Bool(), r.Uint()
+}
+
+// Message returns m in the general form.
+func (m *WriteMessage) Message() Message {
+	return Message{Kind: Write, Ensemble: m.Ensemble, View: quorum.View{Version: m.View}, Epoch: m.Epoch,
+		Round: m.Round, Seq: m.Seq, Elapsed: m.Elapsed, Changes: m.Changes}
+}
+
+// Message returns m in the general form.
+func (m *AckMessage) Message() Message {
+	return Message{Kind: Ack, Ensemble: m.Ensemble, View: quorum.View{Version: m.View}, Epoch: m.Epoch,
+		Round: m.Round, Seq: m.Seq, Boot: m.Boot, Proven: m.Proven, Count: m.Count}
+}
+
+// Absorb makes m stand for a later acknowledgement too, if that differs only by being further on.
+func (m *AckMessage) Absorb(later *AckMessage) bool {
+	merged := *m
+	merged.Seq = max(m.Seq, later.Seq)
+	if merged != *later {
+		return false
+	}
+	*m = merged
+	return true
+}
+
+// ack returns the fields that a follower's answers share with an acknowledgement.
+func (m *Message) ack() *AckMessage {
+	return &AckMessage{Ensemble: m.Ensemble, View: m.View.Version, Epoch: m.Epoch,
+		Round: m.Round, Seq: m.Seq, Boot: m.Boot, Proven: m.Proven, Count: m.Count}
+}
+
+// ReceiveWrite is Receive for a write.
+func (p *Peer) ReceiveWrite(from quorum.NodeID, m *WriteMessage) mono.Time {
+	if m.View > p.View.Version {
+		// Acting on it before adopting its view would be F4. A Gap makes the leader seal.
+		m.reply(p, &Message{Kind: Gap, Seq: m.Seq})
+		return mono.Never
+	}
+	followed := m.Epoch == p.leader
+	if p.heeds(from, m.Epoch, m.View) {
+		p.onWrite(m)
+	}
+	// The steady flow of writes changes nothing that Tick acts on at once.
+	if followed && p.Draft == nil && (p.leaderlessSince == 0 || !p.proven) {
+		return mono.Never
+	}
+	p.reroute()
+	return p.env.Now
+}
+
+func (m *WriteMessage) reply(p *Peer, answer *Message) {
+	p.replyUnder(m.Epoch.Node, m.Epoch, m.View, answer)
+}
+
+func (p *Peer) onWrite(m *WriteMessage) {
+	sitsOut := p.sitsOutWrite(m)
+	if sitsOut {
+		p.suspendRepair(m.Epoch)
+	}
+	if sitsOut || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+		if p.repairsFrom(m.Epoch) {
+			p.draftWrite(m)
+		} else {
+			m.reply(p, &Message{Kind: Gap, Seq: m.Seq})
+		}
+		return
+	}
+	p.follow(m.Epoch)
+	if m.Seq == p.Mark.Seq+1 {
+		for _, change := range m.Changes {
+			p.change(change)
+		}
+		p.setMark(Mark{m.Epoch, m.Seq}, elapsed.Copy(m.Elapsed, p.env.Mileage))
+	}
+	if p.repair != nil {
+		// The write came after the seal that described it, and no other seal may follow.
+		p.endLeftoverRepair()
+	}
+	p.acknowledge(m.Epoch, m.View, progress{m.Round, m.Seq})
+}
+
+// acknowledge answers a write or a seal that a leader sent under the given view.
+func (p *Peer) acknowledge(leader quorum.Epoch, view quorum.Version, upTo progress) {
+	env := p.env
+	// The generation is the one of this moment, however long the answer waits for the disk (F5).
+	p.boundBy = env.Leases.Count(leader.Node)
+	env.ack = AckMessage{Ensemble: p.id, View: p.View.Version, Epoch: leader, Round: upTo.round, Seq: upTo.seq,
+		Boot: env.Boot, Proven: p.proven, Count: p.boundBy}
+	if view < p.View.Version {
+		// The leader needs this peer's whole view (F4), for which only the general form has room.
+		general := env.ack.Message()
+		p.replyUnder(leader.Node, leader, view, &general)
+		return
+	}
+	env.Acknowledge(&env.ack)
+}
+
+// ReceiveAck is Receive for an acknowledgement.
+func (p *Peer) ReceiveAck(from quorum.NodeID, m *AckMessage) mono.Time {
+	if p.View.Version < m.View {
+		return mono.Never
+	}
+	steady := m.Epoch == p.leader && p.lead != nil && p.lead.established
+	if f := p.lead.answering(from, m); f != nil {
+		p.lead.onAck(f, m)
+	}
+	// Nor does the steady flow of acknowledgements.
+	if steady && p.lead != nil && p.lead.calm() && !p.backlogged {
+		return min(p.env.Now.Add(p.env.retry()), p.nextWatchedSweep())
+	}
+	p.reroute()
+	return p.env.Now
+}

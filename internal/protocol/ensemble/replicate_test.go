@@ -1,0 +1,56 @@
+package ensemble
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+var someAck = AckMessage{Ensemble: 7, Proven: true, View: 3, Epoch: quorum.Epoch{Number: 4, Node: 5, Boot: 6}, Round: 8, Seq: 900, Boot: 10, Count: 11}
+
+func TestWritesAndAcksSurviveTheWireOnlyWhole(t *testing.T) {
+	type message interface {
+		Append([]byte) []byte
+		Read(*codec.Reader)
+	}
+	write := WriteMessage{Ensemble: quorum.Root, View: 3, Epoch: someAck.Epoch, Round: 8, Seq: 900, Elapsed: 1 << 40,
+		Changes: []kv.Entry{{Key: []byte("a"), Value: []byte("held"), Version: 900}, {Key: []byte("b"), Value: []byte{}}}}
+	for sent, got := range map[message]message{&write: new(WriteMessage), &someAck: new(AckMessage)} {
+		wire := sent.Append(nil)
+		for length := range wire {
+			r := codec.NewReader(wire[:length])
+			if got.Read(&r); r.Err() == nil {
+				t.Errorf("%T: %d bytes of %d were accepted", sent, length, len(wire))
+			}
+		}
+		r := codec.NewReader(wire)
+		if got.Read(&r); r.Finish() != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("sent %+v, and read %+v with error %v", sent, got, r.Err())
+		}
+	}
+}
+
+func TestAnAckAbsorbsOnlyOneThatIsMerelyFurtherOn(t *testing.T) {
+	later := someAck
+	later.Seq++
+	if first := someAck; !first.Absorb(&later) || first != later {
+		t.Errorf("got %+v, want %+v", first, later)
+	}
+	for name, change := range map[string]func(*AckMessage){
+		"ensemble":   func(m *AckMessage) { m.Ensemble++ },
+		"proof":      func(m *AckMessage) { m.Proven = false },
+		"view":       func(m *AckMessage) { m.View++ },
+		"epoch":      func(m *AckMessage) { m.Epoch.Number++ },
+		"round":      func(m *AckMessage) { m.Round++ },
+		"generation": func(m *AckMessage) { m.Count++ },
+		"lower seq":  func(m *AckMessage) { m.Seq -= 2 },
+	} {
+		first, unlike := someAck, later
+		if change(&unlike); first.Absorb(&unlike) || first != someAck {
+			t.Errorf("an acknowledgement with another %s was absorbed", name)
+		}
+	}
+}

@@ -40,6 +40,7 @@ func (n *Node) submitSome(requests []*kv.Request) []*kv.Request {
 		work += n.core.LastWork()
 	}
 	if more && len(requests) == 0 {
+		n.outbox.Post()
 		n.armTimer()
 		n.mu.Unlock()
 	} else {

@@ -79,8 +79,10 @@ type Node struct {
 	mu    sync.Mutex
 	core  *core.Core
 	batch *store.Batch // the core's open batch
-	timer *time.Timer
-	armed mono.Time // when the timer fires
+	// outbox has the data that the core has sent in this step, and is empty between steps.
+	outbox *transport.Outbox
+	timer  *time.Timer
+	armed  mono.Time // when the timer fires
 
 	// holdUntil is a mono.Time before which flush leaves its work to the end of the sync.
 	holdUntil atomic.Int64
@@ -135,6 +137,7 @@ func Start(cfg Config) (*Node, error) {
 		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: receive, TLS: cfg.TLS, Log: cfg.Log,
 		Refused: func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
 	})
+	n.outbox = n.transport.NewOutbox()
 	n.closing, n.stop = context.WithCancel(context.Background())
 	n.running.Go(n.syncBatches)
 	n.running.Go(n.tick)
@@ -187,6 +190,7 @@ func (n *Node) unlock() {
 
 // unlockQuietly is unlock for a caller that flushes by itself.
 func (n *Node) unlockQuietly() {
+	n.outbox.Post()
 	n.armTimer()
 	n.waitingBytes.Store(int64(n.core.WaitingBytes()))
 	needsSync := n.core.NeedsSync()
@@ -294,9 +298,9 @@ func (o *output) Send(to quorum.NodeID, class core.Traffic, payload []byte) {
 		})
 		return
 	}
-	lane := transport.Data
 	if class == core.LeaseTraffic {
-		lane = transport.Control
+		o.transport.Send(to, transport.Control, payload)
+	} else {
+		o.outbox.Send(to, payload)
 	}
-	o.transport.Send(to, lane, payload)
 }

@@ -48,17 +48,18 @@ type link struct {
 }
 
 // enqueue reports whether the caller must list l for the next Flush.
-func (l *link) enqueue(payload []byte) bool {
+func (l *link) enqueue(joined []byte, payloads int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(payload) > MaxPayload || l.queue != nil && len(l.queue.bytes)+len(payload) > queueBytes[l.lane] {
-		l.t.dropped.Add(1)
+	if len(joined) > MaxPayload || l.queue != nil && len(l.queue.bytes)+len(joined) > queueBytes[l.lane] {
+		l.t.dropped.Add(uint64(payloads))
 		return false
 	}
 	if l.queue == nil {
 		l.queue = newFrame()
 	}
-	l.queue.add(payload)
+	l.queue.bytes = append(l.queue.bytes, joined...)
+	l.queue.payloads += payloads
 	wasBusy := l.busy
 	l.busy = true
 	return !wasBusy

@@ -105,8 +105,13 @@ func New(cfg Config) *Transport {
 // Send queues a copy of payload until the next Flush, or drops it if too much is queued.
 // It makes no system call.
 func (t *Transport) Send(to quorum.NodeID, lane Lane, payload []byte) {
-	l := t.link(route{to, lane})
-	if l.enqueue(payload) {
+	t.send(route{to, lane}, payload, 1)
+}
+
+// send is Send for a number of payloads, joined.
+func (t *Transport) send(r route, joined []byte, payloads int) {
+	l := t.link(r)
+	if l.enqueue(joined, payloads) {
 		t.mu.Lock()
 		l.next, t.unflushed = t.unflushed, l
 		t.mu.Unlock()

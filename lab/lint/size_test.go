@@ -16,11 +16,10 @@ var (
 	methodCeilings = map[string]int{
 		"core.Core": 94,
 
-		"ensemble.Peer": 128,
+		"ensemble.Peer": 126,
 	}
 	fieldCeilings = map[string]int{
-		"ensemble.Env":        47,
-		"ensemble.leadership": 27,
+		"ensemble.Env": 47,
 
 		"onsale.Config": 26,
 	}

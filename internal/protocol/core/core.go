@@ -86,22 +86,23 @@ const (
 // hosted is one of this node's peers. Its lock is held for every call that changes the peer,
 // which is what lets reads bypass the rest of the node.
 type hosted struct {
-	mu sync.Mutex
-	ensemble.Peer
-	id quorum.EnsembleID
-
-	due       mono.Time // mono.Never unless in Core.active
-	needs     needs     // as counted in Core.needs
-	markDirty bool
-	// lastAck is for mail.addAck. Any other answer clears it, so that answers stay in order.
-	lastAck uint32
+	reporting
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
 	// listedStuck is set while it is in monitor.stuck.
 	listedStuck bool
+
+	// Each write uses all from here on, up to the peer's keys. Its acknowledgements use all from mu on.
+	needs needs // as counted in Core.needs
+	mu    sync.Mutex
+	due   mono.Time // mono.Never unless in Core.active
+	id    quorum.EnsembleID
 	// opened is the latest of its generations that the metadata has shown open to clients.
 	opened uint32
-	reporting
+	// lastAck is for mail.addAck. Any other answer clears it, so that answers stay in order.
+	lastAck   uint32
+	markDirty bool
+	ensemble.Peer
 }
 
 // clocks is what a node makes of its machine's.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
@@ -65,12 +66,16 @@ func (c *Core) NeedsSync() bool { return c.open.saved > 0 && c.cutAt == 0 }
 // Cut closes the open batch. The driver must take everything given to the Disk so far, make
 // it durable in one atomic step, and then call Synced.
 func (c *Core) Cut() {
-	for _, h := range c.dirtyMarks {
-		prefetch.Value(&h.Durable)
-	}
-	for _, h := range c.dirtyMarks {
-		h.markDirty = false
-		c.open.saved += c.records.mark(h.id, &h.Durable)
+	for some := range slices.Chunk(c.dirtyMarks, lookahead) {
+		for _, h := range some {
+			prefetch.Value(&h.markDirty)
+			prefetch.Range(&h.Mark, &h.Clock)
+			h.Keys.PrefetchDigest()
+		}
+		for _, h := range some {
+			h.markDirty = false
+			c.open.saved += c.records.mark(h.id, &h.Durable)
+		}
 	}
 	c.dirtyMarks = c.dirtyMarks[:0]
 	c.Odometer.save()

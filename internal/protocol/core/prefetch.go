@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -12,14 +13,11 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 		return // There is nothing to overlap with.
 	}
 	for same := range byEnsemble(hints) {
-		switch h := c.peer(same[0].Ensemble); {
-		case h == nil:
-		case same[0].Write:
-			prefetch.Value(h)
-		default:
-			prefetch.Value(&h.mu)
-			h.Peer.Prefetch(kv.ToPeer, false)
-			h.Keys.Prefetch(kv.ToPeer, &same[0])
+		if h := c.peer(same[0].Ensemble); h != nil {
+			h.prefetch(useOf(&same[0]))
+			if !same[0].Write {
+				h.Keys.Prefetch(kv.ToPeer, &same[0])
+			}
 		}
 	}
 	for step, more := kv.FromPeer, true; more; step++ {
@@ -27,11 +25,67 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 		for same := range byEnsemble(hints) {
 			// A peer that is in use is not worth waiting for.
 			if h := c.peer(same[0].Ensemble); h != nil && h.mu.TryLock() {
-				h.Peer.Prefetch(step, same[0].Write)
+				h.Peer.Prefetch(step, useOf(&same[0]))
 				for i := range same {
 					more = h.Keys.Prefetch(step, &same[i]) || more
 				}
 				h.mu.Unlock()
+			}
+		}
+	}
+}
+
+func useOf(hint *kv.Hint) ensemble.Use {
+	if hint.Write {
+		return ensemble.ForWrite
+	}
+	return ensemble.ForRead
+}
+
+// prefetch takes the first step, which needs no lock.
+func (h *hosted) prefetch(use ensemble.Use) {
+	if use == ensemble.ForWrite {
+		prefetch.Value(&h.needs)
+	}
+	prefetch.Value(&h.mu)
+	h.Peer.Prefetch(kv.ToPeer, use)
+}
+
+// prefetchWrites is Prefetch for the writes of other leaders. It takes no peer's lock, since that would wait for
+// the loads under way: outside the core's calls, only the keys of a peer that leads are used.
+func (in *inbox) prefetchWrites() {
+	c := in.core
+	if len(in.hints) < 2 {
+		return
+	}
+	for same := range byEnsemble(in.hints) {
+		if h := c.peer(same[0].Ensemble); h != nil {
+			h.prefetch(ensemble.ForWrite)
+		}
+	}
+	for step, more := kv.FromPeer, true; more; step++ {
+		more = false
+		for i := range in.hints {
+			if h := c.peer(in.hints[i].Ensemble); h != nil && !h.Leads() {
+				more = h.Keys.Prefetch(step, &in.hints[i]) || more
+			}
+		}
+	}
+}
+
+// prefetchAcks needs no peer's lock either, since it reads only what the core's calls change.
+func (in *inbox) prefetchAcks(acks []ensemble.AckMessage) {
+	if len(acks) < 2 {
+		return
+	}
+	for step := kv.ToPeer; step <= kv.Onward; step++ {
+		for i := range acks {
+			switch h := in.core.peer(acks[i].Ensemble); {
+			case h == nil:
+			case step == kv.ToPeer:
+				h.prefetch(ensemble.ForAck)
+			default:
+				h.Peer.Prefetch(step, ensemble.ForAck)
 			}
 		}
 	}

@@ -25,7 +25,7 @@ type inbox struct {
 func (in *inbox) receiveWrites(from quorum.NodeID, r *codec.Reader) {
 	c := in.core
 	writes := in.readWrites(r)
-	c.Prefetch(in.hints)
+	in.prefetchWrites()
 	for i := range writes {
 		m := &writes[i]
 		if h := c.peer(m.Ensemble); h != nil && !c.backlogged() {
@@ -75,11 +75,7 @@ func (in *inbox) receiveAcks(from quorum.NodeID, r *codec.Reader) {
 
 func (in *inbox) deliverAcks(from quorum.NodeID, acks []ensemble.AckMessage) {
 	c := in.core
-	in.hints = in.hints[:0]
-	for i := range acks {
-		in.hints = append(in.hints, kv.Hint{Ensemble: acks[i].Ensemble, Write: true})
-	}
-	c.Prefetch(in.hints)
+	in.prefetchAcks(acks)
 	for i := range acks {
 		h := c.peer(acks[i].Ensemble)
 		if h == nil {

@@ -43,13 +43,18 @@ type expiring struct {
 
 	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
 	nextExpiry kv.Times
-	// cursor is how far that pass has come.
+	debt       int
+	*sweeping
+}
+
+// sweeping is the part of that which only sweeps use.
+type sweeping struct {
+	// cursor is how far the pass has come.
 	cursor int
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
 	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
 	passingAdvanceAt mono.Time
-	debt             int
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
 	lastSweeps [sweepsInFlight]kv.Seq
 }
@@ -59,7 +64,7 @@ type expiring struct {
 func newExpiring(l *leadership) expiring {
 	p := l.peer
 	horizon := p.Keys.Horizon()
-	return expiring{lead: l, horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry()}
+	return expiring{lead: l, horizon: horizon, committedHorizon: horizon, nextExpiry: p.Keys.NextExpiry(), sweeping: new(sweeping)}
 }
 
 // noteChange follows every change that the leader makes, other than a delete.

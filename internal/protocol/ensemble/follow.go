@@ -10,13 +10,19 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/succession"
 )
 
-// following is what a peer knows of the ensemble's leader.
-type following struct {
+// binding is what a leader's lease may rest on.
+type binding struct {
 	// leader is the epoch that this peer last acknowledged. The peer is bound to it while
-	// this node supports the leader's, unless it equals released.
-	leader, released quorum.Epoch
+	// this node supports the leader's, unless it has been released.
+	leader quorum.Epoch
 	// boundBy is the generation of support that this peer's last acknowledgement named.
 	boundBy uint64
+}
+
+// following is what else a peer knows of the ensemble's leader.
+type following struct {
+	// released is the last leader to have given up its epoch.
+	released quorum.Epoch
 	// heir is the peer that the released leader named.
 	heir  quorum.NodeID
 	turns succession.Turns

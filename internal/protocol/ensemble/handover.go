@@ -25,8 +25,6 @@ type pace struct {
 	// lacks is a seq that was committed without this follower, at lacksSince; zero if there is none.
 	lacks      kv.Seq
 	lacksSince mono.Time
-	// slowUntil is how long the follower is passed over as an heir.
-	slowUntil mono.Time
 }
 
 // timeFollowers notes who trails the commit by so much that it would be slow to take over.

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
@@ -12,54 +13,62 @@ import (
 // leadership is one epoch of this peer's, from its own seal until it stops. The peer's keys
 // run ahead of what is committed: writes are applied when they get their seq.
 type leadership struct {
-	peer *Peer
-
-	epoch     quorum.Epoch
-	inherited bool
-	// established is set once a quorum is sealed. Nothing is committed before.
-	established bool
-	committed   kv.Seq
-	installed   bool
-
-	// round rises whenever the leader needs acknowledgements of something sent from now on.
-	// Those of rounds before viewRound were sent under another view, and never count (F3).
-	round, viewRound uint64
-	viewSince        mono.Time
-	followers        []follower // one for each member, this peer included, in order
-	seals            uint64     // sent so far
-
+	// Prefetch relies on the order of the fields: reads use those up to expiry, and writes all but tenure.
+	peer  *Peer
+	epoch quorum.Epoch
+	// committed never falls, and is at most the seq of the peer's mark.
+	committed kv.Seq
 	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
 	// end never falls, so only a change of view can make it wrong.
 	leasedUntil mono.Time
+	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
+	// this leader ran it or an earlier one.
+	lastArrival mono.Time
+	erasures    *kv.Erasures
+	expiry      expiring
+
+	undo undo
+	tail tail
+
+	handover handover
+	// established is set once a quorum is sealed. Nothing is committed before.
+	established, installed bool
+	// needsTick is set when a follower has changed in a way that Tick should look at soon.
+	needsTick bool
+	// round rises whenever the leader needs acknowledgements of something sent from now on.
+	// Those of rounds before viewRound were sent under another view, and never count (F3).
+	round, viewRound uint64
 	// worriedAt is when the leader found itself without a lease or, while sealing, last made
 	// progress; zero while it has a lease.
 	worriedAt mono.Time
 	// advancedAt is when a write was last committed, or a follower's repair last got further.
 	advancedAt mono.Time
-	// stirred is set when a follower has changed in a way that Tick should look at soon.
-	stirred bool
-	outbid  bool
+	waiters    []waiter
+	answered   kv.Seq // no waiter is at or below this
+	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
+	feed *watch.Feed
+	// followers has one for each member, this peer included, in order. They lie in nearFollowers if they
+	// fit, so that they can be fetched from memory with the rest.
+	followers     []follower
+	nearFollowers [usualMembers]follower
+
+	tenure
+}
+
+const usualMembers = 5
+
+// tenure is what a leader needs only for seals and handovers.
+type tenure struct {
+	inherited, outbid bool
+	viewSince         mono.Time
+	seals             uint64 // sent so far
 	// keepUntil is how long a leader of last resort hands over to nobody.
 	keepUntil mono.Time
 	// standInSince is when it began, if it was handed the lead although its node was not fit (stranded.go).
 	standInSince mono.Time
-	handover     handover
-
-	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
-	// this leader ran it or an earlier one.
-	lastArrival mono.Time
-
-	waiters  []waiter
-	answered kv.Seq // no waiter is at or below this
-	undo     undo
-	tail     tail
-	erasures *kv.Erasures
-	expiry   expiring
-	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
-	feed *watch.Feed
 }
 
-// follower is what the leader knows of one member.
+// follower is what the leader knows of one member. One that is in step needs nothing behind its pointers.
 type follower struct {
 	id quorum.NodeID
 
@@ -67,21 +76,33 @@ type follower struct {
 	// the same for acknowledgements that it gave while proven. Only those make quorums.
 	acked, counted progress
 	grant          *lease.Grant
-	// proven and boot are as of its last acknowledgement.
-	proven bool
+	// boot and proven are as of its last acknowledgement.
 	boot   quorum.Boot
+	proven bool
+	// streaming is set while it is thought to be in step, and pulling while it is being repaired. It is
+	// sent each write in either case.
+	streaming, pulling bool
+	// trial is an unproven boot, which has passed once it has answered trialRound.
+	trialPassed bool
+	restarts    int32 // of its repair, since it last acknowledged
+	trial       quorum.Boot
 
-	// vouch is the boot that seals will prove. Before that, trial is an unproven boot, and
-	// trialRound a round begun after the leader saw it.
-	vouch, trial quorum.Boot
-	trialRound   uint64
-	trialPassed  bool
+	askedAt mono.Time
+	asked   int // times since it last answered
+	pace
+	// stranding is nil unless the leader needs an answer from it.
+	stranding *stranding
+	*sealing
+}
 
-	// streaming is set while it is thought to be in step, and is sent each write.
-	streaming bool
-	// pulling is set while it is being repaired. It is sent each write then too, and has been sent
-	// all of those after pulledSeq. Its last pull came at pulledAt.
-	pulling     bool
+// sealing is what a leader needs in order to seal, prove and repair one member.
+type sealing struct {
+	// vouch is the boot that seals will prove. Before that it was on trial, and trialRound is a round
+	// begun after the leader saw it.
+	vouch      quorum.Boot
+	trialRound uint64
+
+	// While it is pulling, it has been sent all the writes after pulledSeq. Its last pull came at pulledAt.
 	pulledSeq   kv.Seq
 	pulledAt    mono.Time
 	requestID   uint64 // of its last pull
@@ -89,12 +110,9 @@ type follower struct {
 	served      uint64 // the serial of the last seal that answered a pull
 	servedBytes int    // of the reply in that seal
 	servedKeys  int    // likewise
-	restarts    int    // of its repair, since it last acknowledged
-	askedAt     mono.Time
-	asked       int // times since it last answered
 
-	pace
-	stranding stranding
+	// slowUntil is how long the follower is passed over as an heir.
+	slowUntil mono.Time
 }
 
 type progress struct {
@@ -105,7 +123,8 @@ type progress struct {
 func (p *progress) advance(m *AckMessage) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{peer: p, epoch: c.epoch, inherited: c.inherited, erasures: new(kv.Erasures), worriedAt: p.env.Now}
+	l := &leadership{peer: p, epoch: c.epoch, erasures: new(kv.Erasures), worriedAt: p.env.Now}
+	l.inherited, l.followers = c.inherited, l.nearFollowers[:0]
 	l.handover = handover{lead: l}
 	l.expiry = newExpiring(l)
 	if p.env.Health.Aside && p.desperate(p.env) {
@@ -122,7 +141,7 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	// A boot that promised before the confirmations cannot have helped a later epoch and
 	// forgotten it, so the seal may prove it.
 	for _, id := range p.members {
-		l.followers = append(l.followers, follower{id: id, vouch: c.ballots[id].boot, streaming: true})
+		l.followers = append(l.followers, follower{id: id, streaming: true, sealing: &sealing{vouch: c.ballots[id].boot}})
 	}
 	return l
 }
@@ -132,7 +151,7 @@ func (l *leadership) underNewView() {
 	p := l.peer
 	followers := make([]follower, len(p.members))
 	for i, id := range p.members {
-		followers[i].id = id
+		followers[i] = follower{id: id, sealing: new(sealing)}
 		if old := l.follower(id); old != nil {
 			followers[i].vouch, followers[i].streaming = old.vouch, old.streaming
 			followers[i].slowUntil = old.slowUntil
@@ -141,7 +160,7 @@ func (l *leadership) underNewView() {
 			followers[i].pulledAt = old.pulledAt
 		}
 	}
-	l.followers = followers
+	l.followers = append(l.nearFollowers[:0], followers...)
 	l.installed, l.tail.wanted = false, true
 	l.handover = handover{lead: l}
 	l.leasedUntil = 0
@@ -150,7 +169,7 @@ func (l *leadership) underNewView() {
 }
 
 // calm reports whether there is only the ordinary work of committing writes.
-func (l *leadership) calm() bool { return l.worriedAt == 0 && !l.stirred }
+func (l *leadership) calm() bool { return l.worriedAt == 0 && !l.needsTick }
 
 func (l *leadership) follower(id quorum.NodeID) *follower {
 	for i := range l.followers {
@@ -277,7 +296,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		l.onReached(from, m)
 	case Gap:
 		if m.Seq == 0 {
-			f.stranding = stranding{}
+			f.stranding = nil
 			p.effort(f.id).progress(p.env.Now)
 		}
 		wasSentWrites := f.streaming || f.pulling
@@ -316,7 +335,7 @@ func (l *leadership) onAck(f *follower, m *AckMessage) {
 	if m.Round < l.viewRound {
 		return
 	}
-	l.stirred = l.stirred || !f.streaming || f.proven != m.Proven
+	l.needsTick = l.needsTick || !f.streaming || f.proven != m.Proven
 	if f.pulling {
 		// That shows nothing of the last reply, whose keys may have been overwritten since.
 		l.advancedAt, f.servedBytes = env.Now, 0
@@ -325,7 +344,7 @@ func (l *leadership) onAck(f *follower, m *AckMessage) {
 	f.boot = m.Boot
 	// A boot that is vouched for, and still unproven, has not had the seal, however many writes it gets.
 	if m.Proven || m.Boot != f.vouch {
-		f.stranding, f.restarts = stranding{}, 0
+		f.stranding, f.restarts = nil, 0
 	}
 	f.proven, f.askedAt, f.asked = m.Proven, env.Now, 0
 	if m.Proven {
@@ -392,6 +411,7 @@ func (l *leadership) advance() {
 	}
 	l.handover.timeFollowers()
 	if l.committed > before {
+		invariant.Check(l.committed <= p.Mark.Seq, "a leader commits only what it has written")
 		l.undo.forget(l.committed)
 		l.forgetTail(l.committed)
 		l.expiry.noteCommit(l.committed)
@@ -435,7 +455,7 @@ func (p *Peer) CountsOn(id quorum.NodeID, now mono.Time) bool {
 func (l *leadership) tick() mono.Time {
 	p, env := l.peer, l.peer.env
 	due := mono.Never
-	l.stirred = false
+	l.needsTick = false
 	if _, _, stuck := p.Watchdog.Stuck(); stuck && env.Health.Resigning {
 		// If its releases get through, its followers need not wait for the term to end.
 		p.stop(0)
@@ -471,7 +491,7 @@ func (l *leadership) tick() mono.Time {
 	}
 	due = min(due, giveUp)
 	for i := range l.followers {
-		due = min(due, l.chase(&l.followers[i]))
+		due = min(due, l.retransmit(&l.followers[i]))
 	}
 	return due
 }
@@ -480,8 +500,8 @@ func (l *leadership) tick() mono.Time {
 // are easily lost on a bad network; more suggest a follower that is too busy to answer.
 const steadySeals = 6
 
-// chase seals a follower again if it owes an answer. It is the only retransmission there is.
-func (l *leadership) chase(f *follower) mono.Time {
+// retransmit seals a follower again if it owes an answer. Writes are never sent twice.
+func (l *leadership) retransmit(f *follower) mono.Time {
 	p, env := l.peer, l.peer.env
 	n := env.neighbour(f.id)
 	if !n.Up {

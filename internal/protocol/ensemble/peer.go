@@ -26,62 +26,68 @@ import (
 // holds back whatever reports on it.
 type Durable struct {
 	Promised quorum.Epoch
-	View     quorum.View
-	Mark     Mark
-	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
-	Clock elapsed.Clock
-	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
-	Keys kv.Table
 	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
 	Draft *kv.Table
+	Mark  Mark
+	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
+	Clock elapsed.Clock
+	View  quorum.View
+	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
+	Keys kv.Table
 }
 
 // Peer is one node's part in one ensemble.
 type Peer struct {
-	Durable
-	env *Env
-	id  quorum.EnsembleID
-
-	members   quorum.List // of View
-	rule      quorum.Rule // of View
-	member    bool        // is set if members has this node
-	preferred quorum.NodeID
-	// adoptedAt is when this boot first had View.
-	adoptedAt mono.Time
-	// efforts has what this peer has spent on the members that View adds, in all its times as leader.
-	efforts map[quorum.NodeID]*copyEffort
-	// failures has the members that this peer, as leader under View, has left stranded.
-	failures map[quorum.NodeID]failure
-	// heldUp says which founder, if any, has been holding up this peer's campaigns under View.
-	heldUp holdUp
-
+	// Reads, writes and acknowledgements use nothing after Durable. Prefetch relies on the order up to there.
+	env  *Env
+	lead *leadership // nil unless sealing or leading; never both that and campaign
+	id   quorum.EnsembleID
+	// member is set if members has this node.
+	member bool
 	// proven is false after a start, since the disk may be an old copy, unless the node can show
 	// that it is not (core.Token).
 	proven bool
+	// backlogged is set while requests are parked only because there was no time to run them.
+	backlogged    bool
+	parked        []waiter // requests that have not run yet, in order of arrival
+	reads, writes uint64
+	rule          quorum.Rule // of View
+	repair        *repairing  // nil unless catching up, or giving up a Draft
+	binding
+	absence
+	Watchdog Watchdog
+	Durable
+
+	underView
+	preferred quorum.NodeID
 	// vouchedAt is the state in which a leader first vouched for this boot, if the peer had no room to
 	// copy it and is still unproven. Otherwise it is zero.
 	vouchedAt Mark
-
 	following
 	sparing
-	Watchdog Watchdog
-	absence
-	campaign *campaign   // nil unless standing
-	lead     *leadership // nil unless sealing or leading; never both
-	repair   *repairing  // nil unless catching up, or giving up a Draft
+	campaign *campaign // nil unless standing
+	route    meta.Route
+}
 
-	parked []waiter // requests that have not run yet, in order of arrival
-	// backlogged is set while requests are parked only because there was no time to run them.
-	backlogged    bool
-	route         meta.Route
-	reads, writes uint64
+// underView is what a peer forgets when it adopts another view.
+type underView struct {
+	members quorum.List
+	// adoptedAt is when this boot first had the view.
+	adoptedAt mono.Time
+	// efforts has what this peer has spent on the members that the view adds, in all its times as leader.
+	efforts map[quorum.NodeID]*copyEffort
+	// failures has the members that this peer, as leader, has left stranded.
+	failures map[quorum.NodeID]failure
+	// heldUp says which founder, if any, has been holding up this peer's campaigns.
+	heldUp holdUp
 }
 
 // Start sets a peer up with what its disk held, which may be nothing. It starts proven only if it was
 // so in the node's last run, and d has all that it reported there. It must not be copied afterwards.
 func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
-	*p = Peer{Durable: d, env: env, id: id, members: d.View.Members(), rule: d.View.Rule(), adoptedAt: env.Now, proven: proven}
-	p.member, p.Watchdog.peer = p.members.Has(env.Self), p
+	*p = Peer{Durable: d, env: env, id: id, proven: proven}
+	p.setView(d.View)
+	p.Watchdog.peer = p
 	if p.Draft != nil {
 		for e := range p.Draft.All() {
 			marked, _ := p.Keys.Get(e.Key)
@@ -89,6 +95,9 @@ func (p *Peer) Start(env *Env, id quorum.EnsembleID, d Durable, proven bool) {
 		}
 	}
 }
+
+// Leads reports whether the peer is sealing or leading.
+func (p *Peer) Leads() bool { return p.lead != nil }
 
 // Proven reports whether the peer counts towards quorums.
 func (p *Peer) Proven() bool { return p.proven }
@@ -181,6 +190,12 @@ func (p *Peer) Tick() mono.Time {
 
 func (p *Peer) retired() bool { return !p.member }
 
+func (p *Peer) setView(v quorum.View) {
+	p.View, p.rule = v, v.Rule()
+	p.underView = underView{members: v.Members(), adoptedAt: p.env.Now}
+	p.member = p.members.Has(p.env.Self)
+}
+
 func (p *Peer) adopt(v quorum.View) {
 	if v.Version <= p.View.Version {
 		return
@@ -188,10 +203,7 @@ func (p *Peer) adopt(v quorum.View) {
 	refounded := v.Generation != p.View.Generation
 	// A peer that missed a founding view had no part in it, and its mark may outrank all since.
 	outdated := !v.Founding() && v.Origin() != p.View.Origin()
-	p.View, p.members, p.rule = v, v.Members(), v.Rule()
-	p.member = p.members.Has(p.env.Self)
-	p.adoptedAt, p.efforts, p.failures = p.env.Now, nil, nil
-	p.heldUp = holdUp{}
+	p.setView(v)
 	p.env.SaveStanding(p.id, &p.Durable)
 	p.env.Notify(p.id, ViewAdopted)
 	if p.retired() || refounded || outdated {

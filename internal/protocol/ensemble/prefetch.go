@@ -5,29 +5,45 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
-// Prefetch takes one step towards what a request or message will use, apart from its keys. It
-// changes nothing, and may overlap with calls on other peers; its first step may overlap with any call.
-func (p *Peer) Prefetch(step kv.Step, write bool) {
+// Use is what a peer is about to be called for.
+type Use uint8
+
+const (
+	// ForRead is a call of Read, ForWrite one of Submit or ReceiveWrite, and ForAck one of ReceiveAck.
+	ForRead Use = iota
+	ForWrite
+	ForAck
+)
+
+// Prefetch takes one step towards what a call will use, apart from its keys. It changes nothing, and
+// may overlap with calls on other peers; its first step may overlap with any call.
+func (p *Peer) Prefetch(step kv.Step, use Use) {
 	if step == kv.ToPeer {
-		// This is what Read uses.
-		prefetch.Range(&p.View, &p.Clock)
-		prefetch.Range(&p.lead, &p.reads)
+		switch use {
+		case ForRead:
+			prefetch.Range(&p.env, &p.reads)
+			prefetch.Range(&p.Mark, &p.View)
+		case ForWrite:
+			prefetch.Range(&p.env, &p.Durable)
+		case ForAck:
+			prefetch.Range(&p.env, &p.View.Version)
+		}
 		return
 	}
 	switch l := p.lead; {
-	case step == kv.FromPeer && l == nil:
-		prefetch.Slice(p.members)
-	case step == kv.FromPeer && write:
-		prefetch.Value(l)
+	case l == nil:
+	case step == kv.FromPeer && use == ForRead:
+		prefetch.Range(&l.peer, &l.expiry.committedHorizon)
 	case step == kv.FromPeer:
-		prefetch.Range(&l.peer, &l.committed)
-		prefetch.Value(&l.leasedUntil)
-		prefetch.Value(&l.lastArrival)
-		prefetch.Range(&l.erasures, &l.expiry.committedHorizon)
-	case step == kv.Onward && l != nil && write:
-		prefetch.Slice(l.followers)
-		prefetch.Next(l.waiters[:0], 2)
-		prefetch.Next(l.undo.writes[:0], 2)
-		prefetch.Next(l.undo.replaced[:0], 3)
+		prefetch.Range(&l.peer, &l.nearFollowers)
+	case step == kv.Onward && use == ForWrite:
+		prefetch.Next(l.waiters, 1)
+		prefetch.Next(l.undo.writes, 1)
+		prefetch.Next(l.undo.replaced, 2)
+	case step == kv.Onward && use == ForAck && len(l.waiters) > 0:
+		// The write has yet to be committed, and this may do it.
+		prefetch.Value(&l.waiters[0])
+		prefetch.Slice(l.undo.writes[:min(len(l.undo.writes), 1)])
+		prefetch.Slice(l.undo.replaced[:min(len(l.undo.replaced), 2)])
 	}
 }

@@ -91,8 +91,8 @@ func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 	case m.Round == returnRound:
 		p.passOn(from, spare)
 	case m.Kind != Write:
-		w.countAnswer(&w.challenge.probe, from, m)
-		w.countAnswer(&w.selfTest, from, m)
+		w.countAnswer(&w.checking().challenge.probe, from, m)
+		w.countAnswer(&w.checking().selfTest, from, m)
 	case p.retired():
 	case p.copying():
 		// A peer in the middle of a long repair could acknowledge no leader's write.
@@ -130,7 +130,7 @@ func (w *Watchdog) countAnswer(pr *probe, from quorum.NodeID, m *Message) {
 // repeats the call until done is set, and may then start the next test.
 func (w *Watchdog) TestSelf(bytes int) (passed, done bool) {
 	p := w.peer
-	env, pr := p.env, &w.selfTest
+	env, pr := p.env, &w.checking().selfTest
 	// The allowance is for a link of 8 Mbit/s.
 	limit := env.Leases.Period() + time.Duration(bytes*len(p.members))*time.Microsecond
 	if abandoned := env.Now.Sub(pr.began) > 2*limit; pr.began == 0 || abandoned {

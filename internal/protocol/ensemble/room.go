@@ -11,22 +11,23 @@ import (
 )
 
 // hasRoomFor reports whether a quorum has room for a write.
-func (p *Peer) hasRoomFor(changes []kv.Entry) bool {
+func (l *leadership) hasRoomFor(changes []kv.Entry) bool {
+	p := l.peer
 	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
 }
 
 // findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that
 // is a way to delete them, but it reserves nothing for their confirms.
-func (p *Peer) findsRoomFor(changes []kv.Entry) bool {
-	if p.hasRoomFor(changes) {
+func (l *leadership) findsRoomFor(changes []kv.Entry) bool {
+	if l.hasRoomFor(changes) {
 		return true
 	}
 	for i := range changes {
-		if old, _ := p.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
+		if old, _ := l.peer.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
 			changes[i].ForgoConfirmAllowance()
 		}
 	}
-	return p.hasRoomFor(changes)
+	return l.hasRoomFor(changes)
 }
 
 // mostGrowth returns what a write would add to the room that the keys need, if they were all new.
@@ -41,9 +42,9 @@ func mostGrowth(changes []kv.Entry) (bytes int64) {
 // heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
 // also goes by its own node, and by what a quorum has probably got left, and leaves most of that room to other
 // leaders. Once its own node has been full for a lease, the others have had time to say that they are too.
-func (p *Peer) paceGrowth(changes []kv.Entry) kv.Outcome {
-	env := p.env
-	headroom := p.quorumHeadroom()
+func (l *leadership) paceGrowth(changes []kv.Entry) kv.Outcome {
+	p, env := l.peer, l.peer.env
+	headroom := l.quorumHeadroom()
 	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
 	if !settled {
 		headroom = min(headroom, env.Headroom)
@@ -82,8 +83,8 @@ func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers
 
 // quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
 // neighbours to have made it grow as much, since its last heartbeat, as this node has grown.
-func (p *Peer) quorumHeadroom() int64 {
-	env := p.env
+func (l *leadership) quorumHeadroom() int64 {
+	p, env := l.peer, l.peer.env
 	if len(env.shortages) == 0 {
 		return ampleRoom
 	}

@@ -184,10 +184,10 @@ func (l *leadership) admit(w waiter, changes []kv.Entry) kv.Outcome {
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
-	case !p.findsRoomFor(changes):
+	case !l.findsRoomFor(changes):
 		return kv.Full
 	}
-	return p.paceGrowth(changes)
+	return l.paceGrowth(changes)
 }
 
 // senderTrust is how long a sender that was seen connected is taken to be so, if nothing has

@@ -46,7 +46,7 @@ const (
 
 // stranding is what a leader knows of a member that it needs an answer from, and gets nowhere with.
 type stranding struct {
-	// since is when that began, or zero. All along, the member has had this boot, and has been up or not.
+	// since is when that began. All along, the member has had this boot, and has been up or not.
 	since mono.Time
 	boot  quorum.Boot
 	up    bool
@@ -94,14 +94,16 @@ const unansweredAsks = 3
 // checkStranded follows a member that is down or owes an answer, and returns when to call it again.
 func (l *leadership) checkStranded(f *follower) mono.Time {
 	p, env := l.peer, l.peer.env
-	n, s := env.neighbour(f.id), &f.stranding
+	n := env.neighbour(f.id)
 	// One that is overfull stays behind on purpose.
 	if !l.established || f.id == env.Self || l.countsOn(f) || n.Room >= room.Overfull {
-		*s = stranding{}
+		f.stranding = nil
 		return mono.Never
 	}
-	if s.since == 0 || s.boot != n.Boot || s.up != n.Up {
-		*s = stranding{since: env.Now, boot: n.Boot, up: n.Up}
+	s := f.stranding
+	if s == nil || s.boot != n.Boot || s.up != n.Up {
+		s = &stranding{since: env.Now, boot: n.Boot, up: n.Up}
+		f.stranding = s
 	}
 	if !n.Up || s.spare {
 		return mono.Never
@@ -141,7 +143,7 @@ func (l *leadership) checkStranded(f *follower) mono.Time {
 
 // helpers returns the followers to ask about a stranded member. Stand-ins come last, once the others have been asked.
 func (l *leadership) helpers(f *follower) quorum.List {
-	p, s := l.peer, &f.stranding
+	p, s := l.peer, f.stranding
 	var fit, standIns quorum.List
 	for _, id := range p.members {
 		switch {
@@ -219,8 +221,8 @@ func (l *leadership) noteFailures() {
 	p, env := l.peer, l.peer.env
 	for i := range l.followers {
 		f := &l.followers[i]
-		s := &f.stranding
-		if s.since == 0 || s.spare || !p.View.Old.Has(f.id) || env.Now.Sub(l.strandedSince(f)) < env.settling() {
+		s := f.stranding
+		if s == nil || s.spare || !p.View.Old.Has(f.id) || env.Now.Sub(l.strandedSince(f)) < env.settling() {
 			continue
 		}
 		pause := firstPause * env.Leases.Period()
@@ -242,10 +244,10 @@ func (p *Peer) failedLately(member quorum.NodeID) bool {
 
 func (l *leadership) onReached(by quorum.NodeID, m *Message) {
 	env, f := l.peer.env, l.follower(m.Member)
-	if f == nil || f.stranding.since == 0 {
+	if f == nil || f.stranding == nil {
 		return
 	}
-	s := &f.stranding
+	s := f.stranding
 	// A poll is passed on unasked, so it does not show that this leader's requests arrive.
 	s.answered = s.answered || m.Finding != polled
 	better := (m.Finding == probed || m.Finding == spare) && s.asks > 0
@@ -284,7 +286,7 @@ func (l *leadership) notePull(f *follower, requestID uint64) {
 		l.peer.effort(f.id).progress(l.peer.env.Now)
 	}
 	if f.restarts <= maxRestarts {
-		f.stranding = stranding{}
+		f.stranding = nil
 		l.noteRepairStep(f)
 	}
 }
@@ -319,7 +321,7 @@ func (l *leadership) hopelessMember(leases int) quorum.NodeID {
 	}
 	for i := range l.followers {
 		f := &l.followers[i]
-		stranded := f.stranding.since != 0 && env.Now.Sub(l.strandedSince(f)) >= patience+env.diskWait(env.SyncTime(f.id))
+		stranded := f.stranding != nil && env.Now.Sub(l.strandedSince(f)) >= patience+env.diskWait(env.SyncTime(f.id))
 		e := cmp.Or(p.efforts[f.id], new(copyEffort))
 		outrun := e.sent > maxCopies*e.largest && env.Now.Sub(e.began) >= whole
 		// A member that restarts or drops out now and then, or a lead that moves, never lets a stranding last.
@@ -464,8 +466,8 @@ func (c *campaign) awaitedFounder() quorum.NodeID {
 // rescuer returns a follower that can take over and has reached a stranded member, or zero.
 func (h *handover) rescuer() quorum.NodeID {
 	for i := range h.lead.followers {
-		if id := h.lead.followers[i].stranding.reachedBy; id != 0 && h.couldRescue(id) {
-			return id
+		if s := h.lead.followers[i].stranding; s != nil && s.reachedBy != 0 && h.couldRescue(s.reachedBy) {
+			return s.reachedBy
 		}
 	}
 	return 0
@@ -498,8 +500,9 @@ func (l *leadership) standsInUntil() (until mono.Time) {
 	}
 	for i := range l.followers {
 		f := &l.followers[i]
-		if n := env.neighbour(f.id); n.Up && n.Room < room.Overfull && !l.countsOn(f) && !f.stranding.spare {
-			steppedAt := max(cmp.Or(f.stranding.since, env.Now), env.repairee(f.id).steppedAt)
+		s := cmp.Or(f.stranding, &stranding{since: env.Now})
+		if n := env.neighbour(f.id); n.Up && n.Room < room.Overfull && !l.countsOn(f) && !s.spare {
+			steppedAt := max(s.since, env.repairee(f.id).steppedAt)
 			until = max(until, steppedAt.Add(env.settling()+env.diskWait(env.SyncTime(f.id))))
 		}
 	}

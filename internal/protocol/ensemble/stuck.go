@@ -48,11 +48,24 @@ type Watchdog struct {
 	waitingSince mono.Time
 	// largestWrite is the size of the largest write since this peer last waited for nothing.
 	largestWrite int
+
+	// checks is nil until this peer first needs one, which most never do.
+	checks *checks
+}
+
+// checks is a peer's attempts to show that it could reach a quorum.
+type checks struct {
 	// roundAskedAt is when the last round was started at a follower's request.
 	roundAskedAt mono.Time
+	challenge    challenge
+	selfTest     probe
+}
 
-	challenge challenge
-	selfTest  probe
+func (w *Watchdog) checking() *checks {
+	if w.checks == nil {
+		w.checks = new(checks)
+	}
+	return w.checks
 }
 
 // challenge is a follower's attempt to do better than its stuck leader.
@@ -132,7 +145,7 @@ func (w *Watchdog) Stuck() (stall Stall, bytes int, stuck bool) {
 // with each of its heartbeats. It reports whether this peer has shown that it could do better.
 func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	p := w.peer
-	env, c := p.env, &w.challenge
+	env, c := p.env, &w.checking().challenge
 	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
 	if !following || p.retired() {
 		return false
@@ -160,8 +173,8 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 // CheckLinks makes a leader that has nothing to write show that it can still reach a quorum.
 func (w *Watchdog) CheckLinks() {
 	p, env := w.peer, w.peer.env
-	if p.lead != nil && !w.waiting() && env.Now >= w.roundAskedAt.Add(env.stall()) {
-		w.roundAskedAt = env.Now
+	if p.lead != nil && !w.waiting() && env.Now >= w.checking().roundAskedAt.Add(env.stall()) {
+		w.checking().roundAskedAt = env.Now
 		p.lead.startRound()
 	}
 }

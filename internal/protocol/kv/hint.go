@@ -84,3 +84,6 @@ func (t *Table) Prefetch(step Step, h *Hint) (more bool) {
 	}
 	return step < Last
 }
+
+// PrefetchDigest prepares for a call of Digest.
+func (t *Table) PrefetchDigest() { prefetch.Value(&t.digest) }

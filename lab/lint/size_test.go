@@ -16,7 +16,7 @@ var (
 	methodCeilings = map[string]int{
 		"core.Core": 94,
 
-		"ensemble.Peer": 126,
+		"ensemble.Peer": 127,
 	}
 	fieldCeilings = map[string]int{
 		"ensemble.Env": 47,

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -68,9 +67,7 @@ func (c *Core) NeedsSync() bool { return c.open.saved > 0 && c.cutAt == 0 }
 func (c *Core) Cut() {
 	for some := range slices.Chunk(c.dirtyMarks, lookahead) {
 		for _, h := range some {
-			prefetch.Value(&h.markDirty)
-			prefetch.Range(&h.Mark, &h.Clock)
-			h.Keys.PrefetchDigest()
+			h.prefetchMark()
 		}
 		for _, h := range some {
 			h.markDirty = false

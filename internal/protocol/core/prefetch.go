@@ -42,13 +42,25 @@ func useOf(hint *kv.Hint) ensemble.Use {
 	return ensemble.ForRead
 }
 
-// prefetch takes the first step, which needs no lock.
+// prefetch takes the first step, which needs no lock. The peer may be nil.
 func (h *hosted) prefetch(use ensemble.Use) {
+	if h == nil {
+		return
+	}
 	if use == ensemble.ForWrite {
 		prefetch.Value(&h.needs)
 	}
 	prefetch.Value(&h.mu)
-	h.Peer.Prefetch(kv.ToPeer, use)
+	h.PrefetchSelf(use)
+}
+
+// prefetchMark prepares for the saving of a peer's mark.
+func (h *hosted) prefetchMark() {
+	if h != nil { // or the compiler would read *h
+		prefetch.Value(&h.markDirty)
+		prefetch.Range(&h.Mark, &h.Clock)
+		h.Keys.PrefetchDigest()
+	}
 }
 
 // prefetchWrites is Prefetch for the writes of other leaders. It takes no peer's lock, since that would wait for
@@ -59,9 +71,7 @@ func (in *inbox) prefetchWrites() {
 		return
 	}
 	for same := range byEnsemble(in.hints) {
-		if h := c.peer(same[0].Ensemble); h != nil {
-			h.prefetch(ensemble.ForWrite)
-		}
+		c.peer(same[0].Ensemble).prefetch(ensemble.ForWrite)
 	}
 	for step, more := kv.FromPeer, true; more; step++ {
 		more = false
@@ -78,13 +88,12 @@ func (in *inbox) prefetchAcks(acks []ensemble.AckMessage) {
 	if len(acks) < 2 {
 		return
 	}
-	for step := kv.ToPeer; step <= kv.Onward; step++ {
+	for i := range acks {
+		in.core.peer(acks[i].Ensemble).prefetch(ensemble.ForAck)
+	}
+	for step := kv.FromPeer; step <= kv.Onward; step++ {
 		for i := range acks {
-			switch h := in.core.peer(acks[i].Ensemble); {
-			case h == nil:
-			case step == kv.ToPeer:
-				h.prefetch(ensemble.ForAck)
-			default:
+			if h := in.core.peer(acks[i].Ensemble); h != nil {
 				h.Peer.Prefetch(step, ensemble.ForAck)
 			}
 		}

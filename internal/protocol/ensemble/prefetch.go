@@ -15,21 +15,24 @@ const (
 	ForAck
 )
 
-// Prefetch takes one step towards what a call will use, apart from its keys. It changes nothing, and
-// may overlap with calls on other peers; its first step may overlap with any call.
-func (p *Peer) Prefetch(step kv.Step, use Use) {
-	if step == kv.ToPeer {
-		switch use {
-		case ForRead:
-			prefetch.Range(&p.env, &p.reads)
-			prefetch.Range(&p.Mark, &p.View)
-		case ForWrite:
-			prefetch.Range(&p.env, &p.Durable)
-		case ForAck:
-			prefetch.Range(&p.env, &p.View.Version)
-		}
-		return
+// PrefetchSelf starts loading the part of the peer that a call will use. It reads nothing, and so may overlap with any call.
+func (p *Peer) PrefetchSelf(use Use) {
+	switch {
+	case p == nil:
+		// Unless it is ruled out, the compiler checks for nil by reading *p, which waits for memory.
+	case use == ForRead:
+		prefetch.Range(&p.env, &p.reads)
+		prefetch.Range(&p.Mark, &p.View)
+	case use == ForWrite:
+		prefetch.Range(&p.env, &p.Durable)
+	case use == ForAck:
+		prefetch.Range(&p.env, &p.View.Version)
 	}
+}
+
+// Prefetch takes one further step towards what a call will use, apart from its keys. It changes nothing,
+// and may overlap with calls on other peers.
+func (p *Peer) Prefetch(step kv.Step, use Use) {
 	switch l := p.lead; {
 	case l == nil:
 	case step == kv.FromPeer && use == ForRead:

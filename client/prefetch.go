@@ -29,6 +29,11 @@ func prefetchRequest(calls []*Call, i int) {
 			prefetch.Range(&call.sent, &call.downAt)
 		}
 		if call.kind == kindRelay {
+			prefetch.Value(&call.relay)
+		}
+	}
+	for _, call := range upcoming(calls, i, shortTurns/2) {
+		if call.kind == kindRelay {
 			prefetch.Slice(call.relay.Encoded[:min(len(call.relay.Encoded), usualBytes)])
 		}
 	}
@@ -40,6 +45,9 @@ func prefetchAnswered(calls []*Call, i int) {
 		if call != nil {
 			prefetch.Range(&call.Err, &call.queued)
 		}
+	}
+	if call := calls[i]; call != nil && call.kind == kindRelay {
+		prefetch.Value(&call.relay) // for prefetchResults
 	}
 }
 

@@ -49,7 +49,9 @@ type line struct {
 	// length counts the commands of the run, and writes those at its start that may write.
 	length, writes int
 	// answered is when the cluster last answered one of the line's commands.
-	answered time.Time
+	// If justAnswered is set, that was a moment ago. Most lines end then, and need not read the clock.
+	answered     time.Time
+	justAnswered bool
 	// obstacle is why the last run was not applied, or nil.
 	obstacle error
 	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
@@ -91,7 +93,7 @@ func (l *line) free() {
 		return
 	}
 	l.caller = nil
-	l.answered = time.Time{}
+	l.answered, l.justAnswered = time.Time{}, false
 	l.obstacle = nil
 	l.costly = false
 	spareLines.Put(l)
@@ -118,6 +120,9 @@ func (l *line) advance() {
 	for l.cleared || l.caller.refill(l) {
 		// The line has a command, so the caller's account cannot change.
 		account, now := l.caller.account, time.Now()
+		if l.justAnswered {
+			l.answered, l.justAnswered = now, false
+		}
 		cluster := account.client.Load()
 		if cluster == nil {
 			l.obstacle = account.lastTrouble()
@@ -315,7 +320,6 @@ func (l *line) timedOut() {
 // gotReplies answers the commands that are settled, and sends the rest again.
 func (l *line) gotReplies(replies [][]byte) {
 	settled := settledCommands(replies, l.writes)
-	served := false
 	for i, reply := range replies[:settled] {
 		if mayResend(reply, i < l.writes) {
 			// It changed nothing, and was given up while it waited for an earlier write to commit. A
@@ -323,13 +327,10 @@ func (l *line) gotReplies(replies [][]byte) {
 			l.waiting[i].Fail(errUnknown)
 			continue
 		}
-		served = served || !hasCode(reply, wire.Timeout)
+		l.justAnswered = l.justAnswered || !hasCode(reply, wire.Timeout)
 		l.waiting[i].Reply(reply)
 	}
 	l.dropFirst(settled)
-	if served {
-		l.answered = time.Now()
-	}
 	if settled == len(replies) {
 		l.advance()
 		return
@@ -366,9 +367,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	l.costly = l.costly || size == 0 || size > costlyReply
 	// The margin lets a value that keeps growing be read at last.
 	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
-		if waited {
-			l.answered = time.Now()
-		}
+		l.justAnswered = l.justAnswered || waited
 		if err != nil {
 			l.waiting[0].Fail(err)
 			l.dropFirst(1)

@@ -43,7 +43,7 @@ func run(t *testing.T, c Config) *Report {
 func TestCorrectStorePasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := smallSale(newFakeStore(flawless))
-		c.Duration = memory + 5*time.Second
+		c.Duration = keptFor + 5*time.Second
 		r := run(t, c)
 		if err := r.Err(); err != nil {
 			t.Fatal(err)

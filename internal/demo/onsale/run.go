@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/memory"
 	"github.com/brightgate/tutti/internal/base/wait"
 )
 
@@ -103,6 +104,7 @@ func (s *sale) connect(ctx context.Context) error {
 
 func (s *sale) run(ctx context.Context) error {
 	c := &s.config
+	gatherHugePages()
 	if c.Concurrency == 0 {
 		defer reserveMemory(c.Reads + c.Writes)()
 	}
@@ -138,6 +140,13 @@ func (s *sale) run(ctx context.Context) error {
 	}
 	auditing.Wait()
 	return errors.Join(append(errs, ctx.Err())...)
+}
+
+// gatherHugePages is for the venue's keys. Each request takes some at random, and would wait for the address to be translated.
+func gatherHugePages() {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	memory.GatherHugePages(uintptr(stats.HeapSys))
 }
 
 // reserveMemory keeps the generator's own start out of an open loop's figures. A Go program begins

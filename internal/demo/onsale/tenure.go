@@ -83,8 +83,8 @@ type ledger struct {
 	newestBy int64
 }
 
-// memory is how long an ended tenure is kept. It exceeds any request's timeout.
-const memory = 10 * time.Second
+// keptFor is how long an ended tenure is kept. It exceeds any request's timeout.
+const keptFor = 10 * time.Second
 
 // find returns a pointer that is valid until the ledger's lists change.
 func (l *ledger) find(id holdID) *tenure {
@@ -121,7 +121,7 @@ func (l *ledger) answered(id holdID) *tenure {
 func (l *ledger) retire(now int64) {
 	for i := len(l.standing) - 1; i >= 0; i-- {
 		if t := &l.standing[i]; t.left {
-			for len(l.over) > 0 && l.over[0].leftBy < now-int64(memory) {
+			for len(l.over) > 0 && l.over[0].leftBy < now-int64(keptFor) {
 				l.forgotten, l.over = max(l.forgotten, l.over[0].leftBy), l.over[1:]
 			}
 			l.over = append(l.over, *t)

@@ -138,7 +138,7 @@ func (w *worker) compose(n int, due int64) {
 			w.prepare(Read, errand{browsing, claim{block: w.sale.venue.pick(w.fans.random)}}, due, now)
 		}
 	}
-	w.announce(w.ops[first:])
+	w.completeWrites(w.ops[first:])
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -147,14 +147,18 @@ func (w *worker) compose(n int, due int64) {
 	second.Dropped += dropped
 }
 
-// announce tells the checker of the writes, before they can take effect.
-func (w *worker) announce(ops []*Op) {
+// completeWrites does what needs the memory that prepare has asked for. It gives writes their values, and tells the
+// checker of them before they can take effect.
+func (w *worker) completeWrites(ops []*Op) {
 	for _, op := range ops {
 		if op.Kind != Read {
 			w.sale.checker.prefetchTenures(op.errand.block.row, op.Kind)
 		}
 	}
 	for _, op := range ops {
+		if op.Kind == Hold || op.Kind == Confirm {
+			op.Value = w.sale.venue.appendValue(op.Value, op.errand.id, op.Kind == Confirm)
+		}
 		if op.Kind != Read {
 			w.note(&event{kind: op.Kind, block: op.errand.block, id: op.errand.id, sent: op.sent})
 		}
@@ -190,7 +194,7 @@ func (w *worker) prepare(kind Kind, why errand, due, now int64) {
 		op.TTL = w.sale.config.Hold
 	}
 	if kind == Hold || kind == Confirm {
-		op.Value = w.sale.venue.appendValue(op.Value, why.id, kind == Confirm)
+		prefetch.Slice(w.sale.venue.pad(why.id)[:min(w.sale.venue.padding, len(op.usualValue))])
 	}
 	if kind != Read {
 		w.sale.checker.prefetchRow(why.block.row)

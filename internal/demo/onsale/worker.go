@@ -65,6 +65,8 @@ func (w *worker) openLoop(ctx context.Context, first int64) error {
 			w.start()       // only now, so that all the tick's requests for a node share a packet
 			for w.check() { // afterwards, so that it adds nothing to their waits
 			}
+			w.settle(w.sale.now()) // A tick later, these reads would miss more of a write that applies too late.
+			w.start()
 		}
 	}
 }

@@ -31,6 +31,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [torn-writes](torn-writes.md), [full-disk](full-disk.md), [memory-limit](memory-limit.md) | a log that survives garbled blocks; going on with no room; what keys cost |
 | [keyed-hashes](keyed-hashes.md) | why names and values are hashed with a secret, and what that costs |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
+| [generator-cost](generator-cost.md) | a cheaper client and load generator, its lag apart from outages, Valkey, and where a gateway's time goes |
 | [whole-holds](whole-holds.md) | why the seats of a hold end at one instant, and why one shared time is not enough |
 | [node-lock](node-lock.md), [expiry](expiry.md) | twice the writes through the same lock; when to sweep |
 

@@ -77,7 +77,8 @@ func (s *Store) replay(workers int, takes func(worker, partition int) bool, visi
 	return group.Wait()
 }
 
-// readCommits hands over the records of every whole commit, in chunks that it does not use again.
+// readCommits hands over the records of every whole commit. It uses a chunk again once a queue's worth of later
+// ones, and one more, have been taken: by then every worker has gone on from it.
 func (s *Store) readCommits(deliver func(chunk []byte) error) (err error) {
 	var (
 		in              *segment
@@ -85,6 +86,7 @@ func (s *Store) readCommits(deliver func(chunk []byte) error) (err error) {
 		// whole is how much of the chunk is whole commits. If begun is set, the first parts of another follow.
 		whole int
 		begun bool
+		delivered [][]byte
 	)
 	for _, f := range s.found {
 		if f.part&hasEarlier == 0 {
@@ -103,9 +105,6 @@ func (s *Store) readCommits(deliver func(chunk []byte) error) (err error) {
 		if err != nil {
 			return err
 		}
-		if chunk == nil {
-			chunk = make([]byte, 0, chunkBytes+chunkBytes/4)
-		}
 		chunk = append(chunk, records...)
 		if begun = f.part&hasLater != 0; begun {
 			continue
@@ -114,7 +113,13 @@ func (s *Store) readCommits(deliver func(chunk []byte) error) (err error) {
 			if err := deliver(chunk); err != nil {
 				return err
 			}
-			chunk, whole = nil, 0
+			if cap(chunk) > maxUnitBytes {
+				chunk = nil
+			}
+			delivered, chunk, whole = append(delivered, chunk), nil, 0
+			if len(delivered) > chunksAhead+1 {
+				chunk, delivered = delivered[0][:0], delivered[1:]
+			}
 		}
 	}
 	return deliver(chunk[:whole])

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
@@ -112,6 +113,16 @@ func (d *disk) has(b batch) bool {
 		}
 		return true
 	})
+}
+
+// keepsOwnRecords reports whether the log says the same of the node itself as all the batches ever synced do.
+func (d *disk) keepsOwnRecords() bool {
+	loadOwn := func(from int) *core.Image {
+		log := (&disk{synced: d.synced, start: from}).log()
+		image, _ := load(slices.DeleteFunc(log, func(r record) bool { return r.partition != 0 }))
+		return image
+	}
+	return d.start == 0 || reflect.DeepEqual(loadOwn(0), loadOwn(d.start))
 }
 
 func (d *disk) load() (*core.Image, error) { return load(d.log()) }

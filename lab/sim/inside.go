@@ -210,6 +210,7 @@ func (w *world) noteSync(n *node, b *batch) {
 func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
 	w.checkToken(n)
+	w.require(n.disk.keepsOwnRecords(), "not durable: the snapshot of %v has left out one of the node's own records", n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))
 		n.peers[l.id+1].view = 0

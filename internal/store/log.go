@@ -15,6 +15,8 @@ type log struct {
 	closed                      []*segment
 	closedBytes, closedSnapshot int64
 	head                        head
+	// released is the capacity of all the segments that have been given back.
+	released int64
 
 	// start and last are the numbers of the oldest write that is needed, and of the newest.
 	start, last uint64
@@ -106,10 +108,14 @@ func (l *log) release(segments int) {
 	for _, s := range l.closed[:segments] {
 		l.closedBytes -= int64(s.capacity)
 		l.closedSnapshot -= int64(s.snapshotBytes)
+		l.released += int64(s.capacity)
 		l.ballast.put(s)
 	}
 	l.closed = slices.Delete(l.closed, 0, segments)
 }
+
+// travelled returns how far the head has moved, padding included, since the log was opened.
+func (l *log) travelled() int64 { return l.released + l.closedBytes + int64(l.head.used) }
 
 // publish tells other goroutines about the log.
 func (l *log) publish(to *space) {

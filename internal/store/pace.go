@@ -32,7 +32,13 @@ func (s *space) allowance() int64 {
 // packed reports whether the log cannot afford to leave the ends of segments unused.
 func (s *space) packed() bool { return s.allowance() < s.held.Load()/2 }
 
-func (s *space) catchUpBytes() int64 { return min(2*s.unit, mostCatchUpBytes) }
+// catchUpBytes is smaller where the log can afford the padding, since writes wait for it.
+func (s *space) catchUpBytes() int64 {
+	if s.packed() {
+		return min(2*s.unit, mostCatchUpBytes)
+	}
+	return min(2*s.unit, mostCatchUpBytes/4)
+}
 
 // behind reports whether the snapshot must go on even without changes: after deletes, after a burst, or
 // because the room has shrunk. The padding of frames, and the segments at the log's ends, are garbage that
@@ -57,15 +63,16 @@ type pacer struct {
 	restUntil time.Time
 }
 
-// debtWith returns the debt once a batch is counted.
-func (p *pacer) debtWith(b *Batch, s *space) int64 {
+// debtWith returns the debt once some more bytes of changes are counted.
+func (p *pacer) debtWith(changes int64, s *space) int64 {
 	held := s.held.Load()
-	due := float64(b.Len()-b.snapshotBytes) * float64(held) / float64(s.allowance())
+	due := float64(changes) * float64(held) / float64(s.allowance())
 	return min(p.debt+int64(min(due, float64(held))), held)
 }
 
-func (p *pacer) committed(b *Batch, s *space, began time.Time) {
-	p.debt = p.debtWith(b, s) - int64(b.snapshotBytes)
+// committed is told how much of the log a batch took. Padding counts as changes, since it is most of a small commit.
+func (p *pacer) committed(b *Batch, took int64, s *space, began time.Time) {
+	p.debt = p.debtWith(took-int64(b.snapshotBytes), s) - int64(b.snapshotBytes)
 	if b.catchesUp {
 		p.debt = max(p.debt, 0)
 		p.restUntil = time.Now()
@@ -81,7 +88,7 @@ func (p *pacer) committed(b *Batch, s *space, began time.Time) {
 func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 	space := &s.space
 	if b.advance == 0 {
-		owed := s.pacer.debtWith(b, space)
+		owed := s.pacer.debtWith(int64(b.Len()), space)
 		wait, behind := s.CatchUpIn()
 		if b.catchesUp = behind && wait <= 0; b.catchesUp {
 			owed = max(owed, 0) + space.catchUpBytes()

@@ -466,6 +466,17 @@ func TestTheSnapshotKeepsPaceWithChanges(t *testing.T) {
 	}
 }
 
+// Each commit takes just over half a block, so that half of what it adds to the log is padding.
+func TestSmallCommitsDoNotLeaveTheSnapshotBehind(t *testing.T) {
+	n := newTenant(t, newSmallDisk(64<<20))
+	for i := range 10_000 {
+		n.write(func(b *Batch) { n.save(b, fmt.Sprint("k", i%2000), string(make([]byte, blockBytes/2))) })
+		if _, behind := n.CatchUpIn(); behind {
+			t.Fatalf("after %d commits the log has %+v", i, n.space.log.Load())
+		}
+	}
+}
+
 // However full the disk, the snapshot comes to rest, and a restart does not send it round again.
 func TestAnIdleStoreWritesNothing(t *testing.T) {
 	for _, percent := range []int64{10, 70, 85} {

@@ -137,7 +137,7 @@ func (s *Store) commit(b *Batch) error {
 		return err
 	}
 	s.found = nil
-	began, head := time.Now(), s.log.head.segment
+	began, head, from := time.Now(), s.log.head.segment, s.log.travelled()
 	err := s.withRoom(b.Len()-b.written+maxGrowth+2*blockBytes, func() error { return s.log.append(b, s.space.packed()) })
 	s.log.publish(&s.space)
 	if starved := isNoRoom(err); s.space.starved.Swap(starved) != starved && starved {
@@ -153,7 +153,7 @@ func (s *Store) commit(b *Batch) error {
 		_ = s.ballast.measure(false)
 		s.keeper.wake()
 	}
-	s.pacer.committed(b, &s.space, began)
+	s.pacer.committed(b, s.log.travelled()-from, &s.space, began)
 	return unlessNoRoom(s.witness.Testify(s.log.last))
 }
 

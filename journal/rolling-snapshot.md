@@ -48,3 +48,45 @@ If the changes of one round are *W*, the log holds the data and *W*. If all of *
 
 The ballast used to be empty files that were removed to make room. Now it is the log's own spare segments, which are written over in place, so a program that takes every free
 byte gets none of them. That closes S14. Giving some up is kept for filesystems that copy on write.
+
+## What it gained
+
+Five nodes on two or three cores of a machine whose load was 20 to 70, in turn with the commit before. Only the shares of a profile repeat well there.
+
+| Share of a node's CPU at the peak of writes, % | Checkpoints | Rolling snapshot |
+|---|--:|--:|
+| Reclaiming space | 16.9 | 3.0 |
+| Commits, nearly all in the kernel | 4.1 | 4.7 |
+| Encoding keys | 2.6 | 2.3 |
+| Cutting a batch, and its marks | 1.5 | 2.4 |
+| All | 25 | 12 |
+
+| | Checkpoints | Rolling snapshot |
+|---|---|---|
+| CPU for a write at the peak, 8 s, µs | 46.6, 47.1, 36.0 | 45.3, 43.2, 39.2 |
+| The same over 20 s; and once before the table was changed | 50.3; 48.2 | 46.2; 38.5 |
+| Hold p50 at 16,300 writes a second for 40 s, which is over two rounds, ms | 2.9, 3.1, 2.7 | 2.4, 2.8, 2.8 |
+| Hold p99 there, ms | 14.1, 12.2, 11.0 | 9.1, 10.6, 17.9 |
+| Bytes written by a node for each write: at the peak; in that run | 244; 450 | 401; 670 |
+| A start with 4M keys on five cores, s | 1.2 to 1.4 | 0.65 just after a round; 1.4 to 1.8 with all overwritten |
+| A start with 3M keys in one ensemble, s | 4.4 to 4.6 | 1.6 to 1.8; 4.8 to 5.8 |
+| Files for 4M keys: written, and allocated, MB | 80, 714 | 481, 977 |
+
+The loads were `tutti bench --reads 0 --writes 60000 --concurrency 4096` and `tutti bench --reads 20000 --writes 20000`. Converting the 4M keys took 3.9 s.
+So the store's share has halved, and it writes half as much again, since Pebble's tables were compressed. The p99 was not told apart from the noise.
+On a 64 MiB disk that another program had filled, and went on filling, no overwrite was refused.
+
+## Wrong guesses
+
+- **That the allowance could be counted in records.** Padding is up to half of a small commit. Uncounted, it put the snapshot behind under a steady load. The figures above are from before that was mended.
+- **That a write which found no room could be tried again in any shape.** It may be whole on the disk all the same. If the store had meanwhile stopped packing its log, the second try went to the next segment
+  with the same number and other contents, and a start could pick the wrong one. Reading the code found this; `TestNoTwoDifferentFramesGetOneNumber` shows it.
+- **That the simulator would notice anything that the snapshot left out.** It did not miss the lost nodes, until it compared the log with all batches ever synced.
+
+## What is left
+
+- A write is still a record for each key, and a mark for each ensemble and batch. The mark is read when the batch is cut, by when it has left the cache. One record for a write, in the bytes that were on the wire,
+  would save most of 4.7%. It only has to state its keys outright.
+- An allowance of twice the data would halve the snapshot's 3%, for a log and a start half as long again.
+- A start reads the log three times: to check it, for the node's own records, which hold the secret, and for the peers'. One ensemble is replayed on one core.
+- The store still takes its filesystem's interface from Pebble's `vfs`, and so do the tests' disks.

@@ -24,6 +24,7 @@ const (
 // so that what the store and this node's own calls need is always there. A node whose store
 // cannot open a file has to stop.
 type descriptors struct {
+	// store is mostly for converting the directory of an earlier release, which opens all its checkpoints at once.
 	store int
 	// dialled is for the connections that this node opens. Nothing enforces it: only members are
 	// dialled, so it depends on the size of the cluster and not on any caller.

@@ -84,8 +84,8 @@ func (s *Store) readCommits(deliver func(chunk []byte) error) (err error) {
 		in              *segment
 		contents, chunk []byte
 		// whole is how much of the chunk is whole commits. If begun is set, the first parts of another follow.
-		whole int
-		begun bool
+		whole     int
+		begun     bool
 		delivered [][]byte
 	)
 	for _, f := range s.found {

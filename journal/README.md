@@ -29,6 +29,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [elapsed-clock](elapsed-clock.md) | why a duration is measured and never dated; how late that makes it; leases on the oscillator |
 | [time-of-day](time-of-day.md) | why no node goes by its own clock, or by its neighbours' |
 | [torn-writes](torn-writes.md), [full-disk](full-disk.md), [memory-limit](memory-limit.md) | a log that survives garbled blocks; going on with no room; what keys cost |
+| [open-pages](open-pages.md) | two designs for a faster table; one hash for a key; huge pages |
 | [keyed-hashes](keyed-hashes.md) | why names and values are hashed with a secret, and what that costs |
 | [baseline](baseline.md), [hot-path](hot-path.md) | the first working commit, and what made it faster |
 | [generator-cost](generator-cost.md) | a cheaper client and load generator, its lag apart from outages, Valkey, and where a gateway's time goes |

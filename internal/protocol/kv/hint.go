@@ -55,6 +55,10 @@ const (
 
 // Prefetch takes one step towards a key, and reports whether it needs another.
 func (t *Table) Prefetch(step Step, h *Hint) (more bool) {
+	// Unless nil is ruled out, the compiler checks for it by reading what is about to be prefetched, and that waits for memory.
+	if t == nil {
+		return false
+	}
 	if step == ToPeer {
 		prefetch.Range(&t.keys, &t.directory.only[0].records)
 		return true
@@ -68,6 +72,7 @@ func (t *Table) Prefetch(step Step, h *Hint) (more bool) {
 	const nearSlots = 4
 	tag := tagOf(h.hash)
 	switch p := t.directory.pageOf(tag); {
+	case p == nil: // for the same reason
 	case step == FromPeer && h.Write:
 		prefetch.Value(p)
 	case step == FromPeer:

@@ -19,7 +19,7 @@ Both have an index of 8-byte slots, in the order of their hashes but with gaps, 
   But a page has about 320 keys, so a usual table is one page, which lies within the table itself. Only whole pages keep a digest and an earliest timer.
 
 `go test ./internal/protocol/kv -run '^$' -bench Sale -benchtime 1x -cpu 1` gives the nanoseconds for a request of one to four seats on one copy, hashing and
-prefetching included. These are medians of three, with small pages of memory. Only the last column passes hashes along, which is worth about 50 ns.
+prefetching included. These are medians of three, with small pages of memory. Only the last column passes hashes along, which by calculation is worth about 50 ns.
 
 | | Sorted pages | Chunks | Pages |
 |---|--:|--:|--:|
@@ -36,11 +36,11 @@ prefetching included. These are medians of three, with small pages of memory. On
 | **With huge pages,** skewed writes and a read, at 900,000 | 1,229; 510 | 1,333; 350 | 894; 358 |
 | and at 12M | 1,551; 663 | 1,155; 586 | 1,074; 837 |
 
-**Pages were kept.** They win on a sale of the expected size, and are the only design that takes no more memory than the old one. Chunks win at 12M keys, reads above all,
-probably because the seats of one hold lie together there. Pages gain nothing on reads of large tables.
+**Pages were kept.** They win on a sale of the expected size, and are the only design that takes no more memory than the old one. Chunks win at 12M keys, reads above all.
+Much of that was a fault in the prefetching of pages, which is described below; the two were not compared again after it was mended.
 
 **Wrong guess.** Chunks were expected to win everywhere, since they copy less. But a table of 140 keys cannot spread the cost of two half-empty chunks and
-thirty descriptors, and its cleaner mostly works on chunks that are still open. Cleaning was a fifth of that benchmark's profile.
+its descriptors, and so must be cleaned often. Cleaning was a seventh of that benchmark's profile.
 
 ## What the pages gave up
 
@@ -64,17 +64,30 @@ A repair now hashes the entries of any bucket that is finer than a page, and sto
 
 Each figure is the CPU for a request with the change, over that without, in one pair of simultaneous runs.
 
-ROWS
+| Change | Writes | Reads |
+|---|---|---|
+| The pages, with hashes passed along and less prefetched | 0.90, 0.88, 0.93 | 0.95, 0.98, 1.00 |
+| Only passing hashes along; by calculation under 1% | 0.79, 1.01 | 0.97, 1.03 |
+| Only prefetching 13 cache lines for a read in place of 30, and one round of locks fewer | 1.03, 0.97, 0.84, 0.98 | **1.11, 1.04, 1.08, 1.03** |
+| Only huge pages | 0.86, 0.85, 0.86, 0.81 | 0.89, 1.09, 0.93, 0.93 |
+| Collapsing into huge pages, against asking for them at the start | 1.01, 0.97, 0.98 | 0.95, 0.89, 0.99 |
+| Only touching 200 MiB of the heap at the start | 0.76, 0.94, 0.99, 1.05 | 0.99, 0.99, 1.01, 0.98 |
+| **All that was kept,** before the checks for nil were mended | **0.77, 0.73, 0.83, 0.77** | **0.89, 0.92, 0.91, 1.02** |
+
+**Prefetching less made reads slower** at first. To take the address of a field, Go checks the pointer for nil by *reading* through it, so each prefetch
+waited for the very line that it was to load. `go build -gcflags=-d=nil` lists those checks, and an explicit comparison with nil removes them. The pages of large tables had the
+same fault, and the first table above was measured with it. In simultaneous runs, mending it took a read among 12M keys from 1,551 and 2,077 ns to 851 and 1,033,
+and a write of the first sale from 1,536 and 1,636 to 1,213 and 1,317. Among 900,000 keys, in turn, a read went from 590 (574–674) to 369 (368–661), and that write from 1,186 to 866 (851–1,140).
 
 **Huge pages** were the largest single gain for writes. Go no longer asks for them, and many distributions give them only on request. Two ways were tried. One marks 256 MiB of
 the heap with `MADV_HUGEPAGE` at the start. That covers no later growth, and lets the kernel compact memory inside a page fault, perhaps under the node's lock.
 The other, which was kept, calls `MADV_COLLAPSE` from a goroutine of its own whenever the heap has grown, and only where seven pages in eight are in use. An idle node of five
 took 175 to 185 MiB with it, and 173 to 181 without. A heap below 64 MiB is left alone.
 
-**Touching the heap beforehand** was not kept. A node of a five-node cluster has been through 170 MiB by the time that it has started, so little is left to touch.
+**Touching the heap beforehand** was not kept. A node of a five-node cluster has been through 170 MiB by the time that it has started, so little is left to touch. Its effect on the first second's latency was not measured.
 
 ## What is left
 
-At the peak of writes the table, its hashing and its prefetching are now about a fifth of a node's CPU, or 9 to 10 µs a write, where the aim was 5. `Apply` is 10%, of which 3.7 points go on
+At the peak of writes, with the store and the peers as they were before, the table, its hashing and its prefetching are now about a fifth of a node's CPU, or 9 to 10 µs a write, where the aim was 5. `Apply` is 10%, of which 3.7 points go on
 replacing full blocks, mostly on allocating and clearing them. Prefetching is 8%, and most of that is the 22 cache lines of a peer, all of which a write loads. Lookups are 3%.
 So the next gains are a smaller peer, and blocks that are used again. The latter needs a limit on how long a reader may keep a slice, and so does overwriting a record in place.

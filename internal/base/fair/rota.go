@@ -38,6 +38,8 @@ const (
 	longRound, shortRound, shortFor = 4 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
 	// longestCharge is the most that one turn costs. A longer time is the fault of a busy machine, or has been paid for in a Queue.
 	longestCharge = time.Millisecond
+	// longestStep is about the most that an ordinary request takes in a large batch.
+	longestStep = 10 * time.Microsecond
 	// overdraft is how many more rounds' time may go to members that have had less than others, without their waiting.
 	overdraft = 2
 	// A round also grows by one part in freeShare of the time that passes. Below that load it never has to end, and
@@ -60,7 +62,9 @@ type Member struct {
 	share *share
 	// unpaid is its work since its last turn. From Ask until the turn comes, it is the rota's to read.
 	unpaid time.Duration
-	// since is from when its time has yet to be counted, and steps counts the calls of Step since then.
+	// stretch is how long it may go on within a batch before it asks again.
+	stretch time.Duration
+	// since is from when its time has yet to be counted, and steps counts the calls of Step since its last turn.
 	since time.Duration
 	steps int
 	turn  chan struct{}
@@ -76,7 +80,7 @@ func (r *Rota) Join(id ClientID) *Member {
 	if r.clients[id] == nil {
 		r.clients[id] = newShare(r.users[id.Password])
 	}
-	m := &Member{rota: r, id: id, share: newShare(r.clients[id]), since: r.now(), turn: make(chan struct{}, 1)}
+	m := &Member{rota: r, id: id, share: newShare(r.clients[id]), stretch: shortRound, since: r.now(), turn: make(chan struct{}, 1)}
 	m.share.member = m
 	for at := m.share.parent; at != nil; at = at.parent {
 		at.members++
@@ -106,7 +110,7 @@ func (m *Member) Stop()  { m.countTo(m.rota.now()) }
 
 func (m *Member) countTo(now time.Duration) {
 	m.unpaid += now - m.since
-	m.since, m.steps = now, 0
+	m.since = now
 }
 
 // Charge adds work that cannot be timed.
@@ -115,15 +119,15 @@ func (m *Member) Charge(cost time.Duration) { m.unpaid += cost }
 // Step comes before each piece of work, and reports whether the member must Ask first.
 func (m *Member) Step() (spent bool) {
 	const stepsPerReading = 8
-	if m.steps++; m.steps == stepsPerReading {
+	if m.steps++; m.steps%stepsPerReading == 0 {
 		m.countTo(m.rota.now())
 	}
-	return m.unpaid >= shortRound
+	return m.unpaid >= m.stretch
 }
 
-// Busy reports whether anybody is waiting. A member should then Ask before each batch, however small, since
-// otherwise a crowd of small ones would seldom wait, but for long.
-func (m *Member) Busy() bool { return m.rota.waiting.Load() > 0 }
+// Due reports whether the member must Ask before it begins a batch. While anybody waits it always must, since
+// otherwise a crowd of small batches would seldom wait, but for long.
+func (m *Member) Due() bool { return m.unpaid >= shortRound || m.rota.waiting.Load() > 0 }
 
 // Ask pays for what has been charged. It returns zero if the member may go on. Otherwise it returns how many are
 // waiting, the member included, and Await must be the next call.
@@ -134,11 +138,13 @@ func (m *Member) Ask() (waiting int) {
 	r.grow()
 	m.countTo(r.asOf)
 	m.unpaid = min(m.unpaid, longestCharge)
-	modest, sparing := m.share.arrive(m.unpaid)
+	// Among its client's connections, a small batch that was interrupted must not sit out dozens of the others' turns.
+	modest, sparing := m.share.arrive(min(m.unpaid, shortRound+time.Duration(m.steps)*longestStep))
 	if sparing {
 		r.shortUntil = r.asOf + shortFor
 	}
-	if r.left > 0 && !m.Busy() || modest && r.left > -overdraft*r.round() {
+	m.stretch, m.steps = min(r.round()/r.processors, longestCharge), 0
+	if r.left > 0 && r.waiting.Load() == 0 || modest && r.left > -overdraft*r.round() {
 		r.admit(m)
 	} else {
 		m.share.lineUp()

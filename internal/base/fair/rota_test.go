@@ -140,6 +140,20 @@ func TestRoundsAreShortOnlyBesideASparingClient(t *testing.T) {
 	}
 }
 
+func TestALongBatchIsInterruptedOftenOnlyInShortRounds(t *testing.T) {
+	for shortUntil, want := range map[time.Duration]time.Duration{0: longestCharge, math.MaxInt64: shortRound} {
+		r := newSteppedRota()
+		r.shortUntil, r.left = shortUntil, shortRound
+		m := r.Join(ann)
+		for m.Ask(); !m.Step(); {
+			m.Charge(time.Microsecond)
+		}
+		if m.unpaid != want {
+			t.Errorf("it had to ask again after %v, and not %v", m.unpaid, want)
+		}
+	}
+}
+
 func TestACrowdOfModestConnectionsCannotStretchARound(t *testing.T) {
 	r := newSteppedRota()
 	r.shortUntil = math.MaxInt64

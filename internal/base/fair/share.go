@@ -40,8 +40,7 @@ func (s *share) arrive(cost time.Duration) (modest, sparing bool) {
 		}
 		modest = modest || at.had+cost <= at.parent.level
 	}
-	// In a crowd of small batches, one that was interrupted would otherwise sit out dozens of their turns.
-	s.had += min(cost, shortRound)
+	s.had += cost
 	return modest, sparing
 }
 

@@ -164,7 +164,7 @@ func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duratio
 const perBatch = 5 * time.Microsecond
 
 // A batch is kept together through a wait behind shortLine others, since large batches are cheaper.
-const shortLine, keepBatch = 32, math.MaxInt
+const shortLine, keepBatch = 128, math.MaxInt
 
 // takeTurn pays for the connection's work so far. It waits only if the process is short of processors, and
 // first breaks the batch if more than so many are waiting.

@@ -210,7 +210,7 @@ func (c *conn) serve() {
 		if fatal = c.read(); fatal == nil {
 			c.budget.member.Start()
 			c.budget.member.Charge(perBatch)
-			if c.budget.member.Busy() {
+			if c.budget.member.Due() {
 				c.takeTurn(keepBatch)
 			}
 			fatal = c.runBatch()

@@ -35,7 +35,7 @@ type Rota struct {
 const (
 	// A round has so much time on each processor. Long rounds make large batches, which are cheaper, so they are
 	// short only for shortFor after somebody has been seen who takes less than its share.
-	longRound, shortRound, shortFor = 4 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
+	longRound, shortRound, shortFor = 10 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
 	// longestCharge is the most that one turn costs. A longer time is the fault of a busy machine, or has been paid for in a Queue.
 	longestCharge = time.Millisecond
 	// longestStep is about the most that an ordinary request takes in a large batch.

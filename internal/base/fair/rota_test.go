@@ -110,8 +110,8 @@ func TestARotaStarvesNobody(t *testing.T) {
 func TestARotaSharesByUserAndThenByAddress(t *testing.T) {
 	r := newSteppedRota()
 	r.flood(ann, 300, shortRound)
-	r.flood(bob, 200, shortRound/4)
-	r.flood(annsNeighbour, 100, shortRound/2)
+	r.flood(bob, 500, shortRound/4)
+	r.flood(annsNeighbour, 400, shortRound/2)
 	work := r.run(100)
 	for id, want := range map[ClientID]float64{annsNeighbour: 0.5, ann: 0.25, bob: 0.25} {
 		if got := float64(r.had[id]) / float64(work); math.Abs(got-want) > 0.01 {
@@ -123,7 +123,7 @@ func TestARotaSharesByUserAndThenByAddress(t *testing.T) {
 func TestRoundsAreShortOnlyBesideASparingClient(t *testing.T) {
 	r := newSteppedRota()
 	sparing := r.Join(bob)
-	r.flood(ann, 100, shortRound)
+	r.flood(ann, 300, shortRound)
 	if work := r.run(10); work < 10*longRound {
 		t.Errorf("a flood by itself had %v in ten rounds", work)
 	}

@@ -11,6 +11,8 @@ Charging for parsing or queueing would not have helped, since every request can 
 
 ## The fix
 
+[A later rota](sharing-the-processors.md) has replaced this one.
+
 Every 5 ms one connection times a pass through the run queue. If that takes over 10 ms, the process counts as crowded for a second, and connections take turns before each batch, and after each 32 KiB of replies (`fair.Rota`).
 Only as many as there are processors are let into the run queue at a time. The others sleep. Clients take turns, and within a client each connection gets an equal share of bytes, so a short request does not wait for a whole round.
 The wait counts towards a request's timeout, like [any other](w06-late-large-requests.md).

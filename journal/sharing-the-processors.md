@@ -1,0 +1,77 @@
+# Ordinary requests count towards a share
+
+## The problem
+
+A stock client that flooded a node from another address took a sale's median hold from 0.6 to 16 ms (earlier measurements). An ordinary request was charged to nobody.
+The [first rota](s09-busy-connections.md) began to act only when Go's run queue was 10 ms long, which protects leases and no client.
+
+A fair order of goroutines is not enough. **Go looks at its sockets only when a processor has nothing to run, and otherwise every 10 ms.** A flood that yields with `Gosched` is always ready to run,
+so the sale's request is not even seen. With the rota below and `Gosched` at the end of each round, 388 of a flood's batches went ahead of a usual request. With a real look at the sockets, at most 20 do
+(`resp.TestAFloodOfOrdinaryRequestsGivesWayToAnotherAddress`).
+
+## The design
+
+- A connection's work is timed and **charged afterwards.** It asks for a turn after each 0.1 ms of it, and before every batch while anybody waits.
+- Turns are given out in **rounds.** A round ends when a byte sent through a pipe has come back by way of Go's poller, so whoever had input has been woken by then.
+- The order is fair queueing in a **tree:** passwords, then addresses, then connections. Whoever has had less than others does not wait, up to a small overdraft of the round.
+- A round is 10 ms, or **0.1 ms** for a quarter of a second after a client has been seen that leaves its share unused. Nothing is capped, so no processor idles while work waits.
+
+This replaced the probe of the run queue with its three times, and the yield after each full read. A script also asks whether its caller is still there after it has waited, since on a hot key that wait is the queue.
+
+## Results
+
+`go test ./lab/e2e -run '^$' -bench Flood -benchtime 1x` gives each of three nodes, the flood and the sale a core. These are medians of three alternating runs, before and after, in milliseconds, with long rounds of 4 ms.
+Other programs kept the machine overloaded. So even the calm p99 is high and varied from 6 to 113 ms, and the medians say more.
+
+| Flood: connections × pipeline | Read p50 | Read p99 | Hold p50 | Hold p99 | The flood's rate beside the sale, thousand/s |
+|---|--:|--:|--:|--:|--:|
+| None | 0.31, 0.31 | 3.9, 6.4 | 1.5, 1.6 | 7.6, 7.6 | |
+| Reads, 500 × 1 | 6.2, **0.45** | 17, 9.1 | 9.4, **1.7** | 27, 13 | 63, 43 |
+| Reads, 50 × 1,000 | 4.8, **0.44** | 25, 7.1 | 10, **2.4** | 45, 13 (worst 49) | 1,930, 1,700 |
+| Writes, 500 × 1 | 3.6, 1.1 | 19, 18 | 12, 9.0 | 60, 48 | 22, 14 |
+| Writes, 50 × 200 | 0.83, 0.78 | 17, 14 | 23, 17 | 94, 58 | 128, 154 |
+| Scripts, 500 × 1 | 5.7, 1.9 | 29, 22 | 12, 7.7 | 46, 45 | 15, 11 |
+| Scripts, 50 × 200 | 2.3, 0.67 | 22, 15 | 9.5, 5.4 | 47, 31 | 55, 31 |
+
+**The aim of twice the calm p99 is about met for floods of reads, and missed for writes and scripts.** Short rounds cost a flood up to two fifths of its rate. That falls on any client that saturates a node beside a lighter one.
+Before the change, the flood of pipelined writes moved the node's leaderships in two runs of six, and afterwards in none.
+
+## What failed, and wrong guesses
+
+| Tried | Result |
+|---|---|
+| Fixed prices in place of a clock | A write that is not pipelined takes 50 µs, and was priced at 13, so its flood never had to wait. The sale's read p50 was 4.0 ms, and 1.2 with the clock |
+| No turn after a wait in the scripts' queue | That queue lets dozens go at once. The read p50 beside 500 scripts was 5.0 ms, and 2.1 with the turn |
+| A turn after every 0.1 ms, in long rounds too | Pipelined reads that had the node to themselves fell from 2.7 to 2.0 million a second |
+| Long rounds of 4 ms | 500 connections without pipelines read 58,000 a second by themselves, against 79,000 before and 81,000 with 10 ms. Single runs differed twofold |
+| The flood in the sale's own process | The benchmark measured its own run queue, and showed next to no gain |
+
+Ordering clients by their recent use, as `fair.Queue` does, was not built. A flood that has only just begun has used nothing, and would shut out a steady sale for most of a second.
+
+## What is left: writes that have started
+
+A hold waits behind the flood's writes in the followers and on the disks, and behind the replies to them. A trial limited how many writes the flood's address could have under way. These are single runs:
+
+| Flood | Limit | Hold p50 / p99 | The flood's rate, thousand/s |
+|---|--:|--:|--:|
+| Writes, 50 × 200 | none | 19 / 69 | 140 |
+| | 256 | 3.5 / 9.1 | 121 |
+| | 32 | 2.5 / 12 | 17 |
+| Writes, 500 × 1 | none | 8.2 / 45 | 16 |
+| | 256 | 9.9 / 40 | 20 |
+| | 32 | 3.2 / 13 | 14 |
+
+So a limit works, but no one number does. Both good ones come to about 1.5 ms of the leader's work. A fixed limit would also cap an honest sale on slow disks, and one stalled ensemble could use it all up.
+It should be counted in charged time, follow the latency of commits, and forget writes that have stalled. That has not been built.
+
+## Charging costly requests afterwards
+
+They still pay beforehand ([one budget](one-budget.md)). Running them once and leaving the client in debt was considered, and three things stand in its way.
+A gateway's shared connection has no one client to wait off a debt, so a costly request there must still be stopped before it is done. A debt that the whole queue waits off would make a short script wait behind each long one.
+And without places for long scripts, all those of a crowd run out of time half done. With every client's time now in the rota, scripts could take their turns there and stop paying ahead.
+
+## The cost of a request
+
+A request's command and slot used to be found twice, for prefetching and for running, through a map of names in lower case. They are now kept with the parsed request, and short numbers are read and written directly.
+Together with a cheaper `Txn.Begin`, that took `BenchmarkPipelineOf100` in `internal/redis/resp` from 39.6, 44.3 and 41.8 µs to 37.2, 29.8 and 30.7. The parts were not timed apart, and a whole cluster's noise hid the gain.
+A winning hold is still run twice. The first run is 3% of a write's time, answers a losing hold without the node's lock, and takes the cache misses outside it.

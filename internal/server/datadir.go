@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,14 +116,17 @@ func (d *dataDir) load(name string, at address.Address) error {
 }
 
 // raiseFormat follows the opening of the store. Earlier releases refuse a converted store in any case, but without
-// this they would call it damaged.
+// this they would call it damaged. That is no reason not to start on a full disk, so it can wait for the next start.
 func (d *dataDir) raiseFormat() error {
 	if d.Format == identityFormat {
 		return nil
 	}
 	raised := d.identity
 	raised.Format = identityFormat
-	return d.save(raised)
+	if err := d.save(raised); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	return nil
 }
 
 func (d *dataDir) storePath() string { return filepath.Join(d.path, storeDir) }

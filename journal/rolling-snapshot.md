@@ -81,6 +81,8 @@ On a 64 MiB disk that another program had filled, and went on filling, no overwr
 - **That the allowance could be counted in records.** Padding is up to half of a small commit. Uncounted, it put the snapshot behind under a steady load. The figures above are from before that was mended.
 - **That a write which found no room could be tried again in any shape.** It may be whole on the disk all the same. If the store had meanwhile stopped packing its log, the second try went to the next segment
   with the same number and other contents, and a start could pick the wrong one. Reading the code found this; `TestNoTwoDifferentFramesGetOneNumber` shows it.
+- **That a slice is as small as it was asked to be, and that a snapshot without room should stop all writes.** A test of the running program showed that one value of 1 MiB could take the room kept for elections,
+  and that a small store refused the very deletes that would have freed it. A slice that does not fit is now taken back, and the snapshot leaves room for deletes.
 - **That the simulator would notice anything that the snapshot left out.** It did not miss the lost nodes, until it compared the log with all batches ever synced.
 
 ## What is left

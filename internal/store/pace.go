@@ -49,10 +49,16 @@ func (s *space) behind() bool {
 	return removable > padding && (removable > s.allowance()*5/4 || s.urgency() > room.Plenty)
 }
 
-// sliceRoom returns how much snapshot may go with a batch. It must be written before it frees anything.
+// sliceRoom returns the most snapshot that may go with a batch. It must be written before it frees anything, and
+// may never get that far. So it leaves three segments, half for deletes and half for elections, unless deletes have
+// left so little that a round is sure to fit.
 func (s *space) sliceRoom(batchBytes int) int64 {
-	log := s.log.Load()
-	return (s.all.Load() - log.bytes - int64(batchBytes) - log.grain) / 2
+	grain := s.log.Load().grain
+	kept := 3 * grain
+	if s.held.Load() < grain*3/4 {
+		kept = grain / 2
+	}
+	return s.unused() - int64(batchBytes) - kept
 }
 
 // pacer is the committing goroutine's account of the snapshot.
@@ -88,6 +94,10 @@ func (p *pacer) committed(b *Batch, took int64, s *space, began time.Time) {
 func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 	space := &s.space
 	if b.advance == 0 {
+		if 4*int64(b.Len()) > s.ballast.size() {
+			// The room beyond the ballast may have gone since it was measured.
+			_ = s.ballast.measure(false)
+		}
 		owed := s.pacer.debtWith(int64(b.Len()), space)
 		wait, behind := s.CatchUpIn()
 		if b.catchesUp = behind && wait <= 0; b.catchesUp {
@@ -97,19 +107,27 @@ func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 			}
 		}
 		// A large debt is spread over several commits, so that none takes much longer than its own changes would.
-		b.owed = int(min(owed, space.sliceRoom(b.Len()), 4*space.unit+2*int64(b.Len())))
+		b.owed = int(min(owed, space.sliceRoom(b.Len())/2, 4*space.unit+2*int64(b.Len())))
 	}
-	if b.owed < leastSliceBytes {
+	if b.owed < leastSliceBytes || space.sliceRoom(b.Len()) < space.misfit.Load() {
 		return false
 	}
+	// A slice ends only between two keys, and a value may be large. No commit must wait for room because of that.
+	before := *b
 	b.addSlice(source, s.log.cursor, min(b.owed-b.snapshotBytes, mostSliceBytes))
+	if space.sliceRoom(b.Len()) < 0 {
+		space.misfit.Store(int64(b.Len() - before.Len()))
+		*b = before
+		return false
+	}
+	space.misfit.Store(0)
 	return b.snapshotBytes < b.owed && !b.advance.Laps(0)
 }
 
 // CatchUpIn says whether, and how soon, a batch should be committed for the sake of the snapshot alone. It must not
 // overlap with a Commit.
 func (s *Store) CatchUpIn() (wait time.Duration, behind bool) {
-	if !s.space.behind() || s.space.sliceRoom(0) < leastSliceBytes {
+	if !s.space.behind() || s.space.stuck() {
 		return 0, false
 	}
 	return time.Until(s.pacer.restUntil), true

@@ -50,6 +50,8 @@ type space struct {
 	log            atomic.Pointer[extent]
 	// starved is set while a commit is waiting for room.
 	starved atomic.Bool
+	// misfit is the size of a slice of the snapshot for which there was no room, until something is deleted.
+	misfit atomic.Int64
 }
 
 // needed returns the free space that the store needs to keep up with overwrites. It grows with the
@@ -73,11 +75,23 @@ func (s *space) garbage() int64 {
 // slack returns the room that there is for garbage.
 func (s *space) slack() int64 { return s.all.Load() - s.held.Load() }
 
+// unused returns the room that the log has not taken.
+func (s *space) unused() int64 { return s.all.Load() - s.log.Load().bytes }
+
+// stuck reports whether the snapshot has no room to go on. Then only deletes, or more room, can help.
+func (s *space) stuck() bool {
+	return s.sliceRoom(blockBytes) < max(2*leastSliceBytes, s.misfit.Load())
+}
+
 // urgency returns the level that the garbage alone calls for.
 func (s *space) urgency() room.Level {
 	slack := s.slack()
 	switch left, usual := slack-s.garbage(), min(slack, reserveUnits*s.unit); {
-	case left <= usual/4 || s.starved.Load():
+	case s.starved.Load():
+		return room.None
+	case s.stuck() && s.unused() > s.log.Load().grain*3/2:
+		return room.Exhausted
+	case left <= usual/4:
 		return room.None // The rest is for the snapshot, and for elections, without which there are no reads.
 	case left < usual/2:
 		return room.Exhausted
@@ -120,7 +134,9 @@ func (s *Store) Capacity() (full, cramped int64) {
 // that the caller does not count as growth. The room for those must be there beforehand. The store paces
 // the snapshot by these figures, so they should be given before each commit.
 func (s *Store) Expect(held, mayGrowTo int64) {
-	s.space.held.Store(held)
+	if held < s.space.held.Swap(held) {
+		s.space.misfit.Store(0)
+	}
 	s.space.expected.Store(max(held, mayGrowTo))
 	s.keeper.start()
 }

@@ -580,3 +580,25 @@ func TestAStoreWorksWithoutBallast(t *testing.T) {
 		t.Errorf("a restart finds %d keys: %v", len(got), err)
 	}
 }
+
+// A burst has used up most of the ballast, so the snapshot cannot copy it. A value is larger than the room that is
+// left, or many small ones are. Only deletes can help, so the snapshot must leave them room, and they must be allowed.
+func TestDeletesFreeAStoreWhoseSnapshotCannotGoRound(t *testing.T) {
+	for _, valueBytes := range []int{1000, 1 << 20, 3 << 19} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			disk := newSmallDisk(32 << 20)
+			n := newTenant(t, disk)
+			disk.fill(true)
+			n.write(func(b *Batch) {
+				for b.Len() < 3<<20 {
+					n.save(b, fmt.Sprint("k", len(n.want)), string(make([]byte, valueBytes)))
+				}
+			})
+			n.awaitRest()
+			n.restart()
+			n.deleteAll()
+			n.await("room to overwrite", func() bool { return n.Room() < room.Exhausted })
+			n.restart()
+		})
+	}
+}

@@ -70,7 +70,7 @@ func (c *Core) Cut() {
 			h.prefetchMark()
 		}
 		for _, h := range some {
-			h.markDirty = false
+			h.markDirty, h.lastAck = false, 0
 			c.open.saved += c.records.mark(h.id, &h.Durable)
 		}
 	}

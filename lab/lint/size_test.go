@@ -16,10 +16,10 @@ var (
 	methodCeilings = map[string]int{
 		"core.Core": 94,
 
-		"ensemble.Peer": 127,
+		"ensemble.Peer": 125,
 	}
 	fieldCeilings = map[string]int{
-		"ensemble.Env": 47,
+		"ensemble.Env": 40,
 
 		"onsale.Config": 26,
 	}

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -114,10 +115,7 @@ type Env struct {
 	// Still is zero except while the node takes part in a cut.
 	Still Stillness
 
-	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
-	Waiting, WaitingBytes int
-	// StalledBytes is what requests have written since the disk stalled, and zero while it works.
-	StalledBytes int
+	Load
 	// Repairs paces the bytes that peers pull.
 	Repairs Throttle
 	// Chores paces what a node may have to do in all its ensembles at once: handing them over, and
@@ -142,20 +140,9 @@ type Env struct {
 	sweptAt   mono.Time
 	sweptWork int
 
-	// repairTurn is the last peer that was allowed a repair while the node was overfull.
-	repairTurn *Peer
-	// revertTurn is the last peer to have taken a step in giving up its draft.
-	revertTurn *Peer
-	// largeRepair is the last peer with a large draft to take a step, which it did at largeRepairAt.
-	largeRepair   *Peer
-	largeRepairAt mono.Time
-	// growing is the most by which the writes that are waiting can grow the keys.
-	growing int64
+	repairTurns
 	// shortages has the last word of each neighbour that is short of room.
 	shortages map[quorum.NodeID]shortage
-
-	// tailBytes is what the leaders keep in order to withdraw writes.
-	tailBytes int
 
 	campaigns succession.Pace
 	// probedAt is when a peer last sent a probe. None does before probesPausedUntil.
@@ -166,6 +153,26 @@ type Env struct {
 	repairees map[quorum.NodeID]*repairee
 
 	scratch
+}
+
+// Load is what the requests and uncommitted writes of all a node's peers add up to.
+type Load struct {
+	// Waiting counts the requests that peers hold, and WaitingBytes what they have written.
+	Waiting, WaitingBytes int
+	// StalledBytes is what requests have written since the disk stalled, and zero while it works.
+	StalledBytes int
+	// growing is the most by which the writes that are waiting can grow the keys.
+	growing int64
+	// tailBytes is what the leaders keep in order to withdraw writes.
+	tailBytes int
+}
+
+// finished takes off a request that has been answered.
+func (load *Load) finished(w waiter) {
+	load.Waiting--
+	load.WaitingBytes -= w.wrote
+	load.growing -= w.grew
+	invariant.Check(load.Waiting >= 0 && load.WaitingBytes >= 0, "a request is finished only once")
 }
 
 // scratch is space that every write uses, so that it allocates nothing.

@@ -304,7 +304,7 @@ func (p *Peer) revertDraft() mono.Time {
 	if env.Health.Stalled {
 		return mono.Never
 	}
-	if p.takeRevertTurn() && !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
+	if env.takeRevertTurn(p) && !p.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
 		r.copiedAt = env.Now
 		request := r.Ask(p.Draft, p.summary())
 		reply := p.answer(&request)

@@ -187,6 +187,17 @@ type sparing struct {
 	outgrownUntil mono.Time
 }
 
+// repairTurns says which of a node's peers may use the little room that it has for repairs.
+type repairTurns struct {
+	// repairTurn is the last peer that was allowed a repair while the node was overfull.
+	repairTurn *Peer
+	// revertTurn is the last peer to have taken a step in giving up its draft.
+	revertTurn *Peer
+	// largeRepair is the last peer with a large draft to take a step, which it did at largeRepairAt.
+	largeRepair   *Peer
+	largeRepairAt mono.Time
+}
+
 // Drafted returns how many bytes a repair keeps beside Keys.
 func (p *Peer) Drafted() int { return p.drafted }
 
@@ -281,13 +292,12 @@ func (p *Peer) yieldDraft() {
 const misfitPatience = 64
 
 // takeRevertTurn lets an overfull node give up one draft at a time, which keeps its batches small.
-func (p *Peer) takeRevertTurn() bool {
-	env := p.env
-	holder := env.revertTurn
+func (t *repairTurns) takeRevertTurn(p *Peer) bool {
+	env, holder := p.env, t.revertTurn
 	if env.Health.Room >= room.Overfull && holder != nil && holder != p && holder.repair != nil && holder.repair.source == env.Self {
 		return false
 	}
-	env.revertTurn = p
+	t.revertTurn = p
 	return true
 }
 
@@ -344,7 +354,7 @@ func (p *Peer) sitsOutSeal(m *Message) bool {
 		// Only a repair that frees much is worth the little room that is left.
 		affordable = p.Keys.Bytes() / 2
 	}
-	return m.Summary.Bytes > affordable || !p.takeRepairTurn()
+	return m.Summary.Bytes > affordable || !env.takeRepairTurn(p)
 }
 
 // A peer may grow by this part of its size, or by leastProofBytes, in order to be proven. That is a third
@@ -367,12 +377,11 @@ func (p *Peer) mustBeProven() bool {
 
 // takeRepairTurn lets an overfull node repair one ensemble at a time. Until a repair ends it keeps
 // both the old and the new value of each key, and there is no room for that in all of them at once.
-func (p *Peer) takeRepairTurn() bool {
-	env := p.env
-	holder := env.repairTurn
+func (t *repairTurns) takeRepairTurn(p *Peer) bool {
+	env, holder := p.env, t.repairTurn
 	taken := holder != nil && holder != p && holder.repair != nil && env.Now < holder.repair.heardAt.Add(env.stall())
 	if !taken {
-		env.repairTurn = p
+		t.repairTurn = p
 	}
 	return !taken
 }

@@ -295,8 +295,6 @@ func (p *Peer) abandon(w waiter) {
 }
 
 func (p *Peer) finish(w waiter, outcome kv.Outcome, leader quorum.NodeID) {
-	p.env.Waiting--
-	p.env.WaitingBytes -= w.wrote
-	p.env.growing -= w.grew
+	p.env.finished(w)
 	w.Finish(outcome, leader)
 }

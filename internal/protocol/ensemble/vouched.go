@@ -55,7 +55,7 @@ func (c *campaign) copyProof(m *Message) {
 	}
 	// A mark never goes backwards. One that is as high already needs no copy.
 	if p.Mark.Less(m.Mark) {
-		noRoom := p.lacksRoomToFetch(m.Summary) || env.Health.Room >= room.Overfull && !p.takeRepairTurn()
+		noRoom := p.lacksRoomToFetch(m.Summary) || env.Health.Room >= room.Overfull && !p.env.takeRepairTurn(p)
 		if noRoom && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
 			p.suspendFetch()
 			return

@@ -70,7 +70,7 @@ func (c *Core) Cut() {
 			h.prefetchMark()
 		}
 		for _, h := range some {
-			h.markDirty, h.lastAck = false, 0
+			h.markDirty = false
 			c.open.saved += c.records.mark(h.id, &h.Durable)
 		}
 	}

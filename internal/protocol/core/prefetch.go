@@ -91,7 +91,7 @@ func (in *inbox) prefetchAcks(acks []ensemble.AckMessage) {
 	for i := range acks {
 		in.core.peer(acks[i].Ensemble).prefetch(ensemble.ForAck)
 	}
-	for step := kv.FromPeer; step <= kv.Last; step++ {
+	for step := kv.FromPeer; step <= kv.Onward; step++ {
 		for i := range acks {
 			if h := in.core.peer(acks[i].Ensemble); h != nil {
 				h.Peer.Prefetch(step, ensemble.ForAck)

@@ -38,7 +38,7 @@ type Durable struct {
 
 // Peer is one node's part in one ensemble.
 type Peer struct {
-	// Reads, writes and acknowledgements use nothing after members. PrefetchSelf relies on the order up to there.
+	// Reads, writes and acknowledgements use nothing after Durable. Prefetch relies on the order up to there.
 	env  *Env
 	lead *leadership // nil unless sealing or leading; never both that and campaign
 	id   quorum.EnsembleID

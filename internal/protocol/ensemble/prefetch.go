@@ -24,7 +24,7 @@ func (p *Peer) PrefetchSelf(use Use) {
 		prefetch.Range(&p.env, &p.reads)
 		prefetch.Range(&p.Mark, &p.View)
 	case use == ForWrite:
-		prefetch.Range(&p.env, &p.members)
+		prefetch.Range(&p.env, &p.Durable)
 	case use == ForAck:
 		prefetch.Range(&p.env, &p.View.Version)
 	}
@@ -48,9 +48,5 @@ func (p *Peer) Prefetch(step kv.Step, use Use) {
 		prefetch.Value(&l.waiters[0])
 		prefetch.Slice(l.undo.writes[:min(len(l.undo.writes), 1)])
 		prefetch.Slice(l.undo.replaced[:min(len(l.undo.replaced), 2)])
-	case step == kv.Last && use == ForAck && len(l.waiters) > 0:
-		if request := l.waiters[0].Request; request != nil { // or the compiler would read it
-			prefetch.Value(&request.Finish)
-		}
 	}
 }

@@ -23,12 +23,26 @@ so only the ratio within a pair counts.
 
 ## What each change gained
 
-| Change | µs for a write, before and after, in each pair |
-|---|---|
-| Small types, one encoding for all followers, one acknowledgement for each peer and sync, none to oneself through the codec | 43.1, 44.0 |
-| Piles for each neighbour in place of locks for each message | 50.5, 47.7 |
-| Hot state in adjacent lines, and a prefetch for each kind of call | 40.6, 38.2 |
-| All together | 42.4, 35.0 |
+| Change | µs for a write, before and after, in each of three pairs | Median |
+|---|---|--:|
+| Small types, one encoding for all followers, one acknowledgement for each peer and sync, none to oneself through the codec | 43.1, 44.0; 33.6, 33.3; 55.6, 54.7 | −1% |
+| Piles for each neighbour in place of locks for each message | 50.5, 47.7; 62.5, 57.5; 50.6, 50.1 | −6% |
+| Hot state in adjacent lines, and a prefetch for each kind of call | 40.6, 38.2; 56.6, 49.5; 52.2, 48.1 | −8% |
+| All together | 42.4, 35.0; 51.3, 48.3; 38.6, 32.6 | −16% |
+| Sparing three more misses: the members in `Submit`, the request that a commit finishes, and a stale place of the last acknowledgement. Taken back | 40.4, 42.5; 39.1, 37.3; 41.4, 42.0 | +1% |
+
+A pair is good to about 5%, so the first and last rows show nothing. The small types were expected to gain most, and did not: the time goes to waiting for memory, and not to instructions.
+They stay because they let each kind of message prefetch only what it uses.
+
+What is left, as shares of the nodes' CPU: acknowledgements 7%, prefetching 8% besides, decoding and hashing writes 4%, ticks 3 to 5%, and the kernel 12 to 15%. A leader still visits its ensemble five times for each write, and
+two of those visits come after the commit. The next gain is there: keep each follower's progress in an array for each link, and visit the ensemble only for the acknowledgement that commits.
+
+## A slow election that came to light
+
+The commit that was taken back, "ensemble: spare a write three more cache misses", merges acknowledgements a little differently, and so shifts the simulator's random delays. On it, one of the 16 trials of
+`TestACandidateKeepsItsVotersWhileItWaitsForASlowPromise` has no leader for 9.06 s, where 8.08 s are allowed. **The cause is in the elections, and is not mended.** Three of four survivors take 680 ms for a sync, and the fourth cannot be elected.
+A slow one begins its campaign, and all three are set aside 0.2 s later. It seals a quorum after 2.1 s, but never serves, and stops one lease later. Nobody stands for another 2.9 s, which is about the wait before a node that is set aside may lead,
+so the seal seems to have started that wait again. Then two candidates outbid each other once.
 
 ## Wrong guesses, and what was left out
 

@@ -36,6 +36,8 @@ Other programs kept the machine overloaded. So even the calm p99 is high and var
 **The aim of twice the calm p99 is about met for floods of reads, and missed for writes and scripts.** Short rounds cost a flood up to two fifths of its rate. That falls on any client that saturates a node beside a lighter one.
 Before the change, the flood of pipelined writes moved the node's leaderships in two runs of six, and afterwards in none.
 
+One client's closed loop on five nodes and two cores costs what it did. In three alternating runs a read took 1.98, 1.97 and 2.11 µs of CPU before, and 1.63, 2.00 and 2.29 after. A write took 32, 32 and 31 before, and 28, 38 and 31 after.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |

@@ -225,5 +225,5 @@ func (q *Queue) remove(c *client, w *waiter) {
 // waiters is a heap of one client's waiters, with the lowest rank first.
 type waiters = line[*waiter]
 
-func (w *waiter) before(other *waiter) bool { return w.rank < other.rank }
-func (w *waiter) place(index int)           { w.index = index }
+func (w *waiter) Before(other *waiter) bool { return w.rank < other.rank }
+func (w *waiter) Place(index int)           { w.index = index }

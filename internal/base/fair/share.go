@@ -77,5 +77,5 @@ func (s *share) admit(cost time.Duration) {
 	}
 }
 
-func (s *share) before(other *share) bool { return s.had < other.had }
-func (s *share) place(index int)          { s.index = index }
+func (s *share) Before(other *share) bool { return s.had < other.had }
+func (s *share) Place(index int)          { s.index = index }

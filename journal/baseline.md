@@ -14,5 +14,5 @@ Its first figures, on a 32-core VM that was also compiling and testing (load ave
 | `tutti bench --reads 1500000 --writes 60000`, nodes and load on 16 cores each | not held: 1.47M reads/s, hold p99 223 ms, read p99 1,008 ms |
 | `tutti bench --reads 0 --writes 60000 --concurrency 4096` | 78,000 winning writes/s |
 
-[docs/performance.md](../docs/performance.md) compares it with the present code on a quiet machine, and [hot-path.md](hot-path.md)
+[docs/performance.md](runs/performance.md) compares it with the present code on a quiet machine, and [hot-path.md](hot-path.md)
 says what changed.

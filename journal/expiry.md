@@ -21,7 +21,7 @@ connection, so one wait led to the next.
 | before | 35, 10, 15, 8.1; and 9.2, 7.0, 18, 18 |
 | after | 5.5, 4.7, 3.7, 3.6; and 5.8, 4.5, 3.4, 8.3 |
 
-During mass expiry (`go run . expiry`) the hold p99 went from 2.00 to 2.94 ms, in one run. [docs/performance.md](../docs/performance.md) has the final figures.
+During mass expiry (`go run . expiry`) the hold p99 went from 2.00 to 2.94 ms, in one run. [docs/performance.md](runs/performance.md) has the final figures.
 
 **What we got wrong.** Keys that another clock stamped live 600 ms longer. After a change of leader, prompt sweeps looked at all of those again at every tick. An independent
 review found that ([bugs.md](bugs.md)).

@@ -89,7 +89,7 @@ That is 1.26 times af427d5, against a goal of 1.1. At 155c8af it was 1.28 times,
 
 Forty two-core VMs under the full load had their CPUs nearly full, and a quiet hold p99 of 36 to 70 ms, depending on the hosts. At 2a706e8, **30 minutes passed with no election and no node set aside,** as did 14 s of too many writes.
 Two earlier fleets, with earlier constants, set aside five machines that we had not touched, in 13 minutes. Three of those really lagged by 40 to 300 ms for 3 s, one was twice as slow as the rest, and one fell behind in overload.
-[The rehearsal](../docs/rehearsal.md#with-the-present-rules) has the figures for lag.
+[The rehearsal](runs/rehearsal.md#with-the-present-rules) has the figures for lag.
 
 **Failover at full load misses its 300 ms:** 328 to 588 ms in 20 trials, with a median of 400. Each election and the client's search take about eight round trips after the term, of 15 to 25 ms on those machines, where
 a row waits up to 170 ms with no fault at all. A shorter term would undo the calm, so what is left is to save round trips.

@@ -56,7 +56,7 @@ The commits ran in turn on a 32-core machine, by [the same commands as before](a
 | Hold p99 during that rebalance, in times that before | 7.7, 14 | **72**, 12, **37** |
 
 The host was starved of CPU during the first two pairs of freezes, and each run offers a load that follows what it has just measured, so only the third pair can be compared.
-The hold p99 and the rebalance look worse than at 47501fc. There are too few runs to be sure, since older rebalances [ranged up to 39 times](../docs/scale.md#3-the-rebalance), and we have not looked for a cause.
+The hold p99 and the rebalance look worse than at 47501fc. There are too few runs to be sure, since older rebalances [ranged up to 39 times](runs/scale.md#3-the-rebalance), and we have not looked for a cause.
 
 ## Leads that nobody followed
 

@@ -1,7 +1,7 @@
 # What a gateway costs, and packets that grow with the load
 
 The targets were 0.2 ms added to a quiet hold's p99, 400,000 pipelined requests a second for each core, and Redis Cluster's rate and
-hold p99 from 10,000 unpipelined connections. [performance.md](../docs/performance.md#through-a-gateway) has the final figures and the commands.
+hold p99 from 10,000 unpipelined connections. [performance.md](runs/performance.md#through-a-gateway) has the final figures and the commands.
 Those here are single runs of 5 s on otherwise idle 32-core VMs, whose hosts had other tenants. Differences under 15% are within their noise.
 
 ## Packets

@@ -1,7 +1,7 @@
 # The hot path
 
 How the main job got faster after [the baseline](baseline.md), and what did not help. The final tables are in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](runs/performance.md).
 
 **Conditions.** A quiet 32-vCPU AMD EPYC VM; five nodes on 16 vCPUs and the load on the others. These are working figures: **one run
 each, of 6 to 12 s from a cold start**, so differences under 10% mean little, and only figures in the same table were taken together.

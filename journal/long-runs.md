@@ -14,7 +14,7 @@ Each names its commit, and only the first two are of nearly the present code. [T
 | Simulator | 9e868a3 | `go test ./lab/sim -run '^TestSeeds$' -timeout 0 -from N -seeds M`, and `-run Hardships` | no failure in 100,000 fresh seeds, nor in 2,000 under hardship. At faf404f two of 50,000 had failed ([S7](s07-moves-that-stand-still.md), [T10](t10-a-disaster-during-a-move.md)) |
 | Simulator | 84e608c and 83c0c98 | `go test ./lab/sim -run '^TestSeeds$' -timeout 0 -from N -seeds 4000`, and `-run Hardships` | no failure in 52,000 and 48,000 fresh seeds, nor in 3,900 and 1,500 under hardship |
 | Simulator | 2146b1d | `go test ./lab/sim -run 'Seeds$' -timeout 0 -from N -seeds 4000`, for 38 values of N | no wrong answer in 152,000 seeds; **seed 2133011 failed** the check of progress ([bugs](bugs.md)) |
-| Real power cuts | 13fb280 | [rehearsal.md](../docs/rehearsal.md#power-cuts) | four, three of them of every machine; nothing acknowledged lost |
+| Real power cuts | 13fb280 | [rehearsal.md](runs/rehearsal.md#power-cuts) | four, three of them of every machine; nothing acknowledged lost |
 | Independent audit | f7cf0a2 | [journal/audit.md](audit.md) | no wrong answer, but late ones in a flood. [A wider audit](audit-of-47501fc.md) then found 28 promises broken at 47501fc |
 
 | | Commit | Command | Result |
@@ -22,7 +22,7 @@ Each names its commit, and only the first two are of nearly the present code. [T
 | Simulator | bb6c7fa | `go test ./lab/sim -run 'Seeds$' -timeout 0 -seeds 1001000` | no failure; about 12 minutes on 22 cores |
 | Chaos | bb6c7fa | `tutti chaos --seed 100 --seeds 44 --parallel 4 --duration 3m` | every promise kept: 2 h 17 min, 4,932 faults, 62 million requests |
 | Deliberate bugs | 9f582a2 | `go run ./lab/mutants` | 65 of 65 caught |
-| Real power cuts | d0400a2 | [rehearsal.md](../docs/rehearsal.md#power-cuts) | 54, 12 of them of every machine; nothing acknowledged lost |
+| Real power cuts | d0400a2 | [rehearsal.md](runs/rehearsal.md#power-cuts) | 54, 12 of them of every machine; nothing acknowledged lost |
 | Independent audits | bb6c7fa | [journal/audit.md](audit.md) | no promise broken |
 
 The first two were shared among 11 eight-core VMs. A node at bb6c7fa differs from one at d0400a2 only in the error that it gives a client who arrives

@@ -9,7 +9,7 @@ have had a group commit, leases and an outbox shared between threads, and no sim
 `perf` over all five processes said: mostly for waiting on memory.
 
 **Conditions.** 32-vCPU AMD EPYC VMs, servers on 16; `cd bench && go run . -duration 6s peak-writes` unless said otherwise. Only figures in one table were
-taken together. Shares of CPU are from `perf record -g`, some on an Intel VM. The final tables are in [docs/performance.md](../docs/performance.md).
+taken together. Shares of CPU are from `perf record -g`, some on an Intel VM. The final tables are in [docs/performance.md](runs/performance.md).
 
 ## 1. Wait for many loads at once (230f40d)
 

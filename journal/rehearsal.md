@@ -1,6 +1,6 @@
 # The rehearsal
 
-Results, conditions and commands are in [docs/rehearsal.md](../docs/rehearsal.md). The order was 100 processes on one machine,
+Results, conditions and commands are in [docs/rehearsal.md](runs/rehearsal.md). The order was 100 processes on one machine,
 10 VMs, 50 VMs with four of the five events, and then 240. No run gave a wrong answer, and none needed a change to the store.
 
 ## The generator wasted packets
@@ -79,7 +79,7 @@ longest outage was 3.3 s.
 ## The repeat
 
 The 256 machines could be had later, and the sale ran twice on them: at `dc542bd`, and again at `d0400a2` because the simulator had meanwhile found a bug.
-[docs/rehearsal.md](../docs/rehearsal.md) publishes the second, which is the later code and had the worse tail. The 9.4 s after the heal did not come back
+[docs/rehearsal.md](runs/rehearsal.md) publishes the second, which is the later code and had the worse tail. The 9.4 s after the heal did not come back
 (172 and 265 ms), nor did the slow `rebalance --wait`.
 
 **A scare.** Five eight-core machines had carried the full load with a hold p99 of 5.8 ms at `ae59d6f`. Now they gave 40, just after a round of speed work that had

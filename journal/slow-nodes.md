@@ -53,7 +53,7 @@ go out again after each election. So a slow node is merely unfit, and its neighb
 
 ## Results
 
-[The rehearsal](../docs/rehearsal.md#lag-on-40-machines) has the figures from 40 VMs. From a little over 2 s on, every lag that was tried left the hold p99 and p99.9 within 1.5 times quiet, except for the delay of 10 ms
+[The rehearsal](runs/rehearsal.md#lag-on-40-machines) has the figures from 40 VMs. From a little over 2 s on, every lag that was tried left the hold p99 and p99.9 within 1.5 times quiet, except for the delay of 10 ms
 before its fix. A node is set aside after 1.1 to 3 s, so from exactly 2 s the slowest cases still miss at p99.9.
 
 On one shared and very busy machine, each cluster on four cores, with no healthy node set aside:

@@ -24,7 +24,7 @@ dial at once they keep the lower node's, and go on reading the other for a secon
 
 ## The Go client
 
-In the [rehearsal](../docs/rehearsal.md#three-runs) one generator waited 9.4 s after a zone was healed, so we asked whether the client
+In the [rehearsal](runs/rehearsal.md#three-runs) one generator waited 9.4 s after a zone was healed, so we asked whether the client
 could sit out TCP's back-off. It could, but not for that long: it gave up a connection or a dial after 3 s of silence. It now shares the
 transport's two remedies (`internal/tcp`). `go test ./client -run '^$' -bench Heal -benchtime 20x`, over partitions of 0.3 to 6 s:
 

@@ -1,7 +1,7 @@
 # Where a tenth of the peak of writes went
 
 **Problem.** Some 150 commits after af427d5 had been measured mostly on an overloaded machine. Run in turn with af427d5 on a quiet one, 939e1c7 had
-a peak of 172,000 winning writes a second against 193,000, and also made handovers under a healthy load. [docs/performance.md](../docs/performance.md#since-then) has the table.
+a peak of 172,000 winning writes a second against 193,000, and also made handovers under a healthy load. [docs/performance.md](runs/performance.md#since-then) has the table.
 
 ## The peak
 
@@ -35,4 +35,4 @@ set aside gives up about 800 leaderships. A new cluster shows the same with no l
 after every ensemble was serving, where af427d5 made none. It is evening out its leaders, which 1fb33fd made ten times slower on purpose.
 
 The benchmark now waits until no leadership has moved for a second. After that, three runs at full load and twelve at the peak of writes had no handover and no election.
-These nodes shared one machine; see [the rehearsal](../docs/rehearsal.md) for overload on separate ones.
+These nodes shared one machine; see [the rehearsal](runs/rehearsal.md) for overload on separate ones.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# One machine's part in a sale on many machines; docs/rehearsal.md says what to run where.
+# One machine's part in a sale on many machines; README.md says what to run where.
 # It needs tutti and fleet on the PATH, and the same settings everywhere:
 #   SERVERS, GENERATORS   host names, separated by spaces
 #   STORE, RESULTS        directories for a node's data, and for logs and results

@@ -1,6 +1,6 @@
 // Command fleet has the instruments for a sale on many machines: the network's floor, the
 // machines' clocks, a watch on every node's views, and the tables and plot of the result.
-// docs/rehearsal.md has the procedure.
+// README.md has the procedure.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// Command plot draws the figures of docs/performance.md. Its input is a CSV file whose columns are
+// Command plot draws the figures of journal/runs/performance.md. Its input is a CSV file whose columns are
 // the panel, the line, x and y, and whose header names the x axis. Panels are drawn side by side.
 package main
 

@@ -68,7 +68,7 @@ func (b *benchFlags) addSaleFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Concurrency, "concurrency", 0, "closed loop: keep this many requests under way, mixed as --reads and --writes")
 	// --unpipelined imitates applications that keep one request on each connection. It gains realism, not speed. It is off
 	// because it needs a connection for every request under way. Turn it on to size gateways for such callers. See
-	// journal/gateway-speed.md, and docs/performance.md for the figures.
+	// journal/gateway-speed.md, and journal/runs/performance.md for the figures.
 	f.BoolVar(&b.unpipelined, "unpipelined", false, "with --concurrency: never two requests on a connection; opens as many as that takes")
 	f.Float64Var(&c.Hot, "hot", c.Hot, "share of requests for the hottest row")
 	f.Float64Var(&c.Skew, "skew", c.Skew, "Zipf exponent over the other rows, from 0 (even) to below 1")

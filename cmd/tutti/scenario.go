@@ -84,7 +84,7 @@ func oneScenarioCommand(s scenario.Scenario) *cobra.Command {
 	if s.Name == "rebalance" {
 		// --faults tests that views stay right while a rebalance is disturbed; there is no gain to measure. It is off because
 		// the faults spoil the figure for how long a rebalance takes. Turn it on to test a change to moves.
-		// journal/rebalance.md describes the scenario, and docs/scale.md has the runs with faults.
+		// journal/rebalance.md describes the scenario, and journal/runs/scale.md has the runs with faults.
 		f.BoolVar(&c.Faults, "faults", false, "delay gossip by 10 s, and kill the root's leader, other leaders and incoming nodes")
 	}
 	return cmd

@@ -1,6 +1,6 @@
 // Package scenario measures what goes wrong only at scale. Each scenario starts a cluster of
 // real processes, hurts it while a checked on-sale runs, and sets its figures beside their
-// targets. docs/scale.md has the results.
+// targets. journal/runs/scale.md has results.
 //
 // A scenario fails if an answer is wrong or the cluster does not recover. A missed target is
 // only reported, since speed depends on the machine.

@@ -100,7 +100,7 @@ func (l *ledger) noteView(v quorum.View) {
 
 // tolerable reports whether the disks that are old or lost are few enough for the protocol's
 // claims to hold: a minority of every list, where an old disk counts against a past list until
-// it has a later view (A1). Where elections may do without a peer, that one counts as an old disk.
+// it has a later view. Where elections may do without a peer, that one counts as an old disk.
 func (w *world) tolerable() bool {
 	for _, l := range w.ledgers {
 		for _, v := range l.views {

@@ -69,7 +69,7 @@ no server held more than 5% of its 8 GiB. The largest `tutti` process, just afte
 
 The last two ran ten minutes apart on the same machines, and differ by one fix to handovers. The first ran on others. In it the network did not heal
 all at once, and one generator could not reach the zone for 10 s more. At those commits *a client that could not reach a healthy
-leader was not served*; it now [goes through another node](../journal/client-paths.md). The [journal](../journal/rehearsal.md) has more.
+leader was not served*; it now [goes through another node](../client-paths.md). The [journal](../rehearsal.md) has more.
 
 ## Power cuts
 
@@ -79,7 +79,7 @@ machine 17 times, one zone 25 times and all of them 12 times, each restarted a s
 outage was 5.8 s, with cuts as little as 1.6 s apart; 44,997 requests were not applied, and 38,631 writes had an unknown outcome.
 
 After *every* machine has lost power, an ensemble waits for all five of its peers, since none can vouch for its own disk
-([protocol](protocol.md)). When a faulty script left two of ten machines down, more than half of the ensembles waited for
+([protocol](../../docs/protocol.md)). When a faulty script left two of ten machines down, more than half of the ensembles waited for
 them. Restart every machine, or use `tutti recover --lost`.
 
 Forty two-core VMs at `13fb280`, with 100,000 reads and 12,000 compare-and-sets a second from one generator, lost power on one machine once and on all of them
@@ -162,14 +162,14 @@ Run B also measured these:
 | one generator is cut off from one machine | 500 | 158, 175, 270 |
 
 No leadership moved in three healthy minutes at a million reads and 42,000 writes a second, which is about what the four generators could send, except for the return of a node that had been set aside before.
-Thirty minutes were not tried. In overload, one machine was set aside in 70 s, against a target of none; [the journal](../journal/slow-nodes.md) has those runs.
+Thirty minutes were not tried. In overload, one machine was set aside in 70 s, against a target of none; [the journal](../slow-nodes.md) has those runs.
 
 Five two-core VMs at `8896b23`, at the same 24,000 requests a second, had a quiet hold p99 / p99.9 of 4.6 / 7.7 ms. From 2.2 s after one of them began to lag, it was 4.9 / 7.8 for a delay of 100 ms,
 7.6 / 10.8 for one of 10 ms, 5.9 / 9.1 for a loss of 10% and 7.2 / 10.9 for 1 Mbit/s. In the 23 s after that last fault had ended, the p99.9 was 199 ms, which we did not trace. No answer was wrong.
 
 ## With the present rules
 
-The sections above are from before the rules of leadership were [redesigned](../journal/few-rules.md). The rules have been mended in several places since the runs below. These are from 40 two-core VMs in five zones and five generators, at the full load, which nearly fills their CPUs.
+The sections above are from before the rules of leadership were [redesigned](../few-rules.md). The rules have been mended in several places since the runs below. These are from 40 two-core VMs in five zones and five generators, at the full load, which nearly fills their CPUs.
 No generator saw a wrong answer; their records were not merged.
 
 At `2a706e8`, 30 healthy minutes had no election, no node set aside and no failed request. The hold p99 was 63 to 68 ms, and the longest outage of a row 587 ms. Ten freezes and ten kills
@@ -203,35 +203,4 @@ Ten two-core VMs at `d4d3945` (lease 500 ms), busy with 60,000 reads and 12,000 
 | one disk capped at 10 operations a second | 67 ms |
 | one clock set an hour ahead, and back | 278 ms |
 
-## Doing it again
-
-Put `tutti`, `fleet` (`cd bench && go build ./fleet`) and `bench/fleet/machine.sh` on every machine, and set the variables
-that the script lists. Synchronize the generators' clocks. Keep one more machine, with 30 MB of disk for each second of the sale,
-out of all faults. Try it on ten machines first.
-
-| Where | What |
-|---|---|
-| servers and generators | `fleet answer &` |
-| the first 200 servers | `machine.sh serve HOST ZONE` |
-| the spare machine | `machine.sh tutti init --expect 200`; set `NAME` everywhere to the name that it prints; then `machine.sh tutti prefer VICTIM --leaders 110` |
-| generators, and at the same time | `machine.sh echo 13300 20ms SERVER... > echo.json`; add the files up with `fleet floor` |
-| servers | `machine.sh echo 1200 1ms TWENTY-OTHERS...` |
-| the spare machine | `machine.sh watch &` |
-| generators | `machine.sh share`, then `machine.sh sell COPY gig UNIX-SECOND 210s` |
-| at 41 s | freeze the victim for 8 s (`kill -STOP`, `kill -CONT`) |
-| at 64 s | cut the power of the root's leader, which `tutti status` names; `serve` again 8 s later |
-| at 84 s | drop all packets between one zone and the rest, for 15 s |
-| at 117 s | `serve` on 40 more, and when they have joined, `machine.sh tutti rebalance --wait` |
-| at 170 s | cut every server's power; `serve` again 5 s later |
-| the spare machine | stop `watch`; `machine.sh clocks`; `machine.sh collect gig`; then the command below, with the bound that `clocks` printed |
-
-```sh
-machine.sh check gig --clock-skew 5ms --phase start=0 --phase quiet=11 --phase freeze=40 --phase 'root cut=63' \
-  --phase 'zone cut=83' --phase heal=98 --phase '+40 machines=116' --phase 'all cut=169' --phase resumed=182
-```
-
-It checks every answer, draws the plot and prints the table above, except for the elections: add up `elected=` in the nodes' logs.
-
-For the power cuts, use ten servers, two generators and `READS=60000 WRITES=12000 TICK=1ms`. About every four seconds of the sale,
-cut the power of one machine, one zone or all, and `serve` again a second later. For the fewest machines, create a new cluster of
-each size, sell for 30 s and check with `--phase steady=10`. Give a generator `WORKERS=2` if it sends 150,000 reads a second or more.
+[bench/fleet](../../bench/fleet/README.md) says how to do it again.

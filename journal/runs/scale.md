@@ -79,9 +79,9 @@ the victim (312ca38, three trials) took 453 ms at worst, and 94 ms from the leas
 
 **The lease.** `tutti scenario lease --quiet 6s` † counts false elections among 40 nodes under CPU, disk and network noise, and under pauses of
 250 ms. There were none at 300 or 350 ms, and hundreds at 250 ms. A lease of 400 ms made a freeze last up to 496 ms. So the
-default is 350 ms; [the journal](../journal/lease-length.md) has the table.
+default is 350 ms; [the journal](../lease-length.md) has the table.
 
-The figures above are from before support came in shorter terms. At bad9e1f a freeze lasted about 240 ms, or up to 130 ms more if that node had itself just stalled. Pauses of 200 ms did cause elections. [The journal](../journal/few-rules.md#results) has those runs.
+The figures above are from before support came in shorter terms. At bad9e1f a freeze lasted about 240 ms, or up to 130 ms more if that node had itself just stalled. Pauses of 200 ms did cause elections. [The journal](../few-rules.md#results) has those runs.
 
 ![False elections against the lease](scale/lease.svg)
 
@@ -100,7 +100,7 @@ The figures above are from before support came in shorter terms. At bad9e1f a fr
 
 Other runs of the same algorithm gave ratios of 5.8, 17 and 39, and 3.4 well below peak (`--lease 2s --writes 1000` †).
 At e059ef2 †, on 22 cores at about 5,500 writes/s, three runs gave **2.4, 2.3 and 3.3**, in turn with 2.5, 5.5 and 4.7 at 8f521f9. At peak the machine has little CPU to spare, and each of the root's decisions
-makes all 240 nodes wake and sync at once. [The journal](../journal/rebalance.md) has every run, and what was tried.
+makes all 240 nodes wake and sync at once. [The journal](../rebalance.md) has every run, and what was tried.
 
 ![The rebalance](scale/rebalance.svg)
 
@@ -123,20 +123,20 @@ confirmed. Views are read from every node before and after, and from ten nodes a
 The longest wait was **65 ms** against a target of 50, and 48 ms before the restarts; hold p99 went from 11 to 14 ms. Four other runs at peak had longest waits from 78 to
 334 ms, the worst three at earlier commits. One at 10,000 writes/s had 27 ms. Six later runs on 22 cores (a35362d to 8f521f9 †) had 35, 50.3, 57, 66, 108 and 131 ms.
 Three at 62bc6a5 † had **36, 38 and 64 ms**, with no election or failed request.
-The long waits come when one node returns while the one before it is being handed back its leaderships; [the journal](../journal/rebalance.md) has a cure that failed.
+The long waits come when one node returns while the one before it is being handed back its leaderships; [the journal](../rebalance.md) has a cure that failed.
 
 **An election** takes 2.8 ms from the lease's end with 200 keys, and 2.9 ms with a million (`tutti scenario election` †, medians of ten; the target is
 twice). The worst were 4 and 41 ms.
 
 ## Lag
 
-`tutti scenario lag` makes a node, or with `--victim zone` a zone, limp in eight ways in turn. [The journal](../journal/slow-nodes.md#results) has its figures, and
+`tutti scenario lag` makes a node, or with `--victim zone` a zone, limp in eight ways in turn. [The journal](../slow-nodes.md#results) has its figures, and
 [the rehearsal](rehearsal.md#lag-on-40-machines) those from separate machines.
 
 ## Clients
 
 `tutti scenario cutoff` spoils the link between one client and one leader, `follow` times how soon a client finds new leaders, and `blackout` how soon clients are
-back to normal after every node has restarted. So far they have been run only at a small size: [the journal](../journal/client-paths.md) has the figures, and the targets that were missed.
+back to normal after every node has restarted. So far they have been run only at a small size: [the journal](../client-paths.md) has the figures, and the targets that were missed.
 
 ## Growth
 

@@ -32,7 +32,7 @@ func (x *X) takeLongHolds() (holds []longHold) {
 // checkLongHolds requires each seat to have the time that it had at the backup's instant, less what has passed in
 // the restored cluster, which was begun and finished at the given times.
 func (b backup) checkLongHolds(w goClient, began, restored int64) {
-	const mayRunLate = int64(2 * time.Second) // in each of the two clusters
+	const mayRunLate = int64(time.Second) // as promised, in each of the two clusters
 	for _, h := range b.holds {
 		for _, seat := range h.seats {
 			asked := now()

@@ -3,7 +3,7 @@
 **Problem.** The brief's design pushes all the metadata to 10 peers every 2 s. With 4,096 ensembles that is about 330 KB a message.
 
 **Both were built.** The naive way is `gossip.Naive`, which only the fault hooks can select, and it stays so that the comparison
-can be repeated. `tutti scenario gossip`, and with `--nodes 1000 --lease 5s`; conditions are in [docs/scale.md](runs/scale.md).
+can be repeated. `tutti scenario gossip`, and with `--nodes 1000 --lease 5s`; conditions are in [runs/scale.md](runs/scale.md).
 
 | | Nodes | Idle, B/s a node | Idle cores, all nodes | One change reaches all | False elections |
 |---|---|---|---|---|---|

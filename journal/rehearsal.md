@@ -1,6 +1,6 @@
 # The rehearsal
 
-Results, conditions and commands are in [docs/rehearsal.md](runs/rehearsal.md). The order was 100 processes on one machine,
+Results, conditions and commands are in [runs/rehearsal.md](runs/rehearsal.md). The order was 100 processes on one machine,
 10 VMs, 50 VMs with four of the five events, and then 240. No run gave a wrong answer, and none needed a change to the store.
 
 ## The generator wasted packets
@@ -61,7 +61,7 @@ and the median read 7.1 s, so requests waited before they reached the client. Un
 
 ## Two trials before the repeat
 
-Both went through all five events, with the commands of docs/rehearsal.md. No answer was wrong, and no view went backwards.
+Both went through all five events, with the commands of runs/rehearsal.md. No answer was wrong, and no view went backwards.
 
 | Commit | Two-core servers | Reads/s | Quiet hold p99, ms | Echo p99, ms | Longest outage, ms: freeze | root | zone | growth | all cut for 5 s |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -79,7 +79,7 @@ longest outage was 3.3 s.
 ## The repeat
 
 The 256 machines could be had later, and the sale ran twice on them: at `dc542bd`, and again at `d0400a2` because the simulator had meanwhile found a bug.
-[docs/rehearsal.md](runs/rehearsal.md) publishes the second, which is the later code and had the worse tail. The 9.4 s after the heal did not come back
+[runs/rehearsal.md](runs/rehearsal.md) publishes the second, which is the later code and had the worse tail. The 9.4 s after the heal did not come back
 (172 and 265 ms), nor did the slow `rebalance --wait`.
 
 **A scare.** Five eight-core machines had carried the full load with a hold p99 of 5.8 ms at `ae59d6f`. Now they gave 40, just after a round of speed work that had

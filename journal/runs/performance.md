@@ -249,5 +249,5 @@ of file descriptors. None did the second time.
 
 Run the commands in `bench/`. `OLD` is `cmd/tutti` built at 8b4f5f1. The figures' points are kept beside them:
 
-    go run ./plot -log <../docs/performance/sweep.csv >../docs/performance/sweep.png
-    go run ./plot <../docs/performance/churn.csv >../docs/performance/churn.png
+    go run ./plot -log <../journal/runs/performance/sweep.csv >../journal/runs/performance/sweep.png
+    go run ./plot <../journal/runs/performance/churn.csv >../journal/runs/performance/churn.png

@@ -323,17 +323,21 @@ func TestAStoreWithNoRoomAtAllStartsAndRecovers(t *testing.T) {
 
 // The disk fills while the snapshot is behind, and cannot go round. Small commits, such as an election's, must still succeed.
 func TestALateSnapshotKeepsRoomForElections(t *testing.T) {
-	for _, units := range []int{4, backlogUnits - 1, 3 * backlogUnits} {
-		t.Run(fmt.Sprint(units), func(t *testing.T) {
+	for _, c := range []struct{ units, ballast int64 }{
+		{4, 0}, {backlogUnits - 1, 0}, {3 * backlogUnits, 0},
+		// A little ballast lets the snapshot begin a round that it cannot finish.
+		{4, 2}, {backlogUnits - 1, 2}, {3 * backlogUnits, 2},
+	} {
+		t.Run(fmt.Sprint(c.units, " units with ballast of ", c.ballast), func(t *testing.T) {
 			disk := newSmallDisk(32 << 20)
 			n := newTenant(t, disk)
 			b := n.NewBatch()
-			for b.Len() < units*int(n.space.unit) {
+			for b.Len() < int(c.units*n.space.unit) {
 				n.save(b, fmt.Sprint("k", len(n.want)), n.value())
 			}
 			must(t, n.Commit(b))
 			n.ballast.shrink(0)
-			must(t, n.ballast.grow(2*n.space.unit))
+			must(t, n.ballast.grow(c.ballast*n.space.unit))
 			disk.fill(true)
 			for range 3 {
 				n.restart()
@@ -500,11 +504,12 @@ func TestAnIdleStoreWritesNothing(t *testing.T) {
 // The disk fills while the keeper is held up, as on a busy machine. Commits must notice by themselves, and
 // leave the end of the log to elections.
 func TestRoomKeepsUpWithADiskThatFillsWhileTheKeeperIsBusy(t *testing.T) {
-	for _, ballast := range []int64{4, 2 * reserveUnits} {
+	for _, ballast := range []int64{1, 3, 2 * reserveUnits} {
 		t.Run(fmt.Sprint("with ballast of ", ballast, " units"), func(t *testing.T) {
 			disk := newSmallDisk(32 << 20)
 			n := newTenant(t, disk)
 			n.keeperIsBusy = true
+			n.set(0)
 			n.ballast.shrink(0)
 			must(t, n.ballast.grow(ballast*n.space.unit))
 			disk.fill(true)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -172,41 +173,81 @@ func TestCrashWhileCommitsOverlapTheKeeper(t *testing.T) {
 	}
 }
 
+// Whoever makes the sync, no commit succeeds after it has failed, it is not tried again, and nothing is lost.
 func TestAFailedSyncIsFinal(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"log", "zeroes", witness.Name, "directory"} {
-		t.Run(file, func(t *testing.T) {
+	named := func(path string) func(*user) []string { return func(*user) []string { return []string{path} } }
+	head := func(s *user) []string { return []string{s.dir.join(s.log.head.name())} }
+	unwritten := func(s *user) (paths []string) {
+		for _, spare := range s.ballast.spare {
+			if spare.size == 0 {
+				paths = append(paths, s.dir.join(spare.name()))
+			}
+		}
+		return paths
+	}
+	for name, c := range map[string]struct {
+		// The first sync of any of the files fails. The keeper runs only if it is to make that sync.
+		files    func(*user) []string
+		byKeeper bool
+	}{
+		"log":                   {head, false},
+		"next segment":          {unwritten, false},
+		"directory by a commit": {named(dir), false},
+		"zeroes":                {unwritten, true},
+		"witness":               {named(dir + "/" + witness.Name), true},
+		"directory":             {named(dir), true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var target atomic.Value
-			var syncs atomic.Int32
-			disk := vfs.NewCrashableMem()
-			s := mustOpen(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
-				if isSync && op.Path == target.Load() && syncs.Add(1) == 1 {
-					return errorfs.ErrInjected
+			synctest.Test(t, func(t *testing.T) {
+				var files atomic.Pointer[[]string]
+				var syncs atomic.Int32
+				files.Store(new([]string))
+				disk, open := vfs.NewCrashableMem(), mustOpen
+				if c.byKeeper {
+					open = mustOpenWithKeeper
 				}
-				return nil
-			})))
-			must(t, s.put("first", "kept"))
-			next := s.ballast.spare[len(s.ballast.spare)-1]
-			target.Store(map[string]string{"log": s.dir.join(s.log.head.name()), "zeroes": s.dir.join(next.name()),
-				witness.Name: s.dir.join(witness.Name), "directory": dir}[file])
-			if file != "log" {
-				s.ballast.shrink(s.ballast.size() - s.space.unit)
-				s.keeper.wake()
-				s.keeper.run() // until it has failed
-			}
-			for _, err := range []error{s.put("next", ""), s.put("later", ""), s.Close()} {
-				if !errors.Is(err, errorfs.ErrInjected) {
-					t.Errorf("after the failure: %v", err)
+				s := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+					if isSync && slices.Contains(*files.Load(), op.Path) && syncs.Add(1) == 1 {
+						return errorfs.ErrInjected
+					}
+					return nil
+				})))
+				defer s.Close()
+				must(t, s.put("first", "kept"))
+				synctest.Wait()
+				files.Store(new(c.files(s)))
+				var acknowledged contents
+				var err error
+				for syncs.Load() == 0 {
+					if must(t, err); len(s.want) > 200 {
+						t.Fatal("the sync is never made")
+					}
+					acknowledged = maps.Clone(s.want)
+					if err = s.put(fmt.Sprint(len(s.want)), strings.Repeat("v", 20_000)); err == nil {
+						acknowledged = maps.Clone(s.want)
+					}
+					time.Sleep(lookEvery / 8)
+					synctest.Wait()
 				}
-			}
-			if syncs.Load() != 1 {
-				t.Errorf("there were %d syncs", syncs.Load())
-			}
-			if got, err := load(crash(disk, 0, 0)); err != nil || got["first"] != "kept" {
-				t.Errorf("a restart finds %q: %v", got, err)
-			}
+				if !c.byKeeper && !errors.Is(err, errorfs.ErrInjected) {
+					t.Errorf("the commit whose sync failed returned %v", err)
+				}
+				time.Sleep(2 * lookEvery)
+				for _, err := range []error{s.put("next", ""), s.put("later", ""), s.Close()} {
+					if !errors.Is(err, errorfs.ErrInjected) {
+						t.Errorf("after the failure: %v", err)
+					}
+				}
+				if syncs.Load() != 1 {
+					t.Errorf("there were %d syncs", syncs.Load())
+				}
+				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, acknowledged) {
+					t.Errorf("a restart finds %d of %d commits: %v", len(got), len(acknowledged), err)
+				}
+			})
 		})
 	}
 }

@@ -122,9 +122,25 @@ func start(disk vfs.FS, path string) (*user, error) {
 		return nil, err
 	}
 	s.keeper.started.Do(func() {})
+	return replayed(s)
+}
+
+// mustOpenWithKeeper leaves the keeper to start as it does in a node. In a synctest bubble, synctest.Wait
+// returns once it has done its work.
+func mustOpenWithKeeper(t rapid.TB, disk vfs.FS) *user {
+	t.Helper()
+	s, err := Open(dir, Options{FS: smallUnits{disk}})
+	must(t, err)
+	u, err := replayed(s)
+	must(t, err)
+	return u
+}
+
+// replayed reads a store's contents, and tells it their size.
+func replayed(s *Store) (*user, error) {
 	u := &user{Store: s, memory: newMemory()}
 	var mu sync.Mutex
-	err = s.Replay(func(partition int, record []byte) error {
+	err := s.Replay(func(partition int, record []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
 		r := codec.NewReader(record)

@@ -50,6 +50,17 @@ One client's closed loop on five nodes and two cores costs what it did. In three
 
 Ordering clients by their recent use, as `fair.Queue` does, was not built. A flood that has only just begun has used nothing, and would shut out a steady sale for most of a second.
 
+## Work that yields no command
+
+At first a connection asked for a turn only before a command, or while somebody already waited. So 64 connections that sent empty lines never asked, and took another client's read from 0.3 to 620 ms.
+Asking before any batch once 0.1 ms is unpaid brought that back to 0.23 ms. A search for other work that went unpaid found three kinds:
+
+- A login made a new member, which forgot what the old one owed. Now the member moves, with its debt.
+- A run of blank requests was parsed in one go, however large the buffer. Now they are steps like any others.
+- Only the running of a batch was timed. Now all is timed but waiting, and input costs 1 ns a byte, which is an estimate for copying and decrypting it.
+
+The bytes that a tunnel passes on are still charged to nobody, and neither is the last stretch of work before a connection closes.
+
 ## What is left: writes that have started
 
 A hold waits behind the flood's writes in the followers and on the disks, and behind the replies to them. A trial limited how many writes the flood's address could have under way. These are single runs:

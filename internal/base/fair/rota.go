@@ -72,6 +72,21 @@ type Member struct {
 
 // Join returns a new member, which must Leave.
 func (r *Rota) Join(id ClientID) *Member {
+	m := &Member{rota: r, stretch: shortRound, since: r.now(), turn: make(chan struct{}, 1)}
+	m.join(id)
+	return m
+}
+
+// Move makes the member another client's. It takes its unpaid work along, or logging in would be a way never to pay.
+func (m *Member) Move(id ClientID) {
+	if id != m.id {
+		m.Leave()
+		m.join(id)
+	}
+}
+
+func (m *Member) join(id ClientID) {
+	r := m.rota
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.users[id.Password] == nil {
@@ -80,12 +95,11 @@ func (r *Rota) Join(id ClientID) *Member {
 	if r.clients[id] == nil {
 		r.clients[id] = newShare(r.users[id.Password])
 	}
-	m := &Member{rota: r, id: id, share: newShare(r.clients[id]), stretch: shortRound, since: r.now(), turn: make(chan struct{}, 1)}
+	m.id, m.share = id, newShare(r.clients[id])
 	m.share.member = m
 	for at := m.share.parent; at != nil; at = at.parent {
 		at.members++
 	}
-	return m
 }
 
 // Leave ends the membership.

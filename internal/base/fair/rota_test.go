@@ -207,3 +207,15 @@ func TestThePollerLetsInWhoeverHasInput(t *testing.T) {
 		t.Error("a goroutine with input is still asleep")
 	}
 }
+
+func TestAMemberThatMovesPaysAsItsNewClient(t *testing.T) {
+	r := newSteppedRota()
+	r.left = longRound
+	m := r.Join(ann)
+	m.Charge(shortRound)
+	m.Move(annsNeighbour)
+	m.Ask()
+	if had := r.clients[annsNeighbour].had; had != shortRound || len(r.clients) != 1 {
+		t.Errorf("the new client has had %v, and there are %d clients", had, len(r.clients))
+	}
+}

@@ -160,8 +160,15 @@ func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duratio
 	return false
 }
 
-// perBatch is about what it takes to wake a connection and read its socket, which cannot be told from waiting.
-const perBatch = 5 * time.Microsecond
+// These are about what it takes to wake a connection, and to copy and decrypt its input. That cannot be timed,
+// since it cannot be told from waiting.
+const perWaking, perInputByte = 5 * time.Microsecond, time.Nanosecond
+
+// move charges another client from now on.
+func (b *budget) move(id fair.ClientID) {
+	b.account.Move(id)
+	b.member.Move(id)
+}
 
 // A batch is kept together through a wait behind shortLine others, since large batches are cheaper.
 const shortLine, keepBatch = 128, math.MaxInt

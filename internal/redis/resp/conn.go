@@ -200,21 +200,20 @@ func (c *conn) ending() bool {
 func (c *conn) serve() {
 	defer c.budget.account.Close()
 	defer c.budget.end()
-	defer func() { c.budget.member.Leave() }() // A login replaces it.
+	defer c.budget.member.Leave()
 	c.setDeadline()
 	if c.visit != nil {
 		c.visit.shakeHands(c)
 	}
+	// From here on, all but waiting counts as work, whether or not a command comes of it.
+	c.budget.member.Start()
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() {
 		if fatal = c.read(); fatal == nil {
-			c.budget.member.Start()
-			c.budget.member.Charge(perBatch)
 			if c.budget.member.Due() {
 				c.takeTurn(keepBatch)
 			}
 			fatal = c.runBatch()
-			c.budget.member.Stop()
 		}
 	}
 	if c.stream != nil {
@@ -287,7 +286,10 @@ func (c *conn) read() *wire.Error {
 	if c.ending() {
 		return nil
 	}
+	c.budget.member.Stop()
 	n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
+	c.budget.member.Start()
+	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
 	if n > 0 && c.ending() {
 		// This input arrived between the flag and the deadline, which is too late to be run.
 		return nil
@@ -369,6 +371,9 @@ func (c *conn) runBatch() *wire.Error {
 		}
 		if size == 0 {
 			break
+		}
+		if len(ahead.requests) == 0 && c.budget.member.Step() {
+			c.takeTurn(shortLine) // Blank requests never reach answer.
 		}
 		rest = rest[size:]
 	}

@@ -76,6 +76,15 @@ func TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue(t *testing.T) {
 
 // As above, it counts the flood's batches, of which Go would run a hundred between two looks at the sockets.
 func TestAFloodOfOrdinaryRequestsGivesWayToAnotherAddress(t *testing.T) {
+	checkFloodGivesWay(t, encode("GET", "a"), 201)
+}
+
+func TestAFloodOfBlankRequestsGivesWayToAnotherAddress(t *testing.T) {
+	checkFloodGivesWay(t, bytes.Repeat([]byte("\r\n*0\r\n"), 2000), 11)
+}
+
+// checkFloodGivesWay also wants the flood to have sent so many batches, of which the first ten prove nothing.
+func checkFloodGivesWay(t *testing.T, batch []byte, least int64) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	f := start(t, Config{})
 	var batches atomic.Int64
@@ -83,7 +92,7 @@ func TestAFloodOfOrdinaryRequestsGivesWayToAnotherAddress(t *testing.T) {
 	defer stop.Store(true)
 	for range 10 {
 		socket, _ := net.Pipe()
-		f.admit(fromAddress{&endlessClient{Conn: socket, batch: encode("GET", "a"), batches: &batches, stop: &stop}, 1})
+		f.admit(fromAddress{&endlessClient{Conn: socket, batch: batch, batches: &batches, stop: &stop}, 1})
 	}
 	polite := f.dial()
 	passed := make([]int64, 201)
@@ -93,7 +102,7 @@ func TestAFloodOfOrdinaryRequestsGivesWayToAnotherAddress(t *testing.T) {
 		passed[i] = batches.Load() - before
 	}
 	slices.Sort(passed)
-	if usual := passed[len(passed)/2]; usual > 20 || batches.Load() < int64(len(passed)) {
+	if usual := passed[len(passed)/2]; usual > 20 || batches.Load() < least {
 		t.Errorf("%d of the flood's %d batches went ahead of a usual request", usual, batches.Load())
 	}
 }

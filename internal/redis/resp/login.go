@@ -86,7 +86,11 @@ func (c *conn) login(user, password string) *wire.Error {
 	}
 	wait, cancel := context.WithTimeout(wait, s.Patience)
 	defer cancel()
+	// This is mostly waiting, for other logins or for the cluster.
+	c.budget.member.Stop()
 	role, err := s.Guesses.AttemptRemotely(wait, c.socket.RemoteAddr().String(), authenticate)
+	c.budget.member.Start()
+	c.budget.member.Charge(perWaking)
 	switch {
 	case err != nil:
 		c.drop()
@@ -99,10 +103,7 @@ func (c *conn) login(user, password string) *wire.Error {
 		return refusal
 	}
 	c.chargedAs.Password = sha256.Sum256([]byte(password))
-	c.budget.account.Move(c.chargedAs)
-	former := c.budget.member
-	c.budget.member = c.budget.rota.Join(c.chargedAs)
-	former.Leave()
+	c.budget.move(c.chargedAs)
 	c.setRole(role)
 	return nil
 }

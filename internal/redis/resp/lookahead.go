@@ -89,7 +89,8 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 	if c.role == auth.None {
 		limits, most = strangerLimits, 1 // It may be AUTH, which changes the limits.
 	}
-	for len(a.requests) < most {
+	// Blank requests count too, or a buffer full of them would be parsed without a turn.
+	for range most {
 		args, n, malformed := c.parser.Parse(input[size:], limits)
 		if err = malformed; n == 0 {
 			break

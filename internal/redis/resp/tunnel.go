@@ -81,7 +81,7 @@ func (l *local) markTunnelled(command.Args) *wire.Error {
 	c.server.mu.Unlock()
 	// The address is that of the node in the middle. If it counted, one client could pass for as many as there are nodes.
 	c.chargedAs.Address = netip.Addr{}
-	c.budget.account.Move(c.chargedAs)
+	c.budget.move(c.chargedAs)
 	// The node in the middle may hold a hang-up back, so a write without a deadline could apply after
 	// its client has given up and read. Such writes are refused, as if the client had gone already.
 	c.sender.Leave()

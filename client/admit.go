@@ -8,6 +8,8 @@ import "time"
 // A burst is let through. Only once the node's answers have stayed slow is the queue limited, to
 // as many calls as the node has lately served in the time that the new one may wait.
 type queueLimit struct {
+	// roundTrip is the time of the socket's quickest answer. Calls spend so long under way, in no queue.
+	roundTrip time.Duration
 	// The rate is taken over two periods. Each lasts for limitPeriod, or until the first answer after that.
 	current, earlier period
 	latest           instant       // the last answer
@@ -67,7 +69,8 @@ func (l *queueLimit) answered(now instant, waited, mayQueue time.Duration, serve
 	if served {
 		l.current.served++
 	}
-	if long := mayQueue / 2; waited >= long {
+	l.roundTrip = min(l.roundTrip, waited)
+	if long := mayQueue / 2; waited-l.underWay(mayQueue) >= long {
 		// What piled up in a pause is answered late too, but all at once. So a gap counts for little.
 		l.slowFor += min(now-l.latest, long/4)
 		l.slow = l.slow || l.slowFor >= long
@@ -78,10 +81,16 @@ func (l *queueLimit) answered(now instant, waited, mayQueue time.Duration, serve
 	l.latest = now
 }
 
+// underWay returns how much of a call's wait is put down to distance. A socket that was opened during an overload may
+// have had no prompt answer yet, so there is a bound, which keeps the whole wait within the call's timeout.
+func (l *queueLimit) underWay(mayQueue time.Duration) time.Duration {
+	return min(l.roundTrip, 2*mayQueue)
+}
+
 // refuses reports whether a call that may queue for so long must not join those that are pending.
 func (l *queueLimit) refuses(now instant, pending int, mayQueue time.Duration) bool {
 	served, over := l.earlier.served+l.current.served, max(l.latest-l.earlier.began, limitPeriod)
-	if !l.slow || pending < leastQueueLimit || time.Duration(pending)*over < time.Duration(served)*mayQueue {
+	if !l.slow || pending < leastQueueLimit || time.Duration(pending)*over < time.Duration(served)*(l.underWay(mayQueue)+mayQueue) {
 		return false
 	}
 	l.refused = now

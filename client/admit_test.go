@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -126,4 +129,63 @@ func TestManyWritesAreRefusedAlongWithReads(t *testing.T) {
 		}
 		flood.Wait()
 	})
+}
+
+// delayed is a long wire: what is written arrives after a fixed time, however much it is.
+type delayed struct {
+	net.Conn
+	by   time.Duration
+	last chan struct{} // closed when the latest write has arrived
+}
+
+func (d *delayed) Write(b []byte) (int, error) {
+	packet, before, arrived := bytes.Clone(b), d.last, make(chan struct{})
+	d.last = arrived
+	time.AfterFunc(d.by, func() {
+		defer close(arrived)
+		if before != nil {
+			<-before
+		}
+		d.Conn.Write(packet)
+	})
+	return len(b), nil
+}
+
+func TestARoundTripIsNotTakenForAQueue(t *testing.T) {
+	const perMs, span = 4, 2000
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		o := f.options(Options{Quiet: 200 * ms})
+		o.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			socket, err := f.connect(ctx, network, addr)
+			return &delayed{Conn: socket, by: 150 * ms}, err
+		}
+		c, err := Dial(t.Context(), o)
+		expect(t, err)
+		defer c.Close()
+		offer(c, 1, 0, ms)
+		if reads, _ := offer(c, perMs, 0, span*ms); reads.answered != perMs*span {
+			t.Errorf("from an idle node: %+v", *reads)
+		}
+		f.nodes[0].on("CAS.GET", func() string { time.Sleep(ms / perMs); return "" })
+		if reads, _ := offer(c, 2*perMs, 0, span*ms); reads.answered < perMs*span*9/10 || reads.other > 2*perMs*span/10 {
+			t.Errorf("at twice the capacity of %d: %+v", perMs*span, *reads)
+		}
+	})
+}
+
+func TestASlowLoginDoesNotLiftTheLimit(t *testing.T) {
+	const ms = instant(time.Millisecond)
+	l := queueLimit{roundTrip: 2000 * ms}
+	answerFor := func(from instant) {
+		for now := from; now < from+500*ms; now += ms / 10 { // 10,000 a second
+			l.answered(now, 1000*ms, 100*ms, true)
+		}
+	}
+	if answerFor(ms); !l.refuses(l.latest, 3100, 100*ms) {
+		t.Errorf("the limit should be the 3,000 answers of 300 ms: %+v", l)
+	}
+	l.answered(501*ms, ms, 100*ms, true)
+	if answerFor(501 * ms); !l.refuses(l.latest, 1100, 100*ms) {
+		t.Errorf("after one prompt answer, it should be the 1,000 of 100 ms: %+v", l)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/brightgate/tutti/internal/network/direct"
 )
@@ -17,6 +18,8 @@ type link struct {
 	replies *replyReader
 	// clock is the node's, as it was read at the login. The caller must note when it arrived.
 	clock nodeClock
+	// roundTrip is how long the node took to answer the login.
+	roundTrip time.Duration
 }
 
 // connect returns a link to a node of the client's cluster.
@@ -88,7 +91,9 @@ func (l *link) greet(o *Options, h *home, n, via *node) error {
 	if o.Replay {
 		commands = append(commands, []string{"TUTTI.REPLAY"})
 	}
+	asked := time.Now()
 	replies, err := l.askAll(append(commands, []string{"TUTTI.CLOCK"}))
+	l.roundTrip = time.Since(asked)
 	if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" && len(replies) == nameAt {
 		return fmt.Errorf("it does not check the cluster's name, so it is not a Tutti node, or one that must be upgraded first: %v", err)
 	} else if err != nil {

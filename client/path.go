@@ -22,6 +22,8 @@ const (
 	// A client dials at most maxDetours tunnels in vain in any detourPeriod, whatever the number of nodes.
 	maxDetours   = 4
 	detourPeriod = 4 * time.Second
+	// When the client's own network returns, its paths follow within about lastStraggler of each other.
+	lastStraggler = 500 * time.Millisecond
 	// A client leaves a tunnel when one direct connection has promptly answered pingsToReturn pings in a row.
 	pingsToReturn   = 5
 	returnPingEvery = 200 * time.Millisecond
@@ -51,6 +53,7 @@ type doubtedPath struct {
 	last  instant       // when a call last waited
 	next  instant       // when a tunnel is due
 	pause time.Duration // zero before the first check
+	alone time.Duration // how long a tunnel has been put off because no other node answered
 	turn  int           // the place among the client's nodes at which the search for a middle node goes on
 }
 
@@ -61,7 +64,7 @@ func (c *Client) doubtPath(n *node, p *path, now instant) {
 	defer d.mu.Unlock()
 	if heard := instant(p.heard.Load()); d.pause == 0 || heard != d.heard || now-d.last > pollTimeout {
 		d.since, d.pause, d.turn = now, failedAfter*c.options.Quiet, rand.IntN(len(c.allNodes()))
-		d.heard, d.next = heard, now+d.pause
+		d.heard, d.next, d.alone = heard, now+d.pause, 0
 		c.poller.ping(n)
 	}
 	d.last = now
@@ -81,9 +84,16 @@ func (c *Client) suspectPath(n *node, p *path, now instant) {
 	}
 	via := c.nextMiddle(n, p)
 	if via == nil {
-		d.next = now + c.options.Quiet
+		d.next, d.alone = now+c.options.Quiet, d.alone+c.options.Quiet
 		return
 	}
+	// Silence that all nodes shared says nothing against this path, and TCP backs off for about as long as a break has
+	// lasted. The first ping to another node does not count, since it may only be that none had been asked.
+	if blackout := d.alone - c.options.Quiet; blackout > 0 {
+		d.next, d.alone = now+min(blackout, lastStraggler), 0
+		return
+	}
+	d.alone = 0
 	select {
 	case c.detours <- struct{}{}:
 		d.next, d.pause = now+jittered(d.pause), min(2*d.pause, lastDetourPause)

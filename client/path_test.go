@@ -314,3 +314,43 @@ func TestACallForOneNodeGoesRoundACut(t *testing.T) {
 		expect(t, err)
 	})
 }
+
+// After a break in the client's own network, TCP's timers bring its paths back one by one.
+func TestTheEndOfABlackoutSpendsNoTunnels(t *testing.T) {
+	for _, leaderReturns := range []bool{true, false} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c := f.warmClient()
+			cut := func(cut bool, nodes ...*fakeNode) {
+				f.with(func() {
+					for _, n := range nodes {
+						n.cut = cut
+					}
+				})
+			}
+			cut(true, f.nodes...)
+			time.AfterFunc(1500*ms, func() { cut(false, f.nodes[1:]...) })
+			time.AfterFunc(1800*ms, func() { cut(!leaderReturns, f.nodes[0]) })
+			began := time.Now()
+			_, err := c.Get(t.Context(), "warm")
+			expect(t, err)
+			if took := time.Since(began); took > 2200*ms {
+				t.Errorf("served after %v", took)
+			}
+			if dialled := f.count("TUTTI.TUNNEL", 1, 2); leaderReturns && dialled > 0 {
+				t.Errorf("%d tunnels were dialled to a node that was about to answer", dialled)
+			}
+		})
+	}
+}
+
+func TestTheEndOfASocketIsNotAnAnswer(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.warmClient()
+		killed := c.now()
+		f.nodes[1].kill()
+		time.Sleep(time.Second)
+		if c.node(f.nodes[1].addr).path.Load().heardSince(killed) {
+			t.Error("a dead node counts as one that answers, and would be asked for a tunnel")
+		}
+	})
+}

@@ -40,6 +40,14 @@ At four times the capacity, three runs of 6 s each, in turn:
 **That misses the targets of 90%, and of refusing all the rest in 10 ms.** A burst is let through until answers have stayed slow, and at four times the capacity half a second of calls has been sent by then.
 The nodes still answer those after their callers have gone. A deadline on reads, as writes have, would let them be dropped. We did not find out why two runs had elections, where the old client had none.
 
+## A round trip is not a queue
+
+The limit first counted a call's whole wait. With a round trip of 30 ms and a timeout of 100 ms, every answer seemed slow, and the calls on the wire alone were over the limit of 25 ms.
+Five nearly idle nodes, offered 50,000 reads a second, had 38% refused for good. Now the socket's quickest answer is taken off each wait and added to the limit, and in the same run none was refused.
+
+The login gives the first figure, since it has no queue of this client's ahead of it. We reasoned about the first call after an idle spell instead, but it may wait behind other clients, and would loosen the limit just when it is needed.
+A login can be slow too, so the allowance is at most twice the queue's. The figure only falls, because a rise looks just like overload. So a path that grows much longer while its socket stays open is still taken for a queue.
+
 ## One client at a time at the node's lock (not kept)
 
 Heartbeats queue for the node's lock with every client's connection. An earlier measurement had a second lock in front of it, for clients only, take a flood's elections from hundreds to none. We built that (2f57842), and could not repeat the gain.

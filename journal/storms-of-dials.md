@@ -26,6 +26,21 @@ Replies now count for their path and not for their node. That removed the questi
 
 **The cost.** A path that is slow but answers is kept. In `tutti scenario cutoff`, replies that are 100 ms late now make the longest wait 203 ms, and every write pays the delay, where a tunnel had cured it. The five real cuts took 287 to 322 ms, against a target of 500.
 
+## After a break in the client's own network
+
+A client lost its network for 1.5 s, and 400 ms after its return the way to one node was cut. Calls stalled for 3.3 s, because the budget of tunnels had been spent on nodes that were about to answer.
+**We guessed** that the first node to return made all the other paths look guilty. That was true, but mending it gained nothing. A trace showed the tunnels being dialled during the break:
+when the client gave up a silent socket, the failed read counted as an answer, so the dead paths vouched for each other.
+
+| Change | Longest wait of a read, three runs |
+|---|---|
+| After a time in which no node answered, wait as long again, up to 500 ms | 3.33, 3.33, 3.32 s |
+| The end of a socket is not an answer | 3.67, 3.65, 0.34 s |
+| Both (kept) | 0.34, 0.34, 0.35 s, as without the break, and no tunnel in vain |
+
+Both only withhold tunnels that had no ground. We reasoned against giving a token back once the node answers: a node that handshakes have made slow answers too, and the budget is there for that case.
+The cost is that a path which stays cut when the others return gets its tunnel up to 500 ms later.
+
 ## What was left with 500 gateways
 
 That mended the freeze, but not a restart of every node. We counted the clients' questions and logins in each second. **We had expected handshakes to be the load.** It was the search for leaders: a call that waited for a login

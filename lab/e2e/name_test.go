@@ -107,11 +107,9 @@ func closedTo(t *testing.T, c *redis.Client, key, phrase string, more ...string)
 			// An election may come first, and is a refusal too.
 			err := devcluster.Until(devtest.Context(t), 10*time.Millisecond, func() error {
 				reply, err := c.Do(t.Context(), args...).Result()
-				if args[0] == "SCAN" { // one step may end before it reaches a closed ensemble
-					keys := c.Scan(t.Context(), 0, "", 1000).Iterator()
-					for keys.Next(t.Context()) {
-					}
-					err = keys.Err()
+				// One step of a scan may end before it reaches a closed ensemble.
+				for args[0] == "SCAN" && err == nil && reply.([]any)[0] != "0" {
+					reply, err = c.Do(t.Context(), "SCAN", reply.([]any)[0], "COUNT", 1000).Result()
 				}
 				if err == nil || errors.Is(err, redis.Nil) {
 					t.Errorf("%s was answered %v", line, reply)

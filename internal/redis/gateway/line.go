@@ -368,7 +368,10 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	// The margin lets a value that keeps growing be read at last.
 	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
 		l.justAnswered = l.justAnswered || waited
-		if err != nil {
+		if l.waiting[0].Unheard() {
+			// A few bytes of requests can stand for gigabytes of replies.
+			l.failWhere(func(*resp.Forwarded) *wire.Error { return errHungUp })
+		} else if err != nil {
 			l.waiting[0].Fail(err)
 			l.dropFirst(1)
 		}

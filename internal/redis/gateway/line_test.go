@@ -197,6 +197,21 @@ func TestACallerThatDoesNotReadHoldsUpNobodyAndLittleMemory(t *testing.T) {
 	hoarder.expect(slices.Repeat([]string{large}, reads)...)
 }
 
+func TestLargeRepliesAreNotFetchedForACallerThatHasGone(t *testing.T) {
+	const reads = 500
+	n, g, c := setUp(t)
+	c.script("SET k " + strings.Repeat("l", 1<<20) + " => OK")
+	gone := call(t, g)
+	gone.send(slices.Repeat([]string{"GET k"}, reads)...)
+	gone.reply()
+	gone.Close()
+	await(t, "the connection has ended", func() bool { return g.front.Stats().Connections == 1 })
+	// Each reply that is fetched costs the node a run of about 200 requests, and the sockets hold a dozen replies.
+	if n.seen() > 200*reads/10 {
+		t.Errorf("the node ran %d requests", n.seen())
+	}
+}
+
 func TestARequestThatANodeWouldHangUpOnIsNotForwarded(t *testing.T) {
 	n, _, c := setUp(t)
 	n.inTurn()

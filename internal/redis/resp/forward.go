@@ -164,6 +164,15 @@ func (f *Forwarded) Fail(err *wire.Error) {
 	s.Finish(kv.Done, 0)
 }
 
+// Unheard reports whether the caller's socket has failed, so that every reply will be discarded.
+// A caller that has only closed its own side may still be reading.
+func (f *Forwarded) Unheard() bool {
+	r := &f.request.conn.replies
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.broken
+}
+
 // Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.

@@ -27,7 +27,7 @@ func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
 	if err := p.redials.await(ctx); err != nil {
 		return nil, err
 	}
-	l, err := c.login(ctx, n, p.via)
+	l, err := c.login(ctx, n, p)
 	if err == nil {
 		p.heard.Store(int64(c.now()))
 	}
@@ -41,10 +41,10 @@ func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
 	return l, err
 }
 
-// login dials a node, or has via open a tunnel to it, and then logs in and reads its clock. A frozen
+// login dials a node, or has the path's middle node open a tunnel to it, and then logs in and reads its clock. A frozen
 // node still accepts connections, so waiting for the clock also keeps writes away from one.
-func (c *Client) login(ctx context.Context, n, via *node) (*link, error) {
-	o := &c.options
+func (c *Client) login(ctx context.Context, n *node, p *path) (*link, error) {
+	o, via := &c.options, p.via
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	first := n
@@ -55,6 +55,7 @@ func (c *Client) login(ctx context.Context, n, via *node) (*link, error) {
 	if err != nil {
 		return nil, dialError{err}
 	}
+	p.dialled.Store(int64(c.now()))
 	l := &link{raw: raw, socket: direct.Conn(raw)}
 	if o.TLS != nil {
 		config := o.TLS.Clone()

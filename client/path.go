@@ -40,16 +40,41 @@ type path struct {
 	standIn       atomic.Pointer[conn] // the last to be answered of those that may, or nil
 	logins        logins
 	redials       redials
-	doubt         doubtedPath
+	// dialled is the instant at which a socket last opened, whatever became of its login.
+	dialled               atomic.Int64
+	replyDoubt, dialDoubt doubtedPath
 }
 
 func (p *path) heardSince(t instant) bool { return instant(p.heard.Load()) >= t }
 
-// doubtedPath is how far the check of a silent path has got. Any reply ends it.
+// symptom is a sign of life that a path fails to give, with the check that this sets off.
+type symptom struct {
+	*doubtedPath
+	sign *atomic.Int64 // the instant at which it was last given
+}
+
+func (p *path) noReplies() symptom { return symptom{&p.replyDoubt, &p.heard} }
+
+// noSockets is for calls that need a new connection, and so gain nothing from replies on the old ones.
+func (p *path) noSockets() symptom { return symptom{&p.dialDoubt, &p.dialled} }
+
+// symptomOf returns what keeps the calls of a stalled connection waiting. A login that is only slow does not count
+// as a lack of sockets, since a tunnel would add to the node's handshakes.
+func symptomOf(cn *conn) symptom {
+	p := cn.path
+	if cn.socket == nil && !cn.mayStandIn() && p.heardSince(cn.heard) && !p.noSockets().goneSince(cn.heard) {
+		return p.noSockets()
+	}
+	return p.noReplies()
+}
+
+func (s symptom) goneSince(t instant) bool { return instant(s.sign.Load()) >= t }
+
+// doubtedPath is how far the check of a symptom has got. The sign of life ends it.
 type doubtedPath struct {
 	mu    sync.Mutex    // taken after a conn's
 	since instant       // when the ping was sent
-	heard instant       // the path's, at that time
+	heard instant       // the latest sign, at that time
 	last  instant       // when a call last waited
 	next  instant       // when a tunnel is due
 	pause time.Duration // zero before the first check
@@ -58,11 +83,10 @@ type doubtedPath struct {
 }
 
 // doubtPath begins a check, unless one is under way.
-func (c *Client) doubtPath(n *node, p *path, now instant) {
-	d := &p.doubt
+func (c *Client) doubtPath(n *node, d symptom, now instant) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if heard := instant(p.heard.Load()); d.pause == 0 || heard != d.heard || now-d.last > pollTimeout {
+	if heard := instant(d.sign.Load()); d.pause == 0 || heard != d.heard || now-d.last > pollTimeout {
 		d.since, d.pause, d.turn = now, failedAfter*c.options.Quiet, rand.IntN(len(c.allNodes()))
 		d.heard, d.next, d.alone = heard, now+d.pause, 0
 		c.poller.ping(n)
@@ -71,18 +95,17 @@ func (c *Client) doubtPath(n *node, p *path, now instant) {
 }
 
 // suspectPath is called again and again for as long as a path keeps a call waiting.
-func (c *Client) suspectPath(n *node, p *path, now instant) {
-	if now-instant(p.heard.Load()) < c.options.Quiet*3/2 || n.path.Load() != p {
+func (c *Client) suspectPath(n *node, p *path, d symptom, now instant) {
+	if now-instant(d.sign.Load()) < c.options.Quiet*3/2 || n.path.Load() != p {
 		return
 	}
-	c.doubtPath(n, p, now)
-	d := &p.doubt
+	c.doubtPath(n, d, now)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if now < d.next {
 		return
 	}
-	via := c.nextMiddle(n, p)
+	via := c.nextMiddle(n, p, d)
 	if via == nil {
 		d.next, d.alone = now+c.options.Quiet, d.alone+c.options.Quiet
 		return
@@ -98,7 +121,7 @@ func (c *Client) suspectPath(n *node, p *path, now instant) {
 	case c.detours <- struct{}{}:
 		d.next, d.pause = now+jittered(d.pause), min(2*d.pause, lastDetourPause)
 		go func() {
-			if !c.detour(n, p, via, now) {
+			if !c.detour(n, p, d, via, now) {
 				wait.For(c.life, now+detourPeriod-c.now())
 			}
 			<-c.detours
@@ -109,8 +132,8 @@ func (c *Client) suspectPath(n *node, p *path, now instant) {
 
 // nextMiddle returns, in turn, the nodes that have answered directly while p has been in doubt. If there is none, the
 // client may be starved or cut off altogether, and no tunnel would help. It then pings one, in case none was asked.
-func (c *Client) nextMiddle(n *node, p *path) *node {
-	nodes, d := c.allNodes(), &p.doubt
+func (c *Client) nextMiddle(n *node, p *path, d symptom) *node {
+	nodes := c.allNodes()
 	for range nodes {
 		d.turn = (d.turn + 1) % len(nodes)
 		via := nodes[d.turn]
@@ -124,9 +147,9 @@ func (c *Client) nextMiddle(n *node, p *path) *node {
 }
 
 // detour replaces a failed path, if the node answers through via. It reports whether it did.
-func (c *Client) detour(n *node, failed *path, via *node, began instant) bool {
+func (c *Client) detour(n *node, failed *path, s symptom, via *node, began instant) bool {
 	next := &path{via: via}
-	if !c.reaches(n, next, giveUpAfter) || failed.heardSince(began) {
+	if !c.reaches(n, next, giveUpAfter) || s.goneSince(began) {
 		return false
 	}
 	took := c.now() - began
@@ -134,7 +157,7 @@ func (c *Client) detour(n *node, failed *path, via *node, began instant) bool {
 	if direct := new(path); c.reaches(n, direct, max(c.options.Quiet, took)) {
 		next = direct
 	}
-	if next.via == failed.via || failed.heardSince(began) || !c.switchPath(n, failed, next) {
+	if next.via == failed.via || s.goneSince(began) || !c.switchPath(n, failed, next) {
 		return false
 	}
 	if next.via != nil {

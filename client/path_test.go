@@ -354,3 +354,36 @@ func TestTheEndOfASocketIsNotAnAnswer(t *testing.T) {
 		}
 	})
 }
+
+// A firewall may keep the connections that it knows, and drop new ones. Scripts need connections of their own.
+func TestScriptsGoRoundANodeThatTakesNoNewConnections(t *testing.T) {
+	for _, onlySlow := range []bool{false, true} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c, leader := f.warmClient(), f.nodes[0]
+			f.with(func() {
+				leader.refusing = !onlySlow
+				leader.script = func(args []string) string {
+					if args[0] == "TUTTI.CLUSTER" && onlySlow {
+						time.Sleep(time.Second)
+					}
+					return map[string]string{"TUTTI.RELAY": "*2\r\n:0\r\n:1"}[args[0]]
+				}
+			})
+			var others sync.WaitGroup
+			defer others.Wait()
+			others.Go(func() { offer(c, 1, 0, 2*time.Second) })
+			began := time.Now()
+			done := make(chan error)
+			call := &Call{Done: func(call *Call) { done <- call.Err }}
+			call.Relay(Relay{Commands: 1, Costly: true})
+			c.Start(call)
+			expect(t, <-done)
+			if took := time.Since(began); !onlySlow && took > 350*ms {
+				t.Errorf("served after %v", took)
+			}
+			if dialled := f.count("TUTTI.TUNNEL", 1, 2); onlySlow && dialled > 0 {
+				t.Errorf("%d tunnels were dialled to a node that is only slow over logins", dialled)
+			}
+		})
+	}
+}

@@ -156,7 +156,7 @@ func (s *stream) overdue(now instant) time.Duration {
 	if late > giveUpAfter {
 		s.end()
 	}
-	s.client.suspectPath(s.node, s.path, now)
+	s.client.suspectPath(s.node, s.path, s.path.noReplies(), now)
 	return late
 }
 

@@ -41,6 +41,12 @@ when the client gave up a silent socket, the failed read counted as an answer, s
 Both only withhold tunnels that had no ground. We reasoned against giving a token back once the node answers: a node that handshakes have made slow answers too, and the budget is there for that case.
 The cost is that a path which stays cut when the others return gets its tunnel up to 500 ms later.
 
+## A firewall that drops only new connections
+
+Any reply ended the doubt about a path, but a script needs a connection of its own. With the old connections alive and new ones dropped, a gateway served none of 5 scripts in 6 s.
+Such a call is now judged by whether a socket opens, with the same wait and the same budget. Then all 433 were served, and the slowest took 325 ms.
+We reasoned against judging it by its login: in a storm logins are slow everywhere, while the kernel still opens sockets at once.
+
 ## What was left with 500 gateways
 
 That mended the freeze, but not a restart of every node. We counted the clients' questions and logins in each second. **We had expected handshakes to be the load.** It was the search for leaders: a call that waited for a login

@@ -130,6 +130,19 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// A first start takes few operations, so each is tried both with and without what has not been synced.
+func TestCrashAtEveryOperationOfAFirstStart(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := mustOpen(t, beforeWrites(disk, func(errorfs.Op) {
+		for _, kept := range []int{0, 100} {
+			again := mustOpen(t, crash(disk, kept, 1))
+			must(t, errors.Join(again.put("key", "value"), again.Close()))
+		}
+	}))
+	must(t, s.Close())
+}
+
 // A node goes on committing while the keeper makes, fills and removes segments. Here the power fails before each
 // of its writes to the disk, and each round has a commit before a later one of them.
 func TestCrashWhileCommitsOverlapTheKeeper(t *testing.T) {

@@ -209,6 +209,7 @@ func TestKnownR7ALeaderThatIsStuckJustAfterACongestionGivesWayLate(t *testing.T)
 		s.successor(cast[0])
 		if took := s.now - healedAt; took > 2*time.Second {
 			failure = fmt.Errorf("the next leader came %v after the links had healed", took)
+			s.require(took <= 3400*ms, "%v, which is later than the known issue admits", failure)
 		}
 		s.mend(stuck)
 		s.sitOutProbations()

@@ -14,4 +14,4 @@ Measuring alone would not do, because the ballast counts as free, and can be mor
 
 **The cost.** One more system call for each 2 MiB of log.
 
-**What remains.** The first failure was never reproduced, so the README's known issues list it. No test can be expected to fail, since nothing is known to make the real check fail. The test that failed once still runs that check, and stays an ordinary one.
+**What remains.** The first failure was never reproduced. No test can be expected to fail, since nothing is known to make the real check fail. The test that failed once still runs that check, and stays an ordinary one.

@@ -14,6 +14,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
@@ -86,7 +87,7 @@ func connectEtcd(endpoints []string) (onsale.Store, error) {
 		return nil, err
 	}
 	s := &etcdStore{client: c}
-	return newBlockingStore(func() { c.Close() }, s.do), nil
+	return stock.Blocking(func() { c.Close() }, s.do), nil
 }
 
 func (s *etcdStore) do(ctx context.Context, op *onsale.Op) (onsale.Outcome, error) {

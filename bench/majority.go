@@ -7,6 +7,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/demo/onsale"
 )
@@ -38,7 +39,7 @@ func connectMajority(masters []string, connections int) connector {
 			return nil, errors.New("valkey-majority sends its writes in batches, so it has no unpipelined form")
 		}
 		s := new(majorityStore)
-		if s.Store, err = connectRueidis(rueidis.ClientOption{InitAddress: masters}, 0, s.run)(ctx); err != nil {
+		if s.Store, err = stock.Rueidis(rueidis.ClientOption{InitAddress: masters}, 0, s.run)(ctx); err != nil {
 			return nil, err
 		}
 		for i := range s.queues {
@@ -88,9 +89,9 @@ func writeBatches(c rueidis.Client, queue <-chan pendingWrite) {
 			commands = append(commands, luaWrite(c, w.op))
 		}
 		// WAIT asks the replicas how far they are. With WAITAOF alone, an idle master hears that only once a second.
-		limit := fmt.Sprint(requestTimeout.Milliseconds() / 2)
+		limit := fmt.Sprint(stock.Timeout.Milliseconds() / 2)
 		commands = append(commands, c.B().Arbitrary("WAIT").Args("2", limit).Build(), c.B().Arbitrary("WAITAOF").Args("1", "2", limit).Build())
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), stock.Timeout)
 		replies := c.DoMulti(ctx, commands...)
 		cancel()
 		disks, err := replies[len(batch)+1].AsIntSlice()
@@ -100,7 +101,7 @@ func writeBatches(c rueidis.Client, queue <-chan pendingWrite) {
 		for i, w := range batch {
 			result := writeResult{onsale.Unsettled, err}
 			if err == nil {
-				result.outcome, result.err = written(w.op, replies[i])
+				result.outcome, result.err = stock.Written(w.op, replies[i])
 			}
 			w.done <- result
 		}

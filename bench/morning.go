@@ -18,6 +18,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/demo/onsale"
 	"github.com/brightgate/tutti/internal/network/auth"
@@ -145,7 +146,7 @@ func (t *trial) connectBots(ctx context.Context) (connector, error) {
 			return nil, err
 		}
 	}
-	return connectRueidis(o, 0, casCommand), nil
+	return stock.Rueidis(o, 0, stock.CAS), nil
 }
 
 // openSale runs tutti bench on fresh keys. In a process of its own, its set-up and audit delay no other sale's generator.

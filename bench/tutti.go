@@ -15,6 +15,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
@@ -142,34 +143,6 @@ func goClient(credentials auth.Client) func([]string, int) connector {
 func stockClient(credentials auth.Client) func([]string, int) connector {
 	return func(addrs []string, connections int) connector {
 		o := rueidis.ClientOption{InitAddress: addrs, TLSConfig: credentials.TLS, Password: credentials.Password}
-		return connectRueidis(o, connections, casCommand)
+		return stock.Rueidis(o, connections, stock.CAS)
 	}
-}
-
-// casCommand runs an operation with Tutti's CAS commands.
-func casCommand(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Outcome, error) {
-	if op.Kind == onsale.Read {
-		pairs, err := c.Do(ctx, c.B().Arbitrary("CAS.GET").Keys(op.Keys...).ReadOnly()).ToArray()
-		for i := 0; i < len(pairs) && err == nil; i++ {
-			var pair []rueidis.RedisMessage
-			if pair, err = pairs[i].ToArray(); len(pair) == 2 {
-				value, _ := pair[0].AsBytes() // nil for a free seat
-				version, _ := pair[1].ToInt64()
-				op.Found = append(op.Found, client.Item{Value: value, Version: client.Version(version)})
-			}
-		}
-		return onsale.Done, err
-	}
-	name, each := "CAS.SET", []string{strconv.FormatUint(op.Expect, 10), string(op.Value)}
-	if op.Kind == onsale.Release {
-		name, each = "CAS.DEL", each[:1]
-	}
-	command := c.B().Arbitrary(name)
-	for _, key := range op.Keys {
-		command = command.Keys(key).Args(each...)
-	}
-	if op.TTL > 0 {
-		command = command.Args("PX", strconv.FormatInt(op.TTL.Milliseconds(), 10))
-	}
-	return written(op, c.Do(ctx, command.Build()))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
@@ -54,7 +55,7 @@ func (t *trial) startValkey(ctx context.Context, replicasEach int) error {
 		if replicasEach > 0 {
 			return connectMajority(masters, connections)
 		}
-		return connectRueidis(rueidis.ClientOption{InitAddress: masters}, connections, luaCommand)
+		return stock.Rueidis(rueidis.ClientOption{InitAddress: masters}, connections, luaCommand)
 	}
 	return t.formValkeyCluster(ctx, addrs)
 }
@@ -135,7 +136,7 @@ func luaCommand(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Ou
 		}
 		return onsale.Done, err
 	}
-	return written(op, c.Do(ctx, luaWrite(c, op)))
+	return stock.Written(op, c.Do(ctx, luaWrite(c, op)))
 }
 
 func luaWrite(c rueidis.Client, op *onsale.Op) rueidis.Completed {

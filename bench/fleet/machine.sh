@@ -5,23 +5,39 @@
 #   STORE, RESULTS        directories for a node's data, and for logs and results
 #   READS, WRITES, TICK   the load over all generators, and the grain of its schedule
 #   NAME                  the cluster's name, once init has printed it
-# Nothing is encrypted or authenticated, so use a private network.
+#   CREDENTIALS           a directory from "tutti certs", for TLS and passwords
+# The records and echoes are open to all, and so is a cluster without credentials. Use a private network.
 set -eu
 : "${READS:=1500000}" "${WRITES:=63000}" "${TICK:=20ms}" "${WORKERS:=1}" "${RECORDS:=/var/tmp/records}"
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
 seeds=${NAME:+$NAME@}${servers[0]}:7379,${servers[1]}:7379,${servers[2]}:7379
+security=(--insecure)
+if [ -n "${CREDENTIALS:-}" ]; then
+	security=(--credentials "$CREDENTIALS")
+	export TUTTI_CA=$CREDENTIALS/ca.crt TUTTI_PASSWORD_FILE=$CREDENTIALS/write.password
+fi
 
 at() { local port=$1; shift; printf "%s:$port " "$@"; }
 
 case $1 in
 serve) # HOST ZONE: start a node, or start it again
 	tutti serve --name "$2" --zone "$3" --data "$STORE" --listen 0.0.0.0:7379 --advertise "$2:7379" \
-		--join "$seeds" --insecure --pprof >>"$RESULTS/serve.log" 2>&1 &
+		--join "$seeds" "${security[@]}" --pprof >>"$RESULTS/serve.log" 2>&1 &
+	echo $! >"$RESULTS/serve.pid"
+	;;
+gateway) # PORT: start a gateway on loopback
+	tutti gateway --addr "$seeds" --listen "127.0.0.1:$2" >>"$RESULTS/gateway.log" 2>&1 &
+	;;
+shop) # PORT [FLAG...]: a sale of its own through that gateway
+	fleet shop "${@:3}" "127.0.0.1:$2" >"$RESULTS/shop.$2.log" 2>&1
+	;;
+mixed) # [FLAG...]: every kind of command, on a cluster without credentials
+	fleet mixed --name "$NAME" "${@:2}" $(at 7379 "${servers[@]}") >"$RESULTS/mixed.log" 2>&1
 	;;
 tutti) # COMMAND...: any operator's command
 	shift
-	tutti "$@" --addr "$seeds"
+	TUTTI_PASSWORD_FILE=${CREDENTIALS:+$CREDENTIALS/admin.password} tutti "$@" --addr "$seeds"
 	;;
 sell) # COPY SALE UNIX-SECOND DURATION [FLAG...]: one generator's share of a sale
 	copy=$2 sale=$3 start=$4 duration=$5 copies=${#generators[@]}

@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 var commands = []struct {
@@ -20,6 +22,8 @@ var commands = []struct {
 	{"echo", "HOST:PORT...", "send echoes at a fixed rate, and print their waits as JSON", echo},
 	{"floor", "FILE...", "add up the outputs of echo", floor},
 	{"clocks", "HOST:PORT...", "compare the clocks of machines that answer echoes", clocks},
+	{"shop", "HOST:PORT", "run a checked sale with a Redis library, as through a gateway", shop},
+	{"mixed", "HOST:PORT...", "send every kind of command, and check the history", mixed},
 	{"watch", "HOST:HTTPPORT...", "check, until stopped, that no node's views go backwards", watch},
 	{"report", "FILE", "turn the output of tutti bench merge --json into a table and a plot", report},
 }
@@ -41,6 +45,11 @@ func main() {
 		fmt.Fprintf(os.Stderr, "  %-24s %s\n", c.name+" "+c.args, c.about)
 	}
 	os.Exit(2)
+}
+
+// login reads the same variables as the commands of tutti.
+func login() (auth.Client, error) {
+	return auth.LoadClient(os.Getenv("TUTTI_CA"), os.Getenv("TUTTI_PASSWORD_FILE"))
 }
 
 // arguments parses a command's flags, and returns the rest, of which there must be some.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -22,11 +23,19 @@ func watch(ctx context.Context, f *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
+	credentials, err := login()
+	if err != nil {
+		return err
+	}
 	var log views.Log
 	var watchers sync.WaitGroup
 	last := make([]devcluster.Views, len(addrs))
-	client := &http.Client{Timeout: 5 * time.Second, Transport: new(http.Transport)}
+	client := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: credentials.TLS}}
 	for i, addr := range addrs {
+		page := url.URL{Scheme: "http", Host: addr, Path: "/v1/views"}
+		if credentials.TLS != nil {
+			page.Scheme, page.User = "https", url.UserPassword("default", credentials.Password)
+		}
 		watchers.Go(func() {
 			for pause := rand.N(*every); ctx.Err() == nil; pause = *every {
 				select {
@@ -34,7 +43,7 @@ func watch(ctx context.Context, f *flag.FlagSet) error {
 				case <-time.After(pause):
 				}
 				var err error
-				if last[i], err = askViews(client, addr); err == nil {
+				if last[i], err = askViews(client, page.String()); err == nil {
 					log.Show(addr, last[i])
 				}
 			}
@@ -55,8 +64,8 @@ func watch(ctx context.Context, f *flag.FlagSet) error {
 	return verdict.Err()
 }
 
-func askViews(client *http.Client, addr string) (views devcluster.Views, err error) {
-	answer, err := client.Get("http://" + addr + "/v1/views")
+func askViews(client *http.Client, page string) (views devcluster.Views, err error) {
+	answer, err := client.Get(page)
 	if err != nil {
 		return views, err
 	}

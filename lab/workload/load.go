@@ -20,6 +20,8 @@ import (
 type Config struct {
 	// Addrs returns the nodes' addresses. It is called again, to find nodes that join.
 	Addrs func() []string
+	// Name is the cluster's. It may be left empty on loopback.
+	Name string
 	// Ensembles is how many the cluster has.
 	Ensembles int
 	Seed      uint64
@@ -48,6 +50,14 @@ const (
 	maxRemoteProbes = 16
 	probeUses       = 1000
 )
+
+// address is the cluster's, as the Go client takes it.
+func (c Config) address() []string {
+	if c.Name == "" {
+		return c.Addrs()
+	}
+	return []string{c.Name + "@" + strings.Join(c.Addrs(), ",")}
+}
 
 // Load is a running mix of clients that share a Recorder:
 //
@@ -88,7 +98,7 @@ type Load struct {
 
 // Start begins a load. The context bounds only the connecting.
 func Start(ctx context.Context, cfg Config) (*Load, error) {
-	r, err := NewRecorder(ctx, cfg.Addrs())
+	r, err := NewRecorder(ctx, cfg.address())
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +144,7 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 
 // startRemoteClients adds fans, tinkerers and stock clients who contend for the same keys as the others.
 func (l *Load) startRemoteClients(ctx context.Context, run string) error {
-	remote, err := client.Dial(ctx, client.Options{Addrs: l.cfg.Addrs(), Timeout: clientTimeout, Dial: l.cfg.DialRemote})
+	remote, err := client.Dial(ctx, client.Options{Addrs: l.cfg.address(), Timeout: clientTimeout, Dial: l.cfg.DialRemote})
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-package main
+// Package stock runs a sale through clients that are not Tutti's own.
+package stock
 
 import (
 	"context"
@@ -24,15 +25,17 @@ type job struct {
 	op  *onsale.Op
 }
 
-const requestTimeout = 5 * time.Second
+// Timeout is the deadline of each request.
+const Timeout = 5 * time.Second
 
-func newBlockingStore(release func(), do func(context.Context, *onsale.Op) (onsale.Outcome, error)) *blockingStore {
+// Blocking returns a store that calls do for each request, and release when it is closed.
+func Blocking(release func(), do func(context.Context, *onsale.Op) (onsale.Outcome, error)) onsale.Store {
 	return &blockingStore{do: do, release: release, jobs: make(chan job)}
 }
 
 func (s *blockingStore) Start(ops []*onsale.Op) {
 	if now := time.Now(); now.After(s.renewAt) {
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), Timeout+time.Second)
 		context.AfterFunc(ctx, cancel)
 		s.ctx, s.renewAt = ctx, now.Add(time.Second)
 	}

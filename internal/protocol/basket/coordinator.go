@@ -28,6 +28,8 @@ type Step struct {
 
 	command string
 	part    int
+	// queues is set if it asks for a turn at its keys.
+	queues bool
 }
 
 // Fate is what became of a step, or of a whole request.
@@ -74,6 +76,9 @@ type Coordinator struct {
 	stopped bool
 	// markedAt is when it sent the oldest prepare whose marks it has.
 	markedAt time.Duration
+	// nextSince is since when it may have been next at the slot that it waits for, or zero if it is not. The key
+	// stays idle until the next one asks, so its pauses start short again.
+	nextSince time.Duration
 	// doubted is set if a decide may have applied unseen.
 	doubted bool
 	// looks counts the rounds of a request that only reads. It marks nothing if cannotMark is set.
@@ -162,7 +167,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		c.checked(s.part, fate(), vote)
 	case PrepareCommand:
 		vote := readVote(&r)
-		c.prepared(s.part, fate(), vote)
+		c.prepared(s.part, s.queues, fate(), vote)
 	case DecideCommand:
 		ruling := readRuling(&r)
 		c.decided(fate(), ruling)
@@ -193,7 +198,10 @@ func (c *Coordinator) sendHome(s Step, d *Decision) {
 
 func (c *Coordinator) sendPart(s Step) {
 	p := &c.parts[s.part]
-	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, With: c.committed}
+	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, With: c.committed, Age: c.now + s.After}
+	if s.queues {
+		about.Turn = min(longestTurn, c.timeout-about.Age)
+	}
 	words := 0
 	if !s.Tidies {
 		words = 5 * len(p.clauses)
@@ -279,22 +287,30 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 			c.awaited++
 			c.numbered++
 			p.Number = c.numbered
-			c.sendPart(Step{command: PrepareCommand, part: i, Writes: true, After: after})
+			c.sendPart(Step{command: PrepareCommand, part: i, Writes: true, After: after, queues: after > 0})
 		}
 	}
 }
 
-// longestWaitWithMarks is well below the time after which the cluster would abort the attempt, and so waste its turn.
+// longestWaitWithMarks is well below the time after which the cluster would abort the attempt.
 const longestWaitWithMarks = 150 * time.Millisecond
 
-func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
+func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 	p := &c.parts[i]
 	if p.vote = vote; fate != Answered {
 		p.vote = Vote{Busy: true}
 	}
 	p.marked = !p.vote.Busy && p.vote.Applied()
 	if fate == Unknown {
-		c.release(i)
+		c.release(i, false)
+	}
+	switch {
+	case !queued:
+		c.nextSince = c.now
+	case p.vote.Next:
+		c.nextSince = cmp.Or(c.nextSince, c.now)
+	default:
+		c.nextSince = 0
 	}
 	if !c.endsRound(fate != NotApplied) {
 		return
@@ -311,7 +327,7 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	case busy >= 0:
 		// It waits for a slot only while it has no marks in later ones. So no two requests wait for each other.
 		if c.releaseFrom(busy); c.now-c.markedAt > longestWaitWithMarks {
-			c.releaseFrom(0)
+			c.tradeMarksForTurns()
 		}
 		c.prepare(busy, busy+1, c.pause())
 	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
@@ -329,7 +345,7 @@ func Pause(waited time.Duration, random uint64) time.Duration {
 }
 
 func (c *Coordinator) pause() time.Duration {
-	return Pause(c.now, binary.LittleEndian.Uint64(c.decision.ID[8:])*(c.numbered+1))
+	return Pause(c.now-c.nextSince, c.decision.Request()*(c.numbered+1))
 }
 
 // refusal returns that of the first clause that is known to fail.
@@ -365,16 +381,25 @@ func (c *Coordinator) gather() (all Result) {
 	return all
 }
 
-func (c *Coordinator) release(i int) {
+func (c *Coordinator) release(i int, queues bool) {
 	c.parts[i].marked = false
-	c.sendPart(Step{command: ReleaseCommand, part: i, Writes: true, Tidies: true})
+	c.sendPart(Step{command: ReleaseCommand, part: i, Writes: true, Tidies: true, queues: queues})
+}
+
+// tradeMarksForTurns frees its keys for plain commands, but keeps its place at them.
+func (c *Coordinator) tradeMarksForTurns() {
+	for i := range c.parts {
+		if c.parts[i].marked {
+			c.release(i, true)
+		}
+	}
 }
 
 // releaseFrom may be called only for parts that no commit lists, or ever will.
 func (c *Coordinator) releaseFrom(first int) {
 	for i := first; i < len(c.parts); i++ {
 		if c.parts[i].marked {
-			c.release(i)
+			c.release(i, false)
 		}
 	}
 }

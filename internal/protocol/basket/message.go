@@ -1,6 +1,7 @@
 package basket
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -37,6 +38,9 @@ type Attempt struct {
 	Epoch uint64
 	Until int64
 }
+
+// Request returns the half of the ID that all the attempts of one coordinator share.
+func (a Attempt) Request() uint64 { return binary.LittleEndian.Uint64(a.ID[8:]) }
 
 func (a Attempt) append(b []byte) []byte {
 	return codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Epoch), a.Until)
@@ -75,20 +79,27 @@ type Part struct {
 	Insists bool
 	// With is set once it is committed, and has the Numbers of all that may still have to be applied.
 	With []uint64
+	// Age is how long ago its request began. Turn is for how long that wants to be next at a key which it finds busy, or
+	// at the keys which it releases.
+	Age, Turn time.Duration
 }
+
+// longestTurn bounds the time for which a free key is kept for a coordinator that may have gone.
+const longestTurn = 300 * time.Millisecond
 
 // Name is the id under which the part is stored.
 func (p Part) Name() []byte { return codec.AppendUint(p.ID[:], p.Number) }
 
 // Append encodes p.
 func (p Part) Append(b []byte) []byte {
-	return appendNumbers(codec.AppendBool(codec.AppendUint(p.Place.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
+	b = appendNumbers(codec.AppendBool(codec.AppendUint(p.Place.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
+	return codec.AppendInt(codec.AppendInt(b, p.Age), p.Turn)
 }
 
 // ReadPart decodes what Part.Append wrote.
 func ReadPart(r *codec.Reader) Part {
-	p := Part{readAttempt(r), readPlace(r), r.UintUpTo(math.MaxInt), r.Bool(), readNumbers(r)}
-	r.Require(len(p.With) <= MaxSlots)
+	p := Part{readAttempt(r), readPlace(r), r.UintUpTo(math.MaxInt), r.Bool(), readNumbers(r), time.Duration(r.Int()), time.Duration(r.Int())}
+	r.Require(len(p.With) <= MaxSlots && p.Turn <= longestTurn)
 	return p
 }
 
@@ -182,8 +193,8 @@ func ReadResult(r *codec.Reader) Result {
 
 // Vote is a slot's answer to its clauses. It has marked their keys only if it is not Busy, and they are Applied.
 type Vote struct {
-	// Busy means that another undecided request is in the way.
-	Busy bool
+	// Busy means that another request is in the way. Next means that the key is then kept for this one.
+	Busy, Next bool
 	Result
 	// Stamps differs between two looks if any of the keys was written between them.
 	Stamps []byte
@@ -197,12 +208,12 @@ type Vote struct {
 
 // Append encodes v.
 func (v *Vote) Append(b []byte) []byte {
-	b = codec.AppendBytes(v.Result.Append(codec.AppendBool(b, v.Busy)), v.Stamps)
+	b = codec.AppendBytes(v.Result.Append(codec.AppendBool(codec.AppendBool(b, v.Busy), v.Next)), v.Stamps)
 	return codec.AppendInt(codec.AppendBool(codec.AppendUint(b, v.Size), v.Closes), v.Lasts)
 }
 
 func readVote(r *codec.Reader) Vote {
-	return Vote{r.Bool(), ReadResult(r), r.Bytes(), r.UintUpTo(math.MaxInt / MaxSlots), r.Bool(), r.Int()}
+	return Vote{r.Bool(), r.Bool(), ReadResult(r), r.Bytes(), r.UintUpTo(math.MaxInt / MaxSlots), r.Bool(), r.Int()}
 }
 
 // Decision is what a coordinator asks its home to store. It has no places if the Result is not Applied.

@@ -75,7 +75,11 @@ func (m *marks) hold(w waiter, obstacle []byte) bool {
 		ln.waiters[0].inLine = true
 		m.lines, m.byConnection[w.Pass.Connection] = append(m.lines, ln), ln
 	default:
-		m.lead.peer.finish(w, kv.Undecided, 0)
+		p := m.lead.peer
+		if w.StartBy != 0 { // A read has none, and can pass a mark until that is committed.
+			m.lulls.AskBetweenTurns(obstacle, p.times(p.env.Instant).Elapsed)
+		}
+		p.finish(w, kv.Undecided, 0)
 	}
 	return !w.inLine
 }

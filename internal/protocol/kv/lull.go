@@ -10,6 +10,9 @@ type Lulls struct {
 	still map[string]lull
 	// restsUntil is when the last of those has had its rest.
 	restsUntil elapsed.Time
+	// turns belongs to Turns. None of them lasts beyond turnsUntil.
+	turns      map[string]turn
+	turnsUntil elapsed.Time
 }
 
 type lull struct{ began, until elapsed.Time }
@@ -90,7 +93,7 @@ func (tx *Txn) AskForStillness(key []byte) {
 func (l lull) rested() elapsed.Time { return l.until + restFactor*(l.until-l.began) }
 
 // AreOver reports whether the lulls may be forgotten, once no key is marked.
-func (l *Lulls) AreOver(now elapsed.Time) bool { return now >= l.restsUntil }
+func (l *Lulls) AreOver(now elapsed.Time) bool { return now >= max(l.restsUntil, l.turnsUntil) }
 
 func (l *Lulls) keepsStill(key []byte, now elapsed.Time) bool {
 	return l != nil && now < l.restsUntil && now < l.still[string(key)].until

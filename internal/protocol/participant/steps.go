@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"bytes"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -37,7 +39,10 @@ func Check(tx *kv.Txn, _ basket.Part, clauses []basket.Clause) basket.Vote {
 // Prepare marks the keys of some clauses, if they would all apply. It never waits for other marks: replies come in
 // order, so that could hold up the very step that would take those away.
 func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
-	before := tx.Save()
+	before, turns := tx.Save(), turnsOf(tx, p)
+	for i := range clauses {
+		turns.GiveWay(clauses[i].Key, clauses[i].Verb.Writes())
+	}
 	vote := fitted(basket.Vote{Result: run(tx, clauses)}, p.Room)
 	if vote.Applied() && !vote.Busy && !tx.Blocked() {
 		keys := make([][]byte, len(clauses))
@@ -47,12 +52,37 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 		var note [64]byte
 		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), p.Append(note[:0]), keys)
 	}
+	if tx.Blocked() && p.Turn > 0 {
+		tx.Unblock()
+		return basket.Vote{Busy: true, Next: queueAt(tx.Obstacle(), turns, p, clauses), Size: vote.Size}
+	}
+	for i := range clauses {
+		turns.Leave(clauses[i].Key)
+	}
 	if vote.Busy || tx.Blocked() {
 		tx.Unblock()
 		return basket.Vote{Busy: true, Size: vote.Size}
 	}
 	vote.Closes = tx.Urgency() == kv.Closing
 	return vote
+}
+
+func turnsOf(tx *kv.Txn, p basket.Part) kv.Turns {
+	// Without a head start, each leader would rank requests that began together by their time on the way, and they
+	// would keep taking each other's turns.
+	headStart := elapsed.Time(p.Request() % 32_000)
+	return kv.Turns{Txn: tx, Request: p.Request(), Age: elapsed.Time(p.Age.Microseconds()) + headStart}
+}
+
+// queueAt claims the turn at a key, unless that is only the pool of a claim, which takes share.
+func queueAt(key []byte, turns kv.Turns, p basket.Part, clauses []basket.Clause) (next bool) {
+	named, writes := false, false
+	for i := range clauses {
+		if bytes.Equal(clauses[i].Key, key) {
+			named, writes = true, writes || clauses[i].Verb.Writes()
+		}
+	}
+	return named && turns.Claim(key, writes, elapsed.Time(p.Turn.Microseconds()))
 }
 
 func fitted(v basket.Vote, room int) basket.Vote {
@@ -123,6 +153,9 @@ func Forget(tx *kv.Txn, _ []byte, d *basket.Decision) basket.Ruling {
 // ensemble, so that whoever reads or watches the whole of that sees no half of the request. Only huge ones are left.
 func Settle(tx *kv.Txn, p basket.Part, committed bool) {
 	parts, own := kv.Parts{Txn: tx}, p.Number
+	if p.Turn > 0 {
+		turnsOf(tx, p).ClaimPart(p.Name(), elapsed.Time(p.Turn.Microseconds()))
+	}
 	parts.Settle(p.Name(), committed)
 	for _, p.Number = range p.With {
 		if committed && p.Number != own && tx.Work()+kv.MaxKeyBytes*len(tx.Changes()) < kv.MaxWriteBytes {

@@ -441,3 +441,18 @@ func TestALoserMarksNothing(t *testing.T) {
 		t.Error(s.outcome())
 	}
 }
+
+func TestARequestThatMustLetItsMarksGoKeepsItsTurnButNotForLong(t *testing.T) {
+	l := newLeader(t)
+	l.Lulls = new(kv.Lulls)
+	l.upTo(basket.DecideCommand, l.begin("MSET a 1", 1))
+	old := l.begin("MSET b 2 a 2", 2) // The slot of b is the lower.
+	old.clock = time.Second
+	step := l.upTo(basket.ReleaseCommand, old).takeStep(0)
+	l.serve(step)
+	young := l.upTo(basket.PrepareCommand, l.begin("MSET b 3", 3)).takeStep(0)
+	l.serve(young)
+	l.expect("GET b => _\nwait 1s")
+	l.serve(young)
+	l.expect("GET b => blocked")
+}

@@ -40,6 +40,7 @@ var scenarios = []scenario{
 	{"crowd", "the same with 10,000 fans, through a gateway and on Valkey", []string{"tutti-gateway", "valkey"}, crowd},
 	{"values", "the peak with values of 16 B to 16 KiB", everyStore, values},
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},
+	{"baskets", "holds on three rows and a pool beside plain ones, quiet and at the peak", []string{"tutti", "tutti-gateway"}, baskets},
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},
 	{"expiry", "latency while 900,000 held seats expire within 10 s", tuttiAlone, expiry},
 	{"large", "memory, latency and a restart with 10M keys of 100 bytes", tuttiAlone, large},

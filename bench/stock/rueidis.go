@@ -50,6 +50,9 @@ func Written(op *onsale.Op, reply rueidis.RedisResult) (onsale.Outcome, error) {
 
 // CAS runs an operation with Tutti's CAS commands.
 func CAS(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Outcome, error) {
+	if len(op.Command) > 0 {
+		return anyCommand(ctx, c, op)
+	}
 	if op.Kind == onsale.Read {
 		pairs, err := c.Do(ctx, c.B().Arbitrary("CAS.GET").Keys(op.Keys...).ReadOnly()).ToArray()
 		for i := 0; i < len(pairs) && err == nil; i++ {
@@ -74,4 +77,14 @@ func CAS(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Outcome, 
 		command = command.Args("PX", strconv.FormatInt(op.TTL.Milliseconds(), 10))
 	}
 	return Written(op, c.Do(ctx, command.Build()))
+}
+
+// anyCommand runs an operation that has a Command.
+func anyCommand(ctx context.Context, c rueidis.Client, op *onsale.Op) (onsale.Outcome, error) {
+	reply := c.Do(ctx, c.B().Arbitrary(op.Command[0]).Keys(op.Command[1]).Args(op.Command[2:]...).Build())
+	var err error
+	if op.Reply, err = reply.ToAny(); err == nil || rueidis.IsRedisNil(err) {
+		return onsale.Done, nil
+	}
+	return Written(op, reply)
 }

@@ -25,11 +25,12 @@ const (
 func gatherHugePages(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	var growth heapGrowth
+	pages := memory.HugePages{}
 	for wait.For(ctx, hugeHeapPoll) {
 		metrics.Read(samples)
 		mapped, released := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		if growth.calls(mapped - released) {
-			memory.GatherHugePages(uintptr(mapped), func(took time.Duration) bool { return wait.For(ctx, hugePageRest*took) })
+			pages.Gather(uintptr(mapped), func(took time.Duration) bool { return wait.For(ctx, hugePageRest*took) })
 		}
 	}
 }

@@ -43,7 +43,7 @@ func TestOnlyMemoryInUseMovesToHugePages(t *testing.T) {
 	dense, sparse := touched(16<<20, 4<<10), touched(64<<20, 1<<20)
 	before := mebibytes(t, "Rss")
 	atLastRest := mebibytes(t, "AnonHugePages")
-	GatherHugePages(128<<20, func(time.Duration) bool {
+	HugePages{}.Gather(128<<20, func(time.Duration) bool {
 		huge := mebibytes(t, "AnonHugePages")
 		if huge-atLastRest > 4 {
 			t.Errorf("%d MiB were copied without a rest", huge-atLastRest)

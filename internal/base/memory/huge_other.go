@@ -4,5 +4,5 @@ package memory
 
 import "time"
 
-// GatherHugePages does nothing here.
-func GatherHugePages(uintptr, func(time.Duration) bool) {}
+// Gather does nothing here.
+func (HugePages) Gather(uintptr, func(time.Duration) bool) {}

@@ -164,7 +164,7 @@ func (s *sale) run(ctx context.Context) error {
 func gatherHugePages() {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	memory.GatherHugePages(uintptr(stats.HeapSys), func(time.Duration) bool { return true })
+	memory.HugePages{}.Gather(uintptr(stats.HeapSys), func(time.Duration) bool { return true })
 }
 
 // reserveMemory keeps the generator's own start out of an open loop's figures. A Go program begins

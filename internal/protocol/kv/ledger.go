@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -14,7 +13,7 @@ import (
 //
 // It is a B+-tree by time, whose nodes are hidden entries that carry the sums of their children. So the sum after any
 // time is on one path. A node has the timer of its last claim, and the ordinary sweep deletes it. The latest few
-// claims are in the pool's own entry, so most takes write no node, and a small pool has none.
+// changes are in the pool's own entry, so most takes, confirms and releases write no node, and a small pool has none.
 type ledger struct {
 	tx   *Txn
 	pool []byte
@@ -28,7 +27,8 @@ type ledger struct {
 	root   span
 	height int
 	nodes  uint64
-	// recent is spans of claims that are not in the tree, encoded, in any order.
+	// recent is encoded like a leaf, and has what is yet to be added to the tree. A sum there is negative if claims
+	// of the tree have gone, but never for the tree's last.
 	recent []byte
 }
 
@@ -41,10 +41,8 @@ type span struct {
 }
 
 const (
-	nodeSpans = 32
-	// recentBytes is room for about ten claims.
-	recentBytes = 64
-	neverDue    = elapsed.Time(math.MaxInt64)
+	nodeSpans, recentSpans = 32, 14
+	neverDue               = elapsed.Time(math.MaxInt64)
 )
 
 func newLedger(tx *Txn, pool []byte) ledger {
@@ -89,7 +87,7 @@ func (l *ledger) sumAfter(t elapsed.Time) {
 			l.sum, l.next = l.sum+s.sum, min(l.next, s.due)
 		}
 	}
-	add(l.readRecent(room[:0], t))
+	add(readSpans(room[:0], codec.NewReader(l.recent), t))
 	for at, height := l.root, l.height; at.due > t; height-- {
 		l.next = min(l.next, at.due) // The node reads as empty if its own time is up.
 		spans := l.readNode(room[:0], at.node, t)
@@ -107,7 +105,7 @@ func (l *ledger) sumAfter(t elapsed.Time) {
 func (l *ledger) last() elapsed.Time {
 	var room [nodeSpans]span
 	due := l.root.due
-	for _, s := range l.readRecent(room[:0], l.present) {
+	for _, s := range readSpans(room[:0], codec.NewReader(l.recent), l.present) {
 		due = max(due, s.due)
 	}
 	return due
@@ -117,31 +115,28 @@ func (l *ledger) last() elapsed.Time {
 func (l *ledger) add(due elapsed.Time, amount int64) {
 	l.sum, l.next = l.sum+amount, min(l.next, due)
 	l.tx.noteClaimDue(due)
-	if amount > 0 && len(l.recent) < recentBytes {
-		l.recent = codec.AppendInt(codec.AppendInt(slices.Grow(slices.Clip(l.recent), 16), due), amount)
-		return
-	}
-	var room [nodeSpans]span
-	spans := l.readRecent(room[:0], l.present)
-	l.recent = nil
-	if amount > 0 {
-		spans = append(spans, span{due: due, sum: amount})
-		slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.due, b.due) })
+	var room [recentSpans + 1]span
+	spans := addToLeaf(readSpans(room[:0], codec.NewReader(l.recent), l.present), span{due: due, sum: amount})
+	if mayLoseLast := amount < 0 && due == l.root.due; mayLoseLast || len(spans) > recentSpans {
 		l.changeTree(spans)
-		return
+		spans = nil
 	}
-	for _, s := range spans {
-		if s.due == due {
-			less := min(s.sum, -amount)
-			s.sum, amount = s.sum-less, amount+less
-		}
-		if s.sum > 0 {
-			l.recent = codec.AppendInt(codec.AppendInt(l.recent, s.due), s.sum)
-		}
+	l.recent = appendSpans(nil, spans)
+}
+
+// addToLeaf adds an amount to the span of its time.
+func addToLeaf(spans []span, amount span) []span {
+	i := len(spans)
+	for i > 0 && spans[i-1].due >= amount.due {
+		i--
 	}
-	if amount < 0 {
-		l.changeTree([]span{{due: due, sum: amount}})
+	if i == len(spans) || spans[i].due != amount.due {
+		return slices.Insert(spans, i, amount)
 	}
+	if spans[i].sum += amount.sum; spans[i].sum == 0 {
+		return slices.Delete(spans, i, i+1)
+	}
+	return spans
 }
 
 // changeTree adds amounts, which are in the order of their times.
@@ -161,22 +156,17 @@ func (l *ledger) changeTree(amounts []span) {
 func (l *ledger) changeNode(into []span, node uint64, height int, amounts []span) []span {
 	var room [2 * nodeSpans]span
 	spans := l.readNode(room[:0], node, l.present)
-	byDue := func(s span, due elapsed.Time) int { return cmp.Compare(s.due, due) }
 	if height == 0 {
 		for _, a := range amounts {
-			if i, found := slices.BinarySearchFunc(spans, a.due, byDue); found {
-				spans[i].sum += a.sum
-			} else {
-				spans = slices.Insert(spans, i, a)
-			}
+			spans = addToLeaf(spans, a)
 		}
-		return l.writeNode(into, node, slices.DeleteFunc(spans, func(s span) bool { return s.sum == 0 }))
+		return l.writeNode(into, node, spans)
 	}
 	changed := make([]span, 0, len(spans)+1)
 	for i, child := range spans {
-		n, _ := slices.BinarySearchFunc(amounts, child.due+1, byDue)
-		if i == len(spans)-1 {
-			n = len(amounts)
+		n := 0
+		for n < len(amounts) && (amounts[n].due <= child.due || i == len(spans)-1) {
+			n++
 		}
 		if n == 0 {
 			changed = append(changed, child)
@@ -198,9 +188,8 @@ func (l *ledger) writeNode(into []span, node uint64, spans []span) []span {
 			node = l.nodes
 		}
 		piece, all := spans[:len(spans)/pieces], span{node: node}
-		value := append(make([]byte, 0, 8+8*len(piece)), byte(nodeForm))
+		value := appendSpans([]byte{byte(nodeForm)}, piece)
 		for _, s := range piece {
-			value = codec.AppendUint(codec.AppendInt(codec.AppendInt(value, s.due-all.due), s.sum), s.node)
 			all.due, all.sum = s.due, all.sum+s.sum
 		}
 		l.tx.change(Entry{Key: l.nameOf(node), Value: value, Version: l.tx.basis.Next, Expiry: dueAt(all.due), Kind: Pooled})
@@ -220,18 +209,24 @@ func (l *ledger) readNode(into []span, node uint64, after elapsed.Time) []span {
 		return into
 	}
 	e, _ := l.tx.load(l.nameOf(node))
-	var s span
-	for r := e.fields(); r.More(); {
-		if s = (span{s.due + elapsed.Time(r.Int()), r.Int(), r.Uint()}); s.due > after {
-			into = append(into, s)
-		}
-	}
-	return into
+	return readSpans(into, e.fields(), after)
 }
 
-func (l *ledger) readRecent(into []span, after elapsed.Time) []span {
-	for r := codec.NewReader(l.recent); r.More(); {
-		if s := (span{due: elapsed.Time(r.Int()), sum: r.Int()}); s.due > after {
+// appendSpans encodes spans that are in the order of their times.
+func appendSpans(b []byte, spans []span) []byte {
+	const usualBytes = 6
+	b = slices.Grow(b, wordBytes+usualBytes*len(spans))
+	var before elapsed.Time
+	for _, s := range spans {
+		b, before = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, s.due-before), s.sum), s.node), s.due
+	}
+	return b
+}
+
+// readSpans appends those that are due after a time.
+func readSpans(into []span, r codec.Reader, after elapsed.Time) []span {
+	for s := (span{}); r.More(); {
+		if s = (span{s.due + elapsed.Time(r.Int()), r.Int(), r.Uint()}); s.due > after {
 			into = append(into, s)
 		}
 	}

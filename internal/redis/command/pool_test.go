@@ -96,6 +96,36 @@ func TestATakeWritesLittleHoweverManyClaimsThereAreOrHaveEnded(t *testing.T) {
 	l.expect(fmt.Sprintf("POOL.GET p => :%d :105 :0", 1<<40))
 }
 
+// sell takes a place, and usually releases the one that was taken a thousand before. It returns how many entries that wrote.
+func (l *leader) sell(claim int) (changes int) {
+	changes = len(l.take(claim).Changes())
+	return changes + len(l.commit(func(tx *kv.Txn) {
+		key := strconv.AppendInt(nil, int64(claim-1000), 10)
+		if claim%10 < 9 {
+			tx.Delete(key)
+		}
+	}).Changes())
+}
+
+func TestAReleaseWritesLittle(t *testing.T) {
+	t.Parallel()
+	const claims = 20_000
+	l, changes := newLeader(t), 0
+	for claim := range claims {
+		changes += l.sell(claim)
+	}
+	if changes > claims*5 {
+		t.Errorf("%d takes and nearly as many releases have written %d entries", claims, changes)
+	}
+}
+
+func BenchmarkTakeAndRelease(b *testing.B) {
+	l := newLeader(nil)
+	for claim := 0; b.Loop(); claim++ {
+		l.sell(claim)
+	}
+}
+
 func BenchmarkTake(b *testing.B) {
 	for _, claims := range []int{1000, 1_000_000} {
 		b.Run(strconv.Itoa(claims), func(b *testing.B) {

@@ -49,9 +49,9 @@ func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
 			t.skipped = seq
 			return
 		}
-		old, existed := p.Keys.Get(changes[i].Key)
-		if !existed {
-			old = kv.Entry{Key: bytes.Clone(changes[i].Key)}
+		var old kv.Entry
+		if p.Keys.Before(&changes[i], &old); old.Deletes() {
+			old.Key = bytes.Clone(old.Key)
 		}
 		t.replaced = append(t.replaced, replacement{seq, old})
 		p.env.tailBytes += tailCost(old)
@@ -64,8 +64,7 @@ func (l *leadership) forgetTail(seq kv.Seq) {
 	for ; count < len(t.replaced) && t.replaced[count].by <= seq; count++ {
 		l.peer.env.tailBytes -= tailCost(t.replaced[count].old)
 	}
-	clear(t.replaced[:count])
-	if t.replaced = t.replaced[count:]; len(t.replaced) == 0 {
+	if t.replaced = slices.Delete(t.replaced, 0, count); len(t.replaced) == 0 {
 		t.replaced = nil
 	}
 }

@@ -31,7 +31,11 @@ func (n *Node) TimeOfDay() kv.Wall { return n.core.TimeOfDay() }
 func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
 
 // Stats returns the node's counters and gauges.
-func (n *Node) Stats() core.Stats { return locked(n, n.core.Stats) }
+func (n *Node) Stats() core.Stats {
+	s := locked(n, func() core.Stats { return core.Counters(n.core) })
+	s.Census = core.CensusOf(n.core)
+	return s
+}
 
 // Traffic returns the transport's counters.
 func (n *Node) Traffic() transport.Stats { return n.transport.Stats() }
@@ -104,5 +108,6 @@ func locked[T any](n *Node, f func() T) T {
 
 // Holdings counts what the node stores.
 func (n *Node) Holdings() kv.Holdings {
-	return locked(n, func() kv.Holdings { return core.Holdings(n.core) })
+	s := n.Stats()
+	return kv.Holdings{Keys: s.ServedKeys, Timers: s.ServedTimers, Bytes: s.KeyBytes, Limit: n.cfg.MemoryLimit}
 }

@@ -54,13 +54,11 @@ type Stats struct {
 	SetAside uint64
 
 	// Waiting is the number of clients' requests that the node holds.
-	Waiting int
-	// Hosted counts the ensembles that it is a member of, and Leading those that it leads.
-	Hosted, Leading int
-	Neighbours      int
-	Keys            int
+	Waiting    int
+	Neighbours int
 	// KeyBytes is what the memory limit applies to.
 	KeyBytes int64
+	Census
 }
 
 const recentElections = 128
@@ -95,6 +93,13 @@ func (c *Core) Status() Status {
 
 // Stats returns the node's counters and gauges.
 func (c *Core) Stats() Stats {
+	s := Counters(c)
+	s.Census = CensusOf(c)
+	return s
+}
+
+// Counters is Core.Stats without the Census, and counts as a call of the Core.
+func Counters(c *Core) Stats {
 	s := c.stats
 	s.LeaseSentBytes += c.pulse.heart.sentBytes.Load()
 	s.RepairBytes = c.env.RepairedBytes
@@ -104,15 +109,6 @@ func (c *Core) Stats() Stats {
 	}
 	up, silent := c.env.Leases.Neighbours(c.env.Now)
 	s.Neighbours = len(up) + len(silent)
-	for _, h := range c.hosted {
-		if h.Members() != nil {
-			s.Hosted++
-			s.Keys += h.Keys.ClientKeys()
-		}
-		if !h.Committed().IsZero() {
-			s.Leading++
-		}
-	}
 	return s
 }
 

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -30,24 +31,39 @@ func (h HugePages) Gather(heapBytes uintptr, rest func(took time.Duration) bool)
 			delete(h, at)
 			continue
 		}
+		release := stayOnThisCore()
 		if !h[at] {
 			h[at] = true
 			freeWarmPage((uintptr(unsafe.Pointer(&spare[0])) + hugePageBytes) &^ (hugePageBytes - 1))
 		}
 		began := time.Now()
 		unix.Syscall(unix.SYS_MADVISE, at, hugePageBytes, unix.MADV_COLLAPSE)
-		if !rest(time.Since(began)) {
+		if release(); !rest(time.Since(began)) {
 			return
 		}
 	}
 }
 
-// freeWarmPage takes a huge page at a spare address and gives it back, so that it is the next which the kernel hands out.
-// The host of a virtual machine may need 10 ms to supply a page that has not been used lately. Here nobody waits for that.
+// freeWarmPage takes a huge page at a spare address and gives it back, so that it is the next which the kernel hands out on this
+// core. The host of a virtual machine may need 10 ms to supply a page that has not been used lately. Here nobody waits for that.
 func freeWarmPage(spare uintptr) {
 	unix.Syscall(unix.SYS_MADVISE, spare, 1, unix.MADV_POPULATE_WRITE)
-	// Each core has its own list of free pages, so the goroutine is given no cause to move.
-	unix.RawSyscall(unix.SYS_MADVISE, spare, hugePageBytes, unix.MADV_DONTNEED)
+	unix.Syscall(unix.SYS_MADVISE, spare, hugePageBytes, unix.MADV_DONTNEED)
+}
+
+func stayOnThisCore() (release func()) {
+	runtime.LockOSThread()
+	var allowed, only unix.CPUSet
+	var core uint32
+	if unix.SchedGetaffinity(0, &allowed) == nil {
+		unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+		only.Set(int(core))
+		unix.SchedSetaffinity(0, &only)
+	}
+	return func() {
+		unix.SchedSetaffinity(0, &allowed)
+		runtime.UnlockOSThread()
+	}
 }
 
 // isDense reports whether a huge page at an address would take little more memory than is there already.

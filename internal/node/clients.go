@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -64,6 +65,9 @@ var submissions = sync.Pool{New: func() any { return new([mostLanes][]core.Submi
 // Behind reports whether writes are piling up, on their way to a majority or on this node's disk.
 // It takes no lock.
 func (n *Node) Behind() bool { return n.core.WaitingBytes() >= kv.MaxValueBytes || n.cfg.Store.Lags() }
+
+// SinceFailover returns how long ago this node last took over an ensemble that had no leader. It takes no lock.
+func (n *Node) SinceFailover() time.Duration { return n.Now().Sub(n.core.ElectedAt()) }
 
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }

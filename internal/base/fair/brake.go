@@ -19,6 +19,8 @@ import (
 type Brake struct {
 	now      func() time.Duration
 	headroom *headroom
+	// sinceFailover is as in NewBrake.
+	sinceFailover func() time.Duration
 	// quickestNow is the time.Duration of the quickest commit since the last review.
 	quickestNow atomic.Int64
 
@@ -39,16 +41,18 @@ const (
 	reviewEvery, onFor = 20 * time.Millisecond, 100 * time.Millisecond
 	// A client may keep usualWrites under way for each processor. Where no commit is as quick as quickCommit, that grows in proportion.
 	usualWrites, quickCommit = 32, time.Millisecond
-	// A client may always have overPace times its own pace, or overSibling times that of any other address of its user. Those
+	// A client may always have overPace times its own pace, or overSibling times the rate of any other address of its user. Those
 	// are likely to be servers of one sale.
 	overPace, overSibling = 2, 1.25
+	// excusedFor is how long a backlog may be due to an outage. By then the Go client has given up on all of it.
+	excusedFor = 5 * time.Second
 	// A flood keeps mostKept of its rate beside next to nothing, and half as much once the others make an outweighed-th as many writes.
 	mostKept, outweighed = 0.5, 32
 )
 
-// NewBrake returns a brake that knows of no flood. behind is as in Capacity.
-func (l *Ledger) NewBrake(behind func() bool) *Brake {
-	return &Brake{now: l.Now, headroom: &headroom{processors: float64(runtime.GOMAXPROCS(0)), demand: processDemand, behind: behind}}
+// NewBrake returns a brake that knows of no flood. behind is as in Capacity. sinceFailover says how long ago an outage ended here, and takes no lock.
+func (l *Ledger) NewBrake(behind func() bool, sinceFailover func() time.Duration) *Brake {
+	return &Brake{now: l.Now, sinceFailover: sinceFailover, headroom: &headroom{processors: float64(runtime.GOMAXPROCS(0)), demand: processDemand, behind: behind}}
 }
 
 // Writes stands for a client's writes that are under way.
@@ -90,6 +94,16 @@ func (b *Brake) Committed(took time.Duration) {
 	}
 }
 
+// Slowed returns how many clients are being slowed.
+func (b *Brake) Slowed() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.now() >= b.onUntil {
+		return 0
+	}
+	return b.floods
+}
+
 func (b *Brake) slows(w *writer, now time.Duration) bool { return w.flood && now < b.onUntil }
 
 // review decides, if it is time to, who is a flood and what each client earns.
@@ -103,6 +117,7 @@ func (b *Brake) review(now time.Duration) {
 	if quickest := time.Duration(b.quickestNow.Swap(math.MaxInt64)); quickest < math.MaxInt64 {
 		b.quickest = max(min(quickest, b.quickest+b.quickest/32), quickCommit)
 	}
+	excused := b.sinceFailover() < excusedFor
 	usual, largest := usualWrites*b.headroom.processors*ratio(b.quickest, quickCommit), 0
 	for _, w := range b.writers {
 		w.endPeriod(passed)
@@ -114,14 +129,15 @@ func (b *Brake) review(now time.Duration) {
 	b.floods, b.flooding = 0, 0
 	for _, w := range b.writers {
 		excess := float64(w.backlog)/usual - 1
-		if w.backlog < largest*3/4 {
-			// A flood makes everybody's writes pile up, so this counts only once that has been slowed.
+		if w.backlog < largest*3/4 || excused && !w.flood {
+			// A flood makes everybody's writes pile up, so this counts only once that has been slowed. So does an outage.
 			excess = min(excess, 0)
 		}
 		if rate := w.judge(passed, excess); w.flood {
 			b.floods, b.flooding = b.floods+1, b.flooding+rate
 		} else {
 			modest += w.recent
+			w.user.fastest = max(w.user.fastest, w.recent)
 		}
 		w.user.fastest = max(w.user.fastest, w.pace)
 	}

@@ -21,7 +21,11 @@ type model struct {
 	// Each write adds trueCost to demanded, and takes sync at least. Those three are a time.Duration.
 	underWay, demanded, trueCost, sync atomic.Int64
 	behind                             atomic.Bool
+	// failedOverAt is in Unix nanoseconds.
+	failedOverAt atomic.Int64
 }
+
+func (n *model) sinceFailover() time.Duration { return time.Since(time.Unix(0, n.failedOverAt.Load())) }
 
 // The model commits 100,000 writes a second at most, and then its processors are full.
 const writeCost, modelPeak = 10 * time.Microsecond, 100_000
@@ -32,7 +36,7 @@ func inModel(t *testing.T, test func(*testing.T, *model)) {
 		n := &model{ctx: ctx}
 		n.trueCost.Store(int64(4 * writeCost))
 		n.sync.Store(int64(time.Millisecond))
-		n.Brake, n.rota = NewLedger().NewBrake(n.behind.Load), NewLedger().NewRota()
+		n.Brake, n.rota = NewLedger().NewBrake(n.behind.Load, n.sinceFailover), NewLedger().NewRota()
 		n.headroom.processors, n.headroom.demand = 4, func() time.Duration { return time.Duration(n.demanded.Load()) }
 		test(t, n)
 		stop()
@@ -169,6 +173,40 @@ func TestASaleIsNotTakenForAFloodAsItOpensOrAfterAFailover(t *testing.T) {
 				t.Errorf("a backlog of %d writes made it a flood", backlog)
 			}
 			n.mu.Unlock()
+		}
+	})
+}
+
+func TestABacklogThatFollowsALeadershipToANewNodeIsNoFlood(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.busySale()
+		bots := n.flood(ClientID{User: "bots"})
+		time.Sleep(time.Second)
+		n.failedOverAt.Store(time.Now().UnixNano())
+		other := n.sell(annsNeighbour, 30_000, 0)
+		other.wanted.Add(30_000)
+		time.Sleep(time.Second)
+		expectRate(t, "a sale that the node had never seen", other, 29_500, 30_500)
+		expectRate(t, "a flood from before the failover", bots, 1, modelPeak/20)
+		expectRate(t, "a flood that begins later", n.flood(ClientID{User: "late"}), 1, modelPeak/20)
+	})
+}
+
+// Both servers of a sale open with a backlog, so neither has a pace. The one with the larger backlog is taken for a flood first.
+func TestAFloodEarnsAsMuchAsABackloggedAddressOfItsUser(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		first, second := n.rota.Join(ann), n.rota.Join(bob)
+		n.Begin(first, 2000)
+		n.Begin(second, 1000)
+		for range 300 {
+			time.Sleep(time.Millisecond)
+			for range 40 {
+				n.Begin(first, 1).End()
+				n.Begin(second, 1).End()
+			}
+		}
+		if w := first.writer(); !w.flood || second.writer().flood || w.income < 40_000 {
+			t.Errorf("floods: %v and %v; the first earns %.0f writes a second beside the second's 40,000", w.flood, second.writer().flood, w.income)
 		}
 	})
 }

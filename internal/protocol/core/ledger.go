@@ -37,6 +37,7 @@ type ledger struct {
 	own       ownRecords
 
 	waitingBytes atomic.Int64
+	electedAt    atomic.Int64
 }
 
 type totals struct {
@@ -133,6 +134,9 @@ func (g *ledger) start(c *Core, now mono.Time) {
 
 // WaitingBytes returns the size of the writes that this node leads, and that are not committed yet.
 func (g *ledger) WaitingBytes() int { return int(g.waitingBytes.Load()) }
+
+// ElectedAt returns when this node last won an election that was no handover, or zero.
+func (g *ledger) ElectedAt() mono.Time { return mono.Time(g.electedAt.Load()) }
 
 // SetDiskRoom says which writes the disk has room for, and reports whether those are fewer than before.
 func (g *ledger) SetDiskRoom(level room.Level) (fewer bool) {

@@ -128,6 +128,7 @@ func (c *Core) countElection(h *hosted, handover bool) {
 		c.stats.Handovers++
 	} else {
 		c.stats.Elections++
+		c.ledger.electedAt.Store(int64(c.env.Now))
 	}
 	if rec := c.Meta().Ensemble(h.id); rec != nil && c.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
 		c.cfg.Log.Debug("elected", "ensemble", h.id, "handover", handover, "after_lease", c.env.Leases.Unsupported(rec.Leader.Node, c.env.Now))

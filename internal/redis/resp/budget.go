@@ -69,11 +69,18 @@ type resources struct {
 // its machine is, nor how much it is being sent as a follower.
 type Burdened interface{ Behind() bool }
 
+// Elected is a Backend that can tell when it takes over from a failed leader, whose clients bring their backlogs.
+type Elected interface{ SinceFailover() time.Duration }
+
 func newResources(c Config) *resources {
 	l := c.Ledger
 	store := fair.Capacity{Rate: 1}
 	if backend, ok := c.Backend.(Burdened); ok {
 		store.Behind = backend.Behind
+	}
+	sinceFailover := func() time.Duration { return math.MaxInt64 }
+	if backend, ok := c.Backend.(Elected); ok {
+		sinceFailover = backend.SinceFailover
 	}
 	return &resources{
 		ledger:     l,
@@ -84,7 +91,7 @@ func newResources(c Config) *resources {
 		store:      l.NewQueue(store),
 		uploads:    l.NewQueue(fair.Capacity{Rate: 1}),
 		rota:       l.NewRota(),
-		brake:      l.NewBrake(store.Behind),
+		brake:      l.NewBrake(store.Behind, sinceFailover),
 		hugeWrites: l.NewQueue(fair.Capacity{Rate: hugeRate}),
 	}
 }

@@ -8,6 +8,7 @@ import (
 // Report gives the metrics of a port for Redis clients, which are the same on a node and on a gateway.
 func (s Stats) Report(m metric.Sink) {
 	m.Gauge("client_connections", "Open connections of clients.", float64(s.Connections))
+	m.Gauge("floods_slowed", "Clients whose writes are being slowed as a flood.", float64(s.Floods))
 	m.Gauge("tunnels", "Connections of clients that this node passes on to a node that they cannot reach.", float64(s.Tunnels))
 	m.Gauge("client_buffer_bytes", "Memory lent to clients' large requests and deep pipelines.", float64(s.BufferBytes))
 	m.Counter("client_connections_accepted_total", "Connections accepted.", s.Accepted)

@@ -33,6 +33,8 @@ type Stats struct {
 	BufferBytes int64
 	// Tunnels is a gauge too, of the connections that are being passed on to other nodes.
 	Tunnels int
+	// Floods is a gauge of the clients that the brake is slowing.
+	Floods int
 	// Rejected connections came beyond MaxConnections. Dropped ones were closed for malformed
 	// input, for slowness, for want of memory or for not authenticating.
 	Accepted, Rejected, Dropped uint64
@@ -57,7 +59,7 @@ func (s *Server) Stats() Stats {
 	defer s.mu.Unlock()
 	stats := s.past
 	stats.Connections, stats.BufferBytes = len(s.conns), int64(s.resources.memory.Lent())
-	stats.Tunnels = s.tunnels
+	stats.Tunnels, stats.Floods = s.tunnels, s.resources.brake.Slowed()
 	for i := range s.stages {
 		s.stages[i].AddTo(&stats.Stages[i])
 	}

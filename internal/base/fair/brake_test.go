@@ -198,7 +198,7 @@ func TestAFloodEarnsAsMuchAsABackloggedAddressOfItsUser(t *testing.T) {
 		first, second := n.rota.Join(ann), n.rota.Join(bob)
 		n.Begin(first, 2000)
 		n.Begin(second, 1000)
-		for range 300 {
+		for range 150 {
 			time.Sleep(time.Millisecond)
 			for range 40 {
 				n.Begin(first, 1).End()

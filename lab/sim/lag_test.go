@@ -269,13 +269,13 @@ func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
 func TestTwoNodesThatLosePacketsAreFoundInTime(t *testing.T) {
 	t.Parallel()
 	late := 0
-	const trials = 100
+	const trials = 300
 	for i := range trials {
 		if leadOfTwoLossyNodes(t, i) > 3*time.Second {
 			late++
 		}
 	}
-	if late > trials/25 {
+	if late > trials/50 {
 		t.Errorf("they led for over 3 s in %d trials of %d", late, trials)
 	}
 }

@@ -40,3 +40,23 @@ And it made S1's thin links worse: 15 simulated runs of 50 took too few writes, 
 after 1.0 to 1.1 s, and a node that sent 100 ms late led nothing after 1.1 to 1.3 s. Each test fails when its mechanism is taken out.
 
 **The cost.** One more byte for each stall that a heartbeat reports.
+
+## A queue on a thin link
+
+One of about 12,000 fresh seeds, 40011550 at f0e444de, took no write for 6.1 leases, where 5.7 are allowed. The leader had several large writes queued for a thin link, and each took just over a lease.
+So it was stuck three times, and each time its followers' probes passed at once. But before they had waited the lease that precedes an objection, another write committed, which ended the stall. At last the node was found slow.
+
+Now a commit ends a stall only if the next write has waited for less than a lease. What begins a stall is unchanged. We thought of calling a leader stuck whenever any write is a lease old, and did not build it:
+every overloaded leader with a long queue would then be probed.
+
+The table has the seconds until the next leader serves, from when the link falls to 1 Mbit/s, with a write every 50 ms:
+
+| Size of a write | Before | Now |
+|---|--:|--:|
+| 8 KiB | 2.02 | 2.02 |
+| 12 KiB | 2.02 | 1.54 |
+| 20 KiB | 1.93 | 1.27 |
+| 48 KiB | 1.76 | 1.01 |
+
+With the smallest writes the leader goes on committing in time for most of that. `sim.TestACommitEndsNoStallWhileTheNextWriteIsOverdue` catches the planted bug `each-commit-ends-a-stall`.
+Aiming seeds at the case did not work: 5,400 with only thin links as their lasting faults all passed before the fix.

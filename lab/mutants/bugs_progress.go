@@ -33,6 +33,8 @@ var progressBugs = []mutant{
 		[]edit{{"protocol/health", "if j.Verdict().Slow() {", "if false {"}}},
 	{"trickle-is-progress", "a leader is not stuck while it commits writes that have long timed out",
 		[]edit{{"protocol/ensemble", "useful := oldest < 0 ||", "useful := true ||"}}},
+	{"each-commit-ends-a-stall", "a stuck leader's followers start their probes again at each commit of a long queue",
+		[]edit{{"protocol/ensemble", "&& !w.staysBehind()", ""}}},
 	{"probation-never-grows", "a node that lags whenever it leads is tried again just as often",
 		[]edit{{"protocol/health", "firstProbation << s.relapses", "firstProbation"}}},
 	{"loss-unseen", "lost packets count only if they show in round trips",

@@ -105,9 +105,21 @@ func (w *Watchdog) noteProgress() {
 	l := w.peer.lead
 	oldest := slices.IndexFunc(l.waiters, func(request waiter) bool { return request.wrote > 0 })
 	useful := oldest < 0 || l.waiters[oldest].seq <= l.committed
-	if useful && !w.peer.cutOffFromRoom() {
+	if useful && !w.peer.cutOffFromRoom() && !w.staysBehind() {
 		w.waitingSince = 0
 	}
+}
+
+// staysBehind reports whether a stuck leader's next write has waited for a lease already. Were the stall to end at
+// each commit of such a queue, the followers would begin their probes afresh each time, and never get to object.
+func (w *Watchdog) staysBehind() bool {
+	l, env := w.peer.lead, w.peer.env
+	aLeaseAgo := env.Now.Add(-env.Leases.Period())
+	if w.waitingSince == 0 || w.waitingSince > aLeaseAgo {
+		return false
+	}
+	next := slices.IndexFunc(l.waiters, func(request waiter) bool { return request.wrote > 0 && request.seq > l.committed })
+	return next >= 0 && l.waiters[next].expires.Add(-env.patience()) <= aLeaseAgo
 }
 
 // leaseIsOnlyLate reports whether a leader without a lease should go on waiting for it. Where nodes are strained,

@@ -86,6 +86,21 @@ Five nodes with 4,096 ensembles, on a machine that other work kept busy, before 
 
 The times are too noisy to show a tenth either way. The profiles agree within a point in every function, which puts the cost at 1 or 2%.
 
+## Writes that queue
+
+An audit saw a hold end 1.35 s late, after its leader's links had fallen to 30 kB/s. Each follower takes the reading of each write, so it is behind by as long as the last one had queued. The leader kept its lease meanwhile,
+since heartbeats pass that queue, and the next leader had only those readings to choose from. `sim.TestWritesThatQueueMakeAHoldNoLater` shows the same: 1.48 s late.
+
+| Option | |
+|---|---|
+| Keep the higher reading unless the write sets a timer | Safe, but in a sale nearly every write sets one. |
+| Take the old leader's reading from its promise | That waits in the same queue. |
+| Put a reading in the report of a stall | A heartbeat has room for eight, and a leader that is only slow reports none. |
+| **Put the node's mileage in each heartbeat, and the leader's constant in each seal** | Chosen, and the only one built. The hold is under 0.15 s late. |
+
+The sum is a reading that the leader's clock once had. A follower works it out only before a promise, as if it had arrived at that moment, so the argument for a late seal covers it, and no write costs more.
+Dating it from the heartbeat's arrival would lose less, but is unsafe if the leader's oscillator stood still between that heartbeat and a later write. Heartbeats and seals are about six bytes longer.
+
 ## Wrong guesses
 
 - That seeds would catch a reading that goes with the wrong keys. Drift parts two copies by microseconds in a run, which is less than a message's delay. Even with suspends among the faults, 300 seeds missed that bug

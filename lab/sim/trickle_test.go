@@ -30,3 +30,12 @@ func TestACommitEndsNoStallWhileTheNextWriteIsOverdue(t *testing.T) {
 		s.sitOutProbations()
 	})
 }
+
+// The followers' last writes were over a second on their way, and so were the readings that came with them.
+func TestWritesThatQueueMakeAHoldNoLater(t *testing.T) {
+	t.Parallel()
+	onFive(t, func(s *story, cast []*node) {
+		s.requireLate(s.timeHold(10*time.Second, func() { s.trickle(cast[0], 8<<10) }), 0, 150*ms)
+		s.sitOutProbations()
+	})
+}

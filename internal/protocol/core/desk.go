@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -29,6 +31,7 @@ type bulletin struct {
 	neighbours       quorum.List
 	health           lease.Health
 	roster           uint64
+	mileage          elapsed.Mileage
 	opinions         health.Opinions
 	// stalls is the message about stuck leaders, and empty if there are none.
 	stalls []byte
@@ -42,8 +45,9 @@ type tray struct {
 }
 
 type heardNote struct {
-	from quorum.NodeID
-	at   mono.Time
+	from      quorum.NodeID
+	at        mono.Time
+	milestone ensemble.Milestone
 	health.Note
 }
 

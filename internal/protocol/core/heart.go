@@ -7,6 +7,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -66,11 +68,12 @@ func (h *Heart) Receive(from quorum.NodeID, payload []byte) error {
 	for r.Require(from != h.cfg.Self); r.More(); {
 		switch r.Byte() {
 		case tagBeat:
-			if b, roster, note := lease.ReadBeat(&r), r.Uint(), health.ReadNote(&r); r.Err() == nil {
+			b, roster, mileage := lease.ReadBeat(&r), r.Uint(), elapsed.Mileage(r.Int())
+			if note := health.ReadNote(&r); r.Err() == nil {
 				h.heardRoster(now, roster)
 				h.table.Receive(now, from, b)
 				h.echoes.Hold(now, from, note.Stamp)
-				h.desk.leaveNote(heardNote{from, now, note})
+				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage}, note})
 			}
 		case tagUrgent:
 			if messages := r.Bytes(); r.Err() == nil {
@@ -131,7 +134,8 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Stamp = h.echoes.Stamp(b.Sent, to)
 	note.Headroom, note.Replies = h.headroom.Load(), room.Fill(h.replies.Load())
 	note.Short = note.Headroom < health.ShortBelow
-	h.buf = note.Append(codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster))
+	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
+	h.buf = note.Append(codec.AppendInt(h.buf, h.said.mileage))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

@@ -36,6 +36,7 @@ func (p *pulse) listen() (changed bool) {
 	for _, n := range p.tray.notes {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
 		c.env.Budgets.NoteFill(n.from, n.Replies)
+		c.env.Milestones.Note(n.from, n.milestone)
 		c.monitor.onNote(n)
 	}
 	for _, m := range p.tray.messages {
@@ -60,6 +61,7 @@ func (p *pulse) tell() {
 		b.neighbours = p.neighbours()
 	}
 	b.health, b.roster, b.opinions, b.stalls = c.env.Health, c.wall.RosterVersion(), c.monitor.judge.Opinions(), c.monitor.stalls()
+	b.mileage = c.env.Mileage
 	p.heart.desk.post(*b)
 }
 

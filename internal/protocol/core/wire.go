@@ -16,7 +16,7 @@ import (
 // A payload is any number of messages, each a tag and a body that delimits itself. The
 // transport's handshake carries the version of all this.
 const (
-	tagBeat byte = iota + 1 // a lease.Beat, the version of the sender's wallclock.Roster, and a health.Note
+	tagBeat byte = iota + 1 // a lease.Beat, the version of the sender's wallclock.Roster, its elapsed.Mileage, and a health.Note
 	tagEnsemble
 	tagGossip
 	tagReport    // a meta.Report, and the sender's boot if it wants its metadata confirmed

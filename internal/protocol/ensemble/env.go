@@ -106,7 +106,8 @@ type Host struct {
 	// RoughTime returns the time of day for display, where a guess is better than nothing. Any goroutine may call it.
 	RoughTime func() kv.Wall
 	// Clock reads the time afresh.
-	Clock func() mono.Time
+	Clock      func() mono.Time
+	Milestones Milestones
 
 	Health lease.Health
 	// MayStandIn is set if this node is fit to lead, or is unfit only because it is draining or just full.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/succession"
@@ -25,8 +24,9 @@ type following struct {
 	// released is the last leader to have given up its epoch.
 	released quorum.Epoch
 	// heir is the peer that the released leader named.
-	heir  quorum.NodeID
-	turns succession.Turns
+	heir   quorum.NodeID
+	turns  succession.Turns
+	sealer sealer
 
 	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
 	// can hear that leader has vouched for it.
@@ -139,6 +139,7 @@ func (f *following) onPrepare(from quorum.NodeID, m *Message) {
 	}
 	p.promise(m.Epoch)
 	f.court()
+	f.makeUpForQueues()
 	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
 }
 
@@ -213,10 +214,9 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 		p.endLeftoverRepair()
 		// This is how a peer makes up the time that it has lost in a restart, or by a message that came late.
 		// A seal from before its last write has a lower reading than that had, so it does no harm.
-		if clock := elapsed.Higher(p.Clock, m.clock(p.env)); clock != p.Clock && p.Keys.HasDurations() {
-			p.setMark(p.Mark, clock)
-		}
+		p.raiseClock(m.clock(p.env))
 	}
+	p.sealer = sealer{m.Epoch, m.LeadersClock}
 	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {
 		p.setProven(true)

@@ -221,7 +221,7 @@ func (l *leadership) sealWith(f *follower, reply repair.Reply) {
 	f.asked++
 	l.seals++
 	p.send(f.id, &Message{Kind: Seal, Epoch: l.epoch, Round: l.round, Seq: p.Mark.Seq, Vouch: f.vouch, Serial: l.seals,
-		Summary: p.summary(), Reply: reply, Urgent: urgent})
+		Timing: Timing{LeadersClock: p.Clock}, Summary: p.summary(), Reply: reply, Urgent: urgent})
 }
 
 // write replicates a write that reads may pass until the given time, or until its sender, if it

@@ -120,8 +120,7 @@ type Message struct {
 	Excuses bool
 
 	Mark Mark
-	// Elapsed is the sender's reading of the elapsed clock. It goes with Mark, or with the leader's keys as of Seq.
-	Elapsed elapsed.Time
+	Timing
 	// Summary describes the sender's keys.
 	Summary repair.Summary
 	// Request and Reply are one step of a repair. Urgent is set when the ensemble is waiting for the
@@ -129,6 +128,14 @@ type Message struct {
 	Request repair.Request
 	Reply   repair.Reply
 	Urgent  bool
+}
+
+// Timing is what a message says of the elapsed clock.
+type Timing struct {
+	// Elapsed is the sender's reading of the elapsed clock. It goes with Mark, or with the leader's keys as of Seq.
+	Elapsed elapsed.Time
+	// LeadersClock is in a seal. It goes with the odometer of the leader's node.
+	LeadersClock elapsed.Clock
 }
 
 type fields uint16
@@ -148,6 +155,7 @@ const (
 	fExcuses
 	fMember // Member, Finding
 	fElapsed
+	fLeadersClock
 )
 
 var fieldsOf = [kinds]fields{
@@ -160,7 +168,7 @@ var fieldsOf = [kinds]fields{
 	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
 	State:     fMark | fElapsed | fSummary | fReply,
-	Seal:      fRound | fVouch | fSerial | fElapsed | fSummary | fReply,
+	Seal:      fRound | fVouch | fSerial | fElapsed | fLeadersClock | fSummary | fReply,
 	Pull:      fSerial | fRequest,
 	Write:     fRound | fChanges | fElapsed,
 	Ack:       fSender | fRound,
@@ -222,6 +230,9 @@ func (m *Message) Append(b []byte) []byte {
 	if f&fElapsed != 0 {
 		b = codec.AppendUint(b, uint64(m.Elapsed))
 	}
+	if f&fLeadersClock != 0 {
+		b = m.LeadersClock.Append(b)
+	}
 	if f&fSummary != 0 {
 		b = m.Summary.Append(b)
 	}
@@ -279,6 +290,9 @@ func (m *Message) Read(r *codec.Reader) {
 	if f&fElapsed != 0 {
 		m.Elapsed = elapsed.Time(r.Uint())
 		r.Require(m.Elapsed >= 0)
+	}
+	if f&fLeadersClock != 0 {
+		m.LeadersClock = elapsed.ReadClock(r)
 	}
 	if f&fSummary != 0 {
 		m.Summary = repair.ReadSummary(r)

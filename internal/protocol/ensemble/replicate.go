@@ -71,7 +71,7 @@ func (m *AckMessage) Read(r *codec.Reader) {
 // Message returns m in the general form.
 func (m *WriteMessage) Message() Message {
 	return Message{Kind: Write, Ensemble: m.Ensemble, View: quorum.View{Version: m.View}, Epoch: m.Epoch,
-		Round: m.Round, Seq: m.Seq, Elapsed: m.Elapsed, Changes: m.Write.Changes()}
+		Round: m.Round, Seq: m.Seq, Timing: Timing{Elapsed: m.Elapsed}, Changes: m.Write.Changes()}
 }
 
 // Message returns m in the general form.

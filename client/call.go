@@ -72,7 +72,7 @@ type attempt struct {
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
 	late     uint8 // refusals so slow that it may have missed startBy
-	// downAt is its route when its last refusal was for want of a majority, and otherwise zero.
+	// downAt is the route of the highest epoch by which it was refused for want of a majority, or zero.
 	downAt   route
 	route    route         // of the slot when the call was last dispatched
 	heldUp   time.Duration // by undecided requests across slots

@@ -353,6 +353,25 @@ func TestARefusedWriteIsNotSentFromAQueueAtTheLastMoment(t *testing.T) {
 	})
 }
 
+// Without the root, survivors' maps can differ for good, and the client's route goes to and fro between them.
+func TestARefusedWriteIsNotSentToAnotherSurvivorAtTheLastMoment(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{Timeout: time.Second})
+		for i, n := range f.nodes {
+			f.elect(i, 1, i)
+			n.on("CAS.SET", func() string {
+				time.Sleep(30 * ms)
+				return "-CLUSTERDOWN no majority"
+			})
+		}
+		for range 50 {
+			if err := hold(t.Context(), c, "seat"); !errors.Is(err, ErrNotApplied) {
+				t.Errorf("a write that was only ever refused gave %v", err)
+			}
+		}
+	})
+}
+
 // A client that is short of CPU reads a node's clock slowly, and so gives its writes deadlines that are too early.
 func TestAWriteThatIsRefusedAtOnceAsLateGetsMoreTime(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {

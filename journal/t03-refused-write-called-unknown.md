@@ -10,3 +10,8 @@ another reply, and was then sent however little time was left.
 **The test.** `client.TestARefusedWriteIsNotSentFromAQueueAtTheLastMoment` fails without the fix.
 
 **The cost.** None.
+
+**A second route.** An audit later saw 5 of 969 such writes end as unknown. We first blamed starved nodes, but its record shows that they answered within 26 ms throughout. The rule took any change of route for a new leader,
+and survivors that each name themselves send the client to and fro. We could not make real processes do that again in the midst of an outage, but at the end of one, some forty writes went that way.
+Now only a later epoch counts. In `client.TestARefusedWriteIsNotSentToAnotherSurvivorAtTheLastMoment`, 25 writes of 50 were unknown before, and none is now.
+A write that a cut-off node has refused can now end as not applied, where the real leader would have taken it in its last 200 ms.

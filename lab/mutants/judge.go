@@ -16,6 +16,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/brightgate/tutti/lab/overlay"
 )
 
 // unsimulated is the packages whose bugs their own tests must catch.
@@ -92,7 +94,7 @@ func (j *judge) test(ctx context.Context, m mutant, suite string, args ...string
 		return failure{}, err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := m.writeOverlay(j.root, dir)
+	index, err := overlay.Write(j.root, dir, m.changes())
 	if err != nil {
 		return failure{}, err
 	}
@@ -107,7 +109,7 @@ func (j *judge) test(ctx context.Context, m mutant, suite string, args ...string
 	cmd := exec.CommandContext(ctx, "go", args...)
 	cmd.Dir = j.root
 	// Through GOFLAGS, the bug also gets into any binary that a test builds, so none may be given to it.
-	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TUTTI_TEST_BINARY=",
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+index, "TUTTI_TEST_BINARY=", "TUTTI_TEST_BINARY_NEXT=",
 		"TMPDIR="+dir, fmt.Sprint("GOMAXPROCS=", j.cores))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

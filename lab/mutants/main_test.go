@@ -5,11 +5,13 @@ import (
 	"go/token"
 	"strings"
 	"testing"
+
+	"github.com/brightgate/tutti/lab/overlay"
 )
 
 func TestEveryBugStillApplies(t *testing.T) {
 	for _, m := range catalog {
-		changed, err := m.apply("../..")
+		changed, err := overlay.Apply("../..", m.changes())
 		if err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}

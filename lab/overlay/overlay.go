@@ -1,4 +1,5 @@
-package main
+// Package overlay builds Tutti with some of its source changed, and leaves the files as they are.
+package overlay
 
 import (
 	"encoding/json"
@@ -9,18 +10,13 @@ import (
 	"strings"
 )
 
-type mutant struct {
-	name, bug string
-	edits     []edit
-}
-
-// edit replaces the one place in a package under internal/ that has the given code. Spacing and
+// Edit replaces the one place in a directory that has the given code. Spacing and
 // files do not matter, so that an edit outlasts changes around it.
-type edit struct{ pkg, from, to string }
+type Edit struct{ Dir, From, To string }
 
-// writeOverlay writes the changed files and their index into dir, and returns the index's path.
-func (m mutant) writeOverlay(root, dir string) (string, error) {
-	changed, err := m.apply(root)
+// Write writes the changed files and their index into dir, and returns the index's path, for go build -overlay.
+func Write(root, dir string, edits []Edit) (string, error) {
+	changed, err := Apply(root, edits)
 	if err != nil {
 		return "", err
 	}
@@ -39,11 +35,11 @@ func (m mutant) writeOverlay(root, dir string) (string, error) {
 	return path, os.WriteFile(path, index, 0o600)
 }
 
-// apply returns the new source of each file that the bug changes.
-func (m mutant) apply(root string) (map[string]string, error) {
+// Apply returns the new source of each file that the edits change.
+func Apply(root string, edits []Edit) (map[string]string, error) {
 	changed := map[string]string{}
-	for _, e := range m.edits {
-		paths, err := filepath.Glob(filepath.Join(root, "internal", e.pkg, "*.go"))
+	for _, e := range edits {
+		paths, err := filepath.Glob(filepath.Join(root, e.Dir, "*.go"))
 		if err != nil {
 			return nil, err
 		}
@@ -57,19 +53,19 @@ func (m mutant) apply(root string) (map[string]string, error) {
 				}
 			}
 			if n := len(pattern.FindAllStringIndex(source, -1)); n > 0 {
-				changed[path], places = pattern.ReplaceAllLiteralString(source, e.to), places+n
+				changed[path], places = pattern.ReplaceAllLiteralString(source, e.To), places+n
 			}
 		}
 		if places != 1 {
-			return nil, fmt.Errorf("package %s has %q in %d places, not one: update the bug in lab/mutants", e.pkg, e.from, places)
+			return nil, fmt.Errorf("package %s has %q in %d places, not one: update that edit", e.Dir, e.From, places)
 		}
 	}
 	return changed, nil
 }
 
-func (e edit) pattern() *regexp.Regexp {
+func (e Edit) pattern() *regexp.Regexp {
 	const gap = `(?:\s|//[^\n]*\n)*`
-	tokens := regexp.MustCompile(`\w+|\S`).FindAllString(e.from, -1)
+	tokens := regexp.MustCompile(`\w+|\S`).FindAllString(e.From, -1)
 	for i, token := range tokens {
 		tokens[i] = regexp.QuoteMeta(token)
 	}

@@ -117,6 +117,22 @@ groups:
           summary: "The backup at {{ $labels.instance }} is behind or has stopped, so the loss of the site would lose the sales since."
           action: Read its output, which gives the cause, and start it again if it has stopped. It needs room on its disk, and every ensemble to be serving.
 
+      - alert: TuttiUpgradeHalfDone
+        expr: count(count by (version) (tutti_build_info{job="tutti"})) > 1 or max(tutti_cluster_finalizing) == 1
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes have long run different releases, or the end of an upgrade waits for one of them.
+          action: Run "tutti upgrade status", which names the nodes.
+
+      - alert: TuttiUpgradeNotFinalized
+        expr: min(tutti_cluster_version_newest) > max(tutti_cluster_version)
+        for: 7d
+        labels: {severity: warning}
+        annotations:
+          summary: Every node runs a release whose formats the cluster does not use yet.
+          action: If you no longer need a way back to the earlier release, run "tutti upgrade finalize".
+
       - alert: TuttiCertificateExpiring
         expr: tutti_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

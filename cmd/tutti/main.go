@@ -52,6 +52,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		statusCommand(),
 		topCommand(),
 		okToStopCommand(),
+		upgradeCommand(),
 		rebalanceCommand(),
 		drainCommand(),
 		removeCommand(),
@@ -70,6 +71,13 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		versionCommand(),
 	)
 	cmd.AddCommand(labCommands()...)
+	return cmd
+}
+
+// groupCommand returns a command that only holds others. It fails if a word after it is none of them.
+func groupCommand(use, short string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(members...)
 	return cmd
 }
 

@@ -16,14 +16,8 @@ import (
 )
 
 func userCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "user",
-		Short: "Manage named users, each with a role and key prefixes",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(addUserCommand(), rotateUserCommand(), revokeUserCommand(), listUsersCommand())
-	return cmd
+	return groupCommand("user", "Manage named users, each with a role and key prefixes",
+		addUserCommand(), rotateUserCommand(), revokeUserCommand(), listUsersCommand())
 }
 
 func addUserCommand() *cobra.Command {

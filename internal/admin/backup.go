@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -28,6 +29,8 @@ type Leaders struct {
 	Generation uint32 `json:"generation,omitzero"`
 	Ensembles  int    `json:"ensembles"`
 	Peers      int    `json:"peers"`
+	// Version is the newest whose formats the cluster's keys may have.
+	Version compat.Version `json:"cluster_version"`
 	// These are as in meta.Cluster.
 	Lease       time.Duration     `json:"lease_ns"`
 	HealAfter   time.Duration     `json:"heal_after_ns"`
@@ -45,7 +48,7 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	routes := node.Routes()
 	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
 	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
-	l.Generation = routes.State.Name().Generation
+	l.Generation, l.Version = routes.State.Name().Generation, node.Gate.Standing().Stamp
 	l.Lease, l.HealAfter, l.ResumeAfter = c.Lease, c.HealAfter, c.ResumeAfter
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -49,6 +50,8 @@ type InitRequest struct {
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
 	Restoring       uint64 `json:"restoring,string,omitzero"`
+	// LeastVersion is that of the cluster that a backup was taken from.
+	LeastVersion compat.Version `json:"least_version,omitzero"`
 }
 
 // InitResult describes a new cluster.
@@ -69,7 +72,7 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	cryptorand.Read(secret[:])
 	return meta.Cluster{
 		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
-		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring,
+		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring, Required: r.LeastVersion,
 	}, nil
 }
 
@@ -91,6 +94,7 @@ const (
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
 	Open             Verb = "open"
+	Finalize         Verb = "finalize"
 	// catchUp changes nothing. A node that asks for it has all that the root had decided by then.
 	catchUp Verb = "catch-up"
 )
@@ -106,6 +110,7 @@ type Command struct {
 	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
 	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
+	Version     compat.Version      `json:"version,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
 	// Spared is, for AcceptLoss, the nodes whose copies are kept even if they are recorded as lost:
@@ -152,6 +157,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.FinishRestore(c.Backup)
 	case Open:
 		return root.Open(c.Generation)
+	case Finalize:
+		return root.Finalize(c.Version)
 	case catchUp:
 		return func(*meta.State) ([]meta.Record, error) { return nil, nil }
 	case SetResumeAfter:
@@ -231,6 +238,11 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 			return nil, err
 		}
 		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
+	}
+	if c.Verb == Finalize {
+		if err := allAnswer(ctx, s, c.Version); err != nil {
+			return nil, err
+		}
 	}
 	state, err := s.petition(ctx, petition{Command: c})
 	if err != nil {

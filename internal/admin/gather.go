@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -35,6 +36,7 @@ const (
 type report struct {
 	ID                                    quorum.NodeID
 	Version                               string
+	Versions                              compat.Standing
 	Revision                              meta.Revision
 	Confirmed, Leaving, DiskStalled, Full bool
 	Clock                                 wallclock.Status
@@ -96,7 +98,7 @@ func (s *Server) report() *report {
 	state, confirmed := s.metadata()
 	s.cfg.Credentials.RefreshUsers()
 	r := &report{
-		ID: n.Self(), Version: s.cfg.Version, Revision: state.Revision, Confirmed: confirmed,
+		ID: n.Self(), Version: s.cfg.Version, Versions: n.Gate.Standing(), Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
 		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(),

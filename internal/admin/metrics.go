@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/metric"
 	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
@@ -16,6 +17,7 @@ func (s *Server) metrics() http.Handler { return metric.Handler(s.collect) }
 func (s *Server) collect(m metric.Sink) {
 	n := s.node.Load()
 	m.Gauge("build_info", "The binary's version.", 1, "version", s.cfg.Version, "go", runtime.Version())
+	m.Gauge("cluster_version_newest", "The newest cluster version that this release knows.", float64(compat.Release.Newest))
 	m.Gauge("member", "Whether the node belongs to a cluster.", metric.Truth(n != nil))
 	m.Gauge("disk_used_bytes", "Size of the store.", float64(s.cfg.Store.DiskBytes()))
 	m.Gauge("disk_reserve_bytes", "Free space below which growth is refused.", float64(s.cfg.Store.ReserveBytes()))
@@ -98,6 +100,8 @@ func reportMetadata(m metric.Sink, state *meta.State, confirmed bool) {
 		}
 	}
 	m.Gauge("metadata_revision", "The root commit up to which this node has every change.", float64(state.Revision))
+	m.Gauge("cluster_version", "The cluster's version, by this node's metadata.", float64(state.Cluster.Version))
+	m.Gauge("cluster_finalizing", "Whether an upgrade's finalization has begun, and waits for some node.", metric.Truth(state.Cluster.Version < state.Cluster.Required))
 	m.Gauge("cluster_joint_views", "Ensembles in a learning or a joint view, by this node's metadata.", joint)
 	m.Gauge("cluster_nodes_down", "Nodes recorded as down, by this node's metadata.", down)
 	for i, count := range nodes {

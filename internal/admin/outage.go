@@ -206,8 +206,11 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 		if slices.ContainsFunc(e.View.Members(), isFull) {
 			remedy += " A full peer may also lack the room to catch up: then free some disk, or raise the memory limit, on the nodes that are full."
 		}
-		if a.mixesReleases(e.View.Members()) {
-			remedy += " The peers run different releases, which may not understand each other: \"tutti status --json\" shows them. If an upgrade is unfinished, finish it."
+		tooOld := func(m quorum.NodeID) bool {
+			return a.reports[m] != nil && a.reports[m].Versions.Newest < a.state.Cluster.Version
+		}
+		if slices.ContainsFunc(e.View.Members(), tooOld) {
+			remedy += " Some peers run a release that is too old for this cluster: \"tutti upgrade status\" names them."
 		}
 	}
 	o := a.outages[why+remedy]
@@ -221,16 +224,6 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 		o.Generation = max(o.Generation, e.View.Generation)
 	}
 	return o
-}
-
-func (a *assessment) mixesReleases(nodes quorum.List) bool {
-	releases := map[string]bool{}
-	for _, m := range nodes {
-		if r := a.reports[m]; r != nil {
-			releases[r.Version] = true
-		}
-	}
-	return len(releases) > 1
 }
 
 // explain suggests declaring nodes lost only if none is needed, since that cannot be undone.

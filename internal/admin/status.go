@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -39,6 +40,7 @@ type Status struct {
 	// not known to have heard.
 	ResumeAfter   string   `json:"resume_after"`
 	ResumeUnheard []string `json:"resume_unheard,omitempty"`
+	Upgrade       Upgrade  `json:"upgrade"`
 	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
 	// besides, that every peer is caught up, no node is stuck or slow, no view is pending, and no list is short or lopsided.
 	Available bool `json:"available"`
@@ -85,6 +87,8 @@ type NodeStatus struct {
 	// CutOff means that it did not, and yet is running: other nodes hear it, or the operator does.
 	CutOff  bool   `json:"cut_off,omitzero"`
 	Version string `json:"version,omitempty"`
+	// ClusterVersions is first-hand if it is up, and otherwise as it last told the root.
+	ClusterVersions compat.Standing `json:"cluster_versions"`
 	// Peers and Leads leave out the root. Behind counts the peers that are not caught up.
 	Peers  int `json:"peers"`
 	Leads  int `json:"leads"`
@@ -167,6 +171,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 		a.addNode(n)
 	}
 	a.findNeeded()
+	a.Upgrade = upgradeOf(state, a.nodes)
 	if c.ResumeTurningOff {
 		a.ResumeAfter = TurningOff
 		a.ResumeUnheard = a.nodesBefore(c.Revision)
@@ -270,7 +275,7 @@ func (a *assessment) index(r *report) {
 
 func (a *assessment) addNode(n *meta.Node) {
 	a.lost[n.ID] = a.lost[n.ID] || n.State >= meta.Lost
-	status := &NodeStatus{Name: n.Name, ID: n.ID.String(), Zone: n.Zone, Addr: address.Of(n), State: n.State.String()}
+	status := &NodeStatus{Name: n.Name, ID: n.ID.String(), Zone: n.Zone, Addr: address.Of(n), State: n.State.String(), ClusterVersions: n.Versions}
 	a.nodes[n.ID] = status
 	if n.State == meta.Removed {
 		return
@@ -289,7 +294,7 @@ func (a *assessment) addNode(n *meta.Node) {
 		return
 	}
 	status.Up = true
-	status.Version = r.Version
+	status.Version, status.ClusterVersions = r.Version, r.Versions
 	if r.Confirmed {
 		status.Revision = r.Revision
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -38,12 +39,12 @@ func stage(change func(scene)) (*meta.State, map[quorum.NodeID]*report) {
 	view := quorum.View{Version: 2, Old: quorum.List{1, 2, 3, 4, 5}}
 	s := scene{&meta.Ensemble{View: view}, map[quorum.NodeID]*report{}}
 	records := []meta.Record{
-		&meta.Cluster{ID: 1, Ensembles: 1, Peers: 5, Lease: time.Second},
+		&meta.Cluster{ID: 1, Ensembles: 1, Peers: 5, Lease: time.Second, Version: 1, Required: 1},
 		&meta.Ensemble{ID: quorum.Root, View: quorum.View{Version: 2, Old: quorum.List{2}}}, s.ensemble,
 	}
 	for _, id := range view.Old {
 		records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id))})
-		s.reports[id] = &report{ID: id, Confirmed: true, Clock: wallclock.Status{Known: true}}
+		s.reports[id] = &report{ID: id, Versions: compat.FirstStanding, Confirmed: true, Clock: wallclock.Status{Known: true}}
 	}
 	s.reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}}
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
@@ -147,10 +148,12 @@ func TestAnEnsembleIsFullWhenNoMajorityHasRoom(t *testing.T) {
 	}
 }
 
-func TestAnOutageAmongDifferentReleasesSaysSo(t *testing.T) {
-	s := assessAfter(func(s scene) { s.silence(1); s.reports[2].Version = "older" })
-	if remedy := s.Unavailable[0].Remedy; !strings.Contains(remedy, "different releases") {
-		t.Errorf("the advice is %q", remedy)
+func TestAnOutageBlamesOnlyAReleaseThatIsTooOld(t *testing.T) {
+	for versions, blamed := range map[compat.Standing]bool{{}: true, compat.FirstStanding: false} {
+		s := assessAfter(func(s scene) { s.silence(1); s.reports[2].Version, s.reports[2].Versions = "older", versions })
+		if remedy := s.Unavailable[0].Remedy; strings.Contains(remedy, "release") != blamed {
+			t.Errorf("with %v, the advice is %q", versions, remedy)
+		}
 	}
 }
 

@@ -11,13 +11,17 @@ import (
 	"github.com/brightgate/tutti/internal/store"
 )
 
-// NewConverter returns what a store needs to open the data of an earlier release.
-func NewConverter() store.Converter { return new(converter) }
+// NewConverter returns what a store needs to open the data of an earlier release. Nothing is changed
+// unless permit, which is shown the metadata, returns nil.
+func NewConverter(permit func(*meta.State) error) store.Converter { return &converter{permit: permit} }
 
-type converter struct{ core.OldImage }
+type converter struct {
+	core.OldImage
+	permit func(*meta.State) error
+}
 
 func (c *converter) Converted(save func(partition int, record []byte)) (store.Source, error) {
-	return c.OldImage.Converted(diskFunc(save))
+	return c.OldImage.Converted(diskFunc(save), c.permit)
 }
 
 type diskFunc func(partition int, record []byte)

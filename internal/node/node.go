@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,6 +22,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/metric"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/transport"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/lease"
@@ -44,8 +46,9 @@ type Config struct {
 	Self quorum.NodeID
 	// Store stays the caller's, to close after the node.
 	Store *store.Store
-	// Token and Arriving are as in core.Config.
+	// Token, Gate and Arriving are as in core.Config.
 	Token    *core.Token
+	Gate     *compat.Gate
 	Arriving func() bool
 	// Genesis is the first metadata, used only if the store is empty.
 	Genesis meta.Delta
@@ -76,6 +79,9 @@ type Faults interface {
 // Node is one running node.
 type Node struct {
 	roundTrips metric.Durations
+
+	// Gate is that of the Config, and never nil.
+	Gate *compat.Gate
 
 	cfg         Config
 	ensembles   int
@@ -114,11 +120,12 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
 	image, err := load(cfg.Store, cfg.Genesis)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, clock: newClock(), alarm: alarm{Timer: time.NewTimer(0)},
+	n := &Node{Gate: cfg.Gate, cfg: cfg, clock: newClock(), alarm: alarm{Timer: time.NewTimer(0)},
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}
 	n.incarnation = quorum.Boot(rand.Uint64() | 1)
 	n.batching.worthwhile = make(chan struct{}, 1)
@@ -139,7 +146,7 @@ func Start(cfg Config) (*Node, error) {
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Lanes: outlets, Net: (*control)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
 		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Arriving: cfg.Arriving, Hub: n.hub,
-		Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },
+		Gate: cfg.Gate, Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },
 	}, image)
 	if err != nil {
 		return nil, err
@@ -149,8 +156,8 @@ func Start(cfg Config) (*Node, error) {
 	n.ensembles = cluster.Ensembles
 	n.transport = transport.New(transport.Config{
 		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: receive, TLS: cfg.TLS, Log: cfg.Log,
-		FlashAfter: lease.FlashAfter(cluster.Lease),
-		Refused:    func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
+		FlashAfter: lease.FlashAfter(cluster.Lease), InUse: cfg.Gate.InUse, MayRead: gatekeeper{n}.mayRead,
+		Refused: func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
 	})
 	for i, l := range n.lanes {
 		l.core, l.outbox = n.core.Lanes()[i], n.transport.NewOutbox()
@@ -277,6 +284,7 @@ func (n *Node) watch() {
 		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
 			n.fail(ErrRemoved)
 		}
+		gatekeeper{n}.followCluster()
 		// Even with nothing to save, the disk's room may have changed, and the snapshot may have to go on.
 		n.judgeDisk()
 		signalIf(true, n.sync)

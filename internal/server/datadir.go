@@ -17,6 +17,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/durable"
 	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -45,6 +46,8 @@ type identity struct {
 	// without it is damaged, not new.
 	Cluster meta.ClusterID `json:"cluster,omitzero,string"`
 	Removed bool           `json:"removed,omitzero"`
+	// Stamp is compat.Standing.Stamp. It is set before the store holds anything, but for a directory older than stamps.
+	Stamp compat.Version `json:"stamp,omitzero"`
 }
 
 // dataDir is a data directory that this process has locked.
@@ -112,8 +115,21 @@ func (d *dataDir) load(name string, at address.Address) error {
 			"start it at %[2]s, or stop the original and start with an empty directory under the same name", d.path, d.Address, at)
 	case d.Cluster != 0 && !d.hasStore():
 		return d.damaged(errors.New("its store is missing"))
+	case d.Cluster == 0 && d.Stamp == 0:
+		return nil
+	}
+	if err := compat.Release.Check(d.stamp()); err != nil {
+		return d.unusable(err)
 	}
 	return nil
+}
+
+func (d *dataDir) stamp() compat.Version { return max(d.Stamp, compat.First) }
+
+func (d *dataDir) saveStamp(stamp compat.Version) error {
+	id := d.identity
+	id.Stamp = stamp
+	return d.save(id)
 }
 
 // raiseFormat follows the opening of the store. Earlier releases refuse a converted store in any case, but without
@@ -139,6 +155,10 @@ func (d *dataDir) hasStore() bool {
 
 func (d *dataDir) damaged(cause error) error {
 	return refusal("data directory %s is damaged: %v. To repair the node from its peers, move the directory aside and start again under the same name and address", d.path, cause)
+}
+
+func (d *dataDir) unusable(cause error) error {
+	return refusal("cannot use data directory %s: %v", d.path, cause)
 }
 
 func (d *dataDir) removed() error {

@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
@@ -81,7 +82,7 @@ func stallInit(t *testing.T) (c *devcluster.Cluster, finish func()) {
 	c = devtest.Launch(t, devcluster.Config{Nodes: 3, ServeArgs: []string{"--log-level=debug"}})
 	at, err := address.Parse(spareAddrs(t)[0])
 	must(t, err)
-	self := meta.Node{ID: math.MaxUint64, Name: "slow", ClientAddr: at.Client(), PeerAddr: at.Peer(), HTTPAddr: at.HTTP()}
+	self := meta.Node{ID: math.MaxUint64, Name: "slow", Versions: compat.Standing{Range: compat.Release}, ClientAddr: at.Client(), PeerAddr: at.Peer(), HTTPAddr: at.HTTP()}
 	granted, finish := context.WithCancel(t.Context())
 	mux := http.NewServeMux()
 	mux.Handle(helloPath, rpc.Post(func(context.Context, hello) (greeting, error) { return greeting{Node: self}, nil }))

@@ -130,6 +130,10 @@ func (s *server) admit(ctx context.Context, req joinRequest) ([]byte, error) {
 	if name := m.Meta().Name(); req.Cluster != (meta.Name{}) && !name.Continues(req.Cluster) {
 		return nil, fmt.Errorf("it is in cluster %s, and this node's --join, or the init that has claimed it, names %s", name, req.Cluster)
 	}
+	// The root checks this too, but only after the name's former owner has been ousted.
+	if err := req.Node.Versions.Check(m.Meta().Cluster.Required); err != nil {
+		return nil, rpc.Refuse("%v", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	if m.Meta().Node(req.Node.ID) == nil {
@@ -195,7 +199,7 @@ func (s *server) oust(ctx context.Context, m *member, newcomer *meta.Node) (quor
 func (s *server) watchRing() {
 	for every := watchRingEvery; wait.For(s.ctx, every/2+rand.N(every)); {
 		every = watchRingEvery
-		for _, next := range s.successors() {
+		for _, next := range s.successors(s.metadata()) {
 			g, err := s.hello(s.ctx, address.Of(next), hello{Expect: next.Name, From: s.Advertise})
 			if err == nil && g.Node.ID == next.ID && g.Cluster != 0 {
 				break
@@ -218,8 +222,8 @@ func (s *server) learnHosts() {
 	}
 }
 
-func (s *server) successors() []*meta.Node {
-	nodes := s.member.Load().Meta().Nodes()
+func (s *server) successors(state *meta.State) []*meta.Node {
+	nodes := state.Nodes()
 	own := slices.IndexFunc(nodes, func(n *meta.Node) bool { return n.ID == s.self.ID })
 	var next []*meta.Node
 	for i := 1; i < len(nodes) && len(next) < ringReach; i++ {
@@ -252,7 +256,7 @@ func (s *server) checkSeeds() {
 	if foreign == nil {
 		return
 	}
-	for _, n := range s.successors() {
+	for _, n := range s.successors(s.metadata()) {
 		if g, err := s.hello(s.ctx, address.Of(n), hello{}); err == nil && g.Cluster == s.cluster() {
 			s.Log.Warn("--join lists a node of another cluster", "join", s.Join)
 			return

@@ -27,6 +27,9 @@ func (s *server) narrate() {
 			s.Log.Warn("this node is recorded as lost, and must rejoin with an empty data directory; " +
 				"its disk may still be needed, so keep it running until `tutti status` names it as the next to be emptied")
 		}
+		if c := state.Cluster; c.Version != before.Cluster.Version {
+			s.Log.Info("the upgrade is finalized", "cluster_version", c.Version)
+		}
 		if state != before {
 			logNodeChanges(s.Log, before, state)
 		}

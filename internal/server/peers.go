@@ -146,6 +146,9 @@ func (s *server) adopt(encoded []byte) error {
 	case s.dir.Cluster != 0 || s.destined().Cluster != 0 && !state.Name().Continues(s.destined()):
 		return errors.New("this node belongs to another cluster")
 	}
+	if err := s.stampNewDirectory(state.Cluster.Required); err != nil {
+		return err
+	}
 	defer s.nudge()
 	if root := state.Ensemble(quorum.Root); root != nil && root.View.Version == 1 {
 		s.arrival.End() // This is the genesis, so init has just dialled the node, and there is nothing to catch up with.

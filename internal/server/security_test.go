@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -27,6 +28,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/network/transport"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/lab/devtest"
@@ -84,6 +86,12 @@ func TestSecuredCluster(t *testing.T) {
 	if len(after.Nodes) != 3 || after.Nodes[0].State != "active" || after.Details[1].Version != before.Details[1].Version {
 		t.Errorf("a stranger has changed the cluster: %+v", after)
 	}
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(placement.Leader.Log); !regexp.MustCompile(`was refused.* caller=admin .*finalize.* and not 200`).Match(log) {
+			return errors.New("a version that no node knows was not refused, or that was not logged with its caller")
+		}
+		return nil
+	})
 	for role := auth.Read; role <= auth.Admin; role++ {
 		for _, n := range s.Nodes() {
 			log, _ := os.ReadFile(n.Log)
@@ -178,6 +186,7 @@ func (s secured) testHTTP(t *testing.T) {
 		{"/v1/refound-root", struct{}{}, auth.Admin},
 		{"/v1/lost", map[string]string{"node": "nobody"}, auth.Admin},
 		{"/v1/command", admin.Command{Verb: admin.Drain, Node: "nobody"}, auth.Admin},
+		{"/v1/command", admin.Command{Verb: admin.Finalize, Version: 200}, auth.Admin},
 	} {
 		for role := auth.None; role <= auth.Admin; role++ {
 			credentials := s.as(t, role)
@@ -245,7 +254,7 @@ func (s secured) speaksToPeers(t *testing.T, config *tls.Config) bool {
 	target := &meta.Node{ID: quorum.NodeID(id), PeerAddr: status.Nodes[0].Addr.Peer()}
 	state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{&meta.Cluster{ID: meta.ClusterID(cluster), Lease: time.Second}, target}})
 	tr := transport.New(transport.Config{
-		Self: 1, Cluster: state.Cluster.ID, TLS: config,
+		Self: 1, Cluster: state.Cluster.ID, TLS: config, InUse: compat.FirstGate().InUse, MayRead: func(compat.Version) bool { return true },
 		Meta: func() *meta.State { return state }, Receive: func(quorum.NodeID, []byte) {},
 	})
 	defer tr.Close()

@@ -23,6 +23,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -171,14 +172,14 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		s.token = token
 	}
 	s.self = meta.Node{
-		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone,
+		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone, Versions: compat.Standing{Range: compat.Release},
 		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
 	}
 	if s.listeners, err = listen(cfg.Listen, s.Credentials, s.shares, cfg.Log); err != nil {
 		return err
 	}
 	defer s.listeners.close()
-	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Convert: node.NewConverter()}
+	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Convert: node.NewConverter(s.checkEarlierReleaseHasStopped)}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if cfg.Faults != nil {
@@ -276,7 +277,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Arriving: s.arrival.Pending,
+		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Gate: s.newGate(), Arriving: s.arrival.Pending,
 	})
 	if err != nil {
 		return err
@@ -325,8 +326,8 @@ func (s *server) explain(err error) error {
 		return s.dir.removed()
 	case errors.Is(err, store.ErrCorrupt), errors.Is(err, core.ErrDamaged):
 		return s.dir.damaged(err)
-	case errors.Is(err, store.ErrFormat), errors.Is(err, core.ErrLayout):
-		return refusal("cannot use data directory %s: %v", s.Data, err)
+	case errors.Is(err, store.ErrFormat), errors.Is(err, core.ErrLayout), errors.Is(err, compat.ErrRelease):
+		return s.dir.unusable(err)
 	}
 	return err
 }

@@ -32,4 +32,5 @@ var catalog = slices.Concat(
 	scriptBugs,
 	sharingBugs,
 	userBugs,
+	upgradeBugs,
 )

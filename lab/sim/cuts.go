@@ -19,11 +19,7 @@ import (
 // RunBackups is Run with somebody who asks for cuts all the time. Every ensemble that a node pins must be
 // as it was at the cut's instant, whether or not the other nodes do their part.
 func RunBackups(seed uint64, trace io.Writer) Result {
-	w := newWorld(seed, trace)
-	w.params = drawParams(w.rand)
-	w.repairLimits = repairLimitsOf(seed)
-	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
-	w.market = w.marketOf(seed)
+	w := newSeededWorld(seed, trace)
 	return w.try(func() {
 		w.found()
 		b := &backups{w: w}

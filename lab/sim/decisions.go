@@ -114,6 +114,7 @@ func fulfils(rec, wish meta.Record) bool {
 	case *meta.Cluster:
 		want := *wish.(*meta.Cluster)
 		want.Revision = rec.Revision
+		want.Version = max(want.Version, rec.Version)
 		return *rec == want
 	case *meta.Node:
 		want := *wish.(*meta.Node)
@@ -123,6 +124,7 @@ func fulfils(rec, wish meta.Record) bool {
 		want.Shunned = rec.Shunned
 		want.Awaited = rec.Awaited
 		want.Aside = rec.Aside
+		want.Versions = rec.Versions
 		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.
 			if want.State < meta.Lost {

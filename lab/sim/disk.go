@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -22,6 +23,8 @@ type batch struct {
 	peers []standing
 	// reached is the highest mark that each had had by then. It may have been retired since.
 	reached []ensemble.Mark
+	// stamp is the disk's when the batch got there, and formats the newest version whose formats it held by then.
+	stamp, formats compat.Version
 }
 
 type record struct {
@@ -68,12 +71,13 @@ type disk struct {
 	synced []batch
 	// start is the first that the snapshot has not lapped. A node never sees those before it again.
 	start int
+	stamp compat.Version
 }
 
 func (d *disk) cursor() snapshot.Cursor { return d.synced[len(d.synced)-1].cursor }
 
 func (d *disk) commit(b batch) {
-	d.synced = append(d.synced, b)
+	d.synced, d.stamp = append(d.synced, b), max(d.stamp, b.stamp)
 	for b.cursor.Laps(d.synced[d.start].cursor) {
 		d.start++
 	}

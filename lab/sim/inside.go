@@ -267,6 +267,8 @@ func (w *world) checkMeta(n *node) {
 		for _, rec := range news {
 			w.noteRecord(n, rec)
 		}
+		w.checkVersions(state)
+		n.followVersions()
 		w.latest, _ = w.latest.Merge(state.Since(0))
 		if self := state.Node(n.id); self != nil && self.State == meta.Removed {
 			w.note(n, "removed node stops")

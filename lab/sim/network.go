@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -20,6 +21,13 @@ type packet struct {
 	from, to *node
 	class    core.Traffic
 	payload  []byte
+	// version is its frame's, and formats is the newest version whose formats it may really have.
+	version, formats compat.Version
+}
+
+func (p packet) with(payload []byte) *packet {
+	p.payload = payload
+	return &p
 }
 
 // cut stops the packets that match as they arrive. It drops them or, like a TCP connection that
@@ -85,7 +93,7 @@ func (w *world) post(from, to *node, class core.Traffic, payload []byte) {
 	}
 	p := w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
-	*p = packet{from, to, class, append(p.payload[:0], payload...)}
+	*p = packet{from, to, class, append(p.payload[:0], payload...), from.gate.InUse(), from.formats()}
 
 	at := w.now + late + w.latency/4 + w.upTo(w.latency*3/4)
 	if w.stormy && w.chance(w.straggling) {
@@ -105,7 +113,7 @@ func (w *world) passCuts(p *packet) bool {
 	for single := range singly(p.payload) {
 		part, m := p, w.peek(single)
 		if !bytes.Equal(single, p.payload) {
-			part = &packet{p.from, p.to, p.class, single}
+			part = p.with(single)
 		}
 		i := slices.IndexFunc(w.cuts, func(c *cut) bool { return c.matches(part, m) })
 		if whole = whole && i < 0; i < 0 {
@@ -155,6 +163,9 @@ func connectable(a, b *node) bool {
 }
 
 func (w *world) receive(p *packet) {
+	if !p.to.mayRead(p) {
+		return
+	}
 	if p.class == core.DataTraffic && !w.removed(p.to) {
 		w.busyAt = w.now
 	}
@@ -191,6 +202,6 @@ func (w *world) mend(c *cut) {
 // replay delivers copies of packets at once.
 func (w *world) replay(packets []*packet) {
 	for _, p := range packets {
-		w.agenda.add(event{at: w.now, packet: &packet{p.from, p.to, p.class, bytes.Clone(p.payload)}})
+		w.agenda.add(event{at: w.now, packet: p.with(bytes.Clone(p.payload))})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
@@ -46,6 +47,9 @@ type node struct {
 	clientLink clientLink
 	// mayRememberResume is set unless its disk is known to say that --resume-after is off.
 	mayRememberResume bool
+	// release is the one that is installed, and highestStamp the highest that any of its disks has had.
+	release      compat.Range
+	highestStamp compat.Version
 	// lost is set once an operator has given the node up, and gone once it can never run again.
 	lost, gone bool
 
@@ -61,6 +65,9 @@ type process struct {
 	core   *core.Core
 	hub    *watch.Hub
 	bootID quorum.Boot
+	gate   *compat.Gate
+	// hasRead is the newest version whose formats may have reached it, from its disk or from others.
+	hasRead compat.Version
 	// timer is the Core's, and beatTimer the Heart's.
 	timer, beatTimer timer
 	lanes            []*lane
@@ -90,7 +97,7 @@ type timer struct {
 func (t *timer) stop() { *t = timer{due: mono.Never, at: -1} }
 
 func (w *world) newNode(name string) *node {
-	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w},
+	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w}, release: w.release,
 		mayRememberResume: w.resumeAfter != 0 && !w.resumeIsOff, shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
 	n.clock.steadyDrift = time.Duration(n.id%2)*2 - 1
 	w.nodes = append(w.nodes, n)
@@ -119,7 +126,9 @@ func (n *node) String() string {
 	return fmt.Sprint("#", uint64(n.id))
 }
 
-func (n *node) record() *meta.Node { return &meta.Node{ID: n.id, Name: n.name} }
+func (n *node) record() *meta.Node {
+	return &meta.Node{ID: n.id, Name: n.name, Versions: compat.Standing{Range: n.release}}
+}
 
 func (n *node) up() bool { return n.core != nil }
 
@@ -144,7 +153,9 @@ func (n *node) serves(id quorum.EnsembleID) bool {
 
 // install gives an empty disk its first metadata.
 func (n *node) install(d meta.Delta) {
-	var b batch
+	state, _ := new(meta.State).Merge(d)
+	n.highestStamp = state.Cluster.Required
+	b := batch{stamp: n.highestStamp, formats: n.highestStamp}
 	core.Seed(&b, d)
 	n.disk.commit(b)
 }
@@ -155,10 +166,15 @@ func (n *node) boot() {
 	if n.up() || n.gone || len(n.disk.synced) == 0 {
 		return
 	}
+	gate := n.openGate()
+	if gate == nil {
+		return
+	}
 	image, err := n.disk.load()
 	w.require(err == nil, "%v cannot read its disk: %v", n, err)
 	n.clock.bootedAt = n.clock.read()
 	n.process = process{bootID: quorum.Boot(w.rand.Uint64() | 1), meta: new(meta.State), reached: make([]ensemble.Mark, len(w.ledgers))}
+	n.gate, n.hasRead = gate, n.disk.synced[len(n.disk.synced)-1].formats
 	n.stopTimers()
 	n.hub = n.newHub()
 	w.say(n, "boots as %x", uint16(n.bootID))
@@ -168,7 +184,7 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Lanes: n.newLanes(), Net: n, Beacon: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit, Arriving: func() bool { return n.arriving },
-		Hub: n.hub, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
+		Hub: n.hub, Gate: gate, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)
@@ -302,6 +318,8 @@ func (n *node) stopTimers() {
 }
 
 func (n *node) commit() {
+	n.syncing.stamp, n.syncing.formats = n.disk.stamp, n.formats()
+	n.w.require(n.formats() <= n.disk.stamp, "%v saves formats of version %d before its stamp", n, n.formats())
 	n.disk.commit(*n.syncing)
 	n.w.noteSync(n, n.syncing)
 	n.syncing = nil

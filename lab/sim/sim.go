@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -33,12 +34,8 @@ type Result struct {
 
 // Run plays one seed. If trace is not nil, the run is told to it event by event.
 func Run(seed uint64, trace io.Writer) Result {
-	w := newWorld(seed, trace)
-	w.params = drawParams(w.rand)
+	w := newSeededWorld(seed, trace)
 	w.noSnapshot = seed%4 == 0
-	w.repairLimits = repairLimitsOf(seed)
-	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
-	w.market = w.marketOf(seed)
 	return w.try(func() {
 		w.found()
 		w.suffer()
@@ -82,6 +79,8 @@ type world struct {
 	subscribers []*subscriber
 	// market is nil in a run without shoppers.
 	market *market
+	// release is the one that new nodes get.
+	release compat.Range
 	// stormy is set while faults are being made.
 	stormy bool
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go
@@ -104,9 +103,19 @@ type world struct {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{rand: rand.New(rand.NewPCG(seed, 0x7a77)), trace: trace, records: map[recordID]string{},
+	return &world{rand: rand.New(rand.NewPCG(seed, 0x7a77)), trace: trace, release: oldRelease, records: map[recordID]string{},
 		decisions: decisions{meanings: map[viewID]quorum.View{}, wishes: map[string]*wishes{}},
 		latest:    new(meta.State), result: Result{Reached: map[string]int{}}}
+}
+
+// newSeededWorld is newWorld with the settings that the seed decides.
+func newSeededWorld(seed uint64, trace io.Writer) *world {
+	w := newWorld(seed, trace)
+	w.params = drawParams(w.rand)
+	w.repairLimits = repairLimitsOf(seed)
+	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
+	w.market = w.marketOf(seed)
+	return w
 }
 
 // found does what tutti init does.

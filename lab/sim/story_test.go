@@ -164,7 +164,7 @@ func (s *story) tap(matches filter) *[]*packet {
 	var copies []*packet
 	s.drop(func(p *packet, m *ensemble.Message) bool {
 		if matches(p, m) && !slices.ContainsFunc(copies, func(c *packet) bool { return c.from == p.from && slices.Equal(c.payload, p.payload) }) {
-			copies = append(copies, &packet{p.from, p.to, p.class, slices.Clone(p.payload)})
+			copies = append(copies, p.with(slices.Clone(p.payload)))
 		}
 		return false
 	})

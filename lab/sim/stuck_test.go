@@ -299,7 +299,7 @@ func (s *story) delayBy(matches filter, by *time.Duration) *cut {
 			return false
 		}
 		// Packets that have been delivered are used again, so each is known by a copy of its own.
-		late := &packet{p.from, p.to, p.class, slices.Clone(p.payload)}
+		late := p.with(slices.Clone(p.payload))
 		delayed[late] = true
 		s.agenda.add(event{at: s.now + *by, packet: late})
 		return true

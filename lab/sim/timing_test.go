@@ -103,7 +103,7 @@ func TestOutbidLeaderDoesNotWaitForAWriteThatCannotCommit(t *testing.T) {
 		late := ensemble.Message{Kind: ensemble.Prepare, View: s.view(),
 			Epoch: quorum.Epoch{Number: leading.Number, Node: a.id, Boot: leading.Boot + 1}}
 		const tagEnsemble = 2
-		s.replay([]*packet{{a, b, core.DataTraffic, late.Append([]byte{tagEnsemble})}})
+		s.replay([]*packet{{from: a, to: b, class: core.DataTraffic, payload: late.Append([]byte{tagEnsemble})}})
 		s.await("the peer promises", func() bool { return b.peer(0).Promised == late.Epoch })
 		submit(a, bulk{count: 1}, map[kv.Outcome]int{})
 		s.await("the leader has a higher epoch", func() bool { return a.serves(0) && late.Epoch.Less(a.peer(0).Promised) })

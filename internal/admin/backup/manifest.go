@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/durable"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -50,6 +51,8 @@ type Settings struct {
 	Lease       time.Duration `json:"lease_ns"`
 	HealAfter   time.Duration `json:"heal_after_ns"`
 	ResumeAfter time.Duration `json:"resume_after_ns"`
+	// Version is the least at which a cluster can hold the keys.
+	Version compat.Version `json:"cluster_version,omitzero"`
 }
 
 // User is a named user without its passwords. A reader may make a backup, and must get no hash; and a restore must not

@@ -10,6 +10,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // Backup copies a live cluster's keys to a new directory.
@@ -35,8 +37,11 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	if cluster.Restoring != 0 {
 		return nil, nil, errors.New("the cluster is being restored, so a backup of it would be incomplete")
 	}
+	if cluster.Version > compat.Release.Newest {
+		return nil, nil, rpc.Refuse("%v", compat.Release.Check(cluster.Version))
+	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
-	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter}
+	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, Version: cluster.Version}
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // RestoreOptions are the flags of tutti restore.
@@ -35,6 +36,7 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 		}
 	}
 	if saved := b.Settings; saved != nil {
+		req.LeastVersion = saved.Version
 		inherit("lease", &req.Lease, saved.Lease)
 		inherit("heal-after", &req.HealAfter, saved.HealAfter)
 		inherit("resume-after", &req.ResumeAfter, saved.ResumeAfter)
@@ -49,6 +51,10 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 		return err
 	}
 	defer b.Close()
+	req := options.request(b)
+	if req.LeastVersion > compat.Release.Newest {
+		return fmt.Errorf("the backup needs cluster version %d, and this release knows %v: use a newer one", req.LeastVersion, compat.Release)
+	}
 	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), backup.Stamp(b.Started))
 	for _, file := range b.Skipped {
 		o.say("Warning: %s is damaged, so older files were read in its place. Check the disk.", file)
@@ -62,7 +68,7 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if b.Settings == nil {
 		o.say("It is from a release that saved no settings, so --lease, --heal-after and --resume-after are init's defaults unless you have given them.")
 	}
-	cluster, err := o.restoring(ctx, options.request(b))
+	cluster, err := o.restoring(ctx, req)
 	if err != nil {
 		return err
 	}

@@ -127,6 +127,9 @@ func (o Operator) printSummary(s *admin.Status) {
 		o.say("  views      not shown: the node that answered has restarted, and the root has not confirmed that its")
 		o.say("             disk is current. Its idea of which nodes hold which peers may be out of date.")
 	}
+	if s.Upgrade.Unfinished() {
+		o.say("  upgrade    unfinished; see tutti upgrade status")
+	}
 	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
 	if s.HealingHeldBack {

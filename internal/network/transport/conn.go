@@ -61,7 +61,7 @@ func (c *conn) read() {
 	// An accepted connection is written to only once it has carried a frame. A node that
 	// wakes from a pause finds many that their diallers gave up long ago.
 	offered := c.dialled
-	err := readFrames(c, func(payload []byte, frames int) bool {
+	err := readFrames(c, func(d delivery) bool {
 		// A removed node must dial again, and is then told why it was cut off.
 		if t.isRemoved(peer) {
 			return false
@@ -70,9 +70,11 @@ func (c *conn) read() {
 			offered = true
 			c.link.adopt(c)
 		}
-		t.receivedFrames.Add(uint64(frames))
-		t.receivedBytes.Add(uint64(frames*headerBytes + len(payload)))
-		t.cfg.Receive(peer, payload)
+		t.receivedFrames.Add(uint64(d.frames))
+		t.receivedBytes.Add(uint64(d.frames*headerBytes + len(d.payload)))
+		if t.cfg.MayRead(d.needs) {
+			t.cfg.Receive(peer, d.payload)
+		}
 		return !c.closed.Load()
 	})
 	if errors.Is(err, errDamaged) {

@@ -81,7 +81,7 @@ func (l *link) flush() {
 	l.queue = nil
 	l.mu.Unlock()
 
-	if f.seal(); prompt {
+	if f.seal(l.t.cfg.InUse()); prompt {
 		c.write(f)
 	} else if !c.tryWrite(f) {
 		l.t.spawn(func() {
@@ -122,7 +122,7 @@ func (l *link) drain() {
 		default:
 			l.queue = nil
 			l.mu.Unlock()
-			f.seal()
+			f.seal(l.t.cfg.InUse())
 			c.write(f)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/beacon"
 	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -43,6 +44,9 @@ type Config struct {
 	Meta func() *meta.State
 	// Receive is given one or more payloads, joined. They are valid during the call.
 	Receive func(from quorum.NodeID, payload []byte)
+	// InUse is asked as each frame leaves, so after its payloads were made. The receiver drops it unless MayRead agrees.
+	InUse   func() compat.Version
+	MayRead func(needs compat.Version) bool
 	// Refused is called, once, if a node of this cluster says that this one has been removed.
 	Refused func(error)
 	// FlashAfter is how long the Beacon may go without a Rest before it flashes.

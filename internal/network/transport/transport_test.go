@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -65,6 +66,8 @@ func newNode(t testing.TB, id quorum.NodeID) *node {
 	n.Transport = New(Config{
 		Self: id, Cluster: testCluster, Meta: n.meta.Load, FlashAfter: 20 * time.Millisecond,
 		Receive: func(_ quorum.NodeID, payload []byte) { n.received.Write(payload) },
+		InUse:   compat.FirstGate().InUse,
+		MayRead: func(needs compat.Version) bool { return needs == compat.First },
 		Refused: func(err error) { n.refusals <- err },
 		Log:     slog.New(slog.NewTextHandler(&n.log, nil)),
 	})
@@ -155,6 +158,26 @@ func TestOneFlushIsOneFrame(t *testing.T) {
 	eventually(t, "the payloads", func() bool { return b.received.count("x") == 100 })
 	if s := b.Stats(); s.ReceivedFrames != 1 || s.ReceivedBytes != 100+headerBytes {
 		t.Errorf("%+v", s)
+	}
+}
+
+func TestAFrameIsDroppedUnlessItsVersionMayBeRead(t *testing.T) {
+	a, b := newPair(t)
+	gate := compat.NewGate(compat.Range{Oldest: 1, Newest: 2}, 1, func(compat.Version) error { return nil })
+	a.cfg.InUse = gate.InUse
+	var refused atomic.Int64
+	b.cfg.MayRead = func(needs compat.Version) bool { return needs == 1 || refused.Add(1) < 0 }
+	serve(b)
+	a.reach(t, b, "old")
+	if err := gate.Use(2); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "refusals on the open connection", func() bool {
+		a.say(b.id, "new")
+		return refused.Load() > 1
+	})
+	if b.received.count("new") > 0 {
+		t.Error("a frame was delivered in spite of its version")
 	}
 }
 
@@ -330,6 +353,7 @@ func TestASlowFrameIsNotIdleness(t *testing.T) {
 		received := 0
 		receiving := &Transport{idleAfter: idleAfter, ctx: t.Context(), cfg: Config{
 			Meta:    func() *meta.State { return new(meta.State) },
+			MayRead: func(compat.Version) bool { return true },
 			Receive: func(_ quorum.NodeID, payload []byte) { received += len(payload) },
 		}}
 		receiver := newConn(&link{t: receiving}, slowConn{far}, true)
@@ -337,7 +361,7 @@ func TestASlowFrameIsNotIdleness(t *testing.T) {
 
 		f := newFrame()
 		f.add(make([]byte, MaxPayload))
-		f.seal()
+		f.seal(compat.First)
 		go sender.write(f)
 		receiver.read() // until the connection has been idle for a period
 		if received != MaxPayload {

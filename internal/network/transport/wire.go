@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -20,8 +21,10 @@ import (
 //
 //	hello:   magic, version (1), cluster (8), from (8), to (8), lane (1), checksum (4)
 //	verdict: magic, verdict (1), checksum (4)
-//	frame:   checksum of the rest (4), length (4), payloads
+//	frame:   checksum of the rest (4), length (4), cluster version (1), payloads
 //
+// A frame has the newest compat.Version that its payloads may need. All releases that share a cluster have this much
+// in common, so raising the hello's version would stop every node for an upgrade.
 // No HTTP request or TLS record begins as the magic does.
 const (
 	magic   = "\xf7tutti"
@@ -30,7 +33,8 @@ const (
 	checksumBytes = 4
 	helloBytes    = len(magic) + 1 + 3*8 + 1 + checksumBytes
 	verdictBytes  = len(magic) + 1 + checksumBytes
-	headerBytes   = checksumBytes + 4
+	versionAt     = checksumBytes + 4
+	headerBytes   = versionAt + 1
 )
 
 // MaxPayload is the most that one Send can carry.
@@ -162,7 +166,8 @@ func (f *frame) add(payload []byte) {
 	f.payloads++
 }
 
-func (f *frame) seal() []byte {
+func (f *frame) seal(needs compat.Version) []byte {
+	f.bytes[versionAt] = byte(needs)
 	binary.LittleEndian.PutUint32(f.bytes[checksumBytes:], uint32(len(f.bytes)-headerBytes))
 	binary.LittleEndian.PutUint32(f.bytes, checksum(f.bytes[checksumBytes:]))
 	return f.bytes
@@ -177,18 +182,25 @@ const (
 
 var busyBuffers = sync.Pool{New: func() any { return new([busyReadBytes]byte) }}
 
+// A delivery is the contents of some frames, and the highest of their versions.
+type delivery struct {
+	payload []byte
+	frames  int
+	needs   compat.Version
+}
+
 // readFrames delivers the contents of frames until the stream fails or deliver says no.
 //
 // Frames that have arrived together are delivered together. Each delivery is one turn at the node's
 // lock, so otherwise a follower would get one frame done while its leader's clients made many.
-func readFrames(in io.Reader, deliver func(payload []byte, frames int) bool) error {
+func readFrames(in io.Reader, deliver func(delivery) bool) error {
 	quiet := make([]byte, 0, quietReadBytes)
 	var borrowed *[busyReadBytes]byte
 	for buffer := quiet; ; {
 		n, readErr := in.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+n]
-		payload, frames, rest, err := joinFrames(buffer)
-		if frames > 0 && !deliver(payload, frames) {
+		d, rest, err := joinFrames(buffer)
+		if d.frames > 0 && !deliver(d) {
 			return nil
 		}
 		if err = cmp.Or(err, readErr); err != nil {
@@ -198,38 +210,40 @@ func readFrames(in io.Reader, deliver func(payload []byte, frames int) bool) err
 		case filled && borrowed == nil:
 			borrowed = busyBuffers.Get().(*[busyReadBytes]byte)
 			buffer = append(borrowed[:0], rest...)
-		case filled && frames == 0:
+		case filled && d.frames == 0:
 			// A frame's length is not believed: memory grows only as bytes arrive.
 			buffer = slices.Grow(buffer, len(buffer))
 		case len(buffer) < quietReadBytes && len(rest) == 0 && borrowed != nil:
 			busyBuffers.Put(borrowed)
 			buffer, borrowed = quiet, nil
-		case frames > 0:
+		case d.frames > 0:
 			buffer = append(buffer[:0], rest...)
 		}
 	}
 }
 
 // joinFrames checks the whole frames at the start of b, and closes up the headers between them.
-func joinFrames(b []byte) (payload []byte, frames int, rest []byte, err error) {
-	for rest = b; len(rest) >= headerBytes; frames++ {
+func joinFrames(b []byte) (d delivery, rest []byte, err error) {
+	for rest = b; len(rest) >= headerBytes; d.frames++ {
 		length := binary.LittleEndian.Uint32(rest[checksumBytes:])
 		if length > MaxPayload {
-			return payload, frames, nil, errDamaged
+			return d, nil, errDamaged
 		}
 		size := headerBytes + int(length)
 		if size > len(rest) {
 			break
 		}
 		if binary.LittleEndian.Uint32(rest) != checksum(rest[checksumBytes:size]) {
-			return payload, frames, nil, errDamaged
+			return d, nil, errDamaged
 		}
-		if frames == 0 {
-			payload = rest[headerBytes:size]
+		d.needs = max(d.needs, compat.Version(rest[versionAt]))
+		if d.frames == 0 {
+			d.payload = rest[headerBytes:size]
 		} else {
-			payload = append(payload, rest[headerBytes:size]...)
+			d.payload = append(d.payload, rest[headerBytes:size]...)
 		}
 		rest = rest[size:]
 	}
-	return slices.Clip(payload), frames, rest, nil
+	d.payload = slices.Clip(d.payload)
+	return d, rest, nil
 }

@@ -9,18 +9,22 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-func framed(payload []byte) []byte {
+func framed(payload []byte) []byte { return framedAt(compat.First, payload) }
+
+func framedAt(needs compat.Version, payload []byte) []byte {
 	f := newFrame()
 	f.add(payload)
-	return f.seal()
+	return f.seal(needs)
 }
 
 // reframed reads frames, a byte at a time, until one fails, and encodes them again.
 func reframed(stream []byte) (again []byte) {
-	_ = readFrames(iotest.OneByteReader(bytes.NewReader(stream)), func(payload []byte, _ int) bool {
-		again = append(again, framed(payload)...)
+	_ = readFrames(iotest.OneByteReader(bytes.NewReader(stream)), func(d delivery) bool {
+		again = append(again, framedAt(d.needs, d.payload)...)
 		return true
 	})
 	return again
@@ -50,13 +54,20 @@ func TestFramesAreJoinedWholeAndInOrderUpToAnyDamage(t *testing.T) {
 		stream[len(stream)-headerBytes-len("after")-1]++
 
 		total := 0
-		err := readFrames(choppy{bytes.NewReader(stream), random}, func(payload []byte, frames int) bool {
-			got, total = append(got, payload...), total+frames
+		err := readFrames(choppy{bytes.NewReader(stream), random}, func(d delivery) bool {
+			got, total = append(got, d.payload...), total+d.frames
 			return ends[len(got)] == total
 		})
 		if err != errDamaged || !bytes.Equal(got, want) {
 			t.Fatalf("seed %d: %d frames, %d bytes of %d, and then %v", seed, total, len(got), len(want), err)
 		}
+	}
+}
+
+func TestJoinedFramesHaveTheHighestOfTheirVersions(t *testing.T) {
+	payload := bytes.Repeat([]byte{0xff}, 2*headerBytes)
+	if d, _, err := joinFrames(slices.Concat(framedAt(1, payload), framedAt(3, payload), framedAt(2, payload))); err != nil || d.needs != 3 {
+		t.Errorf("the version is %d: %v", d.needs, err)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
@@ -62,6 +63,8 @@ type Config struct {
 	Beacon Beacon
 	// Token is the one that the node's last run was given, or nil if the node keeps none.
 	Token *Token
+	// Gate is nil for a node that knows only the first version. Its driver keeps it up to date.
+	Gate *compat.Gate
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
 	MemoryLimit int64
 	// BacklogBytes, unless zero, takes the place of maxBacklogBytes for a small disk.
@@ -149,6 +152,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	if cfg.Token == nil {
 		cfg.Token = new(Token)
 	}
+	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
 	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
 	c.pulse = newPulse(c, state.Cluster.Lease)

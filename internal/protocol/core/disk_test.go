@@ -82,7 +82,7 @@ func TestADiskOfAnEarlierLayoutIsConverted(t *testing.T) {
 			}
 		}
 		disk := logDisk{}
-		source, err := old.Converted(disk)
+		source, err := old.Converted(disk, func(*meta.State) error { return nil })
 		for at := snapshot.Cursor(0); err == nil && !at.Laps(0); {
 			at = source(at, 1)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
 )
@@ -77,13 +78,16 @@ func (old *OldImage) loadPeer(k, r *codec.Reader) {
 }
 
 // Converted checks what has been loaded, and returns a function like Core.Snapshot, one round of which saves
-// it all in today's layout.
-func (old *OldImage) Converted(disk Disk) (func(from snapshot.Cursor, bytes int) snapshot.Cursor, error) {
+// it all in today's layout. It fails if permit does.
+func (old *OldImage) Converted(disk Disk, permit func(*meta.State) error) (func(from snapshot.Cursor, bytes int) snapshot.Cursor, error) {
 	im := &old.image
 	if im.Empty() {
 		return func(from snapshot.Cursor, _ int) snapshot.Cursor { return from.NextRound() }, nil
 	}
 	state, err := im.finish()
+	if err == nil {
+		err = permit(state)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -69,6 +69,9 @@ func (r *reporter) tickReports() {
 		report.RoomChanged = self != nil && self.Overfull != report.Overfull
 		report.Aside = env.Health.Aside
 		report.AsideChanged = self != nil && self.Aside != report.Aside
+		if own := c.cfg.Gate.Standing(); self != nil && self.Versions != own {
+			report.Versions = own
+		}
 		if !c.Confirmed() {
 			boot = c.cfg.Boot
 		}
@@ -125,9 +128,17 @@ func (r *reporter) onConfirm(from quorum.NodeID, boot quorum.Boot, revision meta
 }
 
 func (r *reporter) checkConfirmed() {
-	if r.mustReach != 0 && r.core.Meta().Revision >= r.mustReach {
+	if r.mustReach != 0 && r.core.Meta().Revision >= r.mustReach && r.releaseIsAccepted() {
 		r.confirmed.Store(true)
 	}
+}
+
+// releaseIsAccepted makes the root the judge between a node that goes back to an old release and an operator who
+// finalizes the new one. Either it hears of the node first, and refuses the operator, or the node is never ready.
+func (r *reporter) releaseIsAccepted() bool {
+	state, release := r.core.Meta(), r.core.cfg.Gate.Standing().Range
+	self := state.Node(r.core.cfg.Self)
+	return state.Cluster.Required <= release.Newest && (self == nil || self.Versions.Range == release)
 }
 
 // relayReport deals with a report that reached this node although it does not lead the root.

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/brightgate/tutti/internal/base/codec/codectest"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -39,6 +40,7 @@ func drawRecord(t *rapid.T, at Revision) Record {
 	return &Cluster{
 		Revision: at, ID: 7, Secret: Secret{1, 31: byte(n)}, Ensembles: 10 * n, Peers: n, Lease: time.Second,
 		Generation: uint32(id), HealAfter: time.Duration(n - 1), ResumeAfter: time.Duration(n), MaxMoves: n + id, Restoring: uint64(n * id),
+		Version: compat.Version(id), Required: compat.Version(id + n%2),
 	}
 }
 
@@ -171,7 +173,7 @@ func TestSuccessionScattersHeirs(t *testing.T) {
 func TestCodecs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		codectest.RoundTrip(t, drawDeltas(t, drawHistory(t))[0], Delta.Append, ReadDelta)
-		report := Report{Silent: drawNodes(t, 0), Lost: drawNodes(t, 0)}
+		report := Report{Silent: drawNodes(t, 0), Lost: drawNodes(t, 0), Versions: rapid.Make[compat.Standing]().Draw(t, "versions")}
 		for _, lead := range rapid.SliceOfN(rapid.Make[Lead](), 0, 5).Draw(t, "leads") {
 			lead.Ensemble = lead.Ensemble&0xff - 1
 			report.Leads = append(report.Leads, lead)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -70,6 +71,17 @@ type Cluster struct {
 	ResumeTurningOff bool
 	// MaxMoves is how many ensembles may be changing their views at once; zero picks a default.
 	MaxMoves int
+	// Nodes use the formats of Version, and no release may run that does not know Required. They differ, with
+	// Required ahead, only while an upgrade is being finalized.
+	Version, Required compat.Version
+}
+
+// Apply brings a node's gate up to the cluster's versions.
+func (c *Cluster) Apply(g *compat.Gate) error {
+	if err := g.Stamp(c.Required); err != nil {
+		return err
+	}
+	return g.Use(c.Version)
 }
 
 // NodeState is where a node is in its life.
@@ -114,6 +126,8 @@ type Node struct {
 	Awaited bool
 	// Aside is set while the node says that it is set aside as slow.
 	Aside bool
+	// Versions is as the node has last reported.
+	Versions compat.Standing
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -138,6 +152,8 @@ const (
 	usersTag    = 'u'
 	// closedTag takes the place of ensembleTag in the body of a closed ensemble's record, but not in its key.
 	closedTag = 'E'
+	// upgradedTag likewise takes the place of clusterTag, and is followed by the versions, unless both are the first.
+	upgradedTag = 'C'
 )
 
 // Key implements Record.
@@ -173,9 +189,11 @@ func ReadRecord(r *codec.Reader) Record {
 		rec = new(Users)
 	case ensembleTag, closedTag:
 		rec = &Ensemble{Closed: tag == closedTag}
+	case upgradedTag:
+		rec = &Cluster{Version: compat.Version(r.Byte()), Required: compat.Version(r.Byte())}
 	default:
 		r.Require(tag == clusterTag)
-		rec = new(Cluster)
+		rec = &Cluster{Version: compat.First, Required: compat.First}
 	}
 	rec.readBody(r)
 	*rec.revision() = Revision(r.Uint())
@@ -183,8 +201,12 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
-	b = codec.AppendFixed(append(b, clusterTag), c.ID)
-	b = codec.AppendBytes(b, c.Secret[:])
+	if c.Version == compat.First && c.Required == compat.First {
+		b = append(b, clusterTag)
+	} else {
+		b = append(b, upgradedTag, byte(c.Version), byte(c.Required))
+	}
+	b = codec.AppendBytes(codec.AppendFixed(b, c.ID), c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
 	b = codec.AppendUint(codec.AppendInt(b, c.HealAfter), c.MaxMoves)
@@ -219,6 +241,8 @@ const (
 	shunnedBit
 	awaitedBit
 	asideBit
+	// versionsBit says that the node's versions follow.
+	versionsBit
 )
 
 func (n *Node) appendBody(b []byte) []byte {
@@ -243,7 +267,10 @@ func (n *Node) appendBody(b []byte) []byte {
 	if n.Aside {
 		conditions |= asideBit
 	}
-	return codec.AppendUint(codec.AppendUint(b, n.State), conditions)
+	if b = codec.AppendUint(b, n.State); n.Versions == compat.FirstStanding {
+		return codec.AppendUint(b, conditions)
+	}
+	return n.Versions.Append(codec.AppendUint(b, conditions|versionsBit))
 }
 
 func (n *Node) readBody(r *codec.Reader) {
@@ -251,12 +278,15 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State = NodeState(r.UintUpTo(int(Removed)))
-	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit | asideBit)
+	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit | asideBit | versionsBit)
 	n.Down = conditions&downBit != 0
 	n.Overfull = conditions&overfullBit != 0
 	n.Shunned = conditions&shunnedBit != 0
 	n.Awaited = conditions&awaitedBit != 0
 	n.Aside = conditions&asideBit != 0
+	if n.Versions = compat.FirstStanding; conditions&versionsBit != 0 {
+		n.Versions = compat.ReadStanding(r)
+	}
 	r.Require(n.ID != 0)
 }
 

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -21,6 +22,8 @@ type Report struct {
 	RoomChanged, Overfull bool
 	// AsideChanged says the same of Aside.
 	AsideChanged, Aside bool
+	// Versions is zero unless the node's own record is wrong about them.
+	Versions compat.Standing
 }
 
 // Lead is a leader's report on one ensemble.
@@ -38,13 +41,13 @@ type Lead struct {
 
 // Empty reports whether there is nothing to record.
 func (r Report) Empty() bool {
-	return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged
+	return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged && r.Versions == compat.Standing{}
 }
 
 // Append encodes r.
 func (r Report) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(b, r.RoomChanged), r.Overfull)
-	b = codec.AppendBool(codec.AppendBool(b, r.AsideChanged), r.Aside)
+	b = r.Versions.Append(codec.AppendBool(codec.AppendBool(b, r.AsideChanged), r.Aside))
 	b = codec.AppendUint(r.Lost.Append(r.Silent.Append(b)), len(r.Leads))
 	for _, l := range r.Leads {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
@@ -57,7 +60,7 @@ func (r Report) Append(b []byte) []byte {
 func ReadReport(r *codec.Reader) Report {
 	const smallestLead = 20
 	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), AsideChanged: r.Bool(), Aside: r.Bool(),
-		Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
+		Versions: compat.ReadStanding(r), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
 		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint()), quorum.NodeID(r.Fixed())})
 	}

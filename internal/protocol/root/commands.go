@@ -68,6 +68,10 @@ func Join(joiner meta.Node) Command {
 		case len(s.Nodes()) >= meta.MaxNodes:
 			return nil, fmt.Errorf("the cluster has had %d nodes, which is the most it can record", meta.MaxNodes)
 		}
+		if err := n.Versions.Check(s.Cluster.Required); err != nil {
+			return nil, err
+		}
+		n.Versions.Stamp = s.Cluster.Required // A newcomer stamps its directory before it saves anything.
 		return append(takeName(s, n), n), nil
 	}
 }
@@ -111,6 +115,7 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.Shunned = known.Shunned
 	n.Awaited = known.Awaited
 	n.Aside = known.Aside
+	n.Versions = known.Versions
 	if *n == *known {
 		return nil, nil
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // Genesis returns the records that init hands to every founding node: the settings, the
-// nodes, and the root's first view. The order of the nodes does not matter.
+// nodes, and the root's first view. The order of the nodes does not matter. c.Required is the least version that will do.
 func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 	switch {
 	case c.ID == 0:
@@ -31,7 +31,11 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 	if err := checkResumeAfter(c.ResumeAfter, min(c.Peers, len(nodes))); err != nil {
 		return meta.Delta{}, err
 	}
-	c.Revision = 0
+	version, err := foundingVersion(nodes, c.Required)
+	if err != nil {
+		return meta.Delta{}, err
+	}
+	c.Revision, c.Version, c.Required = 0, version, version
 	records := []meta.Record{&c}
 	names, ids := map[string]bool{}, map[quorum.NodeID]bool{}
 	for _, n := range nodes {
@@ -43,7 +47,7 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 		}
 		names[n.Name], ids[n.ID] = true, true
 		n = withState(n, meta.Active)
-		n.Revision, n.Down = 0, false
+		n.Revision, n.Down, n.Versions.Stamp = 0, false, version
 		records = append(records, n)
 	}
 	s, _ := new(meta.State).Merge(meta.Delta{Records: records})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -49,8 +50,10 @@ type Root struct {
 	// overfull has the nodes that have reported a change of their room.
 	overfull map[quorum.NodeID]bool
 	// aside is the same for being set aside.
-	aside  map[quorum.NodeID]bool
-	health health
+	aside map[quorum.NodeID]bool
+	// versions is the same for releases and stamps.
+	versions map[quorum.NodeID]compat.Standing
+	health   health
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
 	// interrupted is a rebalance whose moves were called off for nodes that had a fault.
@@ -63,7 +66,7 @@ type Root struct {
 // New starts a term. Its first decision resumes whatever the metadata shows to be unfinished.
 func New(now mono.Time) *Root {
 	return &Root{
-		now: now, due: now, mustPlan: true,
+		now: now, due: now, mustPlan: true, versions: map[quorum.NodeID]compat.Standing{},
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
 			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
@@ -91,6 +94,9 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 	}
 	if rep.AsideChanged {
 		r.aside[from] = rep.Aside
+	}
+	if rep.Versions != (compat.Standing{}) {
+		r.versions[from], r.due = rep.Versions, min(r.due, now)
 	}
 	suspected := false
 	for _, id := range rep.Silent {
@@ -143,6 +149,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.recordLost(d)
 	r.recordRoom(d)
 	r.recordAside(d)
+	r.recordVersions(d)
 	r.runCommands(d)
 	r.checkHealth(d, hears)
 	learned := r.recordLeads(d)
@@ -159,6 +166,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	if r.mustMove {
 		r.move(d, s, learned, hears)
 	}
+	finishUpgrade(d)
 	records := d.changes()
 	if r.committing = len(records) > 0; !r.committing {
 		r.answer(nil)

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// Stage is how far an upgrade of the cluster's version has got.
+type Stage string
+
+// The stages, in order. Nodes can go back to their earlier release during the first two.
+const (
+	// Rolling means that only some nodes know the target.
+	Rolling Stage = "rolling"
+	// Rolled means that all do.
+	Rolled Stage = "rolled"
+	// Finalizing means that the root requires it, and waits for the nodes' stamps.
+	Finalizing Stage = "finalizing"
+	// Finalized means that the cluster has the newest version that any node knows.
+	Finalized Stage = "finalized"
+)
+
+// Upgrade says where a cluster is between two releases.
+type Upgrade struct {
+	Stage   Stage          `json:"stage"`
+	Version compat.Version `json:"cluster_version"`
+	Target  compat.Version `json:"target_version"`
+	// WaitingFor names the nodes that do not know the target or, while it is being finalized, lack its stamp.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Releases lists those of the nodes that are up. Two may well know the same versions.
+	Releases []string `json:"releases"`
+}
+
+// Unfinished reports whether an operator has something left to do.
+func (u Upgrade) Unfinished() bool { return u.Version < u.Target || len(u.Releases) > 1 }
+
+func upgradeOf(state *meta.State, nodes map[quorum.NodeID]*NodeStatus) Upgrade {
+	c, members := state.Cluster, root.Upgradable(state)
+	u, required := Upgrade{Stage: Finalized, Version: c.Version, Target: c.Required}, c.Required
+	for _, m := range members {
+		n := nodes[m.ID]
+		// The answering node may be the last to hear, and must not offer a way back that another's stamp has closed.
+		u.Target, required = max(u.Target, n.ClusterVersions.Newest), max(required, n.ClusterVersions.Stamp)
+		if n.Up && !slices.Contains(u.Releases, n.Version) {
+			u.Releases = append(u.Releases, n.Version)
+		}
+	}
+	if required > u.Version {
+		u.Stage, u.Target = Finalizing, required
+	} else if u.Target > u.Version {
+		u.Stage = Rolled
+	}
+	for _, m := range members {
+		if has := nodes[m.ID].ClusterVersions; has.Newest < u.Target || u.Stage == Finalizing && has.Stamp < u.Target {
+			u.WaitingFor = append(u.WaitingFor, m.Name)
+		}
+	}
+	if u.Stage == Rolled && len(u.WaitingFor) > 0 {
+		u.Stage = Rolling
+	}
+	slices.Sort(u.Releases)
+	slices.Sort(u.WaitingFor)
+	return u
+}
+
+// allAnswer comes before the root is asked to finalize a version. The root takes a while to count a node as down, and
+// never does if that has no peers.
+func allAnswer(ctx context.Context, s *Server, v compat.Version) error {
+	// Otherwise a copy of a command that has taken effect could be told that nothing has changed.
+	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+	if err != nil || v <= state.Cluster.Required {
+		return err
+	}
+	members := root.Upgradable(state)
+	reports := s.gather(ctx, members)
+	for _, n := range members {
+		if reports[n.ID] == nil {
+			return asRefusal(root.SilentInUpgrade(n.Name))
+		}
+		if reports[n.ID].Versions.Range != n.Versions.Range {
+			return fmt.Errorf("the root has not yet heard which release node %s runs", n.Name)
+		}
+	}
+	return nil
+}

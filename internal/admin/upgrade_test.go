@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestStatusSaysHowFarAnUpgradeHasGot(t *testing.T) {
+	for _, c := range []struct {
+		change     func(scene)
+		stage      Stage
+		waitingFor []string
+	}{
+		{func(scene) {}, Rolled, nil},
+		{func(s scene) { s.reports[4].Versions.Newest = 1 }, Rolling, []string{"n4"}},
+		{func(s scene) { s.silence(5) }, Rolling, []string{"n5"}},
+		// The metadata does not show it yet.
+		{func(s scene) { s.reports[3].Versions.Stamp = 2 }, Finalizing, []string{"n1", "n2", "n4", "n5"}},
+	} {
+		u := assessAfter(func(s scene) {
+			for _, r := range s.reports {
+				r.Versions.Newest = 2
+			}
+			c.change(s)
+		}).Upgrade
+		if u.Stage != c.stage || !slices.Equal(u.WaitingFor, c.waitingFor) || u.Version != 1 || u.Target != 2 || !u.Unfinished() {
+			t.Errorf("want %s, waiting for %v; got %+v", c.stage, c.waitingFor, u)
+		}
+	}
+	if u := assessAfter(func(scene) {}).Upgrade; u.Unfinished() {
+		t.Errorf("with one release: %+v", u)
+	}
+	if u := assessAfter(func(s scene) { s.reports[1].Version = "patched" }).Upgrade; u.Stage != Finalized || !u.Unfinished() {
+		t.Errorf("with two releases of one version: %+v", u)
+	}
+}

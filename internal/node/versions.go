@@ -1,0 +1,25 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
+)
+
+// gatekeeper is a Node as it keeps its compat.Gate up to date.
+type gatekeeper struct{ *Node }
+
+func (n gatekeeper) followCluster() { n.heed(n.Meta().Cluster.Apply(n.Gate)) }
+
+// mayRead reports whether frames of a version may be read.
+func (n gatekeeper) mayRead(needs compat.Version) bool { return n.heed(n.Gate.Use(needs)) }
+
+// heed reports whether the Gate has agreed. A disk that refuses a stamp may only be full, so the node goes on trying.
+func (n gatekeeper) heed(err error) bool {
+	if errors.Is(err, compat.ErrRelease) {
+		n.fail(err)
+	} else if err != nil {
+		n.cfg.Log.Warn("cannot stamp the data directory with the cluster's new version; check the disk, and that it has room", "err", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// Both simulated releases run today's code. In place of new formats, the checkers follow where those could have got to:
+// a node makes them whenever its gate allows, and passes them on in all that it sends or saves once it has read any.
+
+const nextVersion = compat.First + 1
+
+var (
+	oldRelease  = compat.FirstStanding.Range
+	nextRelease = compat.Range{Oldest: compat.First, Newest: nextVersion}
+)
+
+// RunUpgrades is Run with an operator who restarts nodes on either release, and keeps trying to finalize.
+func RunUpgrades(seed uint64, trace io.Writer) Result {
+	w := newSeededWorld(seed, trace)
+	return w.try(func() {
+		w.found()
+		w.after(w.calmFirst+1, func() {
+			w.every(w.storm/time.Duration(2*w.founders), w.changeRelease)
+			w.every(w.lease/4, func() { w.command(root.Finalize(nextVersion), func(error) {}) })
+		})
+		w.suffer()
+		w.release = nextRelease
+		for _, n := range w.nodesWhere((*node).hasOldRelease) {
+			n.restartOn(nextRelease)
+		}
+		w.persist(func() bool { return w.latest.Cluster.Version == nextVersion }, func() { w.command(root.Finalize(nextVersion), func(error) {}) })
+		w.recoverAndAudit()
+		if w.disaster {
+			w.market = nil
+			w.loseMajority()
+			w.recoverAndAudit()
+		}
+	})
+}
+
+func (n *node) hasOldRelease() bool { return n.release == oldRelease }
+
+func (w *world) changeRelease() {
+	if n := w.anyNode((*node).hasOldRelease); n != nil && w.chance(0.9) {
+		n.restartOn(nextRelease)
+		return
+	}
+	n := pick(w.rand, w.nodes...)
+	if n.up() && w.chance(0.5) {
+		n.restartFromBackup()
+	}
+	n.restartOn(oldRelease)
+}
+
+func (n *node) restartOn(release compat.Range) {
+	n.w.say(n, "gets a release that knows %v", release)
+	n.crash()
+	n.release = release
+	n.boot()
+}
+
+// refuseToRun is a process that ends because its release is too old. Its operator then installs the next.
+func (n *node) refuseToRun(when string) {
+	n.w.note(n, "old release refuses "+when)
+	n.crash()
+	n.release = nextRelease
+	n.w.after(n.w.while(), n.boot)
+}
+
+// openGate is the start of a process, and returns nil if that is refused.
+func (n *node) openGate() *compat.Gate {
+	if n.release.Check(n.disk.stamp) != nil {
+		n.refuseToRun("its disk")
+		return nil
+	}
+	return compat.NewGate(n.release, n.disk.stamp, func(stamp compat.Version) error {
+		n.disk.stamp, n.highestStamp = stamp, stamp
+		return nil
+	})
+}
+
+// formats returns the newest version whose formats may be in what the node sends or saves.
+func (n *node) formats() compat.Version { return max(n.hasRead, n.gate.InUse()) }
+
+func (n *node) mayRead(p *packet) bool {
+	stamp := n.disk.stamp
+	if n.gate.Use(p.version) != nil {
+		n.refuseToRun("a frame")
+		return false
+	}
+	if n.disk.stamp != stamp {
+		n.w.note(n, "frame brings a stamp")
+	}
+	n.hasRead = max(n.hasRead, p.formats)
+	n.w.require(n.hasRead <= n.disk.stamp, "%v reads formats of version %d from %v, and its disk admits version %d", n, n.hasRead, p.from, n.disk.stamp)
+	return true
+}
+
+// followVersions does, with the same delay, what a real node does when its metadata has changed.
+func (n *node) followVersions() {
+	if c := n.meta.Cluster; c.Required > n.disk.stamp || c.Version > n.gate.InUse() {
+		n.later(n.w.upTo(time.Second), func() {
+			if c.Apply(n.gate) != nil {
+				n.refuseToRun("the metadata")
+			}
+		})
+	}
+}
+
+// checkVersions checks a record that the root has just decided.
+func (w *world) checkVersions(state *meta.State) {
+	before, c := w.latest.Cluster, state.Cluster
+	if before == nil || c.Revision < before.Revision {
+		return
+	}
+	w.require(c.Version >= before.Version && c.Required >= before.Required, "the cluster's version goes back: %+v after %+v", c, before)
+	if c.Version > before.Version {
+		w.note(nil, "upgrade finalized")
+		for _, rec := range root.Upgradable(state) {
+			n := w.node(rec.ID)
+			w.require(n.highestStamp == 0 || n.highestStamp >= c.Version, "the upgrade is finalized before %v has its stamp", n)
+		}
+	}
+}

@@ -51,6 +51,23 @@ func Main(m *testing.M) {
 // Binary builds cmd/tutti with the tag lab, once for the test process, with the race detector if the test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
+	return built(t, thisRelease)
+}
+
+// NextBinary is Binary for the release in lab/nextrelease.
+func NextBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, nextRelease)
+}
+
+// With the profile, Go would compile every package a second time. CI tests such a binary too.
+var (
+	thisRelease = builder("tutti", binaryVariable, "build -buildvcs=false -pgo=off", "./cmd/tutti")
+	nextRelease = builder("tutti-next", binaryVariable+"_NEXT", "run ./lab/nextrelease/build")
+)
+
+func built(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	if binDir == "" {
 		t.Fatal("call devtest.Main from TestMain")
 	}
@@ -60,24 +77,26 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-var build = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv(binaryVariable); path != "" {
+func builder(name, variable, goCommand string, packages ...string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		if path := os.Getenv(variable); path != "" {
+			return path, nil
+		}
+		gomod, err := exec.Command("go", "env", "GOMOD").Output()
+		if err != nil {
+			return "", fmt.Errorf("go env: %w", err)
+		}
+		path := filepath.Join(binDir, name)
+		flags := []string{"-tags=lab", fmt.Sprint("-race=", raceEnabled()), "-o", path}
+		cmd := exec.Command("go", slices.Concat(strings.Fields(goCommand), flags, packages)...)
+		cmd.Dir = filepath.Dir(strings.TrimSpace(string(gomod)))
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return "", fmt.Errorf("go %s: %w\n%s", goCommand, err, out)
+		}
+		touchSources(cmd.Dir)
 		return path, nil
-	}
-	gomod, err := exec.Command("go", "env", "GOMOD").Output()
-	if err != nil {
-		return "", fmt.Errorf("go env: %w", err)
-	}
-	path := filepath.Join(binDir, "tutti")
-	// With the profile, Go would compile every package a second time. CI tests such a binary too.
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-tags=lab", fmt.Sprint("-race=", raceEnabled()), "-o", path, "./cmd/tutti")
-	cmd.Dir = filepath.Dir(strings.TrimSpace(string(gomod)))
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, out)
-	}
-	touchSources(cmd.Dir)
-	return path, nil
-})
+	})
+}
 
 // touchSources lists the binary's source directories, which makes them inputs of the test:
 // otherwise go test would reuse a cached pass after they changed.

@@ -5,7 +5,16 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+
+	"github.com/brightgate/tutti/lab/nextrelease"
+	"github.com/brightgate/tutti/lab/overlay"
 )
+
+func TestTheNextReleaseStillApplies(t *testing.T) {
+	if _, err := overlay.Apply(root, nextrelease.Changes); err != nil {
+		t.Errorf("lab/nextrelease: %v", err)
+	}
+}
 
 func TestTheBinaryNamesTheChangelogsNewestRelease(t *testing.T) {
 	first := func(file, pattern string) string {

@@ -33,7 +33,9 @@ type stored struct {
 
 func TestDataDirectoriesOfEveryReleaseOpenWhole(t *testing.T) {
 	eachSample(t, func(t *testing.T, sample fs.FS, want []stored) {
-		c := devtest.Start(t, devcluster.Config{Dir: unpack(t, sample, clusterDir)})
+		dir := unpack(t, sample, clusterDir)
+		upgradeOneNodeAlone(t, dir)
+		c := devtest.Start(t, devcluster.Config{Dir: dir})
 		if !c.Resumed() {
 			t.Fatal("the sample was not taken for a cluster")
 		}

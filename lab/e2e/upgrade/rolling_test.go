@@ -1,0 +1,282 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/demo/onsale"
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/store"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+var today, tomorrow = compat.Release.Newest, compat.Release.Newest + 1
+
+type build func(testing.TB) (binary string)
+
+var old, next build = devtest.Binary, devtest.NextBinary
+
+// mixed is a cluster each of whose nodes has one of the two releases installed. Commands are the old one's.
+type mixed struct {
+	*devcluster.Cluster
+	t         *testing.T
+	installed map[int]string
+}
+
+func launch(t *testing.T, cfg devcluster.Config, releases ...build) mixed {
+	m := mixed{t: t, installed: map[int]string{}}
+	for i, r := range releases {
+		m.installed[i] = r(t)
+	}
+	cfg.Nodes, cfg.Ensembles = len(releases), 8
+	cfg.Attach = func(n *devcluster.Node, cmd *exec.Cmd) error {
+		cmd.Path = m.installed[n.Index]
+		return nil
+	}
+	m.Cluster = devtest.Launch(t, cfg)
+	return m
+}
+
+func start(t *testing.T, cfg devcluster.Config, releases ...build) mixed {
+	next(t) // No compiler must run beside the cluster.
+	m := launch(t, cfg, releases...)
+	devtest.Must(t, m.Init(m.ctx()))
+	devtest.Must(t, m.WaitHealthy(m.ctx()))
+	return m
+}
+
+func (m mixed) ctx() context.Context { return devtest.Context(m.t) }
+
+func (m mixed) run(args ...string) string {
+	m.t.Helper()
+	out, err := m.Admin(m.ctx(), args...)
+	devtest.Must(m.t, err)
+	return out
+}
+
+func (m mixed) runNext(args ...string) {
+	m.t.Helper()
+	if out, err := exec.CommandContext(m.ctx(), next(m.t), append(args, "--addr", strings.Join(m.Addrs(), ","))...).CombinedOutput(); err != nil {
+		m.t.Fatalf("%v: %v\n%s", args, err, out)
+	}
+}
+
+func wantText(t *testing.T, got any, phrases ...string) {
+	t.Helper()
+	for _, phrase := range phrases {
+		if !strings.Contains(fmt.Sprint(got), phrase) {
+			t.Fatalf("want %q in: %v", phrase, got)
+		}
+	}
+}
+
+func (m mixed) refuses(command, phrase string) {
+	m.t.Helper()
+	_, err := m.Admin(m.ctx(), strings.Fields(command)...)
+	wantText(m.t, err, phrase)
+}
+
+// roll follows docs/operations.md.
+func (m mixed) roll(to build, nodes ...*devcluster.Node) {
+	m.t.Helper()
+	for _, n := range nodes {
+		if n.Running() {
+			m.run("ok-to-stop", n.Name, "--wait", "2m")
+		}
+		m.installed[n.Index] = to(m.t)
+		devtest.Must(m.t, n.Restart(m.ctx()))
+		devtest.Must(m.t, m.WaitHealthy(m.ctx()))
+	}
+}
+
+// reaches waits, since the node that answers may be the last to hear.
+func (m mixed) reaches(stage admin.Stage, version compat.Version) {
+	m.t.Helper()
+	devtest.Must(m.t, devcluster.Until(m.ctx(), 50*time.Millisecond, func() error {
+		var u admin.Upgrade
+		if err := json.Unmarshal([]byte(m.run("upgrade", "status", "--json")), &u); err != nil || u.Stage != stage || u.Version != version {
+			return fmt.Errorf("the upgrade is %+v, and not %s at version %d (%v)", u, stage, version, err)
+		}
+		return nil
+	}))
+}
+
+// oldReleaseGivesUp starts a node that is not running. It must end by itself, for good, and say why.
+func (m mixed) oldReleaseGivesUp(n *devcluster.Node) {
+	m.t.Helper()
+	m.installed[n.Index] = old(m.t)
+	_ = n.Start(m.ctx()) // It may or may not get as far as listening.
+	wantText(m.t, n.Wait(m.ctx()), "exit status 78")
+	wantText(m.t, n.LogTail(1), "no way back")
+}
+
+func (m mixed) understoodEveryMessage() {
+	for _, n := range m.Nodes() {
+		if log, err := os.ReadFile(n.Log); err != nil || strings.Contains(string(log), "ignored a message") {
+			m.t.Errorf("%s has read a message that it did not understand (%v)", n, err)
+		}
+	}
+}
+
+// sell runs a checked sale, and counts through a gateway of the old release, until stop is called. No request may fail.
+func (m mixed) sell() (stop func()) {
+	gateway, err := m.AddGateway(m.ctx())
+	devtest.Must(m.t, err)
+	over, end := context.WithCancel(context.Background())
+	selling, begin := context.WithCancel(context.Background())
+	sale := onsale.Defaults()
+	sale.Connect = onsale.Tutti(client.Options{Addrs: m.Addrs(), Timeout: time.Minute, StartWithin: 2 * time.Second})
+	sale.Seats, sale.Reads, sale.Writes, sale.Stop = 30_000, 500, 500, over.Done()
+	sale.Progress = func(time.Duration, onsale.Summary) { begin() }
+	var load sync.WaitGroup
+	load.Go(func() {
+		defer begin()
+		report, err := onsale.Run(m.t.Context(), sale)
+		if err != nil {
+			m.t.Error(err)
+		} else if m.t.Logf("%+v", report.Summary); report.Err() != nil || len(report.Failures) > 0 {
+			m.t.Errorf("the sale ended with %v, and these requests failed: %v", report.Err(), report.Failures)
+		}
+	})
+	load.Go(func() {
+		stock := redis.NewClient(&redis.Options{Addr: gateway.Addr, MaxRetries: -1, ReadTimeout: time.Minute})
+		defer stock.Close()
+		const counters = 16
+		for i := int64(0); over.Err() == nil; i++ {
+			if got, err := stock.Incr(m.t.Context(), fmt.Sprint("counter", i%counters)).Result(); err != nil || got != i/counters+1 {
+				m.t.Errorf("request %d through the gateway got %d: %v", i, got, err)
+				return
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	<-selling.Done()
+	return func() {
+		end()
+		load.Wait()
+	}
+}
+
+func TestARollingUpgradeFailsNoRequest(t *testing.T) {
+	// The long lease keeps a busy machine from looking like a frozen one.
+	m := start(t, devcluster.Config{Lease: 2 * time.Second}, old, old, old)
+	nodes, stop := m.Nodes(), m.sell()
+	defer stop()
+	m.roll(next, nodes...)
+	m.reaches(admin.Rolled, today)
+	m.roll(old, nodes...)
+	m.reaches(admin.Finalized, today)
+	m.roll(next, nodes...)
+	m.run("upgrade", "finalize")
+	m.reaches(admin.Finalized, tomorrow)
+	m.roll(next, nodes[0]) // It reads both formats back from its disk.
+	stop()
+	m.understoodEveryMessage()
+}
+
+// readsStore returns what today's code makes of a node's store, stamp or no stamp.
+func readsStore(t *testing.T, n *devcluster.Node) error {
+	copied, err := n.Snapshot()
+	devtest.Must(t, err)
+	defer copied.Remove()
+	s, err := store.Open(filepath.Join(string(copied), "store"), store.Options{})
+	devtest.Must(t, err)
+	defer s.Close()
+	return s.Replay(new(core.Image).Load)
+}
+
+func TestFinalizeWaitsForEveryNodeAndThenShutsTheOldReleaseOut(t *testing.T) {
+	t.Parallel()
+	m := start(t, devcluster.Config{}, next, next, old)
+	n := m.Node("n2")
+	m.reaches(admin.Rolling, today)
+	wantText(t, m.run("status", "--wait", "2m"), "upgrade    unfinished")
+	m.refuses("upgrade finalize", "the release of node n2")
+
+	m.roll(next, n)
+	devtest.Must(t, n.Terminate(m.ctx()))
+	m.refuses("upgrade finalize", "does not answer")
+	devtest.Must(t, readsStore(t, n))
+	unstamped, err := n.Snapshot()
+	devtest.Must(t, err)
+	m.roll(next, n)
+	m.run("upgrade", "finalize")
+	m.run("upgrade", "finalize")
+
+	writer := connect(t, m.Cluster)
+	devtest.Must(t, devcluster.Until(m.ctx(), 100*time.Millisecond, func() error {
+		if err := writer.Set(t.Context(), "seat", "sold", 0).Err(); err != nil || !errors.Is(readsStore(t, n), core.ErrDamaged) {
+			return fmt.Errorf("no write has been stored in the new format (%v)", err)
+		}
+		return nil
+	}))
+	n.Kill()
+	leavesAlone(t, n.Data, func() { m.oldReleaseGivesUp(n) })
+
+	// As far as this disk knows, the node was away all the while.
+	devtest.Must(t, n.Restore(unstamped))
+	m.oldReleaseGivesUp(n)
+	devtest.Must(t, readsStore(t, n))
+	m.roll(next, n)
+	n.Kill()
+	stamped, err := n.Snapshot()
+	devtest.Must(t, err)
+	m.oldReleaseGivesUp(n)
+
+	// A replacement that is refused must not have cost the node its identity.
+	devtest.Must(t, n.Wipe())
+	m.oldReleaseGivesUp(n)
+	devtest.Must(t, n.Restore(stamped))
+	m.roll(next, n)
+	m.understoodEveryMessage()
+}
+
+func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
+	t.Parallel()
+	m := start(t, devcluster.Config{}, old, next, next)
+	for i, r := range []build{next, old} {
+		n := m.Nodes()[i]
+		n.Kill()
+		devtest.Must(t, n.Wipe())
+		m.roll(r, n)
+	}
+	writer := connect(t, m.Cluster)
+	devtest.Must(t, devcluster.Until(m.ctx(), 50*time.Millisecond, func() error { return writer.Set(t.Context(), "seat", "sold", 0).Err() }))
+	want := []stored{read(t, writer, "seat")}
+	before, after := t.TempDir(), t.TempDir()
+	m.run("backup", t.TempDir())
+	m.runNext("backup", before)
+	m.roll(next, m.Node("n1"))
+	m.run("upgrade", "finalize")
+	m.refuses("backup "+t.TempDir(), "wrong release")
+	m.runNext("backup", after)
+	m.Kill()
+
+	compare(t, start(t, devcluster.Config{Backup: before}, old).Cluster, want, false)
+
+	m = launch(t, devcluster.Config{}, old)
+	m.refuses("restore "+after, "use a newer one")
+	out, _ := exec.CommandContext(m.ctx(), next(t), "restore", after, "--peers", "1", "--addr", m.Addrs()[0]).CombinedOutput()
+	wantText(t, string(out), "the backup needs cluster version")
+	m.installed[0] = next(t)
+	devtest.Must(t, m.Node("n0").Restart(m.ctx()))
+	m.runNext("restore", after, "--peers", "1")
+	m.run("open")
+	m.reaches(admin.Finalized, tomorrow)
+	compare(t, m.Cluster, want, false)
+}

@@ -69,6 +69,7 @@ func (a *Arrival) reason() string {
 
 var (
 	errArriving = errors.New("the node is catching up, or its peers cannot dial it yet; see its log or `tutti status`")
+	errQuiet    = errors.New("it can neither vote nor lead until a lease after its start")
 	errNotHeard = errors.New("it has yet to hear its neighbours")
 )
 
@@ -129,6 +130,9 @@ func (s *Server) Arrive(ctx context.Context) {
 		if err == nil {
 			s.cfg.Arrival.over.Store(true)
 			err = r.doubts(r.inDoubt(n.Self(), status.Peers))
+		}
+		if err == nil && n.Quiet() {
+			err = errQuiet
 		}
 		if err == nil {
 			s.cfg.Log.Info("this node can be dialled, and has caught up", "after", time.Since(began).Round(time.Millisecond))

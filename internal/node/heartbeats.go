@@ -81,3 +81,6 @@ func (s *signs) Silence(from quorum.NodeID) (heartbeat, flash time.Duration) {
 	}
 	return s.beacon().Silence(from)
 }
+
+// Quiet reports whether the node has started so lately that it may promise nothing yet.
+func (n *Node) Quiet() bool { return n.clock.Now() < n.core.Leases().QuietUntil() }

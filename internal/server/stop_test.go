@@ -47,3 +47,18 @@ func TestShutdownOutlastsAWriteUnderALongLease(t *testing.T) {
 	conn.Close()
 	must(t, <-stopped)
 }
+
+// Until then it can neither vote nor lead, so the next node of a roll would stop with nobody to hand over to.
+func TestARestartedNodeIsNotHealthyBeforeALeaseHasPassed(t *testing.T) {
+	t.Parallel()
+	const lease = time.Second
+	c := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 1, Lease: lease})
+	ctx, n := devtest.Context(t), c.Node("n0")
+	must(t, n.Terminate(ctx))
+	stopped := time.Now()
+	must(t, n.Start(ctx))
+	must(t, c.WaitHealthy(ctx))
+	if took := time.Since(stopped); took < lease {
+		t.Errorf("the cluster was healthy after %v", took)
+	}
+}

@@ -22,6 +22,8 @@ type queueLimit struct {
 	slowFor          float64 // how long answers have been slow without a break; at 1 it is long enough
 	slow             bool
 	refused          instant // the last call that was over the limit
+	// idle is for how long, in all, no call has been pending since then.
+	idle time.Duration
 	// flooded is set if calls were being refused at the time of the last answer.
 	flooded bool
 	// behind is set if the last answer had queued for long enough that the rate is the most that the node can do.
@@ -62,7 +64,7 @@ func (cn *conn) refuses(call *Call, now instant, pending int) bool {
 	case call.write:
 		// Reads and writes use the same processors. If each had only its own limit, writes would take them all.
 		if over = over || at != 0 && now-at < tick && pending >= fewWrites; over {
-			l.refused = now
+			l.refused, l.idle = now, 0
 		}
 	case over:
 		refusedAt.Store(int64(now))
@@ -129,10 +131,10 @@ func (l *queueLimit) refusing(now instant) bool {
 	return l.refused != 0 && now-l.refused < 2*limitPeriod
 }
 
-// emptied is told of a call that finds none before it. Then the node has kept up, unless the limit was the reason. A
-// gap longer than the queue ends the limit too, since otherwise bursts would keep it in force for ever.
+// emptied is told of a call that finds none before it. Then the node has kept up, unless the limit was the reason. Gaps
+// that add up to more than the queue end the limit too, since otherwise bursts would keep it in force for ever.
 func (l *queueLimit) emptied(now instant, call *Call) {
-	if !l.refusing(now) || now-l.latest > call.shortQueue(now) {
+	if l.idle += now - l.latest; !l.refusing(now) || l.idle > call.shortQueue(now) {
 		*l = queueLimit{roundTrip: l.roundTrip}
 	}
 }
@@ -171,6 +173,6 @@ func (l *queueLimit) exceeds(now instant, pending int, d time.Duration) bool {
 	if pending < leastQueueLimit || pending < l.servedIn(d) {
 		return false
 	}
-	l.refused = now
+	l.refused, l.idle = now, 0
 	return true
 }

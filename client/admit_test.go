@@ -165,6 +165,21 @@ func TestAFloodIsNotLetInAgainWhenItsShortQueueEmpties(t *testing.T) {
 	})
 }
 
+func TestATrickleBetweenBurstsDoesNotKeepTheLimitInForce(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].on("CAS.GET", func() string { time.Sleep(ms / 4); return "" })
+		offer(c, 16, 0, time.Second)
+		f.nodes[0].on("CAS.GET", func() string { time.Sleep(ms / 1000); return "" })
+		for burst := range 10 {
+			if reads, _ := offer(c, 2000, 0, ms); burst > 0 && reads.answered != 2000 {
+				t.Errorf("burst %d after the overload: %+v", burst, *reads)
+			}
+			offer(c, 1, 0, 100*ms)
+		}
+	})
+}
+
 func TestManyWritesAreRefusedAlongWithReads(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})

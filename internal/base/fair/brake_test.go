@@ -260,6 +260,25 @@ func TestAFloodThatHasStoppedIsForgotten(t *testing.T) {
 	})
 }
 
+func TestSmallBatchesDoNotKeepAClientAFlood(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.busySale()
+		loader := n.flood(annsNeighbour)
+		time.Sleep(time.Second)
+		loader.closed.Store(false)
+		if n.Slowed() != 1 {
+			t.Fatalf("%d clients are slowed during the load", n.Slowed())
+		}
+		for range 200 {
+			loader.wanted.Add(150)
+			time.Sleep(300 * time.Millisecond)
+		}
+		if n.Slowed() != 0 {
+			t.Error("a minute after its load, the client is still slowed")
+		}
+	})
+}
+
 func TestTheProcessHasAskedSomethingOfTheProcessors(t *testing.T) {
 	if runtime.GOOS == "linux" && processDemand() <= 0 {
 		t.Error("its threads have neither run nor waited")

@@ -89,7 +89,8 @@ func (w *writer) judge(passed time.Duration, excess float64) (rate float64) {
 	case w.mostlyReads || !w.flood && excess < 0:
 		w.strikes += times(excess, passed)
 	case w.flood && (w.held || excess > 0):
-		w.strikes = min(w.strikes+passed, mostStrikes)
+		// This is no faster than they fall, so a client that waits for under half of the time is forgiven too.
+		w.strikes += times(ratio(mostStrikes, forgivenAfter), passed)
 	case w.flood:
 		w.strikes -= times(ratio(mostStrikes, forgivenAfter), passed)
 	case w.credit < float64(w.writes):

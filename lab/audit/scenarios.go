@@ -80,6 +80,7 @@ var scenarios = []scenario{
 	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
 	{name: "edges", stories: "savedreplies fullbaskets lapsed timeless gatewayhangups movedwatch shortlists"},
 	{name: "names", stories: "namedjoin reloads nodns"},
+	{name: "tools", stories: "fromrelease culprits killedclient"},
 	{name: "elections", nodes: 5, ens: 64, hooks: true, ease: 3,
 		episodes: "slowelection slowelection2"},
 	{name: "lists", nodes: 12, ens: 64, hooks: true, tokens: true, ease: 4,

@@ -100,6 +100,9 @@ var stories = map[string]func(*story){
 	"gatewayhangups":  hangUpsAtAGateway,
 	"movedwatch":      movedWatch,
 	"shortlists":      shortLists,
+	"fromrelease":     fromRelease,
+	"culprits":        culprits,
+	"killedclient":    killedClient,
 }
 
 // tell runs a scenario's stories one after another.

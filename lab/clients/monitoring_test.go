@@ -175,3 +175,10 @@ scrape_configs:
 		}))
 	}
 }
+
+func TestAlertsFireWhenTheyShould(t *testing.T) {
+	t.Parallel()
+	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool, which .ci/install-clients installs: %v\n%s", err, said)
+	}
+}

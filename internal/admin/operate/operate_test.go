@@ -407,12 +407,3 @@ func (i *interrupter) Write(b []byte) (int, error) {
 	i.said = append(i.said, b...)
 	return len(b), nil
 }
-
-// A rule that compares a metric is silent when there is nobody to report it.
-func TestAnAlertPagesWhenNoNodeAnswers(t *testing.T) {
-	rules, err := os.ReadFile("../../../deploy/alerts.yml")
-	must(t, err)
-	if !regexp.MustCompile(`expr: absent\(tutti_member.*\n.*\n *labels: \{severity: page\}`).Match(rules) {
-		t.Error("no rule pages when every node's metrics are absent")
-	}
-}

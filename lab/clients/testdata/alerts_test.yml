@@ -1,0 +1,33 @@
+# For "promtool test rules". A series has one value a minute.
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - name: a backup pages once it has stayed behind or stopped, and until it catches up
+    interval: 1m
+    input_series:
+      - {series: 'tutti_backup_lag_seconds{job="tutti-backup", instance="blip"}', values: 2 40 2 2 2}
+      - {series: 'tutti_backup_lag_seconds{job="tutti-backup", instance="behind"}', values: 2 40 100 2 2}
+      - {series: 'up{job="tutti-backup", instance="stopped"}', values: 1 0 0 1 1}
+      - {series: 'up{job="other", instance="other"}', values: 0 0 0 0 0}
+    promql_expr_test:
+      - expr: &backups count by (instance) (ALERTS{alertname="TuttiBackupBehind", alertstate="firing", severity="page"})
+        eval_time: 1m
+      - expr: *backups
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="behind"}', value: 1}
+          - {labels: '{instance="stopped"}', value: 1}
+      - expr: *backups
+        eval_time: 3m
+
+  # A rule that compares a metric is silent when there is nobody to report it.
+  - name: something pages when no node answers
+    interval: 1m
+    input_series:
+      - {series: 'tutti_member{job="tutti", instance="n1"}', values: 1 1 1 stale}
+    promql_expr_test:
+      - expr: &pages count(ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+      - expr: *pages
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{}', value: 1}

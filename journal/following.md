@@ -26,7 +26,7 @@ So a page that has changed costs about 12 µs, and one that has not about 20 ns.
 
 The price has two parts. A node keeps an old copy of the pages that have changed since the last cut, and of two cuts while one is being read. And an ensemble whose leader has changed is sent whole.
 So is everything, if the follower was away for the 15 s after which nodes drop a cut. Keeping cuts for longer would keep their memory for a follower that may never return.
-A cut and its base share one of the places for backups, and a new cut drops any other with the same base. Otherwise a follower that was killed would have locked out its own successor.
+A cut and its base share one of the places for backups, and a new cut drops any other for the same directory. Otherwise a follower that was killed would have locked out its own successor.
 
 A plain backup stores the time that a hold has left, and that differs at every cut. So the changes are entries as the leader stores them, with its elapsed clock.
 A restore rebuilds each table, eight at a time at most, and treats it as a plain backup treats a leader's. Marks, pools, saved replies and timers therefore have no logic of their own here.
@@ -73,5 +73,14 @@ Freezes that were aimed at the few milliseconds of a cut found more. Each came f
 
 A shorter timeout would not have done for the second, since a healthy coordinator may wait seconds for others. Nor would ending the reservations that the frozen one left, since a node then rests for as long as it was reserved.
 So the next cut takes them over, with their deadlines, and handovers wait no longer than before.
+
+A *leader* that froze during a cut still made gaps of over five seconds, for three reasons. Its own sleep counted as time reserved, so it rested for as long again when it woke.
+The next try waited a whole second for it, though it led nothing by then. And a pause while clocks were being read left the other readings so old that their windows were refused as too long, or held writes for up to half a lease.
+Now a rest begins when the node's step was due and counts at most a second of reservation, a node that leads nothing gets one lease, and old readings are taken again.
+In 24 freezes of 0.5 to 6 s, each aimed at a cut, the three longest gaps fell from 5.0, 5.5 and 5.7 s to 4.7 s each. I did not measure the three changes apart.
+Those 4.7 s are the 2 s between cuts, 2.1 s of waiting for the frozen leader's answer, and one more try. They grow by about four times any rise in `--lease`.
+
+A series was at first drawn by each process, so a follower that restarted without its base held two places for 15 s. It now lives in the directory's lock file.
+Damage to a file was found only by the next fold, up to ten minutes later. Between folds the follower now reads its chain again, at 8 MB/s on average. That may be served from the page cache, so it is no test of the disk.
 
 An idle ensemble with holds still sends its clock, in 25 bytes, so an idle cut of 4,096 takes 103 kB. Without it a restored hold would get back the time since its ensemble's last change. I had left that out of the room to allow.

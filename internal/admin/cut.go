@@ -130,9 +130,7 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 	}
 	go func() {
 		defer c.peers.Close()
-		if err != nil {
-			c.abandon()
-		}
+		c.release(err == nil)
 	}()
 	return made, err
 }
@@ -145,7 +143,11 @@ func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
 	wait.For(ctx, lease/8) // for the handovers that are under way
 
 	began := c.node.Now()
-	c.each(ctx, 0, c.readClock)
+	if c.each(ctx, 0, c.readClock); c.node.Now().Sub(began) > lease/2 {
+		// Some node has paused, or dropped out. Old readings would make every window long, or too long.
+		began = c.node.Now()
+		c.each(ctx, 0, c.readClock)
+	}
 	notice := min((leastNotice+c.node.Now().Sub(began))<<lateness, lease)
 	instant := c.node.Now().Add(notice)
 	// The time is read now, since a silent node may keep the coordinator waiting for seconds after the instant.
@@ -175,7 +177,7 @@ func (c *cutting) reserve(ctx context.Context) error {
 				return err
 			}
 			p.asked = true
-			request := reserveRequest{c.cutClaim, reading.Now.Add(answerTimeout(p.Node, len(c.parts)))}
+			request := reserveRequest{c.cutClaim, reading.Now.Add(c.patienceWith(p))}
 			return caller.Call(ctx, p.PeerAddr, peerReservePath, request, nil)
 		}
 	}
@@ -210,6 +212,15 @@ func (c *cutting) leads(p *cutPart) bool {
 		}
 	}
 	return false
+}
+
+// patienceWith is short for a node that is not known to lead, as one that froze a moment ago.
+func (c *cutting) patienceWith(p *cutPart) time.Duration {
+	usual := answerTimeout(p.Node, len(c.parts))
+	if c.leads(p) {
+		return usual
+	}
+	return min(usual, c.node.Meta().Cluster.Lease+time.Duration(len(c.parts))*reportTimePerNode)
 }
 
 func (p *cutPart) refusal() error {
@@ -247,7 +258,7 @@ func (c *cutting) each(ctx context.Context, more time.Duration, call func(contex
 
 // call gives a node the usual time for an answer, and some more.
 func (c *cutting) call(ctx context.Context, p *cutPart, more time.Duration, call func(context.Context, *cutPart) error) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout(p.Node, len(c.parts))+more)
+	ctx, cancel := context.WithTimeout(ctx, c.patienceWith(p)+more)
 	defer cancel()
 	p.err = call(ctx, p)
 }
@@ -277,13 +288,14 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 	return nil, fmt.Errorf("ensemble %d has no leader, or is changing it; `tutti status` says why", missing)
 }
 
-// abandon frees the nodes that may be reserved. That includes those that were silent, which may only be slow.
-func (c *cutting) abandon() {
+// release frees the nodes that may be reserved, unless they have a part in a cut that was made.
+// That includes those that were silent, which may only be slow.
+func (c *cutting) release(made bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), pinLife)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, p := range c.parts {
-		if p.asked && p.refusal() == nil {
+		if p.asked && p.refusal() == nil && (!made || p.err != nil) {
 			calls.Go(func() { _ = c.peers.Call(ctx, p.PeerAddr, peerDropCutPath, cutName{c.ID}, nil) })
 		}
 	}

@@ -22,12 +22,12 @@ func TestACutThatIsRefusedTroublesOnlyOneNode(t *testing.T) {
 		}
 	}))
 	defer resting.Close()
-	c := &cutting{kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil)}
+	c := &cutting{node: new(stillNode), kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil)}
 	for range 20 {
 		c.parts = append(c.parts, &cutPart{Node: &meta.Node{PeerAddr: resting.Listener.Addr().String()}})
 	}
 	err := c.reserve(t.Context())
-	if c.abandon(); err == nil || calls.Load() != 2 {
+	if c.release(false); err == nil || calls.Load() != 2 {
 		t.Errorf("it made %d calls, and ended with %v", calls.Load(), err)
 	}
 }

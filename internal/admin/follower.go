@@ -2,8 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -21,11 +19,10 @@ var errFellSilent = errors.New("the node has stopped answering")
 // A Follower has the Client of a backup that follows, which runs for months and cannot wait long for any node.
 type Follower struct{ client *Client }
 
-// NewFollower has all the client's steps share one place on each node, and its calls give up on a silent node.
-func NewFollower(c *Client) Follower {
-	var series [8]byte
-	rand.Read(series[:])
-	c.series = binary.BigEndian.Uint64(series[:])
+// NewFollower has all the steps of a series share one place on each node, and the client's calls give up on a silent node.
+// The series must not be zero.
+func NewFollower(c *Client, series uint64) Follower {
+	c.series = series
 	return Follower{c}
 }
 

@@ -14,10 +14,14 @@ import (
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// stillNode has one ensemble, and clocks that move only when they are told to.
-type stillNode struct{ passed atomic.Int64 }
+// stillNode has one ensemble, which node 0 leads, and clocks that move only when they are told to.
+type stillNode struct {
+	passed atomic.Int64
+	lease  time.Duration
+}
 
 var stillSince = time.Unix(1_800_000_000, 0)
 
@@ -25,8 +29,8 @@ func (n *stillNode) Now() mono.Time { return mono.Time(0).Add(time.Duration(n.pa
 func (n *stillNode) TimeOfDay() kv.Wall {
 	return kv.Wall(stillSince.UnixMicro() + n.passed.Load()/1000)
 }
-func (*stillNode) Meta() *meta.State    { return &meta.State{Cluster: new(meta.Cluster)} }
-func (*stillNode) Routes() *meta.Routes { return new(meta.Routes) }
+func (n *stillNode) Meta() *meta.State  { return &meta.State{Cluster: &meta.Cluster{Lease: n.lease}} }
+func (*stillNode) Routes() *meta.Routes { return &meta.Routes{Leaders: make([]meta.Route, 1)} }
 func (*stillNode) Ensembles() int       { return 1 }
 
 func TestACutIsDatedAtItsInstantHoweverLateTheAnswersCome(t *testing.T) {
@@ -65,16 +69,15 @@ func TestAFollowerGivesUpOnACoordinatorThatFreezes(t *testing.T) {
 		}
 		_ = json.NewEncoder(w).Encode(health{Member: true})
 	}))
-	NewFollower(client)
+	NewFollower(client, 1)
 	if err := client.call(t.Context(), cutPath, nil, nil); !errors.Is(err, errFellSilent) {
 		t.Errorf("the call ended with %v", err)
 	}
 }
 
-// A node that was frozen while it was reserved rests for as long again.
 func TestACutDoesWithoutARestingNodeThatLeadsNothing(t *testing.T) {
-	c := &cutting{node: new(stillNode), kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil)}
-	for _, rests := range []bool{false, true} {
+	c := &cutting{node: &stillNode{lease: time.Second}, kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil)}
+	for id, rests := range []bool{false, true} {
 		at := serving(t, func(w http.ResponseWriter, r *http.Request) {
 			if rests && r.URL.Path == peerReservePath {
 				rpc.Fail(w, busy(errors.New("it is resting")))
@@ -82,9 +85,51 @@ func TestACutDoesWithoutARestingNodeThatLeadsNothing(t *testing.T) {
 				w.Write([]byte(`{"Pinned":[0]}`))
 			}
 		})
-		c.parts = append(c.parts, &cutPart{Node: &meta.Node{PeerAddr: at.HTTP()}})
+		c.parts = append(c.parts, &cutPart{Node: &meta.Node{ID: quorum.NodeID(id), PeerAddr: at.HTTP()}})
 	}
 	if made, err := c.attempt(t.Context(), 0); err != nil || len(made.Nodes) != 1 {
 		t.Errorf("the cut is %+v, %v", made, err)
+	}
+}
+
+func TestAPauseWhileClocksAreReadLengthensNoWindow(t *testing.T) {
+	n, orders := new(stillNode), make(chan cutOrder, 1)
+	var readings atomic.Int32
+	at := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		// The first reading is for the reservation.
+		if r.URL.Path == peerClockPath && readings.Add(1) == 1+probes {
+			n.passed.Store(int64(time.Second))
+		} else if r.URL.Path == peerOrderPath {
+			var order cutOrder
+			_ = json.NewDecoder(r.Body).Decode(&order)
+			orders <- order
+		}
+		w.Write([]byte(`{"Pinned":[0]}`))
+	})
+	c := &cutting{node: n, kept: rpc.NewCaller(nil), peers: rpc.NewCaller(nil), parts: []*cutPart{{Node: &meta.Node{PeerAddr: at.HTTP()}}}}
+	if _, err := c.attempt(t.Context(), 0); err != nil {
+		t.Fatal(err)
+	}
+	if length := (<-orders).Window.Length(); length <= 0 || length > time.Millisecond {
+		t.Errorf("writes would wait for %v", length)
+	}
+}
+
+func TestACutWaitsOnlyALeaseForANodeThatLeadsNothing(t *testing.T) {
+	c := &cutting{node: &stillNode{lease: time.Millisecond}}
+	leader, other := c.patienceWith(&cutPart{Node: &meta.Node{ID: 0}}), c.patienceWith(&cutPart{Node: &meta.Node{ID: 1}})
+	if leader != reportTimeout || other != time.Millisecond {
+		t.Errorf("it waits %v for the leader, and %v for another node", leader, other)
+	}
+}
+
+func TestANodeThatACutWasMadeWithoutIsReleased(t *testing.T) {
+	c, released := &cutting{peers: rpc.NewCaller(nil)}, make(chan error, 2)
+	for _, err := range []error{nil, errFellSilent} {
+		at := serving(t, func(http.ResponseWriter, *http.Request) { released <- err })
+		c.parts = append(c.parts, &cutPart{Node: &meta.Node{PeerAddr: at.HTTP()}, asked: true, err: err})
+	}
+	if c.release(true); len(released) != 1 || <-released == nil {
+		t.Error("the node that was silent must be released, and no other")
 	}
 }

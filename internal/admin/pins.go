@@ -44,14 +44,13 @@ type cutClaim struct {
 	Admin  bool
 	// Base, unless it is zero, is the cut with which this one will be compared. The two share a place.
 	Base uint64
-	// Series, unless it is zero, is shared by the cuts of one follower. Like an id, it is the follower's secret.
+	// Series, unless it is zero, is shared by the cuts for one directory. Like an id, it is the follower's secret.
 	Series uint64
 }
 
-// supersedes reports whether a cut is of no more use once this one is wanted. A node that has missed cuts knows
-// that by the series. A follower that was killed has a new series, and the same base.
+// supersedes reports whether a cut is of no more use once this one is wanted.
 func (c cutClaim) supersedes(old cutClaim) bool {
-	return old.ID != c.Base && (c.Series != 0 && old.Series == c.Series || c.Base != 0 && old.Base == c.Base)
+	return old.ID != c.Base && c.Series != 0 && old.Series == c.Series
 }
 
 type reserveRequest struct {

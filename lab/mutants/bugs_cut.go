@@ -18,6 +18,8 @@ var cutBugs = []mutant{
 		[]edit{{"protocol/kv", "!own.Equal(others) && !yield", "own.Version > others.Version && !yield"}}},
 	{"cut-changes-without-deletions", "a backup that follows keeps the keys that have been deleted",
 		[]edit{{"protocol/kv", "is.Deletes() && !yield(was, is)", "false && !yield(was, is)"}}},
+	{"cut-rests-after-a-freeze", "a node that slept through a cut begins its rest when it wakes",
+		[]edit{{"protocol/core", "ended := min(env.Now, s.due)", "ended := env.Now"}}},
 	{"cuts-without-rest", "whoever may take backups can pause writes all the time",
 		[]edit{{"protocol/core", "+ restPerPause*r.window.Length()", ""}}},
 }

@@ -88,6 +88,27 @@ func TestCutsThatAreAskedForWithoutEndLeaveTheTimeToWritesAndToUrgentCuts(t *tes
 	})
 }
 
+func TestANodeThatFrozeDuringACutDoesNotRestForAsLongAgain(t *testing.T) {
+	t.Parallel()
+	for ordered, rest := range map[bool]time.Duration{true: 0, false: time.Second} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			n := cast[0]
+			n.step(func() {
+				s.require(n.core.Cuts.Reserve(1, false) == nil, "the story needs a reservation")
+				if from := n.clock.Now().Add(time.Millisecond); ordered {
+					s.require(n.core.Cuts.Order(1, n.bootID, cuts.Window{From: from, Until: from.Add(time.Millisecond)}, func(core.Pinned) {}) == nil, "the story needs an order")
+				}
+			})
+			n.paused = true
+			s.pass(4 * time.Second)
+			n.wake()
+			n.step(func() { n.core.Cuts.Cancel(1) })
+			s.pass(rest + rest/5)
+			n.step(func() { s.require(n.core.Cuts.Reserve(2, false) == nil, "it rests for over %v", rest) })
+		})
+	}
+}
+
 // The order is held up until after the instant, and meanwhile the leader writes.
 func TestAnOrderThatComesLatePinsNothing(t *testing.T) {
 	t.Parallel()

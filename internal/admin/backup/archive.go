@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/durable"
 )
 
-// lockName is the file that a follower keeps locked.
+// lockName is the file that a follower keeps locked. It has the secret from which its series comes.
 const lockName = "follower.lock"
 
 // A Step is a cut, as the changes since an earlier one.
@@ -32,8 +34,9 @@ type Step struct {
 
 // An Archive is the directory of a backup that follows a cluster: see journal/following.md. It is not safe for concurrent use.
 type Archive struct {
-	dir  string
-	lock *os.File
+	dir    string
+	lock   *os.File
+	series uint64
 	// last is zero until there is a cut. Its id is base, which is zero if the next cut must be whole.
 	last cutFile
 	base uint64
@@ -41,8 +44,10 @@ type Archive struct {
 	growth
 	keep time.Duration
 	warn func(error)
-	// folded is nil unless a fold is under way, or its result has yet to be read.
-	folded chan foldResult
+	// reread is nil unless a fold or a check is under way, or its result has yet to be read.
+	reread chan rereading
+	// unchecked counts the cuts since one of those last began.
+	unchecked int64
 }
 
 // OpenArchive takes a directory that is new, empty or a follower's. Cuts are kept for at least keep.
@@ -53,7 +58,7 @@ func OpenArchive(ctx context.Context, dir string, keep time.Duration, warn func(
 		return nil, err
 	}
 	a := &Archive{dir: dir, lock: lock, keep: keep, warn: warn}
-	if err := cmp.Or(syncParents(dir), a.resume(ctx)); err != nil {
+	if err := cmp.Or(syncParents(dir), a.findSeries(), a.resume(ctx)); err != nil {
 		lock.Close()
 		return nil, err
 	}
@@ -93,6 +98,23 @@ func lockArchive(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+// findSeries mixes in the lock's inode, so that the followers of a directory and of its copy do not drop each other's cuts.
+func (a *Archive) findSeries() error {
+	var secret [8]byte
+	_, err := a.lock.ReadAt(secret[:], 0)
+	if err == io.EOF {
+		rand.Read(secret[:])
+		_, err = a.lock.WriteAt(secret[:], 0)
+	}
+	var lock syscall.Stat_t
+	err = cmp.Or(err, syscall.Fstat(int(a.lock.Fd()), &lock))
+	a.series = (binary.BigEndian.Uint64(secret[:])^lock.Ino)<<1 | 1
+	return err
+}
+
+// Series is a secret by which the nodes know this directory's cuts, even after its follower has restarted. It is not zero.
+func (a *Archive) Series() uint64 { return a.series }
+
 // resume builds on the last cut only if that could be restored.
 func (a *Archive) resume(ctx context.Context) error {
 	files, err := listCuts(a.dir)
@@ -117,10 +139,10 @@ func (a *Archive) beginAfresh(damage error) {
 	a.warn(fmt.Errorf("the next cut will be a whole copy, since the last cannot be restored: %w", damage))
 }
 
-// Close waits for a fold that is under way, which ends with the context that Add was given.
+// Close waits for a fold or a check that is under way, which ends with the context that Add was given.
 func (a *Archive) Close() {
-	if a.folded != nil {
-		<-a.folded
+	if a.reread != nil {
+		<-a.reread
 	}
 	a.lock.Close()
 }

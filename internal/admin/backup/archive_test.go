@@ -74,7 +74,7 @@ func (f *followed) change(keys int) {
 	}
 }
 
-// cut calls meanwhile when the file is half written, and waits for any fold.
+// cut calls meanwhile when the file is half written, and waits for any fold or check.
 func (f *followed) cut(meanwhile func() error) error {
 	f.cuts++
 	before, after := f.pinned, map[quorum.EnsembleID]kv.Snapshot{}
@@ -95,8 +95,8 @@ func (f *followed) cut(meanwhile func() error) error {
 	if err == nil {
 		f.pinned = after
 	}
-	if f.folded != nil {
-		f.folded <- <-f.folded
+	if f.reread != nil {
+		f.reread <- <-f.reread
 	}
 	return err
 }
@@ -261,6 +261,7 @@ func TestAFollowerDoesNotBuildOnDamage(t *testing.T) {
 	for name, harm := range map[string]func(*followed, string){
 		"found at a start": func(f *followed, path string) { must(f.t, os.Truncate(path, 50)); f.restart() },
 		"deleted":          func(f *followed, path string) { must(f.t, os.Remove(path)); f.step(1) },
+		"found while idle": func(f *followed, path string) { must(f.t, os.Truncate(path, 50)); f.step(0); f.step(0) },
 		"found by a fold": func(f *followed, path string) {
 			must(f.t, os.Truncate(path, 50))
 			for i := 0; i < 10 && f.Base() != 0; i++ {
@@ -313,6 +314,19 @@ func TestADirectoryHasOneFollowerAndOneCluster(t *testing.T) {
 	wantError(t, err, "not empty")
 	_, err = OpenAt(t.Context(), plain, time.Unix(1, 0))
 	wantError(t, err, "no cut at or before")
+}
+
+func TestASeriesOutlastsARestartAndIsNotCopied(t *testing.T) {
+	f, copied := follow(t, time.Hour), t.TempDir()
+	first := f.Series()
+	if f.restart(); f.Series() != first {
+		t.Error("a follower that has restarted would take a second place")
+	}
+	must(t, os.CopyFS(copied, os.DirFS(f.dir)))
+	f.Close()
+	if f.open(copied, time.Hour); f.Series() == first {
+		t.Error("two followers would drop each other's cuts")
+	}
 }
 
 func TestAFullDiskIsPrunedAndReadsAsOneFault(t *testing.T) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 )
 
 // This file bounds an Archive. Now and then it folds a chain into a whole file, which asks nothing of the nodes.
-// That bounds what a restore must read, and lets older files go.
+// That bounds what a restore must read, and lets older files go. Between folds it checks the chain for damage.
 
 const (
 	// A chain is folded when its changes are foldRatio times the size of its whole file, or are in longestChain files.
@@ -20,6 +21,8 @@ const (
 	longestChain = 300
 	// foldsAtOnce is how many ensembles are folded at once. It leaves processors for the cuts that go on meanwhile.
 	foldsAtOnce = 2
+	// checkedPerCut is how many bytes the checks may read for each cut, on average.
+	checkedPerCut = 16 << 20
 )
 
 // growth is the size of a chain.
@@ -36,22 +39,24 @@ func (g *growth) add(f cutFile, size int64) {
 	}
 }
 
-type foldResult struct {
-	size int64
-	err  error
+// rereading is the result of a fold or a check.
+type rereading struct {
+	// wholeBytes is the size of the file that a fold has made.
+	wholeBytes int64
+	err        error
 }
 
 // tidy follows each cut.
 func (a *Archive) tidy(ctx context.Context) {
 	select {
-	case result := <-a.folded:
-		if a.folded = nil; result.err == nil {
-			a.wholeBytes = result.size
+	case result := <-a.reread:
+		if a.reread = nil; result.err == nil {
+			a.wholeBytes = cmp.Or(result.wholeBytes, a.wholeBytes)
 		} else if errors.Is(result.err, errDamaged) {
 			a.beginAfresh(result.err)
 			return
 		} else {
-			a.warn(fmt.Errorf("cannot merge the changes into a whole copy, so old cuts stay for longer: %w", result.err))
+			a.warn(fmt.Errorf("cannot check the changes or merge them into a whole copy, so old cuts stay for longer: %w", result.err))
 		}
 	default:
 	}
@@ -64,14 +69,25 @@ func (a *Archive) tidy(ctx context.Context) {
 	}
 	if err != nil {
 		a.warn(fmt.Errorf("cannot delete old cuts: %w", err))
-	} else if a.folded == nil && (a.changedBytes >= foldRatio*a.wholeBytes || a.steps >= longestChain) {
-		folded := make(chan foldResult, 1)
-		a.folded, a.changedBytes, a.steps = folded, 0, 0
-		go func() {
-			size, err := fold(ctx, a.dir, files)
-			folded <- foldResult{size, err}
-		}()
+	} else if a.unchecked++; a.reread == nil {
+		a.rereadIfDue(ctx, files)
 	}
+}
+
+// rereadIfDue begins to fold or to check the chain of the last file. Either finds any damage.
+func (a *Archive) rereadIfDue(ctx context.Context, files []cutFile) {
+	job := check
+	if a.changedBytes >= foldRatio*a.wholeBytes || a.steps >= longestChain {
+		job, a.changedBytes, a.steps = fold, 0, 0
+	} else if a.unchecked*checkedPerCut < a.wholeBytes+a.changedBytes {
+		return
+	}
+	done := make(chan rereading, 1)
+	a.reread, a.unchecked = done, 0
+	go func() {
+		size, err := job(ctx, a.dir, files)
+		done <- rereading{size, err}
+	}()
 }
 
 // endsInChain reports whether no file is missing between the last and a whole one.
@@ -109,6 +125,15 @@ func (a *Archive) prune(files []cutFile, latest time.Time) error {
 		}
 	}
 	return nil
+}
+
+// check reads what fold would, and writes nothing.
+func check(ctx context.Context, dir string, files []cutFile) (int64, error) {
+	c, err := openChain(ctx, dir, files)
+	if err == nil {
+		c.close()
+	}
+	return 0, err
 }
 
 // fold writes a whole file for the last of some cuts, and returns its size.

@@ -46,11 +46,12 @@ type follower struct {
 
 // Follow saves cuts of a live cluster to a directory until ctx ends. It returns sooner only if trying again cannot help.
 func (o Operator) Follow(ctx context.Context, dir string, options FollowOptions) (err error) {
-	f := &follower{Operator: o, link: admin.NewFollower(o.Client)}
+	f := &follower{Operator: o}
 	if f.archive, err = backup.OpenArchive(ctx, dir, options.Keep, func(err error) { f.note("Warning: %v.", err) }); err != nil {
 		return err
 	}
 	defer f.archive.Close()
+	f.link = admin.NewFollower(o.Client, f.archive.Series())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	age := max(time.Since(cmp.Or(f.archive.Latest(), time.Now())), 0)

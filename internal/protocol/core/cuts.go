@@ -26,6 +26,9 @@ const (
 	// After a cut, a node rests for as long as it was reserved, and for restPerPause times its window. So however
 	// often backups are asked for, half of the time is left to handovers, and 95% to writes.
 	restPerPause = 20
+	// longestReservation is the most of one that counts towards the rest. A longer one means that some node was
+	// frozen, and resting for as long again would keep a backup that follows waiting after the fault had passed.
+	longestReservation = time.Second
 )
 
 // Pinned has the keys, at the instant of a cut, of the ensembles that one node led.
@@ -108,7 +111,7 @@ func (s *Cuts) advance() {
 	env, r := &s.core.env, s.current
 	window := r.window
 	if r.done == nil {
-		r.since = env.Now // Its coordinator has failed, which is no reason to keep the next one waiting.
+		r.since = s.due // Its coordinator has failed, which is no reason to keep the next one waiting.
 		s.finish()
 		return
 	}
@@ -132,10 +135,11 @@ func (s *Cuts) advance() {
 		}
 		return confirmed
 	})
-	s.due = env.Now.Add(tickGap)
 	// A leader that cannot commit for so long is about to be replaced.
 	if len(r.unconfirmed) == 0 || env.Now >= window.Until.Add(2*env.Leases.Period()) {
 		s.finish()
+	} else {
+		s.due = env.Now.Add(tickGap)
 	}
 }
 
@@ -163,7 +167,9 @@ func (s *Cuts) wakeLeaders() {
 
 func (s *Cuts) finish() {
 	env, r := &s.core.env, s.current
-	s.restsUntil[r.urgent] = env.Now.Add(env.Now.Sub(r.since) + restPerPause*r.window.Length())
+	// A node that has slept past its step has rested since then.
+	ended := min(env.Now, s.due)
+	s.restsUntil[r.urgent] = ended.Add(min(ended.Sub(r.since), longestReservation) + restPerPause*r.window.Length())
 	if r.pinned != nil {
 		s.core.cfg.Log.Debug("held writes still for a backup", "for", r.window.Length().Round(10*time.Microsecond), "ensembles", len(r.pinned))
 	}

@@ -227,6 +227,7 @@ func (c cluster) transfer() *admin.Transfer {
 	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
 	must(c.t, err)
 	c.t.Cleanup(operator.Close)
+	admin.NewFollower(operator, 1)
 	from, err := operator.Transfer(devtest.Context(c.t))
 	must(c.t, err)
 	return from

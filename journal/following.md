@@ -83,4 +83,8 @@ Those 4.7 s are the 2 s between cuts, 2.1 s of waiting for the frozen leader's a
 A series was at first drawn by each process, so a follower that restarted without its base held two places for 15 s. It now lives in the directory's lock file.
 Damage to a file was found only by the next fold, up to ten minutes later. Between folds the follower now reads its chain again, at 8 MB/s on average. That may be served from the page cache, so it is no test of the disk.
 
+An audit set all clocks two hours ahead for 12 s, and the follower deleted its whole history, since it compared stamps with the latest. Now a cut's age is the sum of the gaps after it, each counted as 0 to 5 s.
+That needs no state, and also keeps the hour before a long outage. Its price is more room if cuts are always over 5 s apart. After a step back, `--at` chose a cut with later data.
+Nothing in the directory says which side of a step was right, so it now refuses a time that the clocks passed twice, and names a cut from each side. The same audit found that a plain backup was still dated when its last answer came.
+
 An idle ensemble with holds still sends its clock, in 25 bytes, so an idle cut of 4,096 takes 103 kB. Without it a restored hold would get back the time since its ensemble's last change. I had left that out of the room to allow.

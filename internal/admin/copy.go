@@ -26,7 +26,7 @@ func (t *Transfer) Cut(ctx context.Context) (backup.Cut, error) {
 		return nil, err
 	}
 	t.cuts++
-	return t.hold(made, stallTimeout, t.cuts-1), nil
+	return t.hold(ctx, made, stallTimeout, t.cuts-1), nil
 }
 
 // makeCut keeps asking, of each node in turn, for as long as an ensemble may go without a leader.
@@ -49,6 +49,7 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 // heldCut implements backup.Cut.
 type heldCut struct {
 	*madeCut
+	at     time.Time
 	caller rpc.Caller
 	// stall is how long a node may send nothing before it is taken to be frozen.
 	stall   time.Duration
@@ -58,7 +59,8 @@ type heldCut struct {
 	spent cutName
 }
 
-func (t *Transfer) hold(made *madeCut, stall time.Duration, lost int) *heldCut {
+func (t *Transfer) hold(ctx context.Context, made *madeCut, stall time.Duration, lost int) *heldCut {
+	instant := time.Now().Add(-made.Age)
 	held, release := context.WithCancel(context.Background())
 	// The node that lost the last cut may only have been slow.
 	c := &heldCut{madeCut: made, caller: t.caller, stall: min(stall<<min(lost, 8), exportWriteTimeout), release: release, spent: made.cutName}
@@ -75,8 +77,13 @@ func (t *Transfer) hold(made *madeCut, stall time.Duration, lost int) *heldCut {
 			tell(context.Background(), dropCutPath, c.spent, reportTimeout)
 		})
 	}
+	if c.at = time.UnixMicro(int64(made.Time)); made.Time == 0 {
+		c.at = t.Clock(ctx)().Add(-time.Since(instant))
+	}
 	return c
 }
+
+func (c *heldCut) At() time.Time { return c.at }
 
 func (c *heldCut) Release() {
 	c.release()

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,15 +26,10 @@ func (t *Transfer) Step(ctx context.Context, base uint64, failures int, save fun
 	if err != nil {
 		return err
 	}
-	instant := time.Now().Add(-made.Age)
-	c := t.hold(made, followerPatience, failures)
+	c := t.hold(ctx, made, followerPatience, failures)
 	defer c.Release()
-	at := time.UnixMicro(int64(made.Time))
-	if made.Time == 0 {
-		at = t.Clock(ctx)().Add(-time.Since(instant))
-	}
 	path := fmt.Sprintf("%s?cut=%d&generation=%d", changesPath, c.ID, t.Generation)
-	err = save(backup.Step{ID: c.ID, At: at, Export: func(ctx context.Context, keep func(io.Reader) error) error {
+	err = save(backup.Step{ID: c.ID, At: c.at, Export: func(ctx context.Context, keep func(io.Reader) error) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(backup.Parallel)
 		for i, node := range c.Nodes {

@@ -43,7 +43,10 @@ type Archive struct {
 	// growth is that of the last cut's chain. A fold that is under way counts as done.
 	growth
 	keep time.Duration
-	warn func(error)
+	// tried is the time of the latest cut that did not fit, or zero. Such cuts have made last older by unsaved.
+	tried   time.Time
+	unsaved time.Duration
+	warn    func(error)
 	// reread is nil unless a fold or a check is under way, or its result has yet to be read.
 	reread chan rereading
 	// unchecked counts the cuts since one of those last began.
@@ -191,7 +194,10 @@ func (a *Archive) Add(ctx context.Context, cluster string, m Manifest, step Step
 	} else if err != nil {
 		return err
 	}
-	a.last, a.base = file, step.ID
+	if at.Before(a.last.at) {
+		a.warn(fmt.Errorf("the cluster's clocks have gone back from %s to %s, so some cuts have wrong times", Stamp(a.last.at), Stamp(at)))
+	}
+	a.last, a.base, a.tried, a.unsaved = file, step.ID, time.Time{}, 0
 	a.growth.add(file, size)
 	a.tidy(ctx)
 	return nil

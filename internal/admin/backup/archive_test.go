@@ -21,15 +21,15 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// followed is a cluster of tables, and the archive that follows it. Cut n is at second n.
+// followed is a cluster of tables, and the archive that follows it. Cut n is at second n, plus skew.
 type followed struct {
 	*Archive
-	t        *testing.T
-	random   *rand.Rand
-	tables   [4]kv.Table
-	pinned   map[quorum.EnsembleID]kv.Snapshot
-	cuts     int
-	warnings []error
+	t          *testing.T
+	random     *rand.Rand
+	tables     [4]kv.Table
+	pinned     map[quorum.EnsembleID]kv.Snapshot
+	cuts, skew int
+	warnings   []error
 }
 
 func second(n int) time.Time { return time.Unix(1_800_000_000+int64(n), 0) }
@@ -86,7 +86,7 @@ func (f *followed) cut(meanwhile func() error) error {
 	}
 	var stream bytes.Buffer
 	must(f.t, WriteChanges(&stream, before, after))
-	err := f.Add(f.t.Context(), "ours", Manifest{Ensembles: len(f.tables)}, Step{uint64(f.cuts), second(f.cuts), func(_ context.Context, keep func(io.Reader) error) error {
+	err := f.Add(f.t.Context(), "ours", Manifest{Ensembles: len(f.tables)}, Step{uint64(f.cuts), second(f.cuts + f.skew), func(_ context.Context, keep func(io.Reader) error) error {
 		if keep(bytes.NewReader(stream.Bytes()[:f.random.IntN(stream.Len())])) == nil {
 			return errors.New("a stream that was cut short was kept")
 		}
@@ -378,5 +378,26 @@ func TestAnIdleEnsembleWithHoldsAdds25BytesToACut(t *testing.T) {
 	must(t, errors.Join(WriteChanges(&idle, f.pinned, f.pinned), WriteChanges(&none, nil, nil)))
 	if added := idle.Len() - none.Len(); added != 25*len(f.pinned) {
 		t.Errorf("%d ensembles add %d bytes", len(f.pinned), added)
+	}
+}
+
+func TestAStepOfTheClocksDeletesNoHistoryAndMisleadsNoRestore(t *testing.T) {
+	// Cuts 5 and 6 are misdated, and the clocks go back across the time after the given cut.
+	for skew, doubtful := range map[int]int{7200: 8, -3600: 2} {
+		f, want := follow(t, time.Minute), map[int]map[string]string{}
+		for cut := 1; cut <= 10; cut++ {
+			f.skew = map[int]int{5: skew, 6: skew}[cut]
+			f.step(2000)
+			want[cut] = f.plain()
+		}
+		for _, cut := range []int{1, 2, 8, 10} {
+			wantCut(t, f.dir, second(cut), cut, want[cut])
+		}
+		sure := 10 - doubtful
+		wantCut(t, f.dir, second(sure).Add(time.Millisecond), sure, want[sure])
+		_, err := OpenAt(t.Context(), f.dir, second(doubtful).Add(time.Millisecond))
+		wantError(t, err, "exact time")
+		wantError(t, err, Stamp(second(doubtful)))
+		wantError(t, errors.Join(f.warnings...), "gone back")
 	}
 }

@@ -36,6 +36,8 @@ func (f fakeCut) Export(ctx context.Context, ensemble int, keep func(io.Reader) 
 	return f(ctx, ensemble, keep)
 }
 
+func (fakeCut) At() time.Time { return time.Unix(1_700_000_000, 0) }
+
 func (fakeCut) Release() {}
 
 func cutOf(export fakeCut) Source {
@@ -63,6 +65,16 @@ func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]strin
 	dir = t.TempDir()
 	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables)}, time.Now, cutOf(source), func(int) {}))
 	return dir, want
+}
+
+// An operator replays sales from that time on.
+func TestABackupIsDatedAtItsInstant(t *testing.T) {
+	dir, _ := save(t, 1, 1)
+	b, err := Open(t.Context(), dir)
+	must(t, err)
+	if want := fakeCut(nil).At(); !b.Started.Equal(want) {
+		t.Errorf("a backup of %v is dated %v", want, b.Started)
+	}
 }
 
 func TestEveryKeyReachesItsNewEnsembleOnce(t *testing.T) {

@@ -40,18 +40,31 @@ type place struct {
 func Stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 
 // until returns the files up to the last cut at or before a time. The zero time is after them all.
+// If the clocks went back across that time, nothing tells which cuts are misdated, so only a cut's exact time will do.
 func until(files []cutFile, at time.Time) ([]cutFile, error) {
 	if at.IsZero() {
 		return files, nil
 	}
 	// Changes before the first whole file were being deleted.
 	first := max(slices.IndexFunc(files, func(f cutFile) bool { return f.whole }), 0)
+	last, firstLater := -1, len(files)
 	for i := len(files) - 1; i >= first; i-- {
-		if !files[i].at.After(at) {
+		switch files[i].at.Compare(at) {
+		case 0:
 			return files[:i+1], nil
+		case -1:
+			last = max(last, i)
+		default:
+			firstLater = i
 		}
 	}
-	return nil, errTooEarly(at, files[first].at)
+	if last < 0 {
+		return nil, errTooEarly(at, files[first].at)
+	} else if firstLater < last {
+		return nil, fmt.Errorf("the cluster's clocks went back across %s, so give --at the exact time of a cut, as in its file's name: %s was saved before they went back, and %s afterwards",
+			Stamp(at), Stamp(files[max(firstLater-1, first)].at), Stamp(files[last].at))
+	}
+	return files[:last+1], nil
 }
 
 func errTooEarly(asked, earliest time.Time) error {

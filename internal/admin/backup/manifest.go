@@ -36,7 +36,7 @@ type Manifest struct {
 	// Settings is nil in format 1.
 	Settings *Settings `json:"settings,omitempty"`
 	Users    []User    `json:"users,omitempty"`
-	// Every ensemble was captured at one instant, just before Started, by the cluster's clocks. In format 1,
+	// Every ensemble was captured at one instant, which is Started, by the cluster's clocks. In format 1,
 	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`

@@ -23,6 +23,8 @@ const (
 	foldsAtOnce = 2
 	// checkedPerCut is how many bytes the checks may read for each cut, on average.
 	checkedPerCut = 16 << 20
+	// longestGap is the most that is promised to pass between two cuts.
+	longestGap = 5 * time.Second
 )
 
 // growth is the size of a chain.
@@ -65,7 +67,7 @@ func (a *Archive) tidy(ctx context.Context) {
 		a.beginAfresh(errors.New("one of its files has been deleted"))
 		return
 	} else if err == nil {
-		err = a.prune(files, a.last.at)
+		err = a.prune(files, 0)
 	}
 	if err != nil {
 		a.warn(fmt.Errorf("cannot delete old cuts: %w", err))
@@ -101,23 +103,27 @@ func endsInChain(files []cutFile) bool {
 
 // makeRoom deletes what a cut that did not fit would have outdated. A full disk would otherwise stay full.
 func (a *Archive) makeRoom(at time.Time) {
+	a.unsaved, a.tried = a.unsaved+between(cmp.Or(a.tried, a.last.at), at), at
 	files, err := listCuts(a.dir)
 	if err == nil {
-		err = a.prune(files, at)
+		err = a.prune(files, a.unsaved)
 	}
 	if err != nil {
 		a.warn(fmt.Errorf("cannot make room: %w", err))
 	}
 }
 
-// prune keeps what a restore needs for any time within keep of the latest cut. It does not count from the
-// present, so the cuts of a cluster that has been lost stay.
-func (a *Archive) prune(files []cutFile, latest time.Time) error {
-	needed, oldest := 0, latest.Add(-a.keep)
-	for i, f := range files {
-		if f.whole && !f.at.After(oldest) {
-			needed = i
-		}
+// between returns how much of the time from one cut to the next counts towards the retention.
+func between(earlier, later time.Time) time.Duration {
+	return min(max(later.Sub(earlier), 0), longestGap)
+}
+
+// prune keeps what a restore needs for any cut that is at most keep old, given the age of the last. Only later cuts make one
+// older, so neither the loss of the cluster, nor a long outage, nor a step of its clocks deletes the history.
+func (a *Archive) prune(files []cutFile, age time.Duration) error {
+	needed := max(len(files)-1, 0)
+	for ; needed > 0 && (age < a.keep || !files[needed].whole); needed-- {
+		age += between(files[needed-1].at, files[needed].at)
 	}
 	for _, f := range files[:needed] {
 		if err := os.Remove(f.path(a.dir)); err != nil {

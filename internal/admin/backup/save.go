@@ -31,6 +31,8 @@ var ErrCutLost = errors.New("a node has failed during the backup")
 
 // A Cut is the keys of every ensemble at one instant.
 type Cut interface {
+	// At returns that instant, by the cluster's clocks.
+	At() time.Time
 	// Export gives keep the stream of an ensemble's keys. If that fails, it may call keep again
 	// with a new stream, which replaces the last.
 	Export(ctx context.Context, ensemble int, keep func(io.Reader) error) error
@@ -79,7 +81,7 @@ func (m *Manifest) saveCut(ctx context.Context, dir string, now func() time.Time
 		return err
 	}
 	defer cut.Release()
-	m.Started, m.Files = now().UTC(), nil
+	m.Started, m.Files = cut.At().UTC(), nil
 	var mu sync.Mutex
 	left := m.Ensembles
 	group, copying := errgroup.WithContext(ctx)

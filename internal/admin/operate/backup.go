@@ -20,10 +20,10 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	bar := newBar(o, "ensembles", m.Ensembles)
+	bar, began := newBar(o, "ensembles", m.Ensembles), time.Now()
 	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Cut, bar.show)
 	if bar.end(); err == nil {
-		o.say("Saved %s to %s in %v.", contents(m), dir, m.Finished.Sub(m.Started).Round(time.Millisecond))
+		o.say("Saved %s to %s in %v.", contents(m), dir, time.Since(began).Round(time.Millisecond))
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func (b *batch) conduct(call *Call) {
 	var seed [16]byte
 	rand.Read(seed[:])
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, call: call}
-	call.named.request.Plenty = &b.client.conductors.plenty
+	call.named.request.Plenty, call.named.request.Ensembles = &b.client.conductors.plenty, len(*b.client.routes.Load())
 	d.machine = basket.NewCoordinator(call.named.request, seed, call.deadline-b.now)
 	if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)

@@ -17,7 +17,7 @@ var marketBugs = []mutant{
 		[]edit{{"protocol/kv", "ps.block(key, longLull) } else {", "} else {"}}},
 
 	{"basket-guards-unmarked", "a key that is only guarded gets no mark",
-		[]edit{{"protocol/participant", "keys[i] = clauses[i].Key", "keys[i] = clauses[i].Key; if !clauses[i].Verb.Writes() { keys[i] = p.Name() }"},
+		[]edit{{"protocol/participant", "keys = append(keys, clauses[i].Key)", "keys = append(keys, clauses[i].Key); if !clauses[i].Verb.Writes() { keys[i] = p.Name() }"},
 			{"protocol/kv", "ps.refuse(errOtherPart)", ""}}},
 	{"basket-commit-unheard", "the home has the marks of a committed request released",
 		[]edit{{"protocol/participant", "case m.Kind == Ask && listed >= 0:", "case false:"}}},

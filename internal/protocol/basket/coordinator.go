@@ -68,8 +68,6 @@ type Coordinator struct {
 	openedAt int64
 	// numbered is the Number of the last prepare.
 	numbered uint64
-	// committed is the Numbers of its commit, once that is stored.
-	committed []uint64
 
 	// awaited counts the steps of the round under way, and stopped is set if one of them was not applied.
 	awaited int
@@ -96,9 +94,11 @@ type Coordinator struct {
 
 type part struct {
 	Place
-	// clauses are the request's, by index.
-	clauses []int
-	bytes   int
+	// clauses are the request's, by index. Its vote is on those that were last sent.
+	clauses, sent []int
+	bytes         int
+	// verbs has a bit for each Verb among them.
+	verbs uint16
 	// tried is set if it is in the latest round, and marked if it has marks there.
 	tried, marked bool
 	vote          Vote
@@ -106,22 +106,36 @@ type part struct {
 
 // NewCoordinator returns one that gives up after the timeout. The seed must be secret, and random.
 func NewCoordinator(r *Request, seed [16]byte, timeout time.Duration) *Coordinator {
-	c := &Coordinator{request: r, closes: r.Closes(), timeout: timeout, parts: make([]part, 0, min(len(r.Clauses), 6))}
+	c := &Coordinator{request: r, closes: r.Closes(), timeout: timeout, parts: make([]part, 0, min(len(r.Clauses), 4))}
 	c.decision.ID, c.decision.Home, c.decision.Keep = seed, slot.Of(r.Key), r.Keep
 	if r.Keep > 0 {
 		c.decision.Fingerprint, c.decision.Caller = r.Fingerprint(), r.Caller
 	}
+	var p *part
+	var tagged []byte
 	for i := 0; i < len(r.Clauses) && len(c.parts) <= MaxSlots; i++ {
-		s := slot.Of(r.Clauses[i].Key)
-		at, found := slices.BinarySearchFunc(c.parts, s, func(p part, s int) int { return cmp.Compare(p.Slot, s) })
-		if !found {
-			c.parts = slices.Insert(c.parts, at, part{Place: Place{Slot: s}})
+		if key := r.Clauses[i].Key; len(tagged) == 0 || !bytes.HasPrefix(key, tagged) {
+			var s int
+			s, tagged = slot.OfTagged(key)
+			p = c.partIn(s)
 		}
 		const perClause = 64
-		p := &c.parts[at]
+		p.verbs |= 1 << r.Clauses[i].Verb
 		p.clauses, p.bytes = append(p.clauses, i), p.bytes+perClause+len(r.Clauses[i].Key)+len(r.Clauses[i].Value)
 	}
 	return c
+}
+
+// partIn adds one if the slot has none.
+func (c *Coordinator) partIn(s int) *part {
+	at := 0
+	for at < len(c.parts) && c.parts[at].Slot < s {
+		at++
+	}
+	if at == len(c.parts) || c.parts[at].Slot != s {
+		c.parts = slices.Insert(c.parts, at, part{Place: Place{Slot: s}, clauses: make([]int, 0, 8)})
+	}
+	return &c.parts[at]
 }
 
 // Outcome returns the request's, once that is known. There may still be steps then.
@@ -198,21 +212,41 @@ func (c *Coordinator) sendHome(s Step, d *Decision) {
 
 func (c *Coordinator) sendPart(s Step) {
 	p := &c.parts[s.part]
-	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, With: c.committed, Age: c.now + s.After}
+	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, Age: c.now + s.After}
 	if s.queues {
 		about.Turn = min(longestTurn, c.timeout-about.Age)
 	}
+	if s.command == ApplyCommand {
+		about.With = c.neighbours(p)
+	}
 	words := 0
 	if !s.Tidies {
-		words = 5 * len(p.clauses)
+		if p.sent = p.clauses; s.command == CheckCommand && p.verbs == 1<<IfVersion|1<<Set {
+			// A SET fails only by a caller's mistake, which the prepare will find.
+			p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
+		}
+		for _, i := range p.sent {
+			words += len(c.request.Clauses[i].words)
+		}
 		about.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
 	}
 	s.Slot, s.Bytes = p.Slot, p.bytes
 	s.Args = append(make([][]byte, 0, 3+words), []byte(s.command), key, about.Append(make([]byte, 0, 48)))
-	for i := 0; i < len(p.clauses) && !s.Tidies; i++ {
-		s.Args = append(s.Args, c.request.Clauses[p.clauses[i]].words...)
+	for i := 0; i < len(p.sent) && !s.Tidies; i++ {
+		s.Args = append(s.Args, c.request.Clauses[p.sent[i]].words...)
 	}
 	c.steps = append(slices.Grow(c.steps, len(c.parts)-s.part), s)
+}
+
+// neighbours returns the Numbers of the other parts in a part's ensemble.
+func (c *Coordinator) neighbours(p *part) (numbers []uint64) {
+	own := slot.Ensemble(p.Slot, c.request.Ensembles)
+	for _, other := range c.decision.Places {
+		if other != p.Place && slot.Ensemble(other.Slot, c.request.Ensembles) == own {
+			numbers = append(numbers, other.Number)
+		}
+	}
+	return numbers
 }
 
 // open begins an attempt.
@@ -352,7 +386,7 @@ func (c *Coordinator) pause() time.Duration {
 func (c *Coordinator) refusal() (first Result) {
 	for i := range c.parts {
 		if p := &c.parts[i]; p.tried && !p.vote.Applied() {
-			failed := 1 + p.clauses[min(max(p.vote.Failed, 1), len(p.clauses))-1]
+			failed := 1 + p.sent[min(max(p.vote.Failed, 1), len(p.sent))-1]
 			if first.Applied() || failed < first.Failed {
 				first = Result{Failed: failed, Error: p.vote.Error}
 			}
@@ -459,7 +493,7 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 		c.giveUp()
 	case ruling.Standing == Accepted:
 		c.end(Answered, c.result)
-		c.awaited, c.committed = len(c.decision.Places), c.decision.Numbers()
+		c.awaited = len(c.decision.Places)
 		for i := range c.decision.Places {
 			c.sendPart(Step{command: ApplyCommand, part: i, Writes: true, Tidies: true})
 		}

@@ -77,7 +77,7 @@ type Part struct {
 	Room int
 	// Insists is set in a look that has too often found its keys changed.
 	Insists bool
-	// With is set once it is committed, and has the Numbers of all that may still have to be applied.
+	// With is set once it is committed, and has the Numbers of all in its ensemble that may still have to be applied.
 	With []uint64
 	// Age is how long ago its request began. Turn is for how long that wants to be next at a key which it finds busy, or
 	// at the keys which it releases.
@@ -88,7 +88,9 @@ type Part struct {
 const longestTurn = 300 * time.Millisecond
 
 // Name is the id under which the part is stored.
-func (p Part) Name() []byte { return codec.AppendUint(p.ID[:], p.Number) }
+func (p Part) Name() []byte {
+	return codec.AppendUint(append(make([]byte, 0, 24), p.ID[:]...), p.Number)
+}
 
 // Append encodes p.
 func (p Part) Append(b []byte) []byte {

@@ -102,6 +102,8 @@ type Request struct {
 	Caller uint32
 	// Plenty, unless nil, is what its sender knows of pools.
 	Plenty *Plenty
+	// Ensembles is how many the cluster has, or zero if its sender does not know.
+	Ensembles int
 }
 
 var (
@@ -115,7 +117,7 @@ var (
 )
 
 func is(word []byte, name string) bool {
-	return len(word) == len(name) && bytes.EqualFold(word, []byte(name))
+	return string(word) == name || len(word) == len(name) && word[0]&^0x20 == name[0] && bytes.EqualFold(word, []byte(name))
 }
 
 // ParseNumber reads a number that is not negative, as strictly as Redis does, or returns -1.
@@ -282,6 +284,18 @@ func AppendKeys(keys [][]byte, clauses []Clause) [][]byte {
 		keys = append(keys, clauses[i].Key)
 	}
 	return keys
+}
+
+// NeedAbsence reports whether some clauses plainly fail unless all their keys are absent, as those of a hold do.
+func NeedAbsence(clauses []Clause) bool {
+	for i := range clauses {
+		c := &clauses[i]
+		needs := c.Verb == Take || c.Verb == IfVersion && c.Number == 0
+		if !needs && (i == 0 || !bytes.Equal(c.Key, clauses[i-1].Key)) {
+			return false
+		}
+	}
+	return true
 }
 
 // Uses yields each key of the request, and whether it needs that to itself.

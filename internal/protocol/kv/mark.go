@@ -58,13 +58,16 @@ var (
 	errOtherPart  = errors.New("the key is not one of that part's")
 )
 
+// usualKeys is how many keys a part can have before its lists must grow.
+const usualKeys = 6
+
 // Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
 // intent, and each other one gets a guard. The note is for whoever must find out the request's fate. Mark sorts the keys.
 // It returns how many microseconds the first of their timers has left, or zero if they have none.
 func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int64) {
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	marks := make([]mark, len(keys))
+	marks := slices.Grow(make([]mark, 0, usualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {
 		// A pool's sums follow from its claims' marks.
 		if at := ps.find(key); at >= 0 && !ps.changes[at].isPool() {
@@ -91,7 +94,7 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 			Pools(ps).recount(m.base, m.entry(ps.basis.Next))
 		}
 	}
-	value := codec.AppendBytes(append(make([]byte, 0, 128), byte(partForm)), note)
+	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(partForm)), note)
 	for i, key := range keys {
 		if at := ps.find(key); at >= 0 {
 			marks[i].base = ps.changes[at] // It is the pool of one of the claims.
@@ -146,8 +149,8 @@ func (ps Parts) CheckKey(id, key []byte) {
 	}
 }
 
-func keysOfPart(e Entry) (keys [][]byte) {
-	r := e.fields()
+func keysOfPart(e Entry) [][]byte {
+	keys, r := make([][]byte, 0, usualKeys), e.fields()
 	for r.Bytes(); r.More(); {
 		keys = append(keys, r.Bytes())
 	}
@@ -166,7 +169,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 	}
 	ps.change(Entry{Key: part.Key})
 	keys := keysOfPart(part)
-	marked := make([]Entry, len(keys))
+	marked := slices.Grow(make([]Entry, 0, usualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {
 		marked[i], _ = ps.load(key)
 		// Pools must be out of their marks before any claim is counted.

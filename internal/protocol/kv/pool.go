@@ -92,11 +92,16 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 	value := append(make([]byte, 0, 24+len(poolKey)), byte(claimForm))
 	value = append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), poolKey...)
 	e := Entry{Key: key, Value: value, Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: Pooled}
-	ps.change(e)
+	if ps.change(e); ps.skipsSums {
+		return p.left() - amount, true
+	}
 	p.count(e, amount, firmStake)
 	p.save()
 	return p.left(), true
 }
+
+// SkipSums leaves the pools as they are when a command changes a claim. It is for one change that will be rolled back.
+func (ps Pools) SkipSums() { ps.skipsSums = true }
 
 // Agrees reports whether a take could give that capacity. If not, the transaction has refused or is blocked.
 func (ps Pools) Agrees(key []byte, capacity int64) bool {
@@ -171,7 +176,9 @@ func (ps Pools) claimTimer(t Timer) Timer {
 // replace stores a change of a key that is or becomes a claim.
 func (ps Pools) replace(old, e Entry) {
 	e.Expiry = ps.claimTimer(e.Expiry)
-	ps.recount(old, e)
+	if !ps.skipsSums {
+		ps.recount(old, e)
+	}
 	ps.change(e)
 }
 

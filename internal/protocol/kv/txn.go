@@ -92,6 +92,7 @@ type findings struct {
 	// madeRecords is set once a change has been of another kind than Plain.
 	madeRecords bool
 	urgency     Urgency
+	skipsSums   bool
 	// If blocked is set, obstacle and lull are what block was first given.
 	blocked     bool
 	obstacle    []byte

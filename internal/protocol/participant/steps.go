@@ -25,10 +25,18 @@ func ticketOf(a basket.Attempt) kv.Ticket {
 	return kv.Ticket{Epoch: a.Epoch, Until: elapsed.Time(a.Until)}
 }
 
+// rehearse is run for a caller that will roll the changes back.
+func rehearse(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+	if len(clauses) == 1 {
+		kv.Pools{Txn: tx}.SkipSums()
+	}
+	return run(tx, clauses)
+}
+
 // Check votes as Prepare would, as far as that can be told without marking anything.
 func Check(tx *kv.Txn, _ basket.Part, clauses []basket.Clause) basket.Vote {
 	before := tx.Save()
-	result := run(tx, clauses)
+	result := rehearse(tx, clauses)
 	if tx.RollBack(before); tx.Blocked() {
 		tx.Unblock()
 		return basket.Vote{Busy: true}
@@ -43,11 +51,11 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	for i := range clauses {
 		turns.GiveWay(clauses[i].Key, clauses[i].Verb.Writes())
 	}
-	vote := fitted(basket.Vote{Result: run(tx, clauses)}, p.Room)
+	vote := fitted(basket.Vote{Result: rehearse(tx, clauses)}, p.Room)
 	if vote.Applied() && !vote.Busy && !tx.Blocked() {
-		keys := make([][]byte, len(clauses))
+		keys := make([][]byte, 0, 16)
 		for i := range clauses {
-			keys[i] = clauses[i].Key
+			keys = append(keys, clauses[i].Key)
 		}
 		var note [64]byte
 		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), p.Append(note[:0]), keys)

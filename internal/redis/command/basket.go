@@ -44,6 +44,14 @@ func (s *Spec) IsStep() bool { return s.IsInternal() && s.Keys.Last == 1 }
 // the values that it marks. Settling them copies no more.
 type Estimate Call
 
+// IsNeeded reports whether the step may copy a stored value.
+func (e *Estimate) IsNeeded() (needed bool) {
+	if e.Spec.Keys.more == inPart {
+		basket.WithClauses(e.Args[3:], func(clauses []basket.Clause) { needed = !basket.NeedAbsence(clauses) })
+	}
+	return needed
+}
+
 // Exec implements Body, but writes no reply.
 func (e *Estimate) Exec(tx *kv.Txn, _ *wire.Output) *wire.Error {
 	for _, key := range (*Call)(e).parsedKeys() {

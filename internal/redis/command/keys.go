@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -42,7 +43,7 @@ func (c *Call) moreKeys() (Args, *wire.Error) {
 	case inPart:
 		var keys Args
 		err := basket.WithClauses(c.Args[3:], func(clauses []basket.Clause) { keys = basket.AppendKeys(nil, clauses) })
-		return keys, errorOf(err)
+		return slices.CompactFunc(keys, bytes.Equal), errorOf(err)
 	}
 	return nil, nil
 }

@@ -139,6 +139,9 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
 	behind := slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
 	if call, isCall := body.(*command.Call); writes && isCall && call.Spec.IsStep() {
+		if isSmall(call) && !(*command.Estimate)(call).IsNeeded() {
+			return false, nil
+		}
 		behind, c.op.body = true, (*command.Estimate)(call) // Nearly every step has something to write.
 	}
 	if behind {

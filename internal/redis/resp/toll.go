@@ -113,7 +113,11 @@ func isPlainWrite(body command.Body) bool {
 	}
 	switch call.Spec.Name {
 	case "cas.set", "cas.del", "set", "del", "pool.take":
-		return len(call.Args) <= freeArgs && call.Bytes() <= freeWrittenBytes
+		return isSmall(call)
 	}
 	return false
+}
+
+func isSmall(call *command.Call) bool {
+	return len(call.Args) <= freeArgs && call.Bytes() <= freeWrittenBytes
 }

@@ -39,6 +39,26 @@ const (
 	INSERT INTO tickets SELECT value, orders.id FROM orders, json_each('["' || replace(seats, ' ', '","') || '"]');`
 )
 
+// Places on the floor are all alike, so no key can clash. A second trigger counts their tickets instead.
+// These take the pattern of those tickets' names, and the floor's capacity.
+const (
+	standingTable = `
+	CREATE TABLE standing (sold INTEGER NOT NULL CHECK (sold <= %[2]d));
+	INSERT INTO standing SELECT count(*) FROM tickets WHERE seat LIKE '%[1]s';`
+
+	postgresCounter = `
+	CREATE FUNCTION count_standing() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		UPDATE standing SET sold = sold + 1;
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER count_standing AFTER INSERT ON tickets FOR EACH ROW WHEN (NEW.seat LIKE '%[1]s') EXECUTE FUNCTION count_standing();`
+
+	sqliteCounter = `
+	CREATE TRIGGER count_standing AFTER INSERT ON tickets WHEN NEW.seat LIKE '%[1]s' BEGIN
+		UPDATE standing SET sold = sold + 1;
+	END;`
+)
+
 // openDatabase is connect, and makes the tables if they are missing.
 func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
 	db, err := connect(postgres, file)
@@ -68,15 +88,23 @@ func connect(postgres, file string) (*sql.DB, error) {
 }
 
 func ensureSchema(ctx context.Context, db *sql.DB, isPostgres bool) error {
-	if hasSchema(ctx, db) {
+	trigger, counter := sqliteTrigger, sqliteCounter
+	if isPostgres {
+		trigger, counter = postgresTrigger, postgresCounter
+	}
+	if err := ensureTable(ctx, db, "tickets", tables+trigger); err != nil {
+		return err
+	}
+	return ensureTable(ctx, db, "standing", fmt.Sprintf(standingTable+counter, floor.Pool+":%", floor.Capacity))
+}
+
+// ensureTable creates a schema, unless the given table of it exists.
+func ensureTable(ctx context.Context, db *sql.DB, table, schema string) error {
+	if hasTable(ctx, db, table) {
 		return nil
 	}
-	trigger := sqliteTrigger
-	if isPostgres {
-		trigger = postgresTrigger
-	}
-	err := createSchema(ctx, db, tables+trigger)
-	if err != nil && !hasSchema(ctx, db) { // another process may have been quicker
+	err := createSchema(ctx, db, schema)
+	if err != nil && !hasTable(ctx, db, table) { // another process may have been quicker
 		return fmt.Errorf("opening the database of orders: %w", err)
 	}
 	return nil
@@ -96,8 +124,8 @@ func awaitSchema(ctx context.Context, db *sql.DB, isPostgres bool) bool {
 	return false
 }
 
-func hasSchema(ctx context.Context, db *sql.DB) bool {
-	_, err := db.ExecContext(ctx, `SELECT seat FROM tickets LIMIT 0`)
+func hasTable(ctx context.Context, db *sql.DB, table string) bool {
+	_, err := db.ExecContext(ctx, `SELECT 1 FROM `+table+` LIMIT 0`)
 	return err == nil
 }
 
@@ -132,7 +160,7 @@ func record(ctx context.Context, db *sql.DB, sale Sale) error {
 	return err
 }
 
-// findClash describes a seat of the sale that is in another order. It returns "" if it can find none.
+// findClash describes a seat of the sale that is in another order, or a floor that has no room for it. It returns "" if it can find none.
 func findClash(ctx context.Context, db *sql.DB, sale Sale) string {
 	for _, seat := range sale.Seats {
 		var other string
@@ -141,8 +169,14 @@ func findClash(ctx context.Context, db *sql.DB, sale Sale) string {
 			return fmt.Sprintf("seat %s is in order %s", seat, other)
 		}
 		if !errors.Is(err, sql.ErrNoRows) {
-			break
+			return ""
 		}
+	}
+	standing, sold := strings.Count(strings.Join(sale.Seats, " "), floor.Pool+":"), 0
+	// If the order was inserted after all, its own places are among those sold.
+	err := db.QueryRowContext(ctx, `SELECT sold FROM standing WHERE NOT EXISTS (SELECT 1 FROM orders WHERE id = $1)`, sale.Order).Scan(&sold)
+	if err == nil && sold+standing > floor.Capacity {
+		return fmt.Sprintf("other orders have %d of the floor's %d places", sold, floor.Capacity)
 	}
 	return ""
 }

@@ -129,6 +129,17 @@ func TestTheDatabaseRefusesASeatInTwoOrders(t *testing.T) {
 					t.Errorf("the log lacks order clash%d", i)
 				}
 			}
+
+			// A restored cluster has forgotten the first of these, and so has sold the second.
+			for i, places := range []int{floor.Capacity - 1, 2, 1} {
+				id := fmt.Sprint("standing", i)
+				for range 2 {
+					must(t, record(ctx, db, Sale{id, "di", Hold{ID: id, Standing: true, Count: places}.tickets(), 1}))
+				}
+			}
+			if recorded, refused, err := countOrders(ctx, db); recorded != 3+each || refused != 1+each || err != nil {
+				t.Errorf("with an oversold floor, %d orders are recorded and %d refused: %v", recorded, refused, err)
+			}
 		})
 	}
 

@@ -237,7 +237,7 @@ func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bo
 	case answered && answer.Code == http.StatusMisdirectedRequest:
 		return fmt.Errorf("node %s %w, not to %s: check --addr", at, errStranger, caller.Cluster)
 	case err != nil:
-		return fmt.Errorf("cannot reach node %s: %w", at, err)
+		return fmt.Errorf("cannot reach node %s: %w; if the cluster is elsewhere, give its address in --addr", at, err)
 	case member && h.Invited:
 		// Who has invited it is not for strangers, so it takes a call that has the password.
 		if why := caller.Call(ctx, at.HTTP(), identityPath, nil, new(identity)); why != nil {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +79,12 @@ func TestTheNewestListOfUsersCounts(t *testing.T) {
 	c.caller.User = "ann"
 	if c.overruled(t.Context(), c.caller.Call(t.Context(), c.addrs[0].HTTP(), usersPath, nil, nil)) {
 		t.Error("an older list has overruled a newer")
+	}
+}
+
+func TestReachingNobodySuggestsAnAddress(t *testing.T) {
+	at := serving(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	if _, err := clientOf(t, at).Status(t.Context(), false); err == nil || !strings.Contains(err.Error(), "--addr") {
+		t.Errorf("the error is %v", err)
 	}
 }

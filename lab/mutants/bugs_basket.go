@@ -38,6 +38,8 @@ var basketBugs = []mutant{
 		[]edit{{"protocol/basket", "c.doubted && c.now >= c.decision.Keep/2", "false"}}},
 	{"command-waits-with-later-slots", "a coordinator keeps its later slots while it waits for an earlier one",
 		[]edit{{"protocol/basket", "c.releaseFrom(busy); c.now-c.markedAt > longestWaitWithMarks", "false"}}},
+	{"lost-commit-is-an-abort", "a home whose data was given up has the parts of an acknowledged request released",
+		[]edit{{"protocol/kv", "return Lost, nil", "return Aborted, nil"}}},
 	{"turns-are-ignored", "a busy key goes to whichever request asks first",
 		[]edit{{"protocol/kv", "found && (writes || t.writes) ||", "found && false ||"}}},
 	{"command-turns-end-with-marks", "a request that has waited too long to keep its marks loses its place at their keys",

@@ -24,7 +24,7 @@ var marketBugs = []mutant{
 	{"basket-forgets-early", "the home forgets a commit once any of its parts is applied",
 		[]edit{{"protocol/participant", "case listed >= 0 && len(commit.Places) == 1:", "case listed >= 0:"}}},
 	{"basket-doubt-denied", "a request whose decision went unanswered is said not to have applied",
-		[]edit{{"protocol/basket", "case fate != Answered && c.doubted:", "case false:"}}},
+		[]edit{{"protocol/basket", "case fate != Answered && c.doubted,", "case false,"}}},
 	{"basket-gives-way", "a request that meets a mark is refused, so a stampede may have no winner",
 		[]edit{{"protocol/participant", "return basket.Vote{Busy: true, Size: vote.Size}",
 			"if c := clauses[0]; c.Verb == basket.IfVersion && c.Number == 0 { return basket.Vote{Result: basket.Result{Failed: 1}} }; return basket.Vote{Busy: true, Size: vote.Size}"}}},

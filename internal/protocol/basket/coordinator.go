@@ -273,7 +273,7 @@ func (c *Coordinator) opened(fate Fate, ruling Ruling) {
 	if fate == Answered && ruling.Standing == Superseded {
 		c.end(Answered, ruling.Result)
 	}
-	c.decision.Epoch, c.decision.Until = ruling.Epoch, ruling.Until
+	c.decision.Generation, c.decision.Epoch, c.decision.Until = ruling.Generation, ruling.Epoch, ruling.Until
 	c.openedAt = ruling.Now
 	c.afterReading(fate)
 }
@@ -487,7 +487,7 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	switch {
 	case fate == Unknown && c.now+c.pause() < c.timeout:
 		c.sendHome(Step{command: DecideCommand, Writes: true, Decides: true, After: c.pause()}, &c.decision)
-	case fate != Answered && c.doubted:
+	case fate != Answered && c.doubted, fate == Answered && ruling.Standing == Lost:
 		c.end(Unknown, Result{})
 	case fate != Answered:
 		c.giveUp()

@@ -34,20 +34,22 @@ type Attempt struct {
 	ID [16]byte
 	// Home is the slot of the request's key, where the attempt is decided.
 	Home int
-	// Epoch and Until are the ticket that it got there.
-	Epoch uint64
-	Until int64
+	// Generation, Epoch and Until are the ticket that it got there.
+	Generation uint32
+	Epoch      uint64
+	Until      int64
 }
 
 // Request returns the half of the ID that all the attempts of one coordinator share.
 func (a Attempt) Request() uint64 { return binary.LittleEndian.Uint64(a.ID[8:]) }
 
 func (a Attempt) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Epoch), a.Until)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Generation)
+	return codec.AppendInt(codec.AppendUint(b, a.Epoch), a.Until)
 }
 
 func readAttempt(r *codec.Reader) Attempt {
-	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), r.Uint(), r.Int()}
+	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), uint32(r.Uint()), r.Uint(), r.Int()}
 }
 
 func readID(r *codec.Reader) (id [16]byte) {
@@ -256,13 +258,16 @@ const (
 	Superseded
 	// Aborted means that it will never commit, though another may.
 	Aborted
+	// Lost means that the home cannot tell, and will have its parts applied.
+	Lost
 )
 
 // Ruling is the home's answer.
 type Ruling struct {
-	Standing Standing
-	Epoch    uint64
-	Until    int64
+	Standing   Standing
+	Generation uint32
+	Epoch      uint64
+	Until      int64
 	// Now is what the home's elapsed clock showed when it gave the ticket.
 	Now    int64
 	Result Result
@@ -270,10 +275,10 @@ type Ruling struct {
 
 // Append encodes r.
 func (r *Ruling) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, r.Standing), r.Epoch)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, r.Standing), r.Generation), r.Epoch)
 	return r.Result.Append(codec.AppendInt(codec.AppendInt(b, r.Until), r.Now))
 }
 
 func readRuling(r *codec.Reader) Ruling {
-	return Ruling{Standing(r.UintUpTo(int(Aborted))), r.Uint(), r.Int(), r.Int(), ReadResult(r)}
+	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), r.Uint(), r.Int(), r.Int(), ReadResult(r)}
 }

@@ -10,8 +10,9 @@ type Decisions struct{ *Txn }
 
 // A Ticket lets an attempt commit in one epoch of its ensemble, until the horizon reaches a time.
 type Ticket struct {
-	Epoch uint64
-	Until elapsed.Time
+	Generation uint32
+	Epoch      uint64
+	Until      elapsed.Time
 }
 
 const ticketLife elapsed.Time = 10_000_000
@@ -25,10 +26,14 @@ const (
 	Committed
 	// Aborted is also the fate of a commit that has been forgotten, once its ticket has lapsed.
 	Aborted
+	// Lost means that the ensemble's data has been given up since the ticket, perhaps with a commit.
+	Lost
 )
 
 // Ticket returns a new one.
-func (d Decisions) Ticket() Ticket { return Ticket{d.basis.Epoch, Pools(d).present() + ticketLife} }
+func (d Decisions) Ticket() Ticket {
+	return Ticket{d.basis.Generation, d.basis.Epoch, Pools(d).present() + ticketLife}
+}
 
 // Elapsed reads the clock that tickets go by.
 func (d Decisions) Elapsed() elapsed.Time { return d.basis.Now.Elapsed }
@@ -38,6 +43,8 @@ func (d Decisions) Fate(id []byte, t Ticket) (_ Fate, note []byte) {
 	switch e, stored := d.load(hiddenName(commitForm, id)); {
 	case e.form() == commitForm:
 		return Committed, e.Value[1:]
+	case !stored && t.Generation < d.basis.Generation:
+		return Lost, nil
 	case stored || t.Epoch != d.basis.Epoch || d.ended(Entry{Expiry: t.timer()}):
 		return Aborted, nil
 	}

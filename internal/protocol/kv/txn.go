@@ -16,6 +16,8 @@ type Basis struct {
 	Erasures *Erasures
 	// Epoch is the number of the leader's epoch.
 	Epoch uint64
+	// Generation is the ensemble's. A write of an earlier one may be missing.
+	Generation uint32
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// ErasuresSettled is set if every delete is.

@@ -84,6 +84,9 @@ func (m *Message) Run(tx *kv.Txn) {
 	switch listed := slices.Index(commit.Places, m.Part.Place); {
 	case m.Kind == Ask && listed >= 0:
 		m.answer, m.Part.With = Apply, commit.Numbers()
+	case m.Kind == Ask && fate == kv.Lost:
+		// The request may have been acknowledged, and the part's slot goes on selling.
+		m.answer = Apply
 	case m.Kind == Ask:
 		if m.answer = Release; fate == kv.Open {
 			decisions.Abort(id, ticket)

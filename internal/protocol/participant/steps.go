@@ -18,11 +18,11 @@ func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	}
 	decisions := kv.Decisions{Txn: tx}
 	t := decisions.Ticket()
-	return basket.Ruling{Standing: basket.Begun, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed())}
+	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed())}
 }
 
 func ticketOf(a basket.Attempt) kv.Ticket {
-	return kv.Ticket{Epoch: a.Epoch, Until: elapsed.Time(a.Until)}
+	return kv.Ticket{Generation: a.Generation, Epoch: a.Epoch, Until: elapsed.Time(a.Until)}
 }
 
 // rehearse is run for a caller that will roll the changes back.
@@ -118,6 +118,9 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 		return basket.Ruling{Standing: basket.Superseded, Result: result}
 	}
 	if commits {
+		if fate == kv.Lost {
+			return basket.Ruling{Standing: basket.Lost}
+		}
 		if fate == kv.Aborted {
 			return basket.Ruling{Standing: basket.Aborted}
 		}

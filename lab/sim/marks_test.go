@@ -236,3 +236,19 @@ func TestAWatcherSeesNoMarkAndIsNotToldThatItIsCurrentBehindOne(t *testing.T) {
 		}
 	})
 }
+
+func TestThereIsRoomForAReplyToTheConfirmOfEveryHold(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.memoryLimit = 4 << 20
+	onStageWith(t, p, 3, func(s *story, _ []*node) {
+		holds := 0
+		for s.exchange(fmt.Sprintf("CAS.DO {b}h%d SET {b}%[1]d held PX 99999", holds)).outcome == kv.Done {
+			holds++
+		}
+		s.require(holds > 1000, "only %d holds fit", holds)
+		for n := range holds {
+			s.require(s.exchange(fmt.Sprintf("CAS.DO {b}c%d PERSIST {b}%[1]d", n)).outcome == kv.Done, "only %d of %d holds can be confirmed", n, holds)
+		}
+	})
+}

@@ -2,13 +2,14 @@ package room
 
 import "sync/atomic"
 
-// Purpose is one of the three budgets that a node has apart from its room for keys. None can use up another, so a flood
+// Purpose is one of the a node's three budgets for what is not a client's key. None can use up another, so a flood
 // of refused requests fills no cluster, and stops neither a confirm nor a command that saves no reply.
 type Purpose int
 
 const (
 	Replies Purpose = iota
-	// Reserve is for the replies of confirms and releases that find no room among the others.
+	// Reserve is for the replies of confirms and releases that find no room among the others. It is the larger, since
+	// each hold may be followed by one. They count as keys too, and so use the room that their requests have freed.
 	Reserve
 	Marks
 	Purposes
@@ -27,7 +28,7 @@ type Budget struct {
 func (b *Budget) Limit(p Purpose) int64 {
 	// Room can be next to nothing, if another program fills the disk.
 	const leastReserve, largestMarks = 256 << 10, 16 << 20
-	return [...]int64{Replies: b.Room / 32 * 3, Reserve: max(b.Room/32, leastReserve), Marks: max(b.Room/32, largestMarks)}[p]
+	return [...]int64{Replies: b.Room / 32 * 3, Reserve: max(b.Room/8, leastReserve), Marks: max(b.Room/32, largestMarks)}[p]
 }
 
 // Fill is how much of a budget is used, in parts of 256.

@@ -77,6 +77,8 @@ type Coordinator struct {
 	// nextSince is since when it may have been next at the slot that it waits for, or zero if it is not. The key
 	// stays idle until the next one asks, so its pauses start short again.
 	nextSince time.Duration
+	// awaitedSlots counts those that it has got by waiting.
+	awaitedSlots int
 	// doubted is set if a decide may have applied unseen.
 	doubted bool
 	// looks counts the rounds of a request that only reads. It marks nothing if cannotMark is set.
@@ -181,7 +183,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		c.checked(s.part, fate(), vote)
 	case PrepareCommand:
 		vote := readVote(&r)
-		c.prepared(s.part, s.queues, fate(), vote)
+		c.prepared(s.part, s.After > 0, fate(), vote)
 	case DecideCommand:
 		ruling := readRuling(&r)
 		c.decided(fate(), ruling)
@@ -321,7 +323,7 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 			c.awaited++
 			c.numbered++
 			p.Number = c.numbered
-			c.sendPart(Step{command: PrepareCommand, part: i, Writes: true, After: after, queues: after > 0})
+			c.sendPart(Step{command: PrepareCommand, part: i, Writes: true, After: after, queues: after > 0 || c.insists()})
 		}
 	}
 }
@@ -341,6 +343,8 @@ func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 	switch {
 	case !queued:
 		c.nextSince = c.now
+	case p.marked:
+		c.nextSince, c.awaitedSlots = 0, c.awaitedSlots+1
 	case p.vote.Next:
 		c.nextSince = cmp.Or(c.nextSince, c.now)
 	default:
@@ -360,8 +364,9 @@ func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 		c.giveUp()
 	case busy >= 0:
 		// It waits for a slot only while it has no marks in later ones. So no two requests wait for each other.
-		if c.releaseFrom(busy); c.now-c.markedAt > longestWaitWithMarks {
-			c.tradeMarksForTurns()
+		// An older request that has the turn there may be waiting for these marks.
+		if c.letGo(busy, c.insists()); c.nextSince == 0 && queued || c.now-c.markedAt > longestWaitWithMarks {
+			c.letGo(0, c.insists() || c.nextSince != 0)
 		}
 		c.prepare(busy, busy+1, c.pause())
 	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
@@ -420,20 +425,18 @@ func (c *Coordinator) release(i int, queues bool) {
 	c.sendPart(Step{command: ReleaseCommand, part: i, Writes: true, Tidies: true, queues: queues})
 }
 
-// tradeMarksForTurns frees its keys for plain commands, but keeps its place at them.
-func (c *Coordinator) tradeMarksForTurns() {
-	for i := range c.parts {
-		if c.parts[i].marked {
-			c.release(i, true)
-		}
-	}
-}
+// insists reports whether the request wants a turn in all its slots at once. That leaves keys idle, but waiting for
+// many busy slots one after another would take too long.
+func (c *Coordinator) insists() bool { return c.awaitedSlots >= 2 }
 
 // releaseFrom may be called only for parts that no commit lists, or ever will.
-func (c *Coordinator) releaseFrom(first int) {
+func (c *Coordinator) releaseFrom(first int) { c.letGo(first, false) }
+
+// letGo is releaseFrom, for a request that may want to keep its place at the keys.
+func (c *Coordinator) letGo(first int, queues bool) {
 	for i := first; i < len(c.parts); i++ {
 		if c.parts[i].marked {
-			c.release(i, false)
+			c.release(i, queues)
 		}
 	}
 }

@@ -197,7 +197,7 @@ func ReadResult(r *codec.Reader) Result {
 
 // Vote is a slot's answer to its clauses. It has marked their keys only if it is not Busy, and they are Applied.
 type Vote struct {
-	// Busy means that another request is in the way. Next means that the key is then kept for this one.
+	// Busy means that another request is in the way. Next means that no older one is waiting there.
 	Busy, Next bool
 	Result
 	// Stamps differs between two looks if any of the keys was written between them.

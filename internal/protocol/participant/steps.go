@@ -90,7 +90,7 @@ func queueAt(key []byte, turns kv.Turns, p basket.Part, clauses []basket.Clause)
 			named, writes = true, writes || clauses[i].Verb.Writes()
 		}
 	}
-	return named && turns.Claim(key, writes, elapsed.Time(p.Turn.Microseconds()))
+	return !named || turns.Claim(key, writes, elapsed.Time(p.Turn.Microseconds()))
 }
 
 func fitted(v basket.Vote, room int) basket.Vote {

@@ -80,12 +80,22 @@ func allAnswer(ctx context.Context, s *Server, v compat.Version) error {
 	members := root.Upgradable(state)
 	reports := s.gather(ctx, members)
 	for _, n := range members {
-		if reports[n.ID] == nil {
-			return asRefusal(root.SilentInUpgrade(n.Name))
+		if err := confirmRecord(n, reports[n.ID]); err != nil {
+			return err
 		}
-		if reports[n.ID].Versions.Range != n.Versions.Range {
-			return fmt.Errorf("the root has not yet heard which release node %s runs", n.Name)
-		}
+	}
+	return nil
+}
+
+func confirmRecord(n *meta.Node, r *report) error {
+	switch {
+	case r == nil && n.State == meta.Lost:
+		// Advice to remove it would hit its replacement, which has the same name.
+		return fmt.Errorf("the root has not yet found that the lost node %s is down", n.Name)
+	case r == nil:
+		return asRefusal(root.SilentInUpgrade(n.Name))
+	case r.Versions.Range != n.Versions.Range:
+		return fmt.Errorf("the root has not yet heard which release node %s runs", n.Name)
 	}
 	return nil
 }

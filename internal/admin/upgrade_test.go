@@ -2,7 +2,12 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 func TestStatusSaysHowFarAnUpgradeHasGot(t *testing.T) {
@@ -32,5 +37,16 @@ func TestStatusSaysHowFarAnUpgradeHasGot(t *testing.T) {
 	}
 	if u := assessAfter(func(s scene) { s.reports[1].Version = "patched" }).Upgrade; u.Stage != Finalized || !u.Unfinished() {
 		t.Errorf("with two releases of one version: %+v", u)
+	}
+}
+
+func TestFinalizeWaitsForRecordsThatAreOnlyLate(t *testing.T) {
+	for _, err := range []error{
+		confirmRecord(&meta.Node{State: meta.Lost}, nil),
+		confirmRecord(&meta.Node{Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 2}}}, &report{Versions: compat.FirstStanding}),
+	} {
+		if err == nil || rpc.Refused(err) || strings.Contains(err.Error(), "tutti remove") {
+			t.Errorf("want an error that passes, got: %v", err)
+		}
 	}
 }

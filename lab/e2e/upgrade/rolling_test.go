@@ -246,6 +246,39 @@ func TestFinalizeWaitsForEveryNodeAndThenShutsTheOldReleaseOut(t *testing.T) {
 	m.understoodEveryMessage()
 }
 
+func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
+	t.Parallel()
+	m := start(t, devcluster.Config{}, next, next, old)
+	n := m.Node("n2")
+	m.roll(next, n)
+	// This keeps the node from saving its stamp, as a full disk would.
+	obstacle := filepath.Join(n.Data, "identity.new")
+	devtest.Must(t, os.Mkdir(obstacle, 0o700))
+	ctx, interrupt := context.WithCancel(m.ctx())
+	var command sync.WaitGroup
+	defer command.Wait()
+	defer interrupt()
+	command.Go(func() { _, _ = m.Admin(ctx, "upgrade", "finalize") })
+	devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
+		if out := m.run("upgrade", "status"); !strings.Contains(out, "room on their disks: n2.") {
+			return errors.New(out)
+		}
+		return nil
+	}))
+	interrupt()
+	devcluster.Kill(m.Nodes()...)
+	m.oldReleaseGivesUp(m.Node("n0"))
+
+	// With no root, this node still knows that there is no way back.
+	m.installed[0] = next(t)
+	devtest.Must(t, m.Node("n0").Start(m.ctx()))
+	m.reaches(admin.Finalizing, today)
+
+	devtest.Must(t, os.Remove(obstacle))
+	devtest.Must(t, devcluster.StartAll(m.ctx(), m.Nodes()...))
+	m.reaches(admin.Finalized, tomorrow)
+}
+
 func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
 	t.Parallel()
 	m := start(t, devcluster.Config{}, old, next, next)

@@ -19,7 +19,7 @@ func (n gatekeeper) heed(err error) bool {
 	if errors.Is(err, compat.ErrRelease) {
 		n.fail(err)
 	} else if err != nil {
-		n.cfg.Log.Warn("cannot stamp the data directory with the cluster's new version; check the disk, and that it has room", "err", err)
+		n.cfg.Log.Warn("cannot yet stamp the data directory with the cluster's new version", "err", err)
 	}
 	return err == nil
 }

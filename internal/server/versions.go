@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,10 @@ import (
 // newGate ties a node to its directory's stamp. The caller holds mu, or is still alone.
 func (s *server) newGate() *compat.Gate {
 	return compat.NewGate(compat.Release, s.dir.stamp(), func(stamp compat.Version) error {
+		// The node runs a little before start has checked that the store is its own, and has let go of the directory.
+		if s.member.Load() == nil {
+			return errors.New("the node is still starting")
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		err := s.dir.saveStamp(stamp)

@@ -60,7 +60,7 @@ Both simulated releases run the same code. The checkers follow where new forms c
 ## Wrong guesses, and what is left
 
 - **A healthy node was not one that could be counted on.** The first run of the test failed no request, but had an outage of 1,052 ms. For one lease after its start a node may not vote or lead, and `status --healthy` passed sooner. With a lease of 2 s and three nodes,
-  the third leader was stopped while both others were still in that time, and it gave up its handovers after a second. A node is now not ready until that lease has passed. OUTAGE
+  the third leader was stopped while both others were still in that time, and it gave up its handovers after a second. A node is now not ready until that lease has passed. The longest outage was then 28 to 82 ms, in six runs of 30 to 33 s on two shared cores.
 - **The first reader took a frame's version after joining it to the one before,** which overwrites its header. Every cluster stopped at once, for "version 127". The byte is under the frame's checksum, and has a test of its own now.
 - **After a restart a node uses its stamp, and not the cluster's version,** since its disk may hold new forms that its metadata does not show. So restarting a stamped node, or joining one, while `finalize` waits brings the new formats early.
   That is safe, but a node that cannot save its stamp, as on a disk without one free block, then hears nothing until it can.

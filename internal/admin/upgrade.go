@@ -94,8 +94,8 @@ func confirmRecord(n *meta.Node, r *report) error {
 		return fmt.Errorf("the root has not yet found that the lost node %s is down", n.Name)
 	case r == nil:
 		return asRefusal(root.SilentInUpgrade(n.Name))
-	case r.Versions.Range != n.Versions.Range:
-		return fmt.Errorf("the root has not yet heard which release node %s runs", n.Name)
+	case n.Down || r.Versions.Range != n.Versions.Range:
+		return fmt.Errorf("nothing has changed, because the root has not yet heard that node %s is up, and with which release", n.Name)
 	}
 	return nil
 }

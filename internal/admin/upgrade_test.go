@@ -42,6 +42,7 @@ func TestStatusSaysHowFarAnUpgradeHasGot(t *testing.T) {
 
 func TestFinalizeWaitsForRecordsThatAreOnlyLate(t *testing.T) {
 	for _, err := range []error{
+		confirmRecord(&meta.Node{Down: true}, new(report)),
 		confirmRecord(&meta.Node{State: meta.Lost}, nil),
 		confirmRecord(&meta.Node{Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 2}}}, &report{Versions: compat.FirstStanding}),
 	} {

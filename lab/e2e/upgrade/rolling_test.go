@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -85,11 +84,20 @@ func wantText(t *testing.T, got any, phrases ...string) {
 	}
 }
 
-func (m mixed) refuses(command, phrase string) {
+// comesToSay repeats a command until its output or its error has a phrase. The node that answers may be the last to
+// hear of a change, and on a busy machine another may seem silent.
+func (m mixed) comesToSay(command, phrase string) {
 	m.t.Helper()
-	_, err := m.Admin(m.ctx(), strings.Fields(command)...)
-	wantText(m.t, err, phrase)
+	ctx := m.ctx()
+	devtest.Must(m.t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
+		if said := fmt.Sprint(m.Admin(ctx, strings.Fields(command)...)); !strings.Contains(said, phrase) {
+			return fmt.Errorf("want %q from tutti %s, got: %s", phrase, command, said)
+		}
+		return nil
+	}))
 }
+
+func (m mixed) finalize() { m.comesToSay("upgrade finalize", fmt.Sprintf("at version %d. ", tomorrow)) }
 
 // roll follows docs/operations.md.
 func (m mixed) roll(to build, nodes ...*devcluster.Node) {
@@ -104,16 +112,9 @@ func (m mixed) roll(to build, nodes ...*devcluster.Node) {
 	}
 }
 
-// reaches waits, since the node that answers may be the last to hear.
 func (m mixed) reaches(stage admin.Stage, version compat.Version) {
 	m.t.Helper()
-	devtest.Must(m.t, devcluster.Until(m.ctx(), 50*time.Millisecond, func() error {
-		var u admin.Upgrade
-		if err := json.Unmarshal([]byte(m.run("upgrade", "status", "--json")), &u); err != nil || u.Stage != stage || u.Version != version {
-			return fmt.Errorf("the upgrade is %+v, and not %s at version %d (%v)", u, stage, version, err)
-		}
-		return nil
-	}))
+	m.comesToSay("upgrade status --json", fmt.Sprintf(`{"stage":%q,"cluster_version":%d,`, stage, version))
 }
 
 // oldReleaseGivesUp starts a node that is not running. It must end by itself, for good, and say why.
@@ -182,7 +183,7 @@ func TestARollingUpgradeFailsNoRequest(t *testing.T) {
 	m.roll(old, nodes...)
 	m.reaches(admin.Finalized, today)
 	m.roll(next, nodes...)
-	m.run("upgrade", "finalize")
+	m.finalize()
 	m.reaches(admin.Finalized, tomorrow)
 	m.roll(next, nodes[0]) // It reads both formats back from its disk.
 	stop()
@@ -205,18 +206,18 @@ func TestFinalizeWaitsForEveryNodeAndThenShutsTheOldReleaseOut(t *testing.T) {
 	m := start(t, devcluster.Config{}, next, next, old)
 	n := m.Node("n2")
 	m.reaches(admin.Rolling, today)
-	wantText(t, m.run("status", "--wait", "2m"), "upgrade    unfinished")
-	m.refuses("upgrade finalize", "the release of node n2")
+	m.comesToSay("status", "upgrade    unfinished")
+	m.comesToSay("upgrade finalize", "the release of node n2")
 
 	m.roll(next, n)
 	devtest.Must(t, n.Terminate(m.ctx()))
-	m.refuses("upgrade finalize", "does not answer")
+	m.comesToSay("upgrade finalize", "node n2 does not answer")
 	devtest.Must(t, readsStore(t, n))
 	unstamped, err := n.Snapshot()
 	devtest.Must(t, err)
 	m.roll(next, n)
-	m.run("upgrade", "finalize")
-	m.run("upgrade", "finalize")
+	m.finalize()
+	m.finalize()
 
 	writer := connect(t, m.Cluster)
 	devtest.Must(t, devcluster.Until(m.ctx(), 100*time.Millisecond, func() error {
@@ -258,13 +259,12 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	var command sync.WaitGroup
 	defer command.Wait()
 	defer interrupt()
-	command.Go(func() { _, _ = m.Admin(ctx, "upgrade", "finalize") })
-	devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
-		if out := m.run("upgrade", "status"); !strings.Contains(out, "room on their disks: n2.") {
-			return errors.New(out)
+	command.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = m.Admin(ctx, "upgrade", "finalize")
 		}
-		return nil
-	}))
+	})
+	m.comesToSay("upgrade status", "room on their disks: n2.")
 	interrupt()
 	devcluster.Kill(m.Nodes()...)
 	m.oldReleaseGivesUp(m.Node("n0"))
@@ -295,15 +295,15 @@ func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
 	m.run("backup", t.TempDir())
 	m.runNext("backup", before)
 	m.roll(next, m.Node("n1"))
-	m.run("upgrade", "finalize")
-	m.refuses("backup "+t.TempDir(), "wrong release")
+	m.finalize()
+	m.comesToSay("backup "+t.TempDir(), "wrong release")
 	m.runNext("backup", after)
 	m.Kill()
 
 	compare(t, start(t, devcluster.Config{Backup: before}, old).Cluster, want, false)
 
 	m = launch(t, devcluster.Config{}, old)
-	m.refuses("restore "+after, "use a newer one")
+	m.comesToSay("restore "+after, "use a newer one")
 	out, _ := exec.CommandContext(m.ctx(), next(t), "restore", after, "--peers", "1", "--addr", m.Addrs()[0]).CombinedOutput()
 	wantText(t, string(out), "the backup needs cluster version")
 	m.installed[0] = next(t)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,12 +30,19 @@ func (t *Transfer) Cut(ctx context.Context) (backup.Cut, error) {
 	return t.hold(ctx, made, stallTimeout, t.cuts-1), nil
 }
 
+// errFinalizedMeanwhile keeps a backup from claiming an older version than its keys may need.
+var errFinalizedMeanwhile = errors.New("an upgrade of the cluster has been finalized since the backup began, so it must begin again")
+
 // makeCut keeps asking, of each node in turn, for as long as an ensemble may go without a leader.
 func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 	giveUp := time.Now().Add(transferPatience)
 	for pause := retryEvery; ; pause = min(2*pause, longestCutPause) {
 		made := new(madeCut)
 		err := t.client.call(ctx, path, struct{}{}, made)
+		if err == nil && made.Version > t.Version {
+			t.hold(ctx, made, 0, 0).Release()
+			return nil, errFinalizedMeanwhile
+		}
 		if err == nil {
 			return made, nil
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/cut"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -54,6 +55,8 @@ type madeCut struct {
 	Time kv.Wall `json:"time,omitzero"`
 	// Age is how long after the instant the coordinator had all its answers.
 	Age time.Duration `json:"age"`
+	// Version is as in Leaders, but from after the instant.
+	Version compat.Version `json:"cluster_version"`
 }
 
 // cutter makes one cut at a time for admins, and one for others.
@@ -119,6 +122,9 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 		}
 	}
 	made, err := c.attempt(r.Context(), by.lateness)
+	if err == nil {
+		made.Version = n.Gate.Standing().Stamp
+	}
 	// A backup that follows is on record once, and not for each cut.
 	if before, _ := s.pins.renew(base); err == nil && (before.keys == nil || before.Caller != c.Caller) {
 		callerOf(r.Context()).named(s.cfg.Log).InfoContext(OnRecord(r.Context()), "a backup has begun")

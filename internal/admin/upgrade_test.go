@@ -1,6 +1,9 @@
 package admin
 
 import (
+	"encoding/json"
+	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -49,5 +52,14 @@ func TestFinalizeWaitsForRecordsThatAreOnlyLate(t *testing.T) {
 		if err == nil || rpc.Refused(err) || strings.Contains(err.Error(), "tutti remove") {
 			t.Errorf("want an error that passes, got: %v", err)
 		}
+	}
+}
+
+func TestABackupTakesNoCutOfALaterVersionThanItRecords(t *testing.T) {
+	client := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: health{Member: true}, cutPath: madeCut{Version: 2, Time: 1}}[r.URL.Path])
+	}))
+	if _, err := (&Transfer{Leaders: &Leaders{Version: 1}, client: client}).makeCut(t.Context(), cutPath); !errors.Is(err, errFinalizedMeanwhile) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -154,10 +154,10 @@ func TestAFloodKeepsWhatLeavesHeadroomAndAboutAThirdBesideASmallSale(t *testing.
 		n.trueCost.Store(int64(writeCost))
 		expectRate(t, "with processors to spare, a flood", bots, modelPeak*90/100, 2*modelPeak)
 		n.behind.Store(true)
-		expectRate(t, "with the disks behind, it", bots, modelPeak/4, modelPeak*55/100)
+		expectRate(t, "with the disks behind, it", bots, modelPeak*29/100, modelPeak*35/100)
 		n.behind.Store(false)
 		n.trueCost.Store(int64(100 * writeCost))
-		expectRate(t, "with no processors to spare, it", bots, modelPeak/4, modelPeak*55/100)
+		expectRate(t, "with no processors to spare, it", bots, modelPeak*29/100, modelPeak*35/100)
 	})
 }
 

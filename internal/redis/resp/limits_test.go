@@ -72,9 +72,17 @@ func TestStrangersAreDropped(t *testing.T) {
 }
 
 func TestPendingWritesSlowAClientDown(t *testing.T) {
+	// The Go client, which alone asks about the crowd, is exempt from a tighter limit.
+	for _, greeting := range []string{"PING => PONG", "TUTTI.CROWD => 0"} {
+		pendingWritesAreBounded(t, greeting)
+	}
+}
+
+func pendingWritesAreBounded(t *testing.T, greeting string) {
 	const writes = 20_000
 	f := start(t, Config{})
 	c := f.dial()
+	c.script(greeting)
 	f.node.stall(true)
 	go c.Write(bytes.Repeat(encode("SET", "a", "1"), writes))
 	f.await("many writes are pending", func() bool { return f.node.pending() > 2000 })

@@ -22,8 +22,8 @@ const (
 	costlyBytes, costlyReply = 8 << 10, 16 << 10
 	// keptBytes and keptCommands bound the buffers of a line that is reused.
 	keptBytes, keptCommands = 2 << 10, 32
-	// retryAfter is the wait of a line that the Go client cannot take at the moment.
-	retryAfter = 10 * time.Millisecond
+	// A line that the Go client cannot take at the moment waits for at least retryAfter, and at most longestRetry.
+	retryAfter, longestRetry = 10 * time.Millisecond, 250 * time.Millisecond
 )
 
 // line is one caller's unanswered commands on one slot, in order.
@@ -145,7 +145,7 @@ func (l *line) advance() {
 			go l.awaitOrphans(orphans)
 		case cluster == nil:
 			l.cleared = false
-			time.AfterFunc(retryAfter, l.advance)
+			time.AfterFunc(l.retryPause(now), l.advance)
 		case !l.findPlace(cluster):
 			go l.awaitPlace(cluster)
 		default:
@@ -157,10 +157,19 @@ func (l *line) advance() {
 	l.free()
 }
 
+// retryPause is as long again as the line has waited already. A flood has tens of thousands of lines, whose
+// tries would otherwise take all of the gateway's time.
+func (l *line) retryPause(now time.Time) time.Duration {
+	first := l.waiting[0]
+	waited := min(now.Sub(first.Arrived), now.Sub(l.answered))
+	return max(min(waited, longestRetry, l.deadline(first).Sub(now)), retryAfter)
+}
+
 // clear returns the orphans that the waiting commands must follow, or nil.
 func (l *line) clear() (ahead orphans) {
 	if !l.cleared {
-		ahead = l.caller.gateway.flights.orphansIn(l.slot)
+		g := l.caller.gateway
+		ahead = g.flights.orphansBy(l.slot, g.pauses.instant(l.waiting[len(l.waiting)-1].SentBy))
 		l.cleared = ahead == nil
 	}
 	return ahead
@@ -418,8 +427,8 @@ func (l *line) notSent(err error) {
 		}
 		return l.caller.mayWrite(f, 0, now)
 	})
-	if errors.Is(err, client.ErrBusy) {
-		time.AfterFunc(retryAfter, l.advance)
+	if errors.Is(err, client.ErrBusy) && len(l.waiting) > 0 {
+		time.AfterFunc(l.retryPause(now), l.advance)
 		return
 	}
 	// The Go client may have ended the call on this very stack, and could do so again and again.

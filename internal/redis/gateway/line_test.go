@@ -12,7 +12,20 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
 )
+
+func TestALineThatIsAlwaysRefusedTriesLessAndLessOften(t *testing.T) {
+	began := time.Now()
+	l := &line{caller: &caller{gateway: new(Gateway)}, waiting: []*resp.Forwarded{{Arrived: began}}}
+	tries, now := 0, began
+	for ; now.Sub(began) < answerWithin; tries++ {
+		now = now.Add(l.retryPause(now))
+	}
+	if tries > 12 || now.Sub(began) > answerWithin+retryAfter {
+		t.Errorf("it tried %d times, and gave up after %v", tries, now.Sub(began))
+	}
+}
 
 func TestALaterCommandNeverOvertakesOneThatIsSentAgain(t *testing.T) {
 	n, _, c := setUp(t)

@@ -92,12 +92,15 @@ func (fs *flights) land(at int, f *flight) {
 type orphans []<-chan struct{}
 
 // orphansIn returns the flights of a slot whose callers have hung up by now.
-func (fs *flights) orphansIn(at int) (found orphans) {
+func (fs *flights) orphansIn(at int) orphans { return fs.orphansBy(at, fs.now()) }
+
+// orphansBy may leave out those whose callers hung up after a time. A flood's callers are all in doubt, and each has
+// to be asked. This way one round of questions serves every command that had been sent before it.
+func (fs *flights) orphansBy(at int, since mono.Time) (found orphans) {
 	if !fs.anyIn(at) || fs.crowd.AllThere() {
 		return nil
 	}
 	s := &fs.slots[at]
-	since := fs.now()
 	s.Lock()
 	defer s.Unlock()
 	now := fs.now()

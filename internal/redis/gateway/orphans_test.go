@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
@@ -39,6 +41,24 @@ func startSlowWay(t *testing.T) (*slowWay, *Gateway) {
 	l := listenAnywhere(t)
 	n := &slowWay{testNode: newTestNode(l), held: make(chan []*kv.Request, 1)}
 	return n, gatewayTo(t, n, l)
+}
+
+func TestACallerInDoubtIsAskedOnceForAllCommandsThatWereSentBefore(t *testing.T) {
+	crowd, err := tcp.NewCrowd()
+	must(t, err)
+	fs, c := &flights{crowd: crowd, now: func() mono.Time { return 100 }}, &caller{socket: crowd.Add(new(net.UnixConn))}
+	c.socket.CutOff() // This leaves it in doubt.
+	asked := 0
+	c.sender = &kv.Sender{HungUp: func() bool { asked++; return asked > 1 }}
+	fs.list(7, &flight{caller: c})
+	for sent := range mono.Time(100) {
+		if fs.orphansBy(7, sent) != nil || asked != 1 {
+			t.Fatalf("for a command sent at %d, it was asked %d times", sent, asked)
+		}
+	}
+	if len(fs.orphansBy(7, 100)) != 1 {
+		t.Error("a command that may have been sent after the question did not find the hang-up")
+	}
 }
 
 // writeSlowly returns a gateway, a caller whose write is under way there, and the function that lets that write through.

@@ -90,6 +90,8 @@ type Forwarded struct {
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
+	// SentBy is a time by which it had certainly been sent.
+	SentBy time.Time
 
 	// reserved is the part of its cost that is for its reply.
 	reserved int
@@ -267,10 +269,12 @@ type forwarder struct {
 	received time.Time
 	overdue  atomic.Bool
 	spans    spans
+	// readAt is received, without the allowance for pacing.
+	readAt time.Time
 }
 
 func (g *forwarder) noteInput() {
-	g.received = g.conn.arrived.Add(-g.conn.waited())
+	g.received, g.readAt = g.conn.arrived.Add(-g.conn.waited()), g.conn.arrived
 	g.overdue.Store(false)
 	g.pipelines = false
 }
@@ -335,7 +339,7 @@ func (g *forwarder) encode(j job) *Forwarded {
 		f.request.cost += f.reserved
 	}
 	f.ReplyLimit = smallReply + j.cost + f.reserved
-	f.Received, f.Arrived = g.received, g.arrival()
+	f.Received, f.Arrived, f.SentBy = g.received, g.arrival(), g.readAt
 	switch body := j.body.(type) {
 	case *command.Call:
 		f.Scripted, f.Repeatable = body.HasScript(), body.Keep() >= leastKeepToRepeat

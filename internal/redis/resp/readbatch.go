@@ -191,7 +191,7 @@ func (b *readBatch) commandFor(p *Pipelined) *Forwarded {
 			read, f := &rest[i], newForwarded()
 			f.Slot, f.RESP3, f.Args, f.ReplyLimit = read.Slot, read.RESP3, read.Args, read.ReplyLimit
 			f.Encoded = append(f.Encoded, read.Encoded...)
-			f.Received, f.Arrived = b.received, b.arrived
+			f.Received, f.Arrived, f.SentBy = b.received, b.arrived, time.Now()
 			f.reserved = int(read.reserved)
 			last.divide(cost, &f.request, read)
 			last, cost = &f.request, int(read.cost)

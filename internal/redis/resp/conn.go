@@ -227,9 +227,10 @@ func (c *conn) serve() {
 		c.beginBatch()
 		c.failAt(command.NoSlot, fatal)
 		c.endBatch()
-	} else if c.hasClock && c.server.closing.Load() {
+	} else if c.hasClock && (c.server.closing.Load() || c.tunnelled.Load()) {
 		// A closed socket looks like a crash. This tells the Go client that the writes which
 		// crossed the close were never read, so that it may send them elsewhere.
+		// A tunnel also ends when the node in the middle shuts down.
 		c.beginBatch()
 		c.out.Error(errGoodbye)
 		c.endBatch()

@@ -25,6 +25,8 @@ const (
 	tunnelBuffer = 16 << 10
 	// tunnelOpensWithin limits the wait for a far node that is frozen or cut off.
 	tunnelOpensWithin = time.Second
+	// tunnelDrainsWithin takes the place of linger in a shutdown, when the client still waits. A running node answers by then.
+	tunnelDrainsWithin = 1500 * time.Millisecond
 )
 
 var (
@@ -170,7 +172,11 @@ func (t *tunnel) splice() {
 		defer close(requestsEnded)
 		t.pour(t.far, t.near)
 		// The far node is told at once, and has a moment for the replies that it owes.
-		t.far.SetReadDeadline(time.Now().Add(linger))
+		moment := linger
+		if t.server.closing.Load() {
+			moment = tunnelDrainsWithin
+		}
+		t.far.SetReadDeadline(time.Now().Add(moment))
 		if half, ok := t.far.(interface{ CloseWrite() error }); ok {
 			half.CloseWrite()
 		}

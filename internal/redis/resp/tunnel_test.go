@@ -78,24 +78,26 @@ func TestTunnelsAreBoundedAndPassHangUpsOn(t *testing.T) {
 	third.ask("TUTTI.TUNNEL "+far.address, "OK")
 }
 
-// GOODBYE would tell the client that the far node will never run its unanswered writes.
-func TestOnlyTheFarNodeSaysGoodbye(t *testing.T) {
-	for _, middleStops := range []bool{true, false} {
+// GOODBYE tells the client that the far node will never run its unanswered writes, and only that node knows it.
+func TestTheFarNodeSaysGoodbyeWhicheverStops(t *testing.T) {
+	for _, way := range []struct{ middleStops, farKnowsClient bool }{{true, false}, {true, true}, {false, true}} {
 		middle, far := startPair(t, Config{})
 		c := middle.dial()
 		c.send("TUTTI.CLOCK")
 		c.reply()
 		c.ask("TUTTI.TUNNEL "+far.address, "OK")
-		c.send("TUTTI.CLOCK")
+		c.send(map[bool]string{true: "TUTTI.CLOCK", false: "PING"}[way.farKnowsClient])
 		c.reply()
-		if middleStops {
+		if way.middleStops {
 			go middle.Shutdown(t.Context())
 		} else {
 			go far.Shutdown(t.Context())
+		}
+		if way.farKnowsClient {
 			c.expect("GOODBYE...")
 		}
 		if rest, err := io.ReadAll(c.r); err != nil || len(rest) > 0 {
-			t.Errorf("the tunnel ended with %q, %v", rest, err)
+			t.Errorf("%+v: the tunnel ended with %q, %v", way, rest, err)
 		}
 	}
 }

@@ -65,9 +65,13 @@ func (l *leadership) paceGrowth(changes []kv.Entry) kv.Outcome {
 // ampleRoom stands for room without a limit.
 const ampleRoom = math.MaxInt64 / 4
 
-// shortage is how much a neighbour may grow before it is full, how many nodes may make it grow, and
-// what Env.Needed was when it said so.
-type shortage struct{ headroom, sharers, needed int64 }
+// shortage is how much a neighbour may grow before it is full, and how many nodes may make it grow.
+type shortage struct {
+	headroom, sharers int64
+	// latest is what Env.Needed was when it said so. Its figure lacks the writes that were still on their way,
+	// so growth counts from needed, which is latest of the heartbeat before.
+	needed, latest int64
+}
 
 // NoteHeadroom takes in what a neighbour's heartbeat says of its room.
 func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers int) {
@@ -78,11 +82,15 @@ func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers
 	if e.shortages == nil {
 		e.shortages = map[quorum.NodeID]shortage{}
 	}
-	e.shortages[id] = shortage{headroom, int64(max(sharers, 1)), e.Needed}
+	now := shortage{headroom, int64(max(sharers, 1)), e.Needed, e.Needed}
+	if before, known := e.shortages[id]; known {
+		now.needed = min(before.latest, e.Needed)
+	}
+	e.shortages[id] = now
 }
 
 // quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
-// neighbours to have made it grow as much, since its last heartbeat, as this node has grown.
+// neighbours to have made it grow as much, since its last heartbeat but one, as this node has grown.
 func (l *leadership) quorumHeadroom() int64 {
 	p, env := l.peer, l.peer.env
 	if len(env.shortages) == 0 {

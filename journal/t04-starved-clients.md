@@ -47,3 +47,6 @@ The failed run was not traced, so this is only its likely cause, and an independ
 Two of those twenty copies failed for other reasons: one after stalls of over 2 s, and one with a connection that closed on five unanswered writes. So the test can still fail on an overloaded machine.
 The cost is up to 1 s, instead of 200 ms, until a write is reported unknown behind a proxy or tunnel that has gone silent, or behind a cut that began after the write had arrived.
 By that review, `tutti scenario cutoff`, which cuts through such a proxy, should now take about 1 s where it took 280 ms, and so miss its target of 500 ms. We have not measured that. Off Linux, every silent cut can cost that second.
+
+**A third route, found by reading.** When the node in the middle of a tunnel stopped, nobody said `GOODBYE`, so the writes that crossed the tunnel's end were unknown. That fits the connection that closed on five writes.
+The far node now says it whenever a tunnel ends, and the middle one waits up to 1.5 s for that. `resp.TestTheFarNodeSaysGoodbyeWhicheverStops` fails without it.

@@ -54,6 +54,28 @@ func TestWhatAFullClusterAllowsStaysWithinTheMemoryLimit(t *testing.T) {
 	}
 }
 
+func TestOverwritesKeepAFullNodeAtItsLimitAndAFewDeletesMakeRoom(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.memoryLimit = 1 << 20
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		row := bulk{count: 20, value: make([]byte, 400)}
+		for ; s.outcomeOf(row) != kv.Full; row.first += row.count {
+			s.pass(s.lease / 4)
+		}
+		full := cast[0].core.Stats().KeyBytes
+		for range 3 {
+			s.require(s.outcomeOf(bulk{count: row.first, value: row.value}) == kv.Done, "an overwrite is refused")
+		}
+		taken := cast[0].core.Stats().KeyBytes
+		s.require(taken <= full, "overwrites took the keys from %d bytes to %d", full, taken)
+		s.outcomeOf(bulkDelete{count: row.first / 25})
+		s.pass(s.leases(2))
+		s.require(s.outcomeOf(row) == kv.Done, "deleting 4%% of the keys made no room")
+		s.outcomeOf(bulkDelete{count: row.first + row.count})
+	})
+}
+
 func TestTimersCannotGrowAKeyOfAFullClusterWithoutEnd(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
@@ -423,6 +445,9 @@ func TestSeveralLeadersDoNotOverfillTheFollowersThatTheyShare(t *testing.T) {
 	shareFollowers(t, p, leaders)
 	// Now the followers' word that they are full comes too late to help.
 	p.latency = 3 * time.Millisecond
+	shareFollowers(t, p, leaders)
+	// And now their word leaves out many writes that are on their way.
+	p.latency = 10 * time.Millisecond
 	shareFollowers(t, p, leaders)
 }
 

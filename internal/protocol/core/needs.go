@@ -57,7 +57,7 @@ func (n *needs) measure(keys *kv.Table) {
 	memory, disk := int64(keys.Footprint()), int64(keys.Bytes()+keys.Len()*recordOverhead)
 	reserved, records := int64(keys.Reserved()), keys.Records()
 	// A table keeps spare room in proportion to what it holds.
-	n.memory = usage{held: memory, needed: max(memory+reserved*3/2-records.Saved+records.Reserved, 0)}
+	n.memory = usage{held: memory, needed: max(int64(keys.Needs())+reserved*3/2-records.Saved+records.Reserved, 0)}
 	n.disk, n.records = usage{held: disk, needed: disk + reserved}, room.Use{records.Saved - records.Reserved, records.Reserved, records.Marked}
 }
 

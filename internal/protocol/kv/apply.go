@@ -120,6 +120,7 @@ func (t *Table) count(sign, keyBytes int, value []byte, expiry Timer, kind Kind)
 	if keyBytes+len(value) > largeBytes {
 		t.largeFootprint += sign * (allocated(keyBytes) + allocated(len(value)))
 	}
+	t.needs += sign * needsOf(keyBytes, len(value))
 	t.bytes += sign * (keyBytes + len(value))
 	t.reserved += sign * (expiry.confirmAllowance() + shortAllowance(len(value)))
 	if kind != Plain {

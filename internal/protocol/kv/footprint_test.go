@@ -62,3 +62,26 @@ func TestFootprintIsWhatTheHeapHolds(t *testing.T) {
 		runtime.KeepAlive(value)
 	}
 }
+
+func TestNeedsIsTheFootprintAfterOverwritesAndBoundsItAfterDeletes(t *testing.T) {
+	for _, keys := range []int{220, 5000} {
+		for _, size := range []int{1, 30, 100, 400, 900, 1100} {
+			var table Table
+			for i := range 4 * keys {
+				table.Apply(Entry{Key: fmt.Append(nil, "{row}:seat:", i%keys), Value: make([]byte, size), Version: 1 << 24})
+			}
+			ratio := func() float64 { return float64(table.Footprint()) / float64(table.Needs()) }
+			if ratio() < 0.9 || ratio() > 1.1 {
+				t.Errorf("%d values of %d bytes take %.2f of what they need", keys, size, ratio())
+			}
+			settled, worst := ratio(), 0.0
+			for i := range keys * 3 / 4 {
+				table.Apply(Entry{Key: fmt.Append(nil, "{row}:seat:", i)})
+				worst = max(worst, float64(table.Footprint())/float64(table.Needs()+table.Reserved()))
+			}
+			if t.Logf("%d values of %d bytes: %.2f, and at most %.2f", keys, size, settled, worst); worst > 1.5 {
+				t.Errorf("after deletes, %d values of %d bytes take %.2f of what they count as", keys, size, worst)
+			}
+		}
+	}
+}

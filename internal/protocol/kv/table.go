@@ -27,6 +27,8 @@ type Table struct {
 	// largeFootprint is the memory that large entries take.
 	largeFootprint int
 	copied         int
+	// needs is the sum of the entries' needsOf.
+	needs int
 }
 
 // NewTable returns an empty table.

@@ -121,3 +121,14 @@ A gap longer than the short queue still ends the limit, or a client that sends b
 
 In the benchmark itself, with its first second, mostly reads got 88 and 102% of the peak, half writes 132 and 165%, and the hot key 135%. They left 578 and 5,323 writes unknown, 7,757 and 15,083, and none. A refusal's p99 was 87 to 614 ms.
 **We guessed** that the window's 512 spare calls were what stayed unknown. With 16 during a flood, half writes left 6,228 to 29,604, so that was not kept, and the cause is not known.
+
+## Three faults that an independent tester found
+
+| Fault | Mechanism | Change |
+|---|---|---|
+| After 1.5 s of overload, a client with bursts and a trickle refused 40 to 75% of its calls for ever, at an idle node | Only one long gap ended the limit, and the trickle left none. The rate counted the idle time too | Gaps add up. No call is refused a second later |
+| A client that had loaded for a second had its batches slowed from 1.4 to 34 ms for ever | A wait added strikes 37 times as fast as good conduct removed them | Both go at one rate |
+| 200 pipelines at a gateway with one processor took a sale from 8,000 writes a second to under 100 | 12,800 lines each tried every 10 ms, and each try asked up to 200 callers whether they had hung up | See below |
+
+For the gateway we first blamed the questions, which were 79% of its time, and shared them among the commands that had been sent before. That alone did not end the collapse, since the walks of the list remained.
+With tries that also back off, the sale kept 4,800 to 8,600 writes a second in all of 24 half seconds.

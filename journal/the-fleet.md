@@ -7,3 +7,69 @@ On one machine, forty nodes reach half the peak of five, because they share the 
 1. **Does the new store survive real power cuts?** The fault disk of `tutti chaos` replaces the file system, so the store's own system calls have never lost unsynced writes. Ten servers in five zones, which are two cells, can answer that.
 2. **Does the peak of writes grow with the fleet?** The aim is 6.4 times from 5 machines to 40. That takes 40 servers. They also run as eight clusters of five, and with 0.2.0, so that all figures come from the same machines.
 3. **Does the brief's size hold when packets are the limit?** Each client talks to every node, so a packet to one of 200 nodes carries a fifth of what it does with 40. We run 200 only if the second answer leaves that in doubt.
+
+[The fleet's README](../bench/fleet/README.md) has the commands. The servers were two-core virtual machines in five zones, with the default lease. They were joined by tunnels, which took about half of the time
+that a busy server's cores worked. Their speeds differ by up to a factor of two, and their hosts had other tenants: the mean server lost 3 to 9% of its time to them, and the worst 29 to 59%.
+
+## First, on one machine
+
+These are single runs of `tutti scenario` at 167dc99, on 32 cores, some of which other work was using. No answer was wrong in 43 million. [The earlier runs](runs/scale.md) explain each scenario.
+
+| Scenario | Measure | Now | Earlier | Target |
+|---|---|--:|--:|--:|
+| `idle --quiet 40s`, 1,000 nodes | Until every ensemble serves, s | 18.5 | 23 | 60 |
+| | Cores, all nodes | 3.5 | 6.2 | 8 |
+| | A node's memory, MB | **52** | 36 | 40 |
+| `fleet`: 1,000 nodes gain 40, while 10 freeze and 10 die | Seconds until all has moved; requests failed or unknown | 32; 4 | 21; 9 | |
+| `gossip`, 200 nodes | Idle gossip, B/s a node | 5 | 5 | 1,000 |
+| | A change reaches 99%; a burst does, ms | 13; 57 | 22; 118 | 250 |
+| `freeze --trials 5 --watch 20s`, 40 nodes | Until all 102 ensembles are written, median; worst, ms | **276; 348** | 391; 413 | 250 |
+| | Other ensembles' hold p99 while it is frozen; after it wakes, times that before | 1.0; **1.8** | 0.98; 0.92 | 1.5 |
+| `rebalance`, 200 nodes gain 40 | Ensembles moved; seconds; failed requests | 3,280; 14.8; 0 | 2,605; 14.9; 0 | 500; 30; 0 |
+| `rebalance --faults` | Kills; seconds; requests failed or unknown | 31; 56; 5 | 42; 66; 41 | |
+
+The rebalance's hold p99 was 137 ms even before it began, so its latency says nothing. We did not look for the 16 MB that an idle node has gained.
+
+## Power cuts
+
+Ten servers at 3f32e60 lost power 49 times in 193 s: one machine 11 times, a zone 20 times, and all ten 18 times. Each cut dropped what had not been synced, and the nodes started again a second later.
+Two generators sent 60,000 reads and 20,000 writes a second, a quarter of those to pools. A third machine sent the load of `tutti chaos`, with baskets, scripts and a gateway.
+
+**No acknowledged write was lost, and none of 18.8 million answers was wrong.** Every seat and each pool's sums were audited, and no view went backwards in 407 answers.
+A cut of one machine or zone cost about 0.3 s, and a lone cut of all 3 to 4.5 s, one of them without power.
+
+![Waits and rates through the power cuts](runs/power-cuts.png)
+
+**The run found a fault in the brake on floods.** From second 119 to 132, one generator's pool was served at a trickle, which gave the longest outage, 11.6 s. We infer that its backlog had made it a flood at a new leader, which knew no pace of it.
+Whoever is slowed keeps a backlog, so the mistake lasted. No run on one machine had shown it, since there a sale has one address, and the brake needs two. A closed loop of writes from two machines showed the same in its first two seconds:
+
+| Ten servers, one run each | Thousand winning writes/s | Hold p99, ms | Requests refused |
+|---|--:|--:|--:|
+| As it was, twice | 200; 287 | 136; 55 | 12,278; 19,104 |
+| **An address earns as much as any other of its user, and nobody becomes a flood within 5 s of an election** | 271 | 57 | 0 |
+| No brake | 294 | 39 | 0 |
+
+That load began after the 5 s, so the gain is the first rule's. The second has a test in `fair`. Its price is that a flood which begins just after an election runs free for that long.
+
+## From 5 machines to 40
+
+The same 40 servers ran as eight clusters of five, and as one of 40, with each version in turn. Eight eight-core generators each kept 4,096 writes under way for 10 s, on 900,000 seats with the default skew.
+A figure for five is the mean of the eight clusters. The new version is 5ebc3c8, and its records on 40 machines were checked across generators. No answer was wrong.
+
+| Thousand a second, three runs | 5 machines | 40 machines | Ratio of medians |
+|---|---|---|--:|
+| **Winning writes** | 127, 125, 126 | 774, 757, 660 | **6.0, a miss** |
+| With the holds that lost | 236, 232, 234 | 1,845, 1,803, 1,518 | 7.7 |
+| Winning writes of 0.2.0 | 84, 81, 78 | 478, 473, 440 | 5.8 |
+| Winning writes, with even demand | 156, 139, 137 | 893, 898, 896 | 6.5 |
+
+0.2.0 refused 0.6 to 4.3% of its requests, so its figures do not meet the rule of 99.9%. The new version refused 106 in all with the default skew, and up to 0.2% with even demand.
+
+**We guessed** that packets would be the limit, and they are part of it: with two workers for each generator, and so twice the packets, 40 machines reached 649,000. But most of the miss is the load's.
+Eight times as many fans race for the same seats, so 58% of their requests lose, against 46%. With 7.2M seats the share was 46% again, and six generators each won about 100,000 a second, which would make 6.3 times.
+We stopped the other two before their audits had ended, so those runs do not count. With 8,192 writes under way for each generator, about 4% were refused.
+
+Nodes were set aside 18 times in 24 runs at the peak. We did not check whether those were the ones that their hosts were starving.
+
+**The brief's load** ran on the 40 machines for 40 s, with a tick of 5 ms. No request failed. The hold p50 was 9.7 ms and its p99 37 ms, which is 2.0 times the p99 of a bare echo at about the same rate of packets.
+So the peak of 600,000 needs no more than 40 machines. But the tail is at its limit there, and nothing had yet tried TLS, gateways, a cut zone or new machines on cells. That left the brief's size in doubt.

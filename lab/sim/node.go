@@ -247,6 +247,7 @@ func (n *node) later(d time.Duration, do func()) {
 
 // wake ends a pause.
 func (n *node) wake() {
+	n.clock.stopOscillator(0) // A suspend may be ended early.
 	n.paused = false
 	n.catchUp()
 }

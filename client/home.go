@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/hosts"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // home says which cluster a client belongs to, and where its nodes are. Several clients may share one.
@@ -43,6 +44,12 @@ func newHome(ctx context.Context, o Options) (*home, error) {
 		h.name.Store(new(given.Name.String()))
 	}
 	return h, nil
+}
+
+// lastLoss returns the generation in the cluster's name, which a client has once it is dialled.
+func (h *home) lastLoss() uint32 {
+	name, _ := meta.ParseName(*h.name.Load())
+	return name.Generation
 }
 
 // pin takes the name to which a node has held a connection, and returns an error unless that is the client's.

@@ -93,8 +93,9 @@ func (b *batch) conduct(call *Call) {
 	var seed [16]byte
 	rand.Read(seed[:])
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, call: call}
-	call.named.request.Plenty, call.named.request.Ensembles = &b.client.conductors.plenty, len(*b.client.routes.Load())
-	d.machine = basket.NewCoordinator(call.named.request, seed, call.deadline-b.now)
+	r := call.named.request
+	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
+	d.machine = basket.NewCoordinator(r, seed, call.deadline-b.now)
 	if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
 	} else if starts {
@@ -203,6 +204,8 @@ func (d *conductor) ended(s *stepCall) {
 // conclude gives a call its reply, and returns its error.
 func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate) error {
 	switch {
+	case fate == basket.Unknown && result.Error != "":
+		return failure(ErrUnknown, ServerError("ERR "+result.Error))
 	case fate == basket.Unknown && errors.Is(d.trouble, ErrUnknown), fate == basket.NotApplied && errors.Is(d.trouble, ErrNotApplied):
 		return d.trouble
 	case fate == basket.Unknown:

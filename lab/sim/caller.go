@@ -172,6 +172,7 @@ func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(
 	request, several, err := basket.ParseAny(args)
 	w.require(err == nil, "%q cannot span slots: %v", args, err)
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
+	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
 	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done}

@@ -240,7 +240,7 @@ func TestAWatcherSeesNoMarkAndIsNotToldThatItIsCurrentBehindOne(t *testing.T) {
 func TestThereIsRoomForAReplyToTheConfirmOfEveryHold(t *testing.T) {
 	t.Parallel()
 	p := calm(4, 1)
-	p.memoryLimit = 4 << 20
+	p.memoryLimit = 8 << 20
 	onStageWith(t, p, 3, func(s *story, _ []*node) {
 		holds := 0
 		for s.exchange(fmt.Sprintf("CAS.DO {b}h%d SET {b}%[1]d held PX 99999", holds)).outcome == kv.Done {

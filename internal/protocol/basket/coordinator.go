@@ -111,7 +111,7 @@ func NewCoordinator(r *Request, seed [16]byte, timeout time.Duration) *Coordinat
 	c := &Coordinator{request: r, closes: r.Closes(), timeout: timeout, parts: make([]part, 0, min(len(r.Clauses), 4))}
 	c.decision.ID, c.decision.Home, c.decision.Keep = seed, slot.Of(r.Key), r.Keep
 	if r.Keep > 0 {
-		c.decision.Fingerprint, c.decision.Caller = r.Fingerprint(), r.Caller
+		c.decision.Fingerprint, c.decision.Caller, c.decision.LastLoss = r.Fingerprint(), r.Caller, r.LastLoss
 	}
 	var p *part
 	var tagged []byte
@@ -200,6 +200,17 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 
 func (c *Coordinator) end(fate Fate, result Result) { c.known, c.fate, c.result = true, fate, result }
 
+func (r *Ruling) supersedes() bool { return r.Standing == Superseded || r.Standing == Outdated }
+
+// endAs is for a ruling that supersedes.
+func (c *Coordinator) endAs(r Ruling) {
+	if r.Standing == Outdated {
+		c.end(Unknown, Result{Error: errBeforeLoss.Error()})
+	} else {
+		c.end(Answered, r.Result)
+	}
+}
+
 // endsRound counts a step of the round, and reports whether it was the last.
 func (c *Coordinator) endsRound(ok bool) bool {
 	c.awaited--
@@ -272,8 +283,8 @@ func (c *Coordinator) open() {
 func (c *Coordinator) lastTake() PlentyHint { return c.request.Plenty.hintFor(c.request) }
 
 func (c *Coordinator) opened(fate Fate, ruling Ruling) {
-	if fate == Answered && ruling.Standing == Superseded {
-		c.end(Answered, ruling.Result)
+	if fate == Answered && ruling.supersedes() {
+		c.endAs(ruling)
 	}
 	c.decision.Generation, c.decision.Epoch, c.decision.Until = ruling.Generation, ruling.Epoch, ruling.Until
 	c.openedAt = ruling.Now
@@ -503,9 +514,9 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	case mayBeForgotten:
 		c.releaseFrom(0)
 		c.end(Unknown, Result{})
-	case ruling.Standing == Superseded:
+	case ruling.supersedes():
 		c.releaseFrom(0)
-		c.end(Answered, ruling.Result)
+		c.endAs(ruling)
 	default:
 		c.releaseFrom(0)
 		c.doubted = false

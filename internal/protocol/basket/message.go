@@ -232,16 +232,18 @@ type Decision struct {
 	// By is the time on the home's elapsed clock from which it must not commit. A marked key cannot end, but
 	// others that share its timer can, so the request must take effect before any of its keys is due.
 	By int64
+	// LastLoss is the Request's, and is saved with the Result.
+	LastLoss uint32
 }
 
 func (d *Decision) append(b []byte) []byte {
 	b = d.Result.Append(codec.AppendInt(codec.AppendBytes(d.Commit.Append(b), d.Fingerprint[:]), d.Keep))
-	return codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.By)
+	return codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.By), d.LastLoss)
 }
 
 // ReadDecision decodes one.
 func ReadDecision(r *codec.Reader) Decision {
-	d := Decision{ReadCommit(r), readID(r), time.Duration(r.Int()), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int()}
+	d := Decision{ReadCommit(r), readID(r), time.Duration(r.Int()), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), uint32(r.Uint())}
 	r.Require(d.Keep >= 0 && d.Keep <= MaxKeep)
 	return d
 }
@@ -256,6 +258,8 @@ const (
 	Accepted
 	// Superseded means that the request has a Result already, and that this attempt will never commit.
 	Superseded
+	// Outdated is Superseded by a Result whose writes may have been lost since.
+	Outdated
 	// Aborted means that it will never commit, though another may.
 	Aborted
 	// Lost means that the home cannot tell, and will have its parts applied.

@@ -104,6 +104,8 @@ type Request struct {
 	Plenty *Plenty
 	// Ensembles is how many the cluster has, or zero if its sender does not know.
 	Ensembles int
+	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.
+	LastLoss uint32
 }
 
 var (
@@ -113,7 +115,9 @@ var (
 	errOwnKey      = errors.New("a clause names the request's own key, which is for its reply; give the request a fresh key")
 	errPoolWritten = errors.New("a request cannot both take from a pool and write that pool's key")
 	errLongValues  = fmt.Errorf("a read across slots may return at most %d bytes; ask for fewer keys at once", MaxRoom)
-	errManySlots   = fmt.Errorf("a request may span at most %d slots; give more of its keys the same {tag}, or split it", MaxSlots)
+	errBeforeLoss  = errors.New("this request was applied before some of the cluster's data was given up, so its writes may be missing; " +
+		"read its keys, and put back what they lack under a fresh request key")
+	errManySlots = fmt.Errorf("a request may span at most %d slots; give more of its keys the same {tag}, or split it", MaxSlots)
 )
 
 func is(word []byte, name string) bool {

@@ -13,8 +13,8 @@ import (
 // Do runs a request whose keys are all in one slot.
 func Do(tx *kv.Txn, r *basket.Request) basket.Result {
 	d := basket.Decision{Fingerprint: r.Fingerprint(), Keep: r.Keep}
-	if result, found := savedResult(tx, r.Key, &d); found {
-		return result
+	if saved, found := savedResult(tx, r.Key, &d); found {
+		return saved.Result
 	}
 	d.Result = run(tx, r.Clauses)
 	d.Result.Found = nil
@@ -27,24 +27,28 @@ func Do(tx *kv.Txn, r *basket.Request) basket.Result {
 const Domain = 0
 
 // savedResult also returns one, with an error, if the request's key holds anything else.
-func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Result, found bool) {
+func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Ruling, found bool) {
 	if d.Keep == 0 {
-		return basket.Result{}, false
+		return basket.Ruling{}, false
 	}
 	d.Fingerprint[0] = Domain
 	saved, found := kv.Replies{Txn: tx}.Find(request, d.Fingerprint)
 	if err := tx.TakeRefusal(); err != nil {
-		return basket.Result{Error: err.Error()}, true
+		return basket.Ruling{Standing: basket.Superseded, Result: basket.Result{Error: err.Error()}}, true
 	}
 	r := codec.NewReader(saved)
-	return basket.ReadResult(&r), found
+	ruling := basket.Ruling{Standing: basket.Superseded, Result: basket.ReadResult(&r)}
+	if ruling.Result.Applied() && r.Uint() < uint64(d.LastLoss) {
+		ruling.Standing = basket.Outdated
+	}
+	return ruling, found
 }
 
 // saveResult follows a savedResult that has found none.
 func saveResult(tx *kv.Txn, request []byte, d *basket.Decision) {
 	if d.Keep > 0 {
 		var room [128]byte
-		kv.Replies{Txn: tx}.Keep(request, d.Fingerprint, d.Result.Append(room[:0]), d.Keep)
+		kv.Replies{Txn: tx}.Keep(request, d.Fingerprint, codec.AppendUint(d.Result.Append(room[:0]), d.LastLoss), d.Keep)
 	}
 }
 

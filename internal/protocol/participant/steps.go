@@ -13,8 +13,8 @@ import (
 
 // Open returns a ticket for a new attempt, or the request's result if it has one.
 func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
-	if result, found := savedResult(tx, request, d); found {
-		return basket.Ruling{Standing: basket.Superseded, Result: result}
+	if saved, found := savedResult(tx, request, d); found {
+		return saved
 	}
 	decisions := kv.Decisions{Txn: tx}
 	t := decisions.Ticket()
@@ -111,11 +111,11 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if fate == kv.Committed {
 		return basket.Ruling{Standing: basket.Accepted}
 	}
-	if result, found := savedResult(tx, request, d); found {
+	if saved, found := savedResult(tx, request, d); found {
 		if commits && fate == kv.Open {
 			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
 		}
-		return basket.Ruling{Standing: basket.Superseded, Result: result}
+		return saved
 	}
 	if commits {
 		if fate == kv.Lost {

@@ -84,6 +84,8 @@ func (s *span) ended() {
 	switch refusal := nodeError(err); {
 	case err == nil:
 		f.Reply(wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
+	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Err:
+		f.Fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
 		f.Fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
 	case refusal != nil && refusal.Code == wire.TooBig:

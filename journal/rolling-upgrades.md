@@ -62,8 +62,8 @@ Both simulated releases run the same code. The checkers follow where new forms c
 - **A healthy node was not one that could be counted on.** The first run of the test failed no request, but had an outage of 1,052 ms. For one lease after its start a node may not vote or lead, and `status --healthy` passed sooner. With a lease of 2 s and three nodes,
   the third leader was stopped while both others were still in that time, and it gave up its handovers after a second. A node is now not ready until that lease has passed. The longest outage was then 28 to 82 ms, in six runs of 30 to 33 s on two shared cores.
 - **The first reader took a frame's version after joining it to the one before,** which overwrites its header. Every cluster stopped at once, for "version 127". The byte is under the frame's checksum, and has a test of its own now.
-- **After a restart a node uses its stamp, and not the cluster's version,** since its disk may hold new forms that its metadata does not show. So restarting a stamped node, or joining one, while `finalize` waits brings the new formats early.
-  That is safe, but a node that cannot save its stamp, as on a disk without one free block, then hears nothing until it can.
+- **At first a node that restarted went by its stamp,** since its disk may hold new forms that its metadata does not show. That is safe, and it seemed rare enough to leave. An independent test made an outage of it: another program filled three disks of five,
+  whose nodes could not save their stamps, and one restart of a fourth brought the new formats, so that the three dropped every frame. Each batch now records the version in use. A full disk only makes `finalize` wait.
 - **The step from 0.2.0 still stops all nodes.** Before it converts its directory, a node greets up to eight others, and exits if one runs the old release. One that is paused or cut off is not noticed. When all start together, they wait 2 s for each other, once.
 - **`finalize` does not look for an old `backup --follow`,** which then exits with an error, and raises its alert.
 - Nothing but review stops a contributor from changing a format without a version. The test compares today's source with the overlay, and not with the last release's binary.

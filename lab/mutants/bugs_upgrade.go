@@ -19,5 +19,7 @@ var upgradeBugs = []mutant{
 	{"upgrade-frame-without-stamp", "a node reads new formats before it has stamped its directory",
 		[]edit{{"protocol/compat", "if uint32(v) > g.stamp.Load() {", "if level == &g.stamp {"}}},
 	{"upgrade-restart-forgets-version", "a node that has restarted passes new formats on in frames of the old version",
-		[]edit{{"protocol/compat", "g.inUse.Store(uint32(stamp))", "g.inUse.Store(uint32(First))"}}},
+		[]edit{{"protocol/core", "max(image.inUse, state.Cluster.Version)", "state.Cluster.Version"}}},
+	{"upgrade-restart-uses-its-stamp", "a node that has restarted uses new formats while others still lack their stamps",
+		[]edit{{"protocol/compat", "g.inUse.Store(uint32(release.Oldest))", "g.inUse.Store(uint32(stamp))"}}},
 }

@@ -74,7 +74,7 @@ func (n *node) sync() {
 	}
 	n.inTurn(cuts, func() {
 		n.core.Syncs.Stamp(b)
-		n.syncing = b
+		n.syncing, b.formats = b, n.formats()
 		n.later(max(n.stalledUntil-w.now, 0)+n.syncLag+n.limp.sync+w.upTo(w.syncTime), func() {
 			w.say(n, "synced")
 			n.commit()

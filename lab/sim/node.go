@@ -155,7 +155,7 @@ func (n *node) serves(id quorum.EnsembleID) bool {
 func (n *node) install(d meta.Delta) {
 	state, _ := new(meta.State).Merge(d)
 	n.highestStamp = state.Cluster.Required
-	b := batch{stamp: n.highestStamp, formats: n.highestStamp}
+	b := batch{stamp: n.highestStamp, formats: state.Cluster.Version}
 	core.Seed(&b, d)
 	n.disk.commit(b)
 }
@@ -319,7 +319,7 @@ func (n *node) stopTimers() {
 }
 
 func (n *node) commit() {
-	n.syncing.stamp, n.syncing.formats = n.disk.stamp, n.formats()
+	n.syncing.stamp = n.disk.stamp
 	n.w.require(n.formats() <= n.disk.stamp, "%v saves formats of version %d before its stamp", n, n.formats())
 	n.disk.commit(*n.syncing)
 	n.w.noteSync(n, n.syncing)

@@ -81,6 +81,8 @@ type world struct {
 	market *market
 	// release is the one that new nodes get.
 	release compat.Range
+	// finalized is set once any root has let the nodes use the next version.
+	finalized bool
 	// stormy is set while faults are being made.
 	stormy bool
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go

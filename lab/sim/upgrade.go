@@ -88,6 +88,8 @@ func (n *node) openGate() *compat.Gate {
 func (n *node) formats() compat.Version { return max(n.hasRead, n.gate.InUse()) }
 
 func (n *node) mayRead(p *packet) bool {
+	n.w.require(p.formats <= p.version, "%v sends formats of version %d in a frame of version %d", p.from, p.formats, p.version)
+	n.w.require(p.version < nextVersion || n.w.finalized, "%v uses the next version before the root has said so", p.from)
 	stamp := n.disk.stamp
 	if n.gate.Use(p.version) != nil {
 		n.refuseToRun("a frame")
@@ -121,6 +123,7 @@ func (w *world) checkVersions(state *meta.State) {
 	w.require(c.Version >= before.Version && c.Required >= before.Required, "the cluster's version goes back: %+v after %+v", c, before)
 	if c.Version > before.Version {
 		w.note(nil, "upgrade finalized")
+		w.finalized = true
 		for _, rec := range root.Upgradable(state) {
 			n := w.node(rec.ID)
 			w.require(n.highestStamp == 0 || n.highestStamp >= c.Version, "the upgrade is finalized before %v has its stamp", n)

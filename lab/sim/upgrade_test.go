@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -70,26 +69,29 @@ func TestTheRootFinalizesOnlyAmongNodesThatRunTheNewRelease(t *testing.T) {
 	})
 }
 
-// Gossip never tells the survivor, but it takes writes from a node that has its stamp.
+// The survivor is back on an old disk, and gets frames but no gossip.
 func TestARootThatIsFoundedAgainKeepsAVersionThatOnlyAStampShows(t *testing.T) {
 	t.Parallel()
 	tell(t, calm(4, 3), func(s *story) {
 		s.rollForward(s.nodes...)
 		survivor := s.anyNode(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
 		doomed := s.nodesWhere(func(n *node) bool { return n != survivor })
-		s.drop(all(news, to(survivor)))
+		restore := s.backup(survivor)
 		s.order(root.Finalize(nextVersion))
-		s.await("the others have their stamps", func() bool {
-			return !slices.ContainsFunc(doomed, func(n *node) bool { return n.disk.stamp < nextVersion })
-		})
-		s.never(20, "the new formats are used before every node has its stamp", func() bool { return doomed[0].formats() == nextVersion })
-		doomed[0].restartOn(nextRelease)
+		s.await("the new formats are in use", func() bool { return survivor.formats() == nextVersion })
+		s.drop(all(news, to(survivor)))
+		restore()
 		s.await("a frame has brought the stamp", func() bool { return survivor.disk.stamp == nextVersion })
 
 		s.giveUpOn(doomed...)
 		for _, n := range doomed {
 			survivor.step(func() { survivor.core.MarkLost(n.id, func() {}) })
 		}
+		s.await("its disk may hold the new formats", func() bool {
+			return survivor.disk.synced[len(survivor.disk.synced)-1].formats == nextVersion
+		})
+		survivor.restartOn(nextRelease)
+		s.require(survivor.gate.InUse() == nextVersion, "a node has forgotten which formats its disk may hold")
 		// The checkers would hold the new root to all that the old one decided.
 		s.latest, s.wishes = survivor.meta, map[string]*wishes{}
 		s.require(s.latest.Cluster.Required < nextVersion, "the survivor has heard after all")

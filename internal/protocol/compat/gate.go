@@ -22,8 +22,7 @@ type Gate struct {
 func NewGate(release Range, stamp Version, save func(stamp Version) error) *Gate {
 	g := &Gate{release: release, save: save}
 	g.stamp.Store(uint32(stamp))
-	// The disk may hold bytes of that version, which the node would pass on, though its metadata does not say so.
-	g.inUse.Store(uint32(stamp))
+	g.inUse.Store(uint32(release.Oldest))
 	return g
 }
 
@@ -38,6 +37,12 @@ func (g *Gate) Standing() Standing { return Standing{g.release, Version(g.stamp.
 
 // Stamp shuts the releases that do not know v out of the data directory. It fails with ErrRelease if this is one of them.
 func (g *Gate) Stamp(v Version) error { return g.raise(&g.stamp, v) }
+
+// Resume is given the version that was in use when the disk was last written. The node may pass on bytes of that one,
+// whatever its metadata says. Going by the stamp instead would cut off the nodes that cannot yet save theirs.
+func (g *Gate) Resume(used Version) {
+	_ = g.Use(min(used, g.Standing().Stamp)) // No disk is needed up to the stamp.
+}
 
 // Use is Stamp, and then lets the node use the formats of v. It waits for the disk only if the stamp is new.
 func (g *Gate) Use(v Version) error { return g.raise(&g.inUse, v) }

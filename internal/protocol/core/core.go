@@ -153,6 +153,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		cfg.Token = new(Token)
 	}
 	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
+	cfg.Gate.Resume(max(image.inUse, state.Cluster.Version))
 	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
 	c.pulse = newPulse(c, state.Cluster.Lease)

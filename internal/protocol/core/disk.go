@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -26,6 +27,7 @@ type Disk interface {
 //	m  a record of the metadata
 //	r  the metadata's revision
 //	t  the stamp of the last batch; see Token
+//	v  the cluster version in use, unless that is the first
 //
 // Each peer has another:
 //
@@ -53,6 +55,7 @@ const (
 	recordTag   = 'm'
 	revisionTag = 'r'
 	stampTag    = 't'
+	inUseTag    = 'v'
 
 	keyTag         = 'k'
 	noKeysTag      = 'K'
@@ -97,6 +100,13 @@ func (r *recorder) lost(lost quorum.List) int {
 
 func (r *recorder) stamp(stamp uint64) int {
 	return r.save(ownPartition, codec.AppendFixed(r.start(stampTag), stamp))
+}
+
+func (r *recorder) inUse(v compat.Version) int {
+	if v == compat.First {
+		return 0
+	}
+	return r.save(ownPartition, append(r.start(inUseTag), byte(v)))
 }
 
 func (r *recorder) record(rec meta.Record) int {

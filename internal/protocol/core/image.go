@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -32,6 +33,7 @@ type Image struct {
 	lost              quorum.List
 	mileage           elapsed.Mileage
 	stamp             uint64
+	inUse             compat.Version
 	// partitions has a place for every peer once the image is versioned.
 	partitions []*peerImage
 }
@@ -96,6 +98,8 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 		}
 	case stampTag:
 		im.stamp = r.Fixed()
+	case inUseTag:
+		im.inUse = compat.Version(r.Byte())
 	case revisionTag:
 		im.revision = meta.Revision(r.Uint())
 	default:

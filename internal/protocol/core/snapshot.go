@@ -31,7 +31,7 @@ func (s *Syncs) Snapshot(disk Disk, from snapshot.Cursor, bytes int) snapshot.Cu
 	return all.saveSlice(from, bytes)
 }
 
-// holdings is all that a node keeps on disk, but for the odometer and the stamp, which every batch has.
+// holdings is all that a node keeps on disk, but for the odometer, the version in use and the stamp, which every batch has.
 type holdings struct {
 	*recorder
 	state *meta.State

@@ -17,10 +17,12 @@ type Syncs struct {
 }
 
 // Stamp ends a batch. The odometer is read after every cut, so no clock starts again from less than its mark was saved with.
+// So is the version in use, which then covers all the records.
 func (s *Syncs) Stamp(disk Disk) {
 	c, at := s.core, s.core.instant()
 	s.records.disk = disk
 	s.records.odometer(at.Mileage)
+	s.records.inUse(c.cfg.Gate.InUse())
 	s.stamp++
 	s.records.stamp(s.stamp)
 	c.cfg.Token.syncing.Store(s.stamp)

@@ -26,7 +26,7 @@ Step 4 alone is what makes it safe. Steps 1 to 3 see to it that step 4 never has
 | The root is down | Releases can be changed, though nodes do not become ready. `finalize` fails, and `upgrade status` works. |
 | An old release returns on a disk from before | It cannot know, and opens that disk, which it understands. It stops at the first frame. |
 | A node joins | It must know `Required`. That is checked before the name's former owner is declared lost. |
-| `init` or `restore` among two releases | The newest version that all founders know. A backup records its version, and is restored at none below it. |
+| `init` or `restore` among two releases | `init` takes the newest version that all founders know. A backup records its version, and is restored at that one if they know it, and never below. |
 | The root is founded again | It requires any stamp that a node reports. |
 | Gateways, Go clients, commands | They use the client port and JSON, which only grow, so the version does not concern them. `backup` reads stored forms, so an old one refuses a finalized cluster. |
 

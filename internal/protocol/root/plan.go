@@ -31,7 +31,7 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 	if err := checkResumeAfter(c.ResumeAfter, min(c.Peers, len(nodes))); err != nil {
 		return meta.Delta{}, err
 	}
-	version, err := foundingVersion(nodes, c.Required)
+	version, err := foundingVersion(c, nodes)
 	if err != nil {
 		return meta.Delta{}, err
 	}

@@ -41,8 +41,10 @@ func Upgradable(s *meta.State) []*meta.Node {
 	})
 }
 
-// foundingVersion returns the newest version that all the founders know, which may not be below least.
-func foundingVersion(founders []*meta.Node, least compat.Version) (compat.Version, error) {
+// foundingVersion returns the newest version that all the founders know, which may not be below c.Required.
+// For a restore it is the oldest such, since only the operator may end the way back.
+func foundingVersion(c meta.Cluster, founders []*meta.Node) (compat.Version, error) {
+	least := c.Required
 	oldest := slices.MinFunc(founders, func(a, b *meta.Node) int { return int(a.Versions.Newest) - int(b.Versions.Newest) })
 	v := oldest.Versions.Newest
 	if v < least {
@@ -52,6 +54,10 @@ func foundingVersion(founders []*meta.Node, least compat.Version) (compat.Versio
 		if v < n.Versions.Oldest {
 			return 0, fmt.Errorf("the release of node %s knows %v, and that of %s knows %v: run the same one on both", oldest.Name, oldest.Versions.Range, n.Name, n.Versions.Range)
 		}
+		least = max(least, n.Versions.Oldest)
+	}
+	if c.Restoring != 0 {
+		return least, nil
 	}
 	return v, nil
 }

@@ -135,6 +135,14 @@ func TestAnyDamageIsRefused(t *testing.T) {
 	must(t, err)
 }
 
+func TestAFieldOfALaterReleaseIsNoDamage(t *testing.T) {
+	const manifest = `{"format":2,"ensembles":1,"later":true,"sha256":"%x"}`
+	dir, sum := t.TempDir(), sha256.Sum256(fmt.Appendf(nil, manifest, ""))
+	must(t, os.WriteFile(filepath.Join(dir, manifestName), fmt.Appendf(nil, manifest, sum), 0o600))
+	_, err := Open(t.Context(), dir)
+	must(t, err)
+}
+
 func TestARestoreComesAfterTheBackupAndItsVersions(t *testing.T) {
 	const finished = 1_800_000_000
 	b := &Backup{Manifest: &Manifest{Finished: time.Unix(finished, 1), Files: []File{{Newest: 57}}}}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -102,6 +103,13 @@ func (m *Manifest) checksum() []byte {
 	return sum[:]
 }
 
+// hasChecksum goes by a manifest's text, which may have fields that only a later release knows.
+func hasChecksum(manifest []byte, sum string) bool {
+	var rest bytes.Buffer
+	err := json.Compact(&rest, bytes.Replace(manifest, []byte(sum), nil, 1))
+	return err == nil && fmt.Sprintf("%x", sha256.Sum256(rest.Bytes())) == sum
+}
+
 // write completes a backup whose files are all synced, given the file that claimed its directory.
 func (m *Manifest) write(dir string, f *os.File) error {
 	m.Format = format
@@ -150,7 +158,7 @@ func readManifest(dir string) (*Manifest, error) {
 		return nil, damaged(manifestName, err)
 	case m.Format > format:
 		return nil, errNewer(m.Format)
-	case m.SHA256 != hex.EncodeToString(m.checksum()):
+	case !hasChecksum(encoded, m.SHA256):
 		return nil, damaged(manifestName, errChecksum)
 	}
 	return m, nil

@@ -65,5 +65,6 @@ Both simulated releases run the same code. The checkers follow where new forms c
 - **At first a node that restarted went by its stamp,** since its disk may hold new forms that its metadata does not show. That is safe, and it seemed rare enough to leave. An independent test made an outage of it: another program filled three disks of five,
   whose nodes could not save their stamps, and one restart of a fourth brought the new formats, so that the three dropped every frame. Each batch now records the version in use. A full disk only makes `finalize` wait.
 - **The step from 0.2.0 still stops all nodes.** Before it converts its directory, a node greets up to eight others, and exits if one runs the old release. One that is paused or cut off is not noticed. When all start together, they wait 2 s for each other, once.
-- **`finalize` does not look for an old `backup --follow`,** which then exits with an error, and raises its alert.
+- **The same test found four faults around backups.** `finalize` ended an old `backup --follow`, and now refuses while one is attached. A backup that straddled a finalize recorded the earlier version, and now fails.
+  A restore on newer nodes took the newest version. And a manifest with one unknown field failed its checksum, which was taken over the decoded fields.
 - Nothing but review stops a contributor from changing a format without a version. The test compares today's source with the overlay, and not with the last release's binary.

@@ -240,7 +240,7 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
 	}
 	if c.Verb == Finalize {
-		if err := allAnswer(ctx, s, c.Version); err != nil {
+		if err := mayFinalize(ctx, s, c.Version); err != nil {
 			return nil, err
 		}
 	}

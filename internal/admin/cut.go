@@ -105,8 +105,9 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 	}
 	base, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("base"), "0"), 10, 64)
 	series, errSeries := strconv.ParseUint(cmp.Or(r.URL.Query().Get("series"), "0"), 10, 64)
-	if err != nil || errSeries != nil {
-		return nil, rpc.Refuse("the base and the series of a cut must be numbers")
+	knows, errKnows := strconv.ParseUint(cmp.Or(r.URL.Query().Get("knows"), "0"), 10, 8)
+	if err != nil || errSeries != nil || errKnows != nil {
+		return nil, rpc.Refuse("the parameters of a cut must be numbers")
 	}
 	if !by.busy.TryLock() {
 		return nil, fmt.Errorf("node %s: %w", s.cfg.Self.Name, core.ErrCutTooSoon)
@@ -115,7 +116,7 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 
 	var id [8]byte
 	rand.Read(id[:])
-	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin, base, series}, node: n, kept: s.peers(), peers: s.peers().Apart()}
+	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin, base, series, compat.Version(knows)}, node: n, kept: s.peers(), peers: s.peers().Apart()}
 	for _, member := range n.Meta().Nodes() {
 		if member.State != meta.Removed {
 			c.parts = append(c.parts, &cutPart{Node: member})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // This file is both ends of the call by which a backup that follows reads what has changed between two cuts.
@@ -22,7 +23,7 @@ const changesPath = "/v1/changes"
 // Step makes a cut, and has save read it as the changes since an earlier one, or whole if base is zero. If that
 // succeeds, the nodes keep the new cut for a while in place of the base. Failures counts the steps that have just failed.
 func (t *Transfer) Step(ctx context.Context, base uint64, failures int, save func(backup.Step) error) error {
-	made, err := t.makeCut(ctx, fmt.Sprintf("%s?base=%d&series=%d", cutPath, base, t.client.series))
+	made, err := t.makeCut(ctx, fmt.Sprintf("%s?base=%d&series=%d&knows=%d", cutPath, base, t.client.series, compat.Release.Newest))
 	if err != nil {
 		return err
 	}

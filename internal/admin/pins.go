@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/cut"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -46,6 +47,8 @@ type cutClaim struct {
 	Base uint64
 	// Series, unless it is zero, is shared by the cuts for one directory. Like an id, it is the follower's secret.
 	Series uint64
+	// Knows is the newest version that a follower can read.
+	Knows compat.Version
 }
 
 // supersedes reports whether a cut is of no more use once this one is wanted.

@@ -8,7 +8,7 @@ import (
 func TestReadersAtAnyAddressesKeepNoBackupWithTheAdminPasswordWaiting(t *testing.T) {
 	p := pins{cuts: map[uint64]*keptCut{}}
 	take := func(host byte, admin bool) bool {
-		claim := cutClaim{uint64(len(p.cuts) + 1), netip.AddrFrom4([4]byte{10, 0, 0, host}), admin, 0, 0}
+		claim := cutClaim{uint64(len(p.cuts) + 1), netip.AddrFrom4([4]byte{10, 0, 0, host}), admin, 0, 0, 0}
 		if !p.hasPlaceFor(claim) {
 			return false
 		}

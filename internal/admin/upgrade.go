@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -69,9 +70,9 @@ func upgradeOf(state *meta.State, nodes map[quorum.NodeID]*NodeStatus) Upgrade {
 	return u
 }
 
-// allAnswer comes before the root is asked to finalize a version. The root takes a while to count a node as down, and
+// mayFinalize comes before the root is asked to finalize a version. The root takes a while to count a node as down, and
 // never does if that has no peers.
-func allAnswer(ctx context.Context, s *Server, v compat.Version) error {
+func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 	// Otherwise a copy of a command that has taken effect could be told that nothing has changed.
 	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
 	if err != nil || v <= state.Cluster.Required {
@@ -82,6 +83,19 @@ func allAnswer(ctx context.Context, s *Server, v compat.Version) error {
 	for _, n := range members {
 		if err := confirmRecord(n, reports[n.ID]); err != nil {
 			return err
+		}
+	}
+	return s.pins.checkFollowers(v)
+}
+
+// checkFollowers refuses a version that would end a backup that follows. Every node keeps the last cut of each.
+func (p *pins) checkFollowers(v compat.Version) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.cuts {
+		if c.Series != 0 && c.Knows < v {
+			return rpc.Refuse("nothing has changed, because the `tutti backup --follow` at %s does not know cluster version %d, and would stop: "+
+				"restart it with the new release, wait %v, and run this again", c.Caller, v, pinLife)
 		}
 	}
 	return nil

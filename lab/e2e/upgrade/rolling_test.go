@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -277,6 +278,26 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	devtest.Must(t, os.Remove(obstacle))
 	devtest.Must(t, devcluster.StartAll(m.ctx(), m.Nodes()...))
 	m.reaches(admin.Finalized, tomorrow)
+}
+
+func TestFinalizeEndsNoBackupThatFollows(t *testing.T) {
+	t.Parallel()
+	m, dir := start(t, devcluster.Config{}, old), t.TempDir()
+	m.Node("n0").Kill()
+	m.roll(next, m.Node("n0"))
+	follow := func(b build) (stop func()) {
+		cmd := exec.CommandContext(m.ctx(), b(t), "backup", dir, "--follow", "--addr", m.Addrs()[0])
+		out, err := cmd.StdoutPipe()
+		devtest.Must(t, errors.Join(err, cmd.Start()))
+		for lines := bufio.NewScanner(out); lines.Scan() && !strings.Contains(lines.Text(), "Following."); {
+		}
+		return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	}
+	stop := follow(old)
+	m.comesToSay("upgrade finalize", "restart it with the new release")
+	stop()
+	defer follow(next)()
+	m.finalize()
 }
 
 func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {

@@ -76,7 +76,10 @@ func (s *server) askToJoin() (answered bool, err error) {
 	for _, contact := range contacts {
 		var metadata []byte
 		// A frozen contact fails the hello, and so costs less than a whole joinTimeout.
-		if _, err = s.hello(s.ctx, contact, hello{}); err == nil {
+		var g greeting
+		if g, err = s.hello(s.ctx, contact, hello{}); g.isOfUnversionedCluster() {
+			answered, err = true, errors.New("it runs release 0.2 or earlier, which cannot talk to this one: upgrade that cluster first")
+		} else if err == nil {
 			answered = true
 			ctx, cancel := context.WithTimeout(s.ctx, joinTimeout+time.Second)
 			err = s.caller.Call(ctx, contact.Peer(), joinPath, joinRequest{s.self, destined}, &metadata)

@@ -38,6 +38,8 @@ func (s *server) stampNewDirectory(required compat.Version) error {
 	return s.dir.saveStamp(required)
 }
 
+func (g greeting) isOfUnversionedCluster() bool { return g.Cluster != 0 && g.Node.Versions.Newest == 0 }
+
 // checkEarlierReleaseHasStopped comes before the conversion of a directory from before there were cluster versions.
 // A node that was upgraded alone could neither talk to the others nor go back. This is no Refusal, since starting
 // again cures it once they have stopped.
@@ -46,7 +48,7 @@ func (s *server) checkEarlierReleaseHasStopped(state *meta.State) error {
 	for _, n := range s.successors(state) {
 		asking.Go(func() error {
 			g, err := s.hello(s.ctx, address.Of(n), hello{})
-			if err != nil || g.Cluster != state.Cluster.ID || g.Node.Versions.Newest != 0 {
+			if err != nil || g.Cluster != state.Cluster.ID || !g.isOfUnversionedCluster() {
 				return s.ctx.Err()
 			}
 			return fmt.Errorf("node %s still runs release 0.2 or earlier, which cannot talk to this one, so data directory %s has not been changed. "+

@@ -66,6 +66,16 @@ func Drained(c *net.TCPConn) bool {
 	return known && info.Retransmits == 0 && info.Notsent_bytes == 0 && info.Unacked < 4
 }
 
+// HasUnsent reports whether the kernel still holds data for a connection, which may be wrapped in TLS.
+func HasUnsent(c net.Conn) bool {
+	socket, ok := Underlying(c).(*net.TCPConn)
+	if !ok {
+		return false
+	}
+	info, _ := infoOf(socket)
+	return info.Notsent_bytes > 1 // A FIN counts as one.
+}
+
 // infoOf makes a raw call, which cannot block. After an ordinary one, the goroutine may have to queue for a processor.
 func infoOf(c syscall.Conn) (info unix.TCPInfo, known bool) {
 	control(c, func(fd int) {

@@ -24,3 +24,6 @@ func Silence(*net.TCPConn) (silence time.Duration, known bool) { return 0, false
 
 // Drained cannot tell on this system.
 func Drained(*net.TCPConn) bool { return false }
+
+// HasUnsent cannot tell on this system.
+func HasUnsent(net.Conn) bool { return false }

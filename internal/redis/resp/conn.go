@@ -2,9 +2,11 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -245,15 +247,20 @@ func (c *conn) serve() {
 	if c.tunnel != nil {
 		c.tunnel.splice()
 	}
-	hangUp(c.socket)
+	hangUp(c.socket, c.server.closing.Load())
 }
 
 // hangUp closes the socket gently. Closing it with input unread would reset the connection,
 // and the client could lose replies that it has not read yet.
-func hangUp(socket net.Conn) {
+// A shutdown has a deadline of its own, so then this waits until the last reply has left.
+func hangUp(socket net.Conn, inShutdown bool) {
 	defer socket.Close()
-	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if half, ok := socket.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
+		return
+	}
+	for waits := true; waits; {
 		socket.SetReadDeadline(time.Now().Add(linger))
-		io.Copy(io.Discard, socket)
+		_, err := io.Copy(io.Discard, socket)
+		waits = inShutdown && errors.Is(err, os.ErrDeadlineExceeded) && tcp.HasUnsent(socket)
 	}
 }

@@ -102,14 +102,19 @@ func commandToResume(b *backup.Backup) string {
 // restoring returns the cluster into which a backup is to be loaded, which it creates unless an earlier run has.
 func (o Operator) restoring(ctx context.Context, req admin.InitRequest) (*admin.Transfer, error) {
 	cluster, err := o.Client.Transfer(ctx)
-	switch {
-	case rpc.Refused(err):
-		return nil, err
-	case err != nil:
-		if err := o.create(ctx, req); err != nil {
-			return nil, err
+	if err != nil && !rpc.Refused(err) {
+		errCreate := o.create(ctx, req)
+		if errCreate == nil {
+			return o.Client.Transfer(ctx)
 		}
-		return o.Client.Transfer(ctx)
+		// The nodes of an earlier run may only have been starting.
+		if cluster, err = o.Client.Transfer(ctx); err != nil {
+			err = errCreate
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
 	case cluster.Restoring == 0:
 		return nil, fmt.Errorf("these nodes already belong to cluster %s, which may have made sales of its own, so nothing has been changed. "+
 			"If you ran this restore before and it was cut short, it had finished: see \"tutti status\". A restore takes the place of init, on new nodes", cluster.Cluster)

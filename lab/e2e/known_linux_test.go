@@ -5,10 +5,14 @@
 package e2e
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -123,4 +127,39 @@ func TestKnownS19AStormOfElectionsOnTooLittleCPUEnds(t *testing.T) {
 		t.Log(n.LogTail(2))
 	}
 	knownbug.Allow(t, "S19", failure)
+}
+
+// The node slows the flood by not reading the gateway's connections, so it cannot refuse what has waited too long.
+func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1")
+	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: greedEnsembles})
+	gateway, err := c.AddGateway(devtest.Context(t))
+	devtest.Must(t, err)
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	var callers sync.WaitGroup
+	var failure error
+	var first sync.Once
+	write := func(from byte, to string, connections, depth int) {
+		for i := range connections {
+			socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}).Dial("tcp", to)
+			devtest.Must(t, err)
+			context.AfterFunc(ctx, func() { socket.Close() })
+			callers.Go(func() {
+				pipeline, replies := bytes.Repeat(request("INCR", fmt.Sprint(from, ":", i)), depth), bufio.NewScanner(socket)
+				for ctx.Err() == nil {
+					socket.Write(pipeline)
+					for n := 0; n < depth && replies.Scan(); n++ {
+						if strings.HasPrefix(replies.Text(), "-TIMEOUT") {
+							first.Do(func() { failure = errors.New(replies.Text()); stop() })
+						}
+					}
+				}
+			})
+		}
+	}
+	write(2, c.Nodes()[0].Addr, 16, 1)
+	write(3, gateway.Addr, 500, 50)
+	callers.Wait()
+	knownbug.Allow(t, "A21", failure)
 }

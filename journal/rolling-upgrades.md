@@ -12,7 +12,7 @@ One number, the cluster's version, stands for all formats, and a release knows a
 One rule keeps it safe, and `compat.Gate` keeps the rule: **no byte of a version's formats is in a node before its data directory has that version's stamp.** The stamp is a field of the identity file, which is read before the store is opened.
 
 1. Nodes report their ranges to the root, as they report being full. A node is not confirmed, and so not ready, until its record is right.
-2. `upgrade finalize` asks every node first-hand, and has the root set `Required`. That one commit is the point of no return.
+2. `upgrade finalize` asks every node first-hand, has it reserve room for its stamp, and has the root set `Required`. That one commit is the point of no return.
 3. Each node stamps its directory, and reports it. When all have, the root sets `Version`, with no further help from the command.
 4. Every frame has one byte for the version that its sender uses. A receiver that is behind stamps first, or stops if it is too old.
 
@@ -63,7 +63,7 @@ Both simulated releases run the same code. The checkers follow where new forms c
   the third leader was stopped while both others were still in that time, and it gave up its handovers after a second. A node is now not ready until that lease has passed. The longest outage was then 28 to 82 ms, in six runs of 30 to 33 s on two shared cores.
 - **The first reader took a frame's version after joining it to the one before,** which overwrites its header. Every cluster stopped at once, for "version 127". The byte is under the frame's checksum, and has a test of its own now.
 - **At first a node that restarted went by its stamp,** since its disk may hold new forms that its metadata does not show. That is safe, and it seemed rare enough to leave. An independent test made an outage of it: another program filled three disks of five,
-  whose nodes could not save their stamps, and one restart of a fourth brought the new formats, so that the three dropped every frame. Each batch now records the version in use. A full disk only makes `finalize` wait.
+  whose nodes could not save their stamps, and one restart of a fourth brought the new formats, so that the three dropped every frame. Each batch now records the version in use. And `finalize` first has every node write the file that will hold its stamp, and refuses if one cannot.
 - **The step from 0.2.0 still stops all nodes.** Before it converts its directory, a node greets up to eight others, and exits if one runs the old release. One that is paused or cut off is not noticed. When all start together, they wait 2 s for each other, once.
 - **The same test found four faults around backups.** `finalize` ended an old `backup --follow`, and now refuses while one is attached. A backup that straddled a finalize recorded the earlier version, and now fails.
   A restore on newer nodes took the newest version. And a manifest with one unknown field failed its checksum, which was taken over the decoded fields.

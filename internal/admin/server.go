@@ -60,6 +60,8 @@ type Config struct {
 	Pprof    bool
 	Version  string
 	Init     func(context.Context, InitRequest) (InitResult, error)
+	// ReserveStamp sets aside the room on disk that the end of an upgrade needs.
+	ReserveStamp func() error
 	// Inviter returns the last member that has come looking for this node, or the zero address.
 	Inviter func() address.Address
 	Log     *slog.Logger
@@ -150,6 +152,7 @@ func (s *Server) PeerHandler() http.Handler {
 	mux.Handle("GET "+peerIdentityPath, rpc.Get(s.identity))
 	mux.Handle("POST "+peerDiaryPath, rpc.Post(s.chronicler.read))
 	mux.Handle("POST "+peerWelcomePath, rpc.Post(s.welcome))
+	mux.Handle("POST "+peerReserveStampPath, rpc.Get(func(*http.Request) (struct{}, error) { return struct{}{}, s.cfg.ReserveStamp() }))
 	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
 	mux.Handle("POST "+peerRefoundPath, rpc.Post(s.refoundRoot))
 	mux.Handle("POST "+peerReservePath, rpc.Post(s.pins.reserve))

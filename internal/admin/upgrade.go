@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
@@ -11,6 +14,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
+
+const peerReserveStampPath = "/member/v1/reserve-stamp"
 
 // Stage is how far an upgrade of the cluster's version has got.
 type Stage string
@@ -85,7 +90,28 @@ func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 			return err
 		}
 	}
-	return s.pins.checkFollowers(v)
+	return cmp.Or(s.pins.checkFollowers(v), reserveStamps(ctx, s, members))
+}
+
+// reserveStamps finds a disk that is full or stalled while there is still a way back.
+func reserveStamps(ctx context.Context, s *Server, members []*meta.Node) error {
+	var first sync.Once
+	var refusal error
+	s.askOthers(members, func(n *meta.Node, timeout time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, 2*timeout)
+		defer cancel()
+		if err := s.peers().Call(ctx, n.PeerAddr, peerReserveStampPath, struct{}{}, nil); err != nil {
+			first.Do(func() { refusal = refuseDisk(n, err) })
+		}
+	})
+	if err := s.cfg.ReserveStamp(); err != nil {
+		return refuseDisk(s.cfg.Self, err)
+	}
+	return refusal
+}
+
+func refuseDisk(n *meta.Node, cause error) error {
+	return rpc.Refuse("nothing has changed, because node %s could not write to its data directory; check that its disk works and has room: %v", n.Name, cause)
 }
 
 // checkFollowers refuses a version that would end a backup that follows. Every node keeps the last cut of each.

@@ -25,6 +25,7 @@ import (
 const (
 	lockFile     = "lock"
 	identityFile = "identity"
+	draftFile    = "identity.new"
 	hostsFile    = "hosts"
 	storeDir     = "store"
 
@@ -184,24 +185,29 @@ func SetAsideIfRemoved(path string) (aside string, err error) {
 
 // save replaces the identity, atomically and durably.
 func (d *dataDir) save(id identity) error {
-	line, err := json.Marshal(id)
-	if err != nil {
-		return err
-	}
-	name := filepath.Join(d.path, identityFile)
-	f, err := os.OpenFile(name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	err := d.draft(id)
 	if err == nil {
-		_, err = f.Write(withChecksum(line))
-		err = errors.Join(err, f.Sync(), f.Close())
-	}
-	if err == nil {
-		err = errors.Join(os.Rename(f.Name(), name), durable.SyncDir(d.path))
+		err = errors.Join(os.Rename(filepath.Join(d.path, draftFile), filepath.Join(d.path, identityFile)), durable.SyncDir(d.path))
 	}
 	if err != nil {
 		return fmt.Errorf("saving the node's identity: %w", err)
 	}
 	d.identity = id
 	return nil
+}
+
+// draft writes over any earlier draft in place, which therefore reserves the room for the next save.
+func (d *dataDir) draft(id identity) error {
+	line, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(d.path, draftFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	size, err := f.Write(withChecksum(line))
+	return errors.Join(err, f.Truncate(int64(size)), f.Sync(), f.Close())
 }
 
 func withChecksum(line []byte) []byte {

@@ -196,7 +196,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: s.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Inviter: s.invitedBy, Log: cfg.Log,
-		Store: s.store, MemoryLimit: cfg.MemoryLimit, Arrival: &s.arrival,
+		Store: s.store, MemoryLimit: cfg.MemoryLimit, Arrival: &s.arrival, ReserveStamp: s.reserveStamp,
 	})
 	return s.serve(ctx)
 }

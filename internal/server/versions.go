@@ -28,6 +28,15 @@ func (s *server) newGate() *compat.Gate {
 	})
 }
 
+func (s *server) reserveStamp() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return errStopping // The directory may be another process's by now.
+	}
+	return s.dir.draft(s.dir.identity)
+}
+
 // stampNewDirectory comes before the store gets a cluster's metadata. It may lower a stamp that an interrupted attempt
 // at another cluster has left, since the store is empty. The caller holds mu.
 func (s *server) stampNewDirectory(required compat.Version) error {

@@ -253,9 +253,12 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	m := start(t, devcluster.Config{}, next, next, old)
 	n := m.Node("n2")
 	m.roll(next, n)
-	// This keeps the node from saving its stamp, as a full disk would.
-	obstacle := filepath.Join(n.Data, "identity.new")
-	devtest.Must(t, os.Mkdir(obstacle, 0o700))
+	// Directories in the place of files stand for a disk that fails: first before the root's decision, and then only after it.
+	identity := filepath.Join(n.Data, "identity")
+	devtest.Must(t, os.Mkdir(identity+".new", 0o700))
+	m.comesToSay("upgrade finalize", "node n2 could not write")
+	m.reaches(admin.Rolled, today)
+	devtest.Must(t, errors.Join(os.Rename(identity, identity+".kept"), os.Rename(identity+".new", identity)))
 	ctx, interrupt := context.WithCancel(m.ctx())
 	var command sync.WaitGroup
 	defer command.Wait()
@@ -275,7 +278,7 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	devtest.Must(t, m.Node("n0").Start(m.ctx()))
 	m.reaches(admin.Finalizing, today)
 
-	devtest.Must(t, os.Remove(obstacle))
+	devtest.Must(t, errors.Join(os.Remove(identity), os.Rename(identity+".kept", identity)))
 	devtest.Must(t, devcluster.StartAll(m.ctx(), m.Nodes()...))
 	m.reaches(admin.Finalized, tomorrow)
 }

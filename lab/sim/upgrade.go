@@ -105,7 +105,9 @@ func (n *node) mayRead(p *packet) bool {
 
 // followVersions does, with the same delay, what a real node does when its metadata has changed.
 func (n *node) followVersions() {
-	if c := n.meta.Cluster; c.Required > n.disk.stamp || c.Version > n.gate.InUse() {
+	c := n.meta.Cluster
+	n.w.require(n.gate.InUse() >= min(c.Version, n.disk.stamp), "%v shows version %d, and its frames do not", n, c.Version)
+	if c.Required > n.disk.stamp || c.Version > n.gate.InUse() {
 		n.later(n.w.upTo(time.Second), func() {
 			if c.Apply(n.gate) != nil {
 				n.refuseToRun("the metadata")

@@ -38,11 +38,8 @@ func (g *Gate) Standing() Standing { return Standing{g.release, Version(g.stamp.
 // Stamp shuts the releases that do not know v out of the data directory. It fails with ErrRelease if this is one of them.
 func (g *Gate) Stamp(v Version) error { return g.raise(&g.stamp, v) }
 
-// Resume is given the version that was in use when the disk was last written. The node may pass on bytes of that one,
-// whatever its metadata says. Going by the stamp instead would cut off the nodes that cannot yet save theirs.
-func (g *Gate) Resume(used Version) {
-	_ = g.Use(min(used, g.Standing().Stamp)) // No disk is needed up to the stamp.
-}
+// UseIfStamped is Use as far as that needs no disk, and so cannot fail.
+func (g *Gate) UseIfStamped(v Version) { _ = g.Use(min(v, g.Standing().Stamp)) }
 
 // Use is Stamp, and then lets the node use the formats of v. It waits for the disk only if the stamp is new.
 func (g *Gate) Use(v Version) error { return g.raise(&g.inUse, v) }

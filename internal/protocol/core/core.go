@@ -153,7 +153,8 @@ func New(cfg Config, image *Image) (*Core, error) {
 		cfg.Token = new(Token)
 	}
 	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
-	cfg.Gate.Resume(max(image.inUse, state.Cluster.Version))
+	// The disk may hold formats that its metadata does not show. Going by the stamp would cut off nodes that still lack theirs.
+	cfg.Gate.UseIfStamped(max(image.inUse, state.Cluster.Version))
 	now, awake := cfg.Clock.Awake()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
 	c.pulse = newPulse(c, state.Cluster.Lease)

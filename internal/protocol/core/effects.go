@@ -34,6 +34,8 @@ func (e *effects) SaveLost(lost quorum.List) {
 
 func (e *effects) Learned(news []meta.Record) {
 	c := e.core()
+	// The root goes by the metadata, so the frames that carry its records must not lag behind that.
+	c.cfg.Gate.UseIfStamped(c.gossip.State().Cluster.Version)
 	c.state.Store(c.gossip.State())
 	c.env.ResumeAfter = c.Meta().Cluster.ResumeAfter
 	c.routes.Store(nil)

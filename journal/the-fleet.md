@@ -67,7 +67,7 @@ A figure for five is the mean of the eight clusters. The new version is 5ebc3c8,
 
 **We guessed** that packets would be the limit, and they are part of it: with two workers for each generator, and so twice the packets, 40 machines reached 649,000. But most of the miss is the load's.
 Eight times as many fans race for the same seats, so 58% of their requests lose, against 46%. With 7.2M seats the share was 46% again, and six generators each won about 100,000 a second, which would make 6.3 times.
-We stopped the other two before their audits had ended, so those runs do not count. With 8,192 writes under way for each generator, about 4% were refused.
+We stopped the other two before their audits had ended, so those runs do not count. With 8,192 writes under way for each generator, 2 to 4% were refused.
 
 Nodes were set aside 18 times in 24 runs at the peak. We did not check whether those were the ones that their hosts were starving.
 

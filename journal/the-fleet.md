@@ -73,3 +73,31 @@ Nodes were set aside 18 times in 24 runs at the peak. We did not check whether t
 
 **The brief's load** ran on the 40 machines for 40 s, with a tick of 5 ms. No request failed. The hold p50 was 9.7 ms and its p99 37 ms, which is 2.0 times the p99 of a bare echo at about the same rate of packets.
 So the peak of 600,000 needs no more than 40 machines. But the tail is at its limit there, and nothing had yet tried TLS, gateways, a cut zone or new machines on cells. That left the brief's size in doubt.
+
+## 200 machines
+
+This ran once, at 8be21c8, with TLS and passwords. Fifteen eight-core generators sent the brief's load with a tick of 20 ms. Each also ran a gateway, with a sale of its own at 1,100 requests a second.
+**No answer was wrong, in 308 million.** No view went backwards in 9,883 answers, and all 240 nodes agreed at the end. The generators' clocks were within 21 ms, and the check allowed 50.
+
+| Phase | s | Hold p50 / p99 / p99.9, ms | Read p99 | Not applied | Unknown | Longest outage, ms | Elections |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| *A bare echo, just before* | 10 | *9.1 / 27.1 / 51* | | | | *232* | |
+| A cold start | 11 | 16.3 / 99.3 / 162 | 64.5 | 0 | 0 | 229 | 0 |
+| **Quiet** | 29 | 15.2 / **48.6** / 79 | 43.0 | 0 | 0 | 256 | 0 |
+| A leader of 100 ensembles is frozen for 8 s | 18 | 14.2 / 37.9 / 56 | 32.8 | 0 | 39 | 380 | 100 |
+| The root's leader is without power for 8 s | 19 | 14.0 / 47.6 / 94 | 34.8 | 0 | 27 | 263 | 22 |
+| A zone is cut off | 15 | 13.2 / 50.2 / 180 | 57.3 | 0 | 1,456 | 637 | 834 |
+| It is healed | 13 | 14.2 / 48.1 / 133 | 35.3 | 0 | 0 | 662 | 0 |
+| 40 machines are added, and 3,375 peers move | 52 | 16.6 / 74.8 / 705 | 70.7 | 3,214 | 0 | 920 | 4 |
+| All 240 are without power for 5 s | 15 | 31 / 4,915 / 5,046 | 4,981 | 4,919,377 | 10,535 | 10,020 | 4,306 |
+| The sale has resumed | 28 | 17.7 / 51.7 / 82 | 42.5 | 0 | 0 | 338 | 0 |
+
+![Waits and rates through the sale](runs/fleet.png)
+
+- **The quiet hold p99 is 1.8 times the echo's,** against an aim of 2. [The rehearsal](runs/rehearsal.md) had 4.1 without TLS, but on other machines, whose echo was quicker.
+- **The peak was 572,000, 601,000 and 609,000 winning writes a second,** against an aim of 600,000. From 0.05 to 0.12% of the requests were refused. That is less than 40 machines reach without TLS.
+  Each generator's packets go to 200 nodes, and we infer that their tunnels are the limit. In all three runs the same five generators had a p99.9 of about half a second, and nearly all the refusals. They were every third one, which suggests where their machines stood. We did not check that.
+- **The freeze missed the 300 ms** that is asked on one machine. Here the network alone stalled for 230 to 260 ms.
+- **All refusals during the move were one generator's,** in one second. It fell behind for about six seconds, which none of the other fourteen did. We did not find out why.
+- **`rebalance --wait` took 58 s,** until after the power cut. The peers had long moved, and it waited to give leaderships to nodes that were set aside. That happened 29 times in eight minutes.
+- **Through the gateways,** the hold p99 of a median quiet second was 39 ms. Until all the power was cut, none of their requests was refused, and 35 writes were unknown.

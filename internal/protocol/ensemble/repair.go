@@ -97,8 +97,12 @@ func (c *copier) copying() bool {
 }
 
 func (c *copier) newRepair(source quorum.NodeID) *repairing {
+	since := c.peer.Mark.Seq
+	if source == c.peer.env.Self {
+		since = 0 // What a Draft lacks is old.
+	}
 	// Numbering requests from the time keeps a late reply to an earlier repair out of this one.
-	return &repairing{Receiver: repair.NewReceiver(c.peer.env.RepairLimits, uint64(c.peer.env.Now)), source: source}
+	return &repairing{Receiver: repair.NewReceiver(c.peer.env.RepairLimits, uint64(c.peer.env.Now), since), source: source}
 }
 
 // catchUp takes in a Seal or a State, and reports whether this peer's keys now equal the state

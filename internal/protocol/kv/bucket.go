@@ -69,3 +69,38 @@ func (t *Table) walk(from, to tag) iter.Seq2[*page, slot] {
 		}
 	}
 }
+
+// A Tag is the top of a key's hash. Two keys seldom have the same.
+type Tag = tag
+
+// Since calls older with the tag of each of a bucket's entries whose version is at most a seq, and newer with each other entry,
+// until that returns false. The tags come in rising order. Nothing is hashed.
+func (b Bucket) Since(t *Table, seq Seq, older func(Tag), newer func(Entry) bool) {
+	for p, s := range t.walk(b.tags()) {
+		if p.version(s) <= seq {
+			older(s.tag())
+		} else if !newer(p.entry(s)) {
+			return
+		}
+	}
+}
+
+// Without yields those of a bucket's entries that have none of some tags, which are in rising order. It reads no other.
+func (b Bucket) Without(t *Table, tags []Tag) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		rest := tags
+		for p, slots := range t.directory.between(b.tags()) {
+			for _, s := range slots {
+				if s == gap {
+					continue
+				}
+				for len(rest) > 0 && rest[0] < s.tag() {
+					rest = rest[1:]
+				}
+				if (len(rest) == 0 || rest[0] != s.tag()) && !yield(p.entry(s)) {
+					return
+				}
+			}
+		}
+	}
+}

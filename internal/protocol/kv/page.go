@@ -60,12 +60,19 @@ func (p *page) read(s slot, into *Entry) {
 	}
 }
 
-// key and timer are cheaper than entry.
+// key, version and timer are cheaper than entry.
 func (p *page) key(s slot) []byte {
 	if s.isRecord() {
 		return p.record(s).key()
 	}
 	return p.large[s.place()].Key
+}
+
+func (p *page) version(s slot) Seq {
+	if s.isRecord() {
+		return p.record(s).version()
+	}
+	return p.large[s.place()].Version
 }
 
 func (p *page) timer(s slot) Timer {

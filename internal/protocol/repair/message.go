@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -10,7 +12,9 @@ import (
 // Request asks a source which of some buckets differ.
 type Request struct {
 	// ID is never zero.
-	ID        uint64
+	ID uint64
+	// Since, unless zero, is a seq up to which the receiver probably has the source's writes.
+	Since     kv.Seq
 	Questions []Question
 }
 
@@ -34,28 +38,36 @@ type Reply struct {
 type Difference struct {
 	// Question is the bucket's place in the Request.
 	Question int
-	// Copied says that Entries is all that the source has in the bucket. It is false if the question
+	// Copied says that Entries and Older are all that the source has in the bucket. It is false if the question
 	// did not ask for them, or if they would not fit in a Reply.
 	Copied  bool
 	Entries []kv.Entry
+	// Older stands for the entries that are no later than the Request's Since, in rising order.
+	Older []kv.Tag
 }
 
-// Size returns the number of entries in a Reply, and about how many bytes they take.
+// Size returns the number of entries in a Reply, and about how many bytes it takes.
 func (r *Reply) Size() (keys, bytes int) {
 	for _, d := range r.Differences {
-		keys += len(d.Entries)
-		for _, e := range d.Entries {
-			bytes += sizeOf(e)
-		}
+		keys, bytes = keys+len(d.Entries), bytes+d.bytes()
 	}
 	return keys, bytes
 }
 
-// The least that a Question, a Difference and an entry take in a message.
+func (d *Difference) bytes() int {
+	bytes := tagBytes * len(d.Older)
+	for _, e := range d.Entries {
+		bytes += sizeOf(e)
+	}
+	return bytes
+}
+
+// The least that a Question, a Difference, an entry and a tag take in a message.
 const (
 	questionBytes   = 11
-	differenceBytes = 3
+	differenceBytes = 4
 	entryBytes      = 4
+	tagBytes        = 4
 )
 
 // Append encodes s.
@@ -72,7 +84,7 @@ func ReadSummary(r *codec.Reader) Summary {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	b = codec.AppendUint(b, q.ID)
+	b = codec.AppendUint(codec.AppendUint(b, q.ID), q.Since)
 	b = codec.AppendUint(b, len(q.Questions))
 	for _, question := range q.Questions {
 		b = codec.AppendUint(b, question.Bucket.Depth)
@@ -85,7 +97,7 @@ func (q *Request) Append(b []byte) []byte {
 
 // ReadRequest decodes what Request.Append wrote.
 func ReadRequest(r *codec.Reader) Request {
-	q := Request{ID: r.Uint()}
+	q := Request{ID: r.Uint(), Since: kv.Seq(r.Uint())}
 	for n := r.Count(questionBytes); n > 0 && r.Err() == nil; n-- {
 		depth := kv.Depth(r.UintUpTo(int(kv.FinestDepth)))
 		bucket := kv.Bucket{Depth: depth, Index: r.UintUpTo(depth.Buckets() - 1)}
@@ -106,6 +118,10 @@ func (r *Reply) Append(b []byte) []byte {
 		for _, e := range d.Entries {
 			b = e.Append(b)
 		}
+		b = codec.AppendUint(b, tagBytes*len(d.Older))
+		for _, tag := range d.Older {
+			b = binary.LittleEndian.AppendUint32(b, uint32(tag))
+		}
 	}
 	return b
 }
@@ -122,6 +138,11 @@ func ReadReply(r *codec.Reader) Reply {
 			e := kv.ReadEntry(r)
 			r.Require(!e.Deletes() && e.Fits())
 			d.Entries = append(d.Entries, e)
+		}
+		tags := r.Bytes()
+		r.Require(len(tags)%tagBytes == 0)
+		for d.Older = slices.Grow(d.Older, len(tags)/tagBytes); len(tags) >= tagBytes; tags = tags[tagBytes:] {
+			d.Older = append(d.Older, kv.Tag(binary.LittleEndian.Uint32(tags)))
 		}
 		reply.Differences = append(reply.Differences, d)
 	}

@@ -13,6 +13,8 @@ const splitBits = 4
 // outstanding at a time. Between its calls, the receiving table and the source may both change.
 type Receiver struct {
 	limits Limits
+	// since is that of the Requests of the first pass, and zero from then on.
+	since kv.Seq
 
 	// A pass starts from the buckets at depth, of which it has begun so many.
 	depth kv.Depth
@@ -27,9 +29,10 @@ type Receiver struct {
 	request Request
 }
 
-// NewReceiver returns a Receiver whose requests are numbered from just after lastID.
-func NewReceiver(limits Limits, lastID uint64) Receiver {
-	return Receiver{limits: limits, request: Request{ID: lastID}}
+// NewReceiver returns a Receiver whose requests are numbered from just after lastID. Its table has the writes up to a seq,
+// which is zero if that is unknown.
+func NewReceiver(limits Limits, lastID uint64, seq kv.Seq) Receiver {
+	return Receiver{limits: limits, since: seq, request: Request{ID: lastID}}
 }
 
 // Ask returns the request to send, which is valid until the next call. Until Take has had the
@@ -38,6 +41,7 @@ func (r *Receiver) Ask(own *kv.Table, source Summary) Request {
 	if len(r.request.Questions) == 0 {
 		r.request.ID++
 		r.chooseQuestions(own, source)
+		r.request.Since = r.since
 	}
 	return r.request
 }
@@ -72,6 +76,12 @@ func (r *Receiver) plan(own, source Summary) {
 	keys := max(own.Keys, source.Keys)
 	bytes := max(own.Size(), source.Size())
 
+	passIsOver := r.begun == r.depth.Buckets() && len(r.pending) == 0
+	// A small table is hashed in no time, and a wrong guess would cost it a second round trip.
+	if passIsOver || keys <= r.limits.Keys/4 {
+		r.since = 0
+	}
+
 	// A leaf has 8 to 16 keys, or fewer if they are large.
 	leafKeys := min(16, max(2, r.limits.Keys/8))
 	leafBytes := max(1, r.limits.Bytes/16)
@@ -80,7 +90,13 @@ func (r *Receiver) plan(own, source Summary) {
 	// No question covers more than a step's worth of keys, so none takes long to work out. A small table
 	// is asked about leaf by leaf at once, and is repaired in one round trip.
 	depth := max(depthFor(keys, r.limits.Keys), min(r.leafDepth, depthFor(r.limits.Keys, 8)))
-	passIsOver := r.begun == r.depth.Buckets() && len(r.pending) == 0
+	if r.since != 0 {
+		// Only what is new is copied, so a leaf can be as large as a page, whose digest is known.
+		depth = depthFor(keys, r.limits.Keys)
+		if r.leafDepth = depth; !r.limits.Quick(Summary{Keys: keys}) {
+			r.leafDepth++
+		}
+	}
 	outgrown := depth > r.depth+1
 	if r.begun == 0 || passIsOver || outgrown {
 		r.depth = depth
@@ -127,7 +143,7 @@ func (r *Receiver) Take(own *kv.Table, reply *Reply) []kv.Entry {
 	for _, difference := range reply.Differences {
 		bucket := questions[difference.Question].Bucket
 		if difference.Copied {
-			changes = appendChanges(changes, own, bucket, difference.Entries)
+			changes = appendChanges(changes, own, bucket, difference.Entries, difference.Older)
 		} else {
 			r.split(bucket)
 		}
@@ -146,8 +162,8 @@ func (r *Receiver) split(bucket kv.Bucket) {
 	}
 }
 
-// appendChanges appends what would make one bucket of a table hold exactly the given entries.
-func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry) []kv.Entry {
+// appendChanges appends what would make one bucket of a table hold the given entries, and otherwise only keys with the older tags.
+func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry, older []kv.Tag) []kv.Entry {
 	shared := 0
 	for _, e := range entries {
 		old, found := own.Get(e.Key)
@@ -165,7 +181,7 @@ func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries 
 	for _, e := range entries {
 		wanted[string(e.Key)] = true
 	}
-	for old := range own.In(bucket) {
+	for old := range bucket.Without(own, older) {
 		if !wanted[string(old.Key)] {
 			changes = append(changes, kv.Entry{Key: old.Key})
 		}

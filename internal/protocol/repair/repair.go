@@ -6,6 +6,10 @@
 // splits a large bucket that differs, and asks about the pieces; for a small one it gets the
 // entries. One pass goes through all the buckets once.
 //
+// A receiver has usually just missed the writes after some seq. So in the first pass the source sends only the entries
+// with later versions, and four bytes for each other key, from which the receiver sees what has been deleted. Neither
+// side hashes an entry for that. If the guess was wrong, the next pass finds the rest.
+//
 // The source remembers nothing, and may go on writing. If the receiving table is given the same
 // writes, what has been copied stays equal, and one pass is enough however busy the source is. If
 // some are missed, or the source changes, the next pass finds what that left different.

@@ -36,7 +36,7 @@ type exchange struct {
 }
 
 func newExchange(source, own *kv.Table, limits Limits) *exchange {
-	return &exchange{source: Source{source, limits}, receiver: NewReceiver(limits, 0), own: own}
+	return &exchange{source: Source{source, limits}, receiver: NewReceiver(limits, 0, 0), own: own}
 }
 
 func (x *exchange) done() bool { return x.own.Digest() == x.source.Keys.Digest() }
@@ -138,6 +138,56 @@ func TestAFewDifferencesCostLittle(t *testing.T) {
 	}
 }
 
+// behind returns an exchange whose receiver has missed some changes, deletes and new keys, and believes that it has the writes up to a seq.
+func behind(keys, missed int, seq kv.Seq) *exchange {
+	source := filled(keys, 30, 1)
+	x := newExchange(source, source.Fork(), DefaultLimits)
+	x.receiver = NewReceiver(DefaultLimits, 0, seq)
+	for n := range missed / 3 {
+		source.Apply(entry(2*n, 30, 2))
+		source.Apply(entry(2*n+1, 0, 0))
+		source.Apply(entry(keys+n, 30, 3))
+	}
+	return x
+}
+
+func TestMissedWritesAreCopiedWithoutTheirNeighbours(t *testing.T) {
+	for _, keys := range []int{3000, 100_000} {
+		x := behind(keys, keys/30, 1)
+		for !x.done() {
+			x.step()
+		}
+		if sent := x.copiedBytes + x.questionBytes; sent > Summarize(x.own).Size()/8 || x.steps > 1+keys/1500 {
+			t.Errorf("%d keys took %d steps and %d bytes", keys, x.steps, sent)
+		}
+	}
+}
+
+func TestAWrongSeqCostsOneMorePass(t *testing.T) {
+	for _, seq := range []kv.Seq{2, 9} {
+		x := behind(3000, 100, seq)
+		for !x.done() {
+			if x.step(); x.steps > 5 {
+				t.Fatalf("the repair since %d does not end", seq)
+			}
+		}
+	}
+}
+
+func BenchmarkMissedWrites(b *testing.B) {
+	for name, seq := range map[string]kv.Seq{"by digests": 0, "by versions": 1} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				x := behind(3000, 100, seq)
+				for b.StartTimer(); !x.done(); {
+					x.step()
+				}
+			}
+		})
+	}
+}
+
 // Tables keep digests only for buckets of hundreds of keys, and must read the entries of any finer one.
 func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
 	limits := Limits{Keys: 64, Bytes: 1 << 20}
@@ -149,7 +199,7 @@ func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
 		return keys
 	}
 	most := limits.hashedKeys() + 2*limits.Keys
-	receiver := NewReceiver(limits, 0)
+	receiver := NewReceiver(limits, 0, 0)
 	if keys := work(receiver.Ask(table, Summarize(table)).Questions); keys == 0 || keys > most {
 		t.Errorf("the receiver hashes %d keys", keys)
 	}

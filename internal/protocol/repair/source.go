@@ -18,19 +18,17 @@ func (s Source) Answer(request *Request) Reply {
 		}
 		hashed += s.Keys.WorkOf(question.Bucket)
 		if s.Keys.DigestOf(question.Bucket) != question.Digest {
-			difference := Difference{Question: i}
+			var difference Difference
 			if question.Copy {
-				difference.Entries, difference.Copied = s.collect(question.Bucket)
+				difference = s.collect(question.Bucket, request.Since)
 			}
 			isFirstCopy := room == s.Limits
-			room.Keys -= len(difference.Entries)
-			for _, e := range difference.Entries {
-				room.Bytes -= sizeOf(e)
-			}
+			room.Keys, room.Bytes = room.Keys-len(difference.Entries), room.Bytes-difference.bytes()
 			overflows := room.Keys < 0 || room.Bytes < 0
 			if overflows && !isFirstCopy {
 				break
 			}
+			difference.Question = i
 			reply.Differences = append(reply.Differences, difference)
 		}
 		reply.Answered++
@@ -38,17 +36,23 @@ func (s Source) Answer(request *Request) Reply {
 	return reply
 }
 
-// collect returns a bucket's entries, unless they would overfill a reply and can be split. The
+// collect copies a bucket's entries, unless they would overfill a reply and can be split. The
 // finest buckets cannot be, but only somebody who knows the cluster's secret could crowd one.
-func (s Source) collect(bucket kv.Bucket) (entries []kv.Entry, ok bool) {
-	bytes := 0
-	for e := range s.Keys.In(bucket) {
-		entries = append(entries, e)
-		bytes += sizeOf(e)
-		tooLarge := len(entries) > s.Limits.Keys || bytes > s.Limits.Bytes
-		if tooLarge && len(entries) > 1 && bucket.Depth < kv.FinestDepth {
-			return nil, false
-		}
+func (s Source) collect(bucket kv.Bucket, since kv.Seq) Difference {
+	d, bytes := Difference{Copied: true}, 0
+	if since != 0 {
+		d.Older = make([]kv.Tag, 0, min(s.Keys.LenOf(bucket), s.Limits.hashedKeys()))
 	}
-	return entries, true
+	fits := func() bool {
+		tooLarge := len(d.Entries) > s.Limits.Keys || bytes+tagBytes*len(d.Older) > s.Limits.Bytes
+		return !tooLarge || len(d.Entries)+len(d.Older) == 1 || bucket.Depth == kv.FinestDepth
+	}
+	bucket.Since(s.Keys, since, func(tag kv.Tag) { d.Older = append(d.Older, tag) }, func(e kv.Entry) bool {
+		d.Entries, bytes = append(d.Entries, e), bytes+sizeOf(e)
+		return fits()
+	})
+	if !fits() {
+		return Difference{}
+	}
+	return d
 }

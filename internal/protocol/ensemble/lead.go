@@ -114,6 +114,8 @@ type sealing struct {
 	servedBytes int    // of the reply in that seal
 	servedKeys  int    // likewise
 
+	// turnAt, unless zero, is when it is to be sealed after its return.
+	turnAt mono.Time
 	// slowUntil is how long the follower is passed over as an heir.
 	slowUntil mono.Time
 }
@@ -549,7 +551,7 @@ func (l *leadership) retransmit(f *follower) mono.Time {
 	n := env.neighbour(f.id)
 	if !n.Up {
 		f.streaming, f.askedAt, f.asked = false, 0, 0
-		f.restarts = 0
+		f.restarts, f.turnAt, env.repairee(f.id).bookedUntil = 0, 0, 0
 		l.checkStranded(f)
 		// A repair is hard on a disk, and a node whose disk stalls counts as down. The writes that
 		// it missed meanwhile would cost another pass, so they are sent for a while longer.
@@ -563,10 +565,10 @@ func (l *leadership) retransmit(f *follower) mono.Time {
 	if f.streaming && f.proven && f.grant == n.Grant && f.counted == (progress{l.round, p.Mark.Seq}) {
 		return mono.Never
 	}
-	// A node that is back is due a seal in every ensemble. All at once, they would hold up its other work.
-	returned := !f.streaming && !f.pulling && f.askedAt == 0
-	if returned && !l.needsMoreFollowers() && !env.Chores.take(env.Now, 1) {
-		return env.Now
+	if returned := !f.streaming && !f.pulling && f.askedAt == 0; returned && !l.needsMoreFollowers() {
+		if at := f.sealableAt(p); env.Now < at || !env.Chores.take(env.Now, 1) {
+			return at
+		}
 	}
 	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
 	if env.Now >= again() {

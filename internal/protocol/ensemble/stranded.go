@@ -69,6 +69,8 @@ type repairee struct {
 	steppedAt mono.Time
 	// askedAt is when a follower was last asked to reach it, and reachedAt when one last did.
 	askedAt, reachedAt mono.Time
+	// bookedUntil is when every ensemble that has been given a time to seal it will have had that.
+	bookedUntil mono.Time
 }
 
 func (e *Env) repairee(id quorum.NodeID) *repairee {

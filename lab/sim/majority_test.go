@@ -346,8 +346,11 @@ func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
-				behind, epoch := cast[1], cast[0].peer(0).Promised
-				submit(cast[0], bulk{first: 1 << 28, count: 3000}, map[kv.Outcome]int{})
+				behind, epoch, keys := cast[1], cast[0].peer(0).Promised, 3000
+				if name == "the peer sends no large packets" {
+					keys = 140_000 // Only then are a repair's requests large.
+				}
+				submit(cast[0], bulk{first: 1 << 28, count: keys}, map[kv.Outcome]int{})
 				s.pass(s.lease)
 				behind.crash()
 				s.writeSmall(5*time.Second, notYet)

@@ -85,7 +85,7 @@ func (p *Peer) heeds(from quorum.NodeID, e quorum.Epoch, view quorum.Version) bo
 }
 
 func (c *copier) onFetch(from quorum.NodeID, m *Message) {
-	c.peer.reply(from, m, &Message{Kind: State, Mark: c.peer.Mark, Summary: c.summary(), Reply: c.answer(&m.Request)})
+	c.peer.reply(from, m, &Message{Kind: State, Mark: c.peer.Mark, Summary: c.summary(), Reply: c.answer(&m.Request, 0)})
 }
 
 // onPoll answers at once, since the answer promises nothing. Polls exist so that a peer that

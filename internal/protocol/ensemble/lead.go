@@ -334,7 +334,7 @@ func (p *Peer) onFollower(from quorum.NodeID, m *Message) {
 		f.pulledAt = p.env.Now
 		f.streaming, f.pulling = false, true
 		f.asked = 0
-		reply := p.answer(&m.Request)
+		reply := p.answer(&m.Request, f.pulledSeq)
 		f.servedKeys, f.servedBytes = reply.Size()
 		p.effort(f.id).note(p.env.Now, f.servedBytes, p.summary())
 		l.sealWith(f, reply)

@@ -67,8 +67,9 @@ func costOf(keys, bytes int) int { return max(bytes, keys*keyCost, stepCost) }
 
 func (c *copier) summary() repair.Summary { return repair.Summarize(&c.peer.Keys) }
 
-func (c *copier) answer(request *repair.Request) repair.Reply {
-	return repair.Source{Keys: &c.peer.Keys, Limits: c.peer.env.RepairLimits}.Answer(request)
+// answer takes repair.Source.Streamed.
+func (c *copier) answer(request *repair.Request, streamed kv.Seq) repair.Reply {
+	return repair.Source{Keys: &c.peer.Keys, Limits: c.peer.env.RepairLimits, Streamed: streamed}.Answer(request)
 }
 
 // repaired returns the table that a repair has made so far.
@@ -341,7 +342,7 @@ func (c *copier) revertDraft() mono.Time {
 	if env.takeRevertTurn(p) && !c.yieldsToDisk() && env.Repairs.take(env.Now, 0) {
 		r.copiedAt = env.Now
 		request := r.Ask(p.Draft, c.summary())
-		reply := c.answer(&request)
+		reply := c.answer(&request, 0)
 		changes := r.Take(p.Draft, &reply)
 		for _, change := range changes {
 			c.draft(change)

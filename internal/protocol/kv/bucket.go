@@ -73,13 +73,13 @@ func (t *Table) walk(from, to tag) iter.Seq2[*page, slot] {
 // A Tag is the top of a key's hash. Two keys seldom have the same.
 type Tag = tag
 
-// Since calls older with the tag of each of a bucket's entries whose version is at most a seq, and newer with each other entry,
-// until that returns false. The tags come in rising order. Nothing is hashed.
-func (b Bucket) Since(t *Table, seq Seq, older func(Tag), newer func(Entry) bool) {
+// Sift calls inside with each of a bucket's entries whose version is after one seq and no later than another, until that
+// returns false. It calls outside with the tags of the others, in rising order. Nothing is hashed.
+func (b Bucket) Sift(t *Table, after, upTo Seq, inside func(Entry) bool, outside func(Tag)) {
 	for p, s := range t.walk(b.tags()) {
-		if p.version(s) <= seq {
-			older(s.tag())
-		} else if !newer(p.entry(s)) {
+		if version := p.version(s); version <= after || version > upTo {
+			outside(s.tag())
+		} else if !inside(p.entry(s)) {
 			return
 		}
 	}

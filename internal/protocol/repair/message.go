@@ -38,12 +38,12 @@ type Reply struct {
 type Difference struct {
 	// Question is the bucket's place in the Request.
 	Question int
-	// Copied says that Entries and Older are all that the source has in the bucket. It is false if the question
+	// Copied says that Entries and Kept are all that the source has in the bucket. It is false if the question
 	// did not ask for them, or if they would not fit in a Reply.
 	Copied  bool
 	Entries []kv.Entry
-	// Older stands for the entries that are no later than the Request's Since, in rising order.
-	Older []kv.Tag
+	// Kept stands for the entries that the receiver should have already, in rising order. It is empty unless the Request has a Since.
+	Kept []kv.Tag
 }
 
 // Size returns the number of entries in a Reply, and about how many bytes it takes.
@@ -55,7 +55,7 @@ func (r *Reply) Size() (keys, bytes int) {
 }
 
 func (d *Difference) bytes() int {
-	bytes := tagBytes * len(d.Older)
+	bytes := tagBytes * len(d.Kept)
 	for _, e := range d.Entries {
 		bytes += sizeOf(e)
 	}
@@ -118,8 +118,8 @@ func (r *Reply) Append(b []byte) []byte {
 		for _, e := range d.Entries {
 			b = e.Append(b)
 		}
-		b = codec.AppendUint(b, tagBytes*len(d.Older))
-		for _, tag := range d.Older {
+		b = codec.AppendUint(b, tagBytes*len(d.Kept))
+		for _, tag := range d.Kept {
 			b = binary.LittleEndian.AppendUint32(b, uint32(tag))
 		}
 	}
@@ -141,8 +141,8 @@ func ReadReply(r *codec.Reader) Reply {
 		}
 		tags := r.Bytes()
 		r.Require(len(tags)%tagBytes == 0)
-		for d.Older = slices.Grow(d.Older, len(tags)/tagBytes); len(tags) >= tagBytes; tags = tags[tagBytes:] {
-			d.Older = append(d.Older, kv.Tag(binary.LittleEndian.Uint32(tags)))
+		for d.Kept = slices.Grow(d.Kept, len(tags)/tagBytes); len(tags) >= tagBytes; tags = tags[tagBytes:] {
+			d.Kept = append(d.Kept, kv.Tag(binary.LittleEndian.Uint32(tags)))
 		}
 		reply.Differences = append(reply.Differences, d)
 	}

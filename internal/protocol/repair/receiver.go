@@ -143,7 +143,7 @@ func (r *Receiver) Take(own *kv.Table, reply *Reply) []kv.Entry {
 	for _, difference := range reply.Differences {
 		bucket := questions[difference.Question].Bucket
 		if difference.Copied {
-			changes = appendChanges(changes, own, bucket, difference.Entries, difference.Older)
+			changes = appendChanges(changes, own, bucket, difference.Entries, difference.Kept)
 		} else {
 			r.split(bucket)
 		}
@@ -162,8 +162,8 @@ func (r *Receiver) split(bucket kv.Bucket) {
 	}
 }
 
-// appendChanges appends what would make one bucket of a table hold the given entries, and otherwise only keys with the older tags.
-func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry, older []kv.Tag) []kv.Entry {
+// appendChanges appends what would make one bucket of a table hold the given entries, and otherwise only keys with the kept tags.
+func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry, kept []kv.Tag) []kv.Entry {
 	shared := 0
 	for _, e := range entries {
 		old, found := own.Get(e.Key)
@@ -181,7 +181,7 @@ func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries 
 	for _, e := range entries {
 		wanted[string(e.Key)] = true
 	}
-	for old := range bucket.Without(own, older) {
+	for old := range bucket.Without(own, kept) {
 		if !wanted[string(old.Key)] {
 			changes = append(changes, kv.Entry{Key: old.Key})
 		}

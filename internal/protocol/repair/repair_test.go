@@ -36,7 +36,7 @@ type exchange struct {
 }
 
 func newExchange(source, own *kv.Table, limits Limits) *exchange {
-	return &exchange{source: Source{source, limits}, receiver: NewReceiver(limits, 0, 0), own: own}
+	return &exchange{source: Source{Keys: source, Limits: limits}, receiver: NewReceiver(limits, 0, 0), own: own}
 }
 
 func (x *exchange) done() bool { return x.own.Digest() == x.source.Keys.Digest() }
@@ -208,7 +208,7 @@ func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
 		bucket := kv.Bucket{Depth: 9, Index: i}
 		request.Questions = append(request.Questions, Question{Bucket: bucket, Digest: table.DigestOf(bucket)})
 	}
-	reply := Source{table, limits}.Answer(&request)
+	reply := Source{Keys: table, Limits: limits}.Answer(&request)
 	if keys := work(request.Questions[:reply.Answered]); keys == 0 || keys > most {
 		t.Errorf("the source hashes %d keys", keys)
 	}

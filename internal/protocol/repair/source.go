@@ -1,11 +1,18 @@
 package repair
 
-import "github.com/brightgate/tutti/internal/protocol/kv"
+import (
+	"cmp"
+	"math"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
 
 // Source answers requests from a table, as it is at that moment.
 type Source struct {
 	Keys   *kv.Table
 	Limits Limits
+	// Unless Streamed is zero, the receiver is being sent all the writes after it.
+	Streamed kv.Seq
 }
 
 // Answer answers as many of a request's questions as fit in one reply, and at least one.
@@ -39,18 +46,19 @@ func (s Source) Answer(request *Request) Reply {
 // collect copies a bucket's entries, unless they would overfill a reply and can be split. The
 // finest buckets cannot be, but only somebody who knows the cluster's secret could crowd one.
 func (s Source) collect(bucket kv.Bucket, since kv.Seq) Difference {
-	d, bytes := Difference{Copied: true}, 0
+	d, bytes, upTo := Difference{Copied: true}, 0, kv.Seq(math.MaxUint64)
 	if since != 0 {
-		d.Older = make([]kv.Tag, 0, min(s.Keys.LenOf(bucket), s.Limits.hashedKeys()))
+		upTo = cmp.Or(s.Streamed, upTo)
+		d.Kept = make([]kv.Tag, 0, min(s.Keys.LenOf(bucket), s.Limits.hashedKeys()))
 	}
 	fits := func() bool {
-		tooLarge := len(d.Entries) > s.Limits.Keys || bytes+tagBytes*len(d.Older) > s.Limits.Bytes
-		return !tooLarge || len(d.Entries)+len(d.Older) == 1 || bucket.Depth == kv.FinestDepth
+		tooLarge := len(d.Entries) > s.Limits.Keys || bytes+tagBytes*len(d.Kept) > s.Limits.Bytes
+		return !tooLarge || len(d.Entries)+len(d.Kept) == 1 || bucket.Depth == kv.FinestDepth
 	}
-	bucket.Since(s.Keys, since, func(tag kv.Tag) { d.Older = append(d.Older, tag) }, func(e kv.Entry) bool {
+	bucket.Sift(s.Keys, since, upTo, func(e kv.Entry) bool {
 		d.Entries, bytes = append(d.Entries, e), bytes+sizeOf(e)
 		return fits()
-	})
+	}, func(tag kv.Tag) { d.Kept = append(d.Kept, tag) })
 	if !fits() {
 		return Difference{}
 	}

@@ -147,7 +147,7 @@ func (p *page) store(r record, old slot, reuse bool) (place int) {
 		place = old.place()
 	} else {
 		if size > cap(p.records)-len(p.records) {
-			p.compact(size, reuse)
+			p.compact(size+p.roomForHot(old), reuse)
 		}
 		place = len(p.records)
 		p.records = p.records[:place+size]
@@ -155,6 +155,15 @@ func (p *page) store(r record, old slot, reuse bool) (place int) {
 	copy(p.records[place:], r)
 	p.live += int32(size)
 	return place
+}
+
+// roomForHot returns more room for a page that has been filled by replacing its newest record. That is likely to be a hot
+// key, such as a pool, for whose sake all the others would be copied many times a second.
+func (p *page) roomForHot(replaced slot) int {
+	if p.private || !replaced.isRecord() || len(p.record(replaced)) != p.record(replaced).head().size() {
+		return 0
+	}
+	return int(p.live) / 3
 }
 
 func (p *page) storeLarge(e *Entry, digest Digest) (place int) {

@@ -287,10 +287,11 @@ func (p *pool) save() {
 	if p.version == 0 {
 		f = unbornPoolForm
 	}
-	b := appendDecimal(append(make([]byte, 0, 80+len(p.held.recent)), byte(f)), p.capacity)
+	var room [256]byte
+	b := appendDecimal(append(room[:0], byte(f)), p.capacity)
 	b = codec.AppendInt(codec.AppendBool(codec.AppendInt(codec.AppendUint(b, p.version), p.capacity), p.lasting), p.sold)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, p.marked), p.freeing), p.markedDue), p.taking)
-	e := Entry{Key: p.key, Value: p.held.append(b), Version: p.tx.basis.Next, Kind: Pooled}
+	e := Entry{Key: p.key, Value: bytes.Clone(p.held.append(b)), Version: p.tx.basis.Next, Kind: Pooled}
 	if !p.lasting && p.sold == 0 && !p.isUndecided() {
 		e.Expiry = dueAt(p.held.last())
 	}

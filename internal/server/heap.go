@@ -44,12 +44,14 @@ func gcPercent(liveBytes uint64) int {
 // Go starts a collection just early enough to end at its target. When a burst of allocation takes
 // the heap past the target first, whoever allocates next has to finish the marking. With millions of
 // keys that takes tens of milliseconds, and it usually falls to the holder of a lane's lock. So a
-// large heap is collected from the side, well before Go would.
+// large heap is collected from the side, before Go would.
 const (
 	// A heap smaller than largeHeap is marked in a millisecond or two.
 	largeHeap = 128 << 20
-	// earlyPercent is how much of the way from the live heap to the target may be used up.
-	earlyPercent = 50
+	// A collection begins when the heap would reach its target within notice. But of the way from the live heap to there,
+	// at least earliestPercent is used first, and at most latestPercent.
+	notice                         = 500 * time.Millisecond
+	earliestPercent, latestPercent = 50, 88
 	// The heap is looked at often only while it is large and growing.
 	busyHeapPoll = 20 * time.Millisecond
 	idleHeapPoll = time.Second
@@ -62,20 +64,26 @@ func collectEarly(ctx context.Context) {
 	for poll := idleHeapPoll; wait.For(ctx, poll); {
 		metrics.Read(samples)
 		live, target, used := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		ahead := (used - min(before, used)) * uint64(notice/time.Millisecond) / uint64(poll/time.Millisecond)
 		poll = min(2*poll, idleHeapPoll)
 		if used >= largeHeap && used > before+1<<20 {
 			poll = busyHeapPoll
 		}
 		before = used
-		if collectionIsDue(live, target, used) {
+		if collectionIsDue(live, target, used, ahead) {
 			runtime.GC()
 			before = 0
 		}
 	}
 }
 
-func collectionIsDue(live, target, used uint64) bool {
-	return live >= largeHeap && target > live && used > live+(target-live)/100*earlyPercent
+// collectionIsDue is also told by how much the heap is expected to grow within the notice.
+func collectionIsDue(live, target, used, ahead uint64) bool {
+	if live < largeHeap || target <= live {
+		return false
+	}
+	percent := (target - live) / 100
+	return used > live+earliestPercent*percent && used+ahead > target || used > live+latestPercent*percent
 }
 
 // keepHeapWithinMemory has the collector work harder when the heap comes near all the memory that

@@ -114,18 +114,21 @@ func (n *testNode) Submit(requests []*kv.Request) {
 			outcome = n.fate(n.requests)
 		}
 		n.requests++
-		if outcome == kv.Done || outcome == kv.Unknown {
-			n.apply(req)
+		if (outcome == kv.Done || outcome == kv.Unknown) && !n.apply(req) {
+			outcome = kv.Undecided
 		}
 		req.Finish(outcome, testNodeID)
 	}
 }
 
-func (n *testNode) apply(req *kv.Request) {
+// apply reports false if the request has met a mark.
+func (n *testNode) apply(req *kv.Request) bool {
 	table := &n.tables[slot.Ensemble(req.Slot, testEnsembles)]
 	var tx kv.Txn
 	tx.Begin(kv.Basis{Keys: table, Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: 1_800_000_000_000_000}})
-	req.Op.Run(&tx)
+	if req.Op.Run(&tx); tx.Blocked() {
+		return false
+	}
 	for _, change := range tx.Changes() {
 		n.seq = tx.Version()
 		table.Apply(change)
@@ -133,6 +136,7 @@ func (n *testNode) apply(req *kv.Request) {
 			*n.erasures.Of(change.Key) = n.seq
 		}
 	}
+	return true
 }
 
 func must(t *testing.T, err error) {

@@ -125,10 +125,13 @@ func (c *conn) breakBatch() {
 }
 
 // settle waits until everything that this client has asked so far is answered.
-func (c *conn) settle() {
+func (c *conn) settle() { betweenBatches(c, c.replies.settle) }
+
+// betweenBatches is for a wait that needs the requests so far to be under way.
+func betweenBatches(c *conn, wait func()) {
 	c.endBatch()
 	c.budget.member.Stop()
-	c.replies.settle()
+	wait()
 	c.budget.member.Start()
 	c.beginBatch()
 }

@@ -296,7 +296,7 @@ func (g *forwarder) try(slot int, body command.Body, writes bool) (done bool, er
 }
 
 func (g *forwarder) submit(j job) {
-	g.spans.beforeOther(g.conn, j.body)
+	g.spans.beforeOther(g.conn, j)
 	bundled, room := g.batchRead(j)
 	if bundled {
 		g.bundled++

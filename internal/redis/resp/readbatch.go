@@ -225,7 +225,7 @@ func (s *submitted) divide(cost int, next *submitted, read *Pipelined) {
 	defer r.mu.Unlock()
 	s.cost, next.cost = submittedBytes+cost, s.cost-submittedBytes-cost
 	s.following, next.following = next.following, s.following
-	s.next, next.next = next, s.next
+	s.next, next.next, next.place = next, s.next, s.place
 	if r.last == s {
 		r.last = next
 	}

@@ -43,6 +43,7 @@ type submitted struct {
 
 	// These belong to the connection's replies.
 	next      *submitted
+	place     uint64
 	following wire.Output
 	cost      int
 	done      bool

@@ -43,6 +43,18 @@ Each ensemble is linearizable, and answers only once what it has read is committ
 The versions in the reply must be known before the commit, so a key gets the seq of its *prepare*. A release gives the old version back. In both cases a read takes the entry for committed although the write that stored it may not be yet.
 That is safe only because the fate is already final. It rules out an obvious saving: Decide must not apply the home's own part in the same write.
 
+**When the home's disks are lost,** (1) and (3) fail. An independent audit cut the power, gave up the home's data, and saw 75 acknowledged sales released in intact slots, and sold again: a missing commit was taken for an abort.
+A ticket now names its generation, and a home that has nothing stored for an older one answers "apply". No answer is always right, since the acknowledged request and the aborted one leave the same marks.
+
+| Option | |
+|---|---|
+| Release | It loses a sale in a slot that is neither listed nor closed. |
+| Say nothing until `tutti open` | That only postpones the choice, and the marks would block a replay. |
+| Reply only after the applies | Every request would wait for a third write. |
+| **Apply** | The part's guards held, and its keys have not changed since. But a request that was refused, or never decided, can take effect in part. That is W30. |
+
+The mirror of that is a saved reply that outlives its writes, so that a replay is told "applied" and writes nothing. A reply now has the generation in its sender's name for the cluster, and a sender with a later name gets an error that says what to do.
+
 **Users.** Every step names the keys that it touches, so prefixes are checked as for any command. A part or a commit is found only by its attempt's random 128-bit id. The cluster's own messages go between nodes, and need no user.
 
 ## Why it makes progress
@@ -56,6 +68,22 @@ That is safe only because the fate is already final. It rules out an obvious sav
 An independent test found three more ways to starve. A guard on a pool gave way to the lull that it had asked for. A request that waited for long with marks was aborted, and then wasted its turn, so it now lets them go after 150 ms.
 And 200 requests for one key, which had come together, polled together every 30 ms: 106 ran out of time. With random pauses all finish, in 0.5 s.
 
+### Turns
+
+Freedom from deadlock was not enough. An `MSET` at a gateway once ran out of time during a rolling restart, and we blamed the starved machine. But the simulator showed the same with no fault and syncs of 1 ms, for a request on four keys that three others each kept wanting.
+A freed key went to whoever asked first, and the oldest asked least often. Now a leader keeps a busy key for the oldest request that has asked for it, in memory and for at most 300 ms. A turn only makes a prepare answer "busy", so the argument for safety is untouched.
+
+| Step | What it gave |
+|---|---|
+| A turn at the slot that is waited for | The longest wait fell from the timeout of 1.4 s to 0.41 s. With syncs of 15 ms, some still timed out. |
+| Marks that must go after 150 ms become turns | 1.07 s with those syncs, but 4 seeds of 12 failed. Two requests that began together each seemed the older at some leader. |
+| Whoever has a turn keeps it against one up to 20 ms older | Worse: 11 of 16 failed. Dropped. |
+| A random head start of up to 32 ms, and short pauses at each new slot | None of 40 failed. |
+| A plain write that meets a mark where there is a turn gets a lull | Without it, one had waited 0.79 s for a gap. |
+| After waiting for two slots, a request queues at all. One that finds an older ahead of it lets its marks go. | On real nodes with syncs of 5 ms, an `MGET` of 20 busy keys took 0.18 s. It had taken 0.96 s, with 2 of 12 refused. Their writers' p99 is 0.22 s, against 0.04 s without it. |
+
+The price is that a key is idle until the next request asks: the simulated crowd got a quarter less done. A plain read still has no turn, and must find a gap. In the simulator it waited 0.17 s at most.
+
 ## Options that lost
 
 | Option | Why not |
@@ -64,6 +92,7 @@ And 200 requests for one key, which had come together, polled together every 30 
 | Write it alongside the prepares | A question can overtake it. The abort must then be kept for ever, or for a time that rests on clocks. The ticket costs a read, and also finds a saved reply before anything is marked. |
 | Wait-die, by the age of requests | It needs the age of every guard and take, so marks would grow with the load. |
 | `POOL.GET` waits only for the takes that it has found | A plain take may finish meanwhile, and be ordered before one of those. The sums would then have the later one without the earlier. |
+| Run the home's own clauses in Decide, unmarked | It would save two writes of ten. But a gateway asks whether its caller has hung up only once all the keys are marked, and that is what keeps the caller's next command from overtaking the request. Not built. |
 | Readers settle marks, as in Percolator | A node's reader cannot ask another ensemble without the same messages, and a mark that nobody reads would keep a hold from ending. |
 
 **Keys that share a timer.** A marked key does not end until it is settled, but the others of its hold do. We first called that a limit. An independent audit then showed a read that had a claim beside the take which had reused its sibling's room.
@@ -99,3 +128,37 @@ Never checking would have every basket for a pool that has sold out mark its sea
 
 With 4,096 baskets under way, the rate fell to 3,000 a second. Requests waited at the nodes with their marks for longer than the cluster's patience. The client now lets only so many start as keep the quickest of them quick.
 On three busy cores, in single runs, that raised 1,360 a second to 2,500. Under an offered load of 20,000 a second, it cut the p99 of reads from 11.9 s to 0.34 s.
+
+### The floor
+
+A plain write costs five nodes 31 to 37 µs in all, and they get about 11.5 cores' work done. A sixteenth of that peak allows a basket about 540 µs. Its ten writes need 340 of those.
+But each refusal is a write too, as its reply is saved, and in the usual sale there are three to five for each basket that applies. So the floor is 13 to 15 writes and some twenty reads, which is about the aim itself.
+The coordinator wastes little: 27,892 applied baskets took 114,007 prepares and 1,164 releases.
+
+These are single runs of 5 s on the quiet machine, with `tutti bench --reads 0 --basket 3` and 1,024 or 2,048 under way. Plain writes peaked at 338,000 to 378,000.
+
+| Applied, and refused, a second | The usual sale | `--hot 0 --release 1 --abandon 0` |
+|---|--:|--:|
+| Before | 11,600; 45,000 | 13,000; 4,500 |
+| **Leaner steps** | 13,200; 63,500, and again 13,200; 62,700 | 15,700; 5,700, and with fewer under way 18,800; 5,800 |
+| And four pools in place of one | | 16,700 |
+| And a client that lets more start | 14,200; 80,000 | 14,700 |
+| And `GOGC=800`, while profiled | 12,300 | 12,900 |
+
+The leaner steps were measured together. A check leaves out its `SET`s, an apply names only the parts in its own ensemble, a take that will be rolled back leaves the pool alone, and a small step takes no lock to learn its price.
+So the usual sale reaches a twenty-sixth of the peak, and one with few refusals an eighteenth. We had blamed the pool, wrongly: four pools gain 7%. Data in memory gave 18,100 on even rows, between 15,200 and 18,800 on disk.
+The nodes are as busy as under plain writes, with 610 µs for a basket. On even rows about a quarter of that starts steps at leaders, a quarter takes in other nodes' messages, and a tenth syncs. What lies above the floor is software, spread thinly.
+
+A quiet basket's p50 was 3.9 ms in two runs, beside a plain hold's 1.25 and 1.31. Before these changes it was 3.3 beside 1.12. In four runs on a host that withheld cores it was 8 to 26 ms, before and after.
+
+### Through a gateway
+
+`go run . -systems tutti-gateway baskets` in `bench/` uses rueidis, which pipelines a whole program's commands. A request across slots used to wait for all that was before it on its connection, if any of that was another command. Now it waits for the last that it may depend on.
+
+| Single runs | Before | After | Plain writes, after |
+|---|--:|--:|--:|
+| p50 among 20,000 reads a second, ms | 729 | 4.5 | 1.5 |
+| Applied a second in the usual sale | 4,300 | 6,500 | 134,000 |
+| The same with few refusals | 8,800 | 11,500 | 207,000 |
+
+The second host was quicker for plain writes too, by as much, so only the first row is a gain. A basket that does depend on an earlier one still holds up those behind it. `GOGC=800` saved up to a quarter of the gateway's time, and raised no rate.

@@ -63,3 +63,5 @@ On three cores of a busy machine, in turn, a take cost the leader this much, wit
 
 **The aim has not been shown.** At 82,000 a second, a take's 35 µs were 13 for sending, 3 for receiving, 6 for the take under the lock, 2 for frames and syncs, and 11 for parsing, scheduling and a connection's cold memory. Only the first two are the kernel's.
 A take is also dearer while claims are ending. With a million claims and `--hold 2s`, the search for ended timers had 15% of the leader's time, since it reads a whole page for each that it finds, and the pipelined rate on a busy machine halved.
+
+Later, with a million claims on a quiet host, two runs gave 75,200 and 79,600 takes a second, with p99s of 69 and 59 ms beside a plain hold's 35. The leader used 2.9 of its three processors.

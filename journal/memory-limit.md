@@ -49,6 +49,7 @@ A small entry counts as 1.4 times its key and value, plus 26 bytes. So a formula
 `go test ./internal/protocol/kv -run NeedsIs -v` shows that overwritten tables take 0.92 to 1.07 of that. In the simulator, overwrites had taken a full node from 1.10 to 1.28 MB, and now leave it where it is.
 
 The price is that the count is too low for pages from which keys have been deleted, until those shrink. They took up to 1.48 times their count.
+Shrinking a page at 1.75 times its live bytes, and not at twice, made that 1.33. It was left out, since its cost to writes was not measured.
 
 **Followers with less room than their leaders.** With six leaders and messages of 10 ms, a follower with a limit of 4 MiB was promised 23. Leaders subtracted what they had written since its last heartbeat *arrived*,
 but that heartbeat knew nothing of the round trip before. They now count from the heartbeat before it, which keeps the follower within the margin of 16 MiB.

@@ -11,3 +11,5 @@ The root then calls the move off, and the retired peer drops its keys, which mak
 
 **Why it is open.** No fix has been tried. The likely one is to report being overfull only once that has lasted some leases. That changes when the root turns moves away from a disk that really is full, and there was no time left to test it.
 Meanwhile, give the new node a larger disk, or delete some keys.
+
+**With [the rolling snapshot](rolling-snapshot.md)** there are no compactions. On the same full disks, an emptied node healed in about a second, six times of six. The root still calls a move off for a moment's shortage.

@@ -50,6 +50,7 @@ By that review, `tutti scenario cutoff`, which cuts through such a proxy, should
 
 **A third route, found by reading.** When the node in the middle of a tunnel stopped, nobody said `GOODBYE`, so the writes that crossed the tunnel's end were unknown. That fits the connection that closed on five writes.
 The far node now says it whenever a tunnel ends, and the middle one waits up to 1.5 s for that. `resp.TestTheFarNodeSaysGoodbyeWhicheverStops` fails without it.
+Six copies of the test at once, on three cores under the race detector, still failed in every copy, mostly because the cluster never became healthy.
 
 **Under the race detector.** The first run of `.ci/long race`, on five cores, failed `e2e.TestAClientThatHoardsMemoryFailsNoRequestOfAnother`. On three cores it failed 5 times in 27 with the detector, and never in 13 without.
 Each failure was a write that was refused as late, or timed out. We guessed at the collector, whose pauses were at most 10 ms, and at busy neighbours, but another process on the same cores was never 120 ms late.

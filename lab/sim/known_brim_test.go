@@ -10,7 +10,7 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-// A real store on a small disk is overfull like this near the end of a copy that only just fits, and may be so at every try.
+// Another program's temporary file can make a disk overfull like this.
 func TestKnownR21ANodeThatIsOverfullForAMomentLosesItsCopy(t *testing.T) {
 	t.Parallel()
 	p := calm(6, 5)

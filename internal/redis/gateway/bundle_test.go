@@ -32,16 +32,17 @@ func TestAWriteDoesNotOvertakeABundledRead(t *testing.T) {
 	}
 }
 
-// oneDown is a node that cannot serve one slot.
-type oneDown struct {
+// choosy is a node that ends the requests which it refuses with one outcome.
+type choosy struct {
 	*testNode
-	slot int
+	outcome kv.Outcome
+	refuses func(*kv.Request) bool
 }
 
-func (n oneDown) Submit(requests []*kv.Request) {
+func (n choosy) Submit(requests []*kv.Request) {
 	for i, req := range requests {
-		if req.Slot == n.slot {
-			req.Finish(kv.NoQuorum, 0)
+		if n.refuses(req) {
+			req.Finish(n.outcome, 0)
 		} else {
 			n.testNode.Submit(requests[i : i+1])
 		}
@@ -51,7 +52,7 @@ func (n oneDown) Submit(requests []*kv.Request) {
 func TestTroubleWithOneReadOfABundleFailsNoOther(t *testing.T) {
 	t.Parallel()
 	l := listenAnywhere(t)
-	n := oneDown{newTestNode(l), slot.Of("down")}
+	n := choosy{newTestNode(l), kv.NoQuorum, func(r *kv.Request) bool { return r.Slot == slot.Of("down") }}
 	c := call(t, gatewayTo(t, n, l))
 	large := strings.Repeat("l", 100<<10)
 	c.script("SET a 1 => OK\nSET b 2 => OK\nSET large " + large + " => OK")

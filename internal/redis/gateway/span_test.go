@@ -26,30 +26,14 @@ func TestOnlyARequestThatNamesItselfIsSentAgainAfterATimeout(t *testing.T) {
 	c.script("ONCE {n}s INCR n => TIMEOUT...")
 }
 
-// oneAfterAnother is a node that serves its second slot only once it has been asked for the first.
-type oneAfterAnother struct {
-	*testNode
-	first, second int
-	asked         atomic.Bool
-}
-
-func (n *oneAfterAnother) Submit(requests []*kv.Request) {
-	for i, req := range requests {
-		if req.Slot == n.first {
-			n.asked.Store(true)
-		}
-		if req.Slot == n.second && !n.asked.Load() {
-			req.Finish(kv.Undecided, 0)
-		} else {
-			n.testNode.Submit(requests[i : i+1])
-		}
-	}
-}
-
 func TestARequestAcrossSlotsWaitsOnlyForCommandsThatItMayDependOn(t *testing.T) {
 	t.Parallel()
 	l := listenAnywhere(t)
-	c := call(t, gatewayTo(t, &oneAfterAnother{testNode: newTestNode(l), first: slot.Of("x"), second: slot.Of("b")}, l))
+	var askedForX atomic.Bool
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
+		askedForX.CompareAndSwap(false, r.Slot == slot.Of("x"))
+		return r.Slot == slot.Of("b") && !askedForX.Load()
+	}}, l))
 	c.script("SET c old => OK")
 	c.send("MSET a 1 b 1", "GET c", "MSET x 1 y 1")
 	c.expect("OK", "old", "OK")
@@ -74,27 +58,13 @@ func TestAPipelineWithRequestsAcrossSlotsIsAnsweredAsIfEachHadWaited(t *testing.
 	}
 }
 
-// slowToRead is a node that refuses the first few reads of one slot.
-type slowToRead struct {
-	*testNode
-	slot  int
-	reads atomic.Int32
-}
-
-func (n *slowToRead) Submit(requests []*kv.Request) {
-	for i, req := range requests {
-		if req.Slot == n.slot && req.StartBy == 0 && n.reads.Add(1) <= 3 {
-			req.Finish(kv.Electing, 0)
-		} else {
-			n.testNode.Submit(requests[i : i+1])
-		}
-	}
-}
-
 func TestAWriteAcrossSlotsDoesNotPassAReadOfItsKey(t *testing.T) {
 	t.Parallel()
 	l := listenAnywhere(t)
-	c := call(t, gatewayTo(t, &slowToRead{testNode: newTestNode(l), slot: slot.Of("b")}, l))
+	var reads atomic.Int32
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool {
+		return r.Slot == slot.Of("b") && r.StartBy == 0 && reads.Add(1) <= 3
+	}}, l))
 	c.script("SET b old => OK")
 	c.send("MSET p 1 q 1", "GET b", "MSET x 1 b new")
 	c.expect("OK", "old", "OK")

@@ -346,11 +346,11 @@ func TestALeaderStaysIfNoOtherWouldRepairAPeerBetter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			atDefaultLease(t, func(s *story, cast []*node) {
-				behind, epoch, keys := cast[1], cast[0].peer(0).Promised, 3000
+				behind, epoch, keys := cast[1], cast[0].peer(0).Promised, bulk{first: 1 << 28, count: 3000}
 				if name == "the peer sends no large packets" {
-					keys = 140_000 // Only then are a repair's requests large.
+					keys.count, keys.value = 150, make([]byte, 16<<10) // So few are repaired by digests, whose requests are large.
 				}
-				submit(cast[0], bulk{first: 1 << 28, count: keys}, map[kv.Outcome]int{})
+				submit(cast[0], keys, map[kv.Outcome]int{})
 				s.pass(s.lease)
 				behind.crash()
 				s.writeSmall(5*time.Second, notYet)

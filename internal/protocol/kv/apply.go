@@ -89,7 +89,7 @@ func (t *Table) slotFor(p *page, at tag, expiry Timer) slot {
 	if expiry == 0 {
 		return at.slot()
 	}
-	p.soonest = Earliest(p.soonest, expiry.Due())
+	p.noteDue(at, expiry.Due())
 	t.soonest = Earliest(t.soonest, p.soonest)
 	return at.slot() | timedFlag
 }
@@ -106,7 +106,7 @@ func (t *Table) settle(p *page, difference Digest, borrowed, reuse bool) {
 	if t.keys == 0 {
 		t.directory = directory{}
 	}
-	t.directory.resize(&t.hasher, t.keys)
+	t.directory.resize(&t.hasher, t.keys, t.bytes)
 }
 
 // count adds an entry to the table's sums, or takes it off.

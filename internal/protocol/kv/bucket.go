@@ -49,7 +49,7 @@ func (t *Table) DigestOf(b Bucket) (digest Digest) {
 	return digest
 }
 
-// WorkOf returns how many entries DigestOf reads. That is none unless the bucket is finer than a page, which has a few hundred.
+// WorkOf returns how many entries DigestOf reads. That is none unless the bucket is finer than a page, which has a few thousand at most.
 func (t *Table) WorkOf(b Bucket) int {
 	if first, _ := b.tags(); b.Depth <= t.directory.pageOf(first).depth {
 		return 0

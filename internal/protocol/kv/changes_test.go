@@ -21,7 +21,7 @@ func TestChangesSinceAreJustThoseBetweenTwoSnapshots(t *testing.T) {
 		// The table grows and shrinks in turn, so its pages split and merge.
 		deleting := []float64{0.1, 0.5, 1}[round/10%3]
 		for range 1 << random.IntN(13) / 2 {
-			e := Entry{Key: fmt.Append(nil, "seat", random.IntN(1500))}
+			e := Entry{Key: fmt.Append(nil, "seat", random.IntN(9000))}
 			if seq++; random.Float64() >= deleting {
 				// Versions go back too.
 				e.Version, e.Value = 1+Seq(random.Uint64N(uint64(seq))), make([]byte, 1<<random.IntN(12))

@@ -8,11 +8,14 @@ import (
 )
 
 // A table gains a page when its pages hold more than splitKeys on average, and loses one
-// below mergeKeys. No call does more than rebuild a page or two.
+// below mergeKeys. No call does more than rebuild a page or two. Pages are large because the collector
+// waits for memory several times for each, and clients wait for the collector.
 const (
-	splitKeys = 320
-	mergeKeys = 120
-	maxPages  = 1 << 24
+	splitKeys = 2048
+	mergeKeys = 768
+	// An entry counts as a key for each heavyBytes that it has, up to heaviest, so that long values do not make a page slow to copy.
+	heavyBytes, heaviest = 96, 6
+	maxPages             = 1 << 24
 )
 
 // A directory is the pages of a table. It grows by linear hashing, on the hash's top bits so that every
@@ -69,7 +72,8 @@ func (d *directory) between(from, to tag) iter.Seq2[*page, []slot] {
 }
 
 // resize adds or removes a page, if that suits the number of keys better.
-func (d *directory) resize(h *Hasher, keys int) {
+func (d *directory) resize(h *Hasher, keys, bytes int) {
+	keys = min(max(keys, bytes/heavyBytes), heaviest*keys)
 	if n := max(len(d.many), 1); keys > n*splitKeys && n < maxPages {
 		d.split(h)
 	} else if keys < n*mergeKeys && n > 1 {

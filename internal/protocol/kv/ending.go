@@ -68,8 +68,22 @@ func (e *Ending) Visit(searched *Searched, visit func(key []byte)) {
 
 // search returns the first timer in the page that has still not ended.
 func (e *Ending) search(p *page, visit func(key []byte)) Times {
+	if p.sections == nil {
+		return e.searchSlots(p, p.slots, visit)
+	}
 	soonest := NoExpiry
-	for slot := range p.visit(p.slots, timedFlag) {
+	for i, due := range p.sections {
+		if e.doubtful.horizon.latest().Reaches(due) {
+			due = e.searchSlots(p, p.section(i), visit)
+		}
+		soonest = Earliest(soonest, due)
+	}
+	return soonest
+}
+
+func (e *Ending) searchSlots(p *page, slots []slot, visit func(key []byte)) Times {
+	soonest := NoExpiry
+	for slot := range p.visit(slots, timedFlag) {
 		entry := p.entry(slot)
 		switch {
 		case !e.doubtful.horizon.Ends(entry):

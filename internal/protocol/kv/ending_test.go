@@ -18,15 +18,15 @@ func TestEndingsFindEachKeyOnce(t *testing.T) {
 	seq, now := Seq(0), Wall(1_000_000)
 	write := func(life Wall) {
 		seq++
-		table.Apply(Entry{Key: fmt.Append(nil, random.IntN(4000)), Version: seq, Expiry: newTimer(int64(now+2*life), random.Int64N(2))})
+		table.Apply(Entry{Key: fmt.Append(nil, random.IntN(24_000)), Version: seq, Expiry: newTimer(int64(now+2*life), random.Int64N(2))})
 	}
-	for range 4000 {
+	for range 24_000 {
 		write(Wall(1 + 500*random.IntN(2)))
 	}
 	for round := range 100 {
 		for range random.IntN(8) {
 			write(Wall(1 + random.IntN(100)))
-			table.Apply(Entry{Key: fmt.Append(nil, random.IntN(4000))})
+			table.Apply(Entry{Key: fmt.Append(nil, random.IntN(24_000))})
 		}
 		seq++
 		now += 20

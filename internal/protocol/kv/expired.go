@@ -31,13 +31,17 @@ func (t *Table) Expired(now Times, cursor int, visit func(Entry)) (next int) {
 		return 0
 	}
 	pages, read := t.directory.pages(), 0
-	for i := cursor; i < len(pages); i++ {
-		if read >= expiredEntries || i-cursor >= expiredPages {
-			return i
-		}
-		if p := &pages[i]; now.Reaches(p.soonest) {
-			// Passing over some slots takes about as long as reading one entry.
-			read += p.expired(now, visit) + len(p.slots)/16
+	// The cursor is one more than the page, since the first may be left unfinished.
+	for i := max(cursor-1, 0); i < len(pages); {
+		switch p := &pages[i]; {
+		case i-cursor >= expiredPages:
+			return i + 1
+		case !now.Reaches(p.soonest):
+			i++
+		case read >= expiredEntries:
+			return i + 1
+		default:
+			read += p.expired(now, expiredEntries-read, visit)
 		}
 	}
 	t.soonest = NoExpiry

@@ -28,7 +28,9 @@ type page struct {
 	digest Digest
 	// soonest is times before which none of the keys is due. Writes lower it, and Expired raises it.
 	soonest Times
-	large   []largeEntry
+	// sections is nil until a large page has been searched. It is shared like slots.
+	sections *sections
+	large    []largeEntry
 	// firstFree is one more than the first free place in large, or zero. The digest there names the next in the same way.
 	firstFree int
 	// footprint is the memory that the page took when its table last counted it.
@@ -273,19 +275,4 @@ func gather(depth Depth, digest Digest, portions ...portion) page {
 	}
 	p.index = newIndex(depth, len(slots), slots)
 	return p
-}
-
-// expired is Table.Expired for one page. It returns how many entries it read.
-func (p *page) expired(now Times, visit func(Entry)) (read int) {
-	soonest := NoExpiry
-	for s := range p.visit(p.slots, timedFlag) {
-		read++
-		if due := p.timer(s).Due(); now.Reaches(due) {
-			visit(p.entry(s))
-		} else {
-			soonest = Earliest(soonest, due)
-		}
-	}
-	p.soonest = soonest
-	return read
 }

@@ -142,5 +142,5 @@ func (p *page) share() { p.shared, p.private = true, false }
 func (p *page) unshare() {
 	p.slots = slices.Clone(p.slots)
 	p.large = slices.Clone(p.large)
-	p.shared = false
+	p.sections, p.shared = p.sections.clone(), false
 }

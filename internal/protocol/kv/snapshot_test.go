@@ -12,7 +12,7 @@ func TestSnapshotsOutliveEveryChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, taken := newModel(), map[*model]Snapshot{}
 		for range 8 {
-			m.churn(t, 0, 4000)
+			m.churn(t, 0, 12_000)
 			if rapid.Bool().Draw(t, "snapshot") {
 				taken[&model{want: maps.Clone(m.want)}] = m.Snapshot()
 			}
@@ -30,7 +30,7 @@ func TestForksChangeIndependently(t *testing.T) {
 		models := []*model{newModel()}
 		for range 10 {
 			m := models[rapid.IntRange(0, len(models)-1).Draw(t, "table")]
-			m.churn(t, 0, 1500)
+			m.churn(t, 0, 6000)
 			if rapid.Bool().Draw(t, "fork") {
 				models = append(models, &model{Table: *m.Fork(), want: maps.Clone(m.want), seq: m.seq})
 			}

@@ -113,7 +113,7 @@ func (m *model) checkBuckets(t rapid.TB, sample int) {
 }
 
 func TestTableMatchesAMap(t *testing.T) {
-	const keys = 1500
+	const keys = 6000
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel()
 		var lent, copies []Entry
@@ -209,7 +209,7 @@ func TestALargeTableGrowsAndEmpties(t *testing.T) {
 
 // A start loads keys in the order of their hashes, and a client may delete them as it scans. Both crowd the slots.
 func TestKeysMayComeAndGoInTheOrderOfTheirHashes(t *testing.T) {
-	const keys = 5000
+	const keys = 9000
 	order := make([]int, keys)
 	for n := range order {
 		order[n] = n

@@ -21,6 +21,7 @@ type Request struct {
 // Question is one of the receiver's buckets.
 type Question struct {
 	Bucket kv.Bucket
+	// Digest is zero if the bucket is empty, or is to be copied in any case.
 	Digest kv.Digest
 	// Copy asks for the source's entries, if the bucket differs.
 	Copy bool

@@ -51,13 +51,12 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 	// Copying a bucket may delete every key that the receiver has in it, so those count as work too.
 	// The source stops when its reply is full; asking for more makes up for buckets that are equal.
 	work, hashed := 0, 0
-	for len(r.request.Questions) < r.limits.Keys && work < 2*r.limits.Keys && hashed < r.limits.hashedKeys() {
+	for len(r.request.Questions) < r.limits.Keys && work < 2*r.limits.Keys && hashed+2*r.limits.Keys < r.limits.hashedKeys() {
 		bucket, ok := r.nextBucket()
 		if !ok {
 			return
 		}
-		question := Question{Bucket: bucket, Digest: own.DigestOf(bucket)}
-		hashed += own.WorkOf(bucket)
+		question := Question{Bucket: bucket}
 		ownKeys := own.LenOf(bucket)
 		sourceKeys := source.Keys >> bucket.Depth
 		isLeaf := bucket.Depth >= r.leafDepth && ownKeys <= r.limits.Keys
@@ -66,6 +65,10 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 		if isLeaf || allMissing || bucket.Depth == kv.FinestDepth {
 			question.Copy = true
 			work += max(ownKeys, sourceKeys)
+		}
+		// Copying by versions is cheaper than finding out whether that is needed.
+		if toHash := own.WorkOf(bucket); toHash == 0 || r.since == 0 || !question.Copy {
+			question.Digest, hashed = own.DigestOf(bucket), hashed+toHash
 		}
 		r.request.Questions = append(r.request.Questions, question)
 	}
@@ -87,17 +90,16 @@ func (r *Receiver) plan(own, source Summary) {
 	leafBytes := max(1, r.limits.Bytes/16)
 	r.leafDepth = min(max(depthFor(keys, leafKeys), depthFor(bytes, leafBytes)), depthFor(keys, 1))
 
-	// No question covers more than a step's worth of keys, so none takes long to work out. A small table
-	// is asked about leaf by leaf at once, and is repaired in one round trip.
-	depth := max(depthFor(keys, r.limits.Keys), min(r.leafDepth, depthFor(r.limits.Keys, 8)))
+	// No question covers more than a few steps' worth of keys, which is a whole page, so none takes long to work out.
+	// A small table is asked about leaf by leaf at once, and is repaired in one round trip.
+	depth := depthFor(keys, quickSteps*r.limits.Keys)
 	if r.since != 0 {
-		// Only what is new is copied, so a leaf can be as large as a page, whose digest is known.
-		depth = depthFor(keys, r.limits.Keys)
-		if r.leafDepth = depth; !r.limits.Quick(Summary{Keys: keys}) {
-			r.leafDepth++
-		}
+		r.leafDepth = depthFor(keys, r.limits.Keys) // Only what is new is copied, so a leaf can be large.
 	}
 	outgrown := depth > r.depth+1
+	if depth <= 1 {
+		depth = max(depth, min(r.leafDepth, depthFor(r.limits.Keys, 8)))
+	}
 	if r.begun == 0 || passIsOver || outgrown {
 		r.depth = depth
 		r.begun = 0

@@ -50,10 +50,11 @@ func Summarize(t *kv.Table) Summary {
 	return Summary{Digest: t.Digest(), Keys: t.Len(), Bytes: t.Bytes()}
 }
 
+const quickSteps = 4
+
 // Quick reports whether a table is so small that even a whole copy takes only a few steps.
 func (l Limits) Quick(s Summary) bool {
-	const steps = 4
-	return s.Keys <= steps*l.Keys && s.Size() <= steps*l.Bytes
+	return s.Keys <= quickSteps*l.Keys && s.Size() <= quickSteps*l.Bytes
 }
 
 // entryOverhead is about what an entry takes in a message beyond its key and value.

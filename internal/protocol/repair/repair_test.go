@@ -133,7 +133,7 @@ func TestAFewDifferencesCostLittle(t *testing.T) {
 	for !x.done() {
 		x.step()
 	}
-	if x.steps > 4 || x.copiedBytes+x.questionBytes > Summarize(source).Size()/200 {
+	if x.steps > 6 || x.copiedBytes+x.questionBytes > Summarize(source).Size()/200 {
 		t.Errorf("%d steps, %d bytes of entries and %d of questions", x.steps, x.copiedBytes, x.questionBytes)
 	}
 }

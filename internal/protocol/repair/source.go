@@ -23,8 +23,13 @@ func (s Source) Answer(request *Request) Reply {
 		if hashed >= s.Limits.hashedKeys() {
 			break
 		}
-		hashed += s.Keys.WorkOf(question.Bucket)
-		if s.Keys.DigestOf(question.Bucket) != question.Digest {
+		var differs bool
+		if question.Digest == 0 {
+			differs = question.Copy || s.Keys.LenOf(question.Bucket) > 0
+		} else {
+			differs, hashed = s.Keys.DigestOf(question.Bucket) != question.Digest, hashed+s.Keys.WorkOf(question.Bucket)
+		}
+		if differs {
 			var difference Difference
 			if question.Copy {
 				difference = s.collect(question.Bucket, request.Since)

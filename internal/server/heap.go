@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/memory"
 	"github.com/brightgate/tutti/internal/base/wait"
 )
@@ -57,8 +58,8 @@ const (
 	idleHeapPoll = time.Second
 )
 
-// collectEarly runs until ctx ends.
-func collectEarly(ctx context.Context) {
+// collectEarly runs until ctx ends. Until started reports true, parts of the node are still being sized by its processors.
+func collectEarly(ctx context.Context, started func() bool) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	var before uint64
 	for poll := idleHeapPoll; wait.For(ctx, poll); {
@@ -71,10 +72,25 @@ func collectEarly(ctx context.Context) {
 		}
 		before = used
 		if collectionIsDue(live, target, used, ahead) {
-			runtime.GC()
+			collect(started())
 			before = 0
 		}
 	}
+}
+
+// collect may borrow processors, if the process has been given fewer than the cores that it can run on. A collection
+// takes two fifths of them for some tens of milliseconds, and a busy node would fall behind.
+func collect(mayBorrow bool) {
+	own := runtime.GOMAXPROCS(0)
+	if more := min(own*5/3, runtime.NumCPU()); mayBorrow && more > own {
+		runtime.GOMAXPROCS(more)
+		if os.Getenv("GOMAXPROCS") == "" {
+			defer runtime.SetDefaultGOMAXPROCS() // which goes on following a container's limit
+		} else {
+			defer runtime.GOMAXPROCS(own)
+		}
+	}
+	fair.Collect()
 }
 
 // collectionIsDue is also told by how much the heap is expected to grow within the notice.

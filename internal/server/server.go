@@ -149,7 +149,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	go s.Credentials.Follow(s.ctx, cfg.Advertise.Host, cfg.Log)
-	go collectEarly(s.ctx)
+	go collectEarly(s.ctx, func() bool { return s.member.Load() != nil })
 	go gatherHugePages(s.ctx)
 	s.guesses = auth.NewGuessLimiter(cfg.Log)
 	if err := s.shareDescriptors(); err != nil {

@@ -191,10 +191,13 @@ func (m *Member) Await() {
 }
 
 func (r *Rota) round() time.Duration {
-	if r.asOf < r.shortUntil {
-		return r.processors * shortRound
+	switch {
+	case r.asOf >= r.shortUntil:
+		return r.processors * longRound
+	case collecting.Load():
+		return r.processors * collectorsRound
 	}
-	return r.processors * longRound
+	return r.processors * shortRound
 }
 
 func (r *Rota) grow() {

@@ -5,7 +5,7 @@ var elapsedBugs = []mutant{
 	{"keep-the-higher-reading", "a follower keeps the higher of its own reading and a write's, instead of replacing it",
 		[]edit{{"protocol/ensemble", "m.applyTo(p, elapsed.Copy(m.Elapsed, p.env.Mileage)", "m.applyTo(p, elapsed.Higher(p.Clock, elapsed.Copy(m.Elapsed, p.env.Mileage))"}}},
 	{"seal-keeps-the-higher-reading", "the same, for a seal or a repair that brings other keys",
-		[]edit{{"protocol/ensemble", "p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env)) } else {", "p.setMark(Mark{m.Epoch, m.Seq}, elapsed.Higher(p.Clock, m.clock(p.env))) } else {"}}},
+		[]edit{{"protocol/ensemble", "p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env)) } else {", "own := p.Clock; p.setMark(Mark{m.Epoch, m.Seq}, m.clock(p.env)); p.raiseClock(own) } else {"}}},
 	{"reading-of-any-mark", "a new leader takes the highest reading of any voter, whatever keys that has",
 		[]edit{{"protocol/ensemble", "if b.mark == chosen {", "if !b.mark.IsZero() {"}}},
 	{"leader-keeps-own-reading", "a new leader that has fetched other keys keeps its own reading, if that is higher",

@@ -13,7 +13,7 @@ A key ends when the horizon passes it, and nothing is written for the key itself
 
 Three things make the tree cheap:
 
-- The latest ten or so claims lie in the pool's own entry, and go into the tree together. A take writes two entries, and a path of the tree once in ten. A limit for one fan never has a tree.
+- The latest changes lie in the pool's own entry, and go into the tree together. A take, a confirm or a release writes two entries, and a path of the tree about once in fifteen. A limit for one fan never has a tree.
 - A node has the timer of its last claim, so the ordinary sweep deletes it, and its parent just drops it. No take pays for claims that have ended. A pool that `OF` made ends in the same way.
 - The pool stores when its next claim is due, and reads no node before then.
 
@@ -63,5 +63,6 @@ On three cores of a busy machine, in turn, a take cost the leader this much, wit
 
 **The aim has not been shown.** At 82,000 a second, a take's 35 µs were 13 for sending, 3 for receiving, 6 for the take under the lock, 2 for frames and syncs, and 11 for parsing, scheduling and a connection's cold memory. Only the first two are the kernel's.
 A take is also dearer while claims are ending. With a million claims and `--hold 2s`, the search for ended timers had 15% of the leader's time, since it reads a whole page for each that it finds, and the pipelined rate on a busy machine halved.
+Pages have since been given sections, and with [the work on the shared morning](the-shared-morning.md#elsewhere) a million claims allow 86,000 to 89,000 takes a second.
 
 Later, with a million claims on a quiet host, two runs gave 75,200 and 79,600 takes a second, with p99s of 69 and 59 ms beside a plain hold's 35. The leader used 2.9 of its three processors.

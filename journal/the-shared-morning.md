@@ -5,6 +5,36 @@
 Unless it says otherwise, a figure is one run on a 32-core virtual machine that ran nothing else, with five nodes on 16 cores, four processors each, and TLS.
 A range is that of the p99s of single seconds, without the first. Runs before the section on the brake had no pool.
 
+## Where it stands
+
+**It is still missed,** by 23 seconds of 600 and by the outage. This is one run of ten minutes at 61e2c00, with three processors for each node. No answer was wrong.
+
+| | Aim | Now | Before [the traces](#what-the-traces-showed), in 30 s |
+|---|--:|--:|--:|
+| Requests answered | 99.9% | 99.999% | 99.94% |
+| Hold p99 in the median second, ms | | 4.5 | 93 |
+| In the worst second | 10 | 266 | 373 |
+| In the worst sale | 10 | 36 | 274, in another run |
+| Seconds over 10 ms | 0 | 23 of 600 | 29 of 30, in that run |
+| Read p99 in the worst second, ms | 10 | 52 | 96, in that run |
+| Longest outage, ms | 300 | 368 | 458 |
+
+All holds together had a p50 of 2.3 ms and a p99 of 5.5. The machine's floor, a bare round trip with a sync, had 0.54 and 1.1; on busier days its p99 was up to 4.4.
+The five nodes had at most 8.2 GB resident. [What is left](#what-is-left) lists the 23 seconds.
+
+| A way to pass on paper | Here |
+|---|---|
+| Refusing fans | Ruled out: waits count from the first attempt, and 99.9% must be answered |
+| Averaging | Ruled out: the worst sale and the worst second are judged |
+| Polite bots | Ruled out: they use rueidis |
+| Labelled bots | **Not ruled out:** they have their own user, address and seats |
+| Splitting the counter | Ruled out: there is one pool, and its sums are audited |
+| Cheap answers | Ruled out: only winning holds count |
+| Rehearsed heat | Ruled out: fresh keys, random openings, and no placed leader |
+| Slow seat maps | Ruled out: the read p99 has the same limit |
+| A kind test bed | **Not ruled out:** loopback, and about 130 pipelined connections of the Go client |
+| Hoarding | Reported: the fans won 94% of the holds, and the bots 3,900 a second |
+
 ## The problem
 
 Only 95% of the fans' requests were answered, the worst sale's hold p99 was 252 ms, and the longest outage was 1.46 s. The same load alone had 6.9 ms.
@@ -71,7 +101,7 @@ A repeated request now keeps its digests. The repair then copied its 100 MB in 4
 
 The node also got its leaderships back one by one as they were repaired, and then stalled their clients with the other repairs. Such a handover now waits until the heir has pulled nothing large for a lease, or for 35 s at most.
 
-## What is left
+## What we then suspected
 
 By then a node had three processors, and half of the writes went to one pool. These are the hold p99s of single seconds, in ms.
 
@@ -89,6 +119,78 @@ By then a node had three processors, and half of the writes went to one pool. Th
   Trials of a fourth processor, always or only during a collection, gave no result, since the host took a fifth of the machine's time and they were cut off.
 - **After the node wakes,** repairs and 820 handovers add to that. With handovers eight times as slow, an empty cluster had 7 to 40 ms, and with repairs as slow too, 9 to 26. That passes no more seconds in all, so neither was kept.
 - **The outage** is a term of 219 ms and then 820 elections on busy nodes.
+
+## What the traces showed
+
+From here on, each node logged its collections and its longest steps second by second, and some runs had Go's execution trace. Every change was measured in single runs, on hosts that differed.
+
+| Cause | Change | What it gained |
+|---|---|---|
+| **Moving the heap to huge pages** stopped each node for 10 ms, six times a second. We infer that the host was supplying a page that the guest had never used | A spare page is touched and freed first, on the same core, so that the copy gets that one | In a small C program, the copy took 1.2 ms in place of 5.4. In the node it gained nothing until the thread stayed on one core; then 174 copies took 158 ms, where 12 had taken 120. A few still take 10 ms |
+| **Each confirm and release** rewrote a path of the pool's ledger | They are gathered in the pool's entry, as takes were | A take and a release write 4.5 entries in place of 7.1, in 7.5 µs in place of 12.4. A take alone went from 3.9 to 4.5 µs in that benchmark, where no two share a time |
+| The leader's list of writes that it might withdraw slid along its slice | It keeps its memory | With the row above, the pool's leader allocates 44 MB a second in place of 117 |
+| **The log's count of keys** held every lane for 3 to 11 ms, once a second | It locks one peer at a time | With all the above, seconds without a collection had 6 to 10 ms in place of about 20 |
+| **A repair** hashed every key on both sides, and sent a third of them again | Its first pass sends the entries with later versions, and four bytes for each other key | 3,000 keys with 100 changes take 0.22 ms in place of 0.93 |
+| Thousands of repairs began at once, and those that waited were sealed again and again | Each ensemble has its own time | With the row above, catching up takes 3 s in place of 9. Its seconds without a collection had 7 to 10 ms; all had been over 100 |
+| **Collections** | Below | |
+
+### The collector
+
+After that, every slow second but the first was one in which the pool's leader collected. Marking took 60 to 75 ms, nearly all of it in finding and marking objects, of which 82,000 were the pages' own. The worker took 0.8 of the three processors
+and the write barrier 0.4, from a node that needs 2.6. The rota then put the whole shortage on the busiest connections, which are the pool's.
+
+| Hold p99 in a second with a collection, ms | |
+|---|--:|
+| Pages of 320 keys | 57 to 97 |
+| The same with long rounds, and 3, 4 or 6 processors | 17 to 68 |
+| Pages of 4,096 keys, marked in 20 to 28 ms | 29 to 48 |
+| Pages of 2,048 keys, as are all below | 29 to 42 |
+| Rounds of 0.5 ms during a collection | 11 to 27 |
+| Rounds of 1.2 ms | 12 to 22 |
+| Rounds of 10 ms | 15 to 23 |
+| Rounds of 0.5 ms, and one more processor meanwhile | 12 to 20 |
+| Rounds of 0.5 ms, and two more | 7 to 20 |
+| Rounds of 1.2 ms, and one more | 9 to 12 |
+| **Rounds of 1.2 ms, and two more,** on a calmer host, whose collections were not logged | mostly 6 to 8 |
+
+Collections are also rarer: every 9 s in place of 3.3. A heap that grows slowly may now use 88% of its room in place of half, which can add a tenth to its peak, and a hot key's page gets more spare room.
+Ten minutes with only that, and small pages, had 177 slow seconds on a busy host, and about 90 ms at each of 67 collections. Nothing else grew worse with time.
+
+**The costs.** Processors are borrowed only where the process may run on more cores than it has been given. A node that has a machine to itself gets the row with 12 to 22 ms.
+With larger pages, a backup that follows takes 5.7 ms in place of 1.0 to find 100 changes among a million keys, and 42 in place of 31 for 10,000. A repair by digests of 20 keys in 200,000 takes six steps in place of at most four.
+The end of one timer costs 3.1 µs in place of 8.5, since large pages are searched in sections.
+
+| Only reasoned about | Why not |
+|---|---|
+| Reusing a leader's pages, so that it never collects | Replies, scripts and subscribers keep slices of them for any time. One that was overlooked would give a wrong answer |
+| Slabs of pages with a cleaner | With pages of 4,096 keys, 42,000 objects were left, and marking still took 20 ms |
+| Letting the heap double | It nearly doubles the memory for a key |
+
+**Wrong guesses.** We had blamed the amount of allocation, but a collection hurt just as much at a third of the rate. The sweep was no cause at this load. And we had not suspected huge pages or the log at all.
+
+### Elsewhere
+
+Two runs each, in turn. The later build also has other changes of the same day.
+
+| | 167dc99 | 61e2c00 |
+|---|--:|--:|
+| Hold p99 at the full load, ms | 8.0, 5.6 | 6.3, 6.0 |
+| The cores that it uses | 9.1, 8.4 | 9.6, 9.6 |
+| Peak of writes, thousand a second | 368, 383 | 400, 372 |
+| Unpipelined takes from a pool with a million claims, thousand a second | 68, 77 | 86, 89 |
+
+We have not found why the full load uses more of the cores. The aims of 456,000 writes and 100,000 takes are still missed; [cheaper writes](cheaper-writes.md) and [pools](pools.md) say where that time goes.
+
+## What is left
+
+None of these is known to be a limit of the hardware.
+
+- **The first second** had 88 ms. It has the fans' handshakes, and about 30,000 writes that the bots make before they are found.
+- **Three seconds, 13 s after the node woke,** had 27, 266 and 97 ms. No other run had that. We guess that the frozen node had led the pool, and was handed it back; the run kept no logs.
+- **About 17 of the first 150 seconds** had 10 to 18 ms. We guess at huge pages, into which the heap is then still being moved.
+- **Two single seconds** had 29 and 48 ms, for no known reason.
+- **The outage** was 315 to 383 ms in six runs. It is a term of 219 ms, and then 820 elections on busy nodes and the clients' search. Nothing was changed there.
+- **A starved host** ruins it. While the host withheld two cores or so on average, runs with five and eight processors for each node answered only 85% and 79% of the requests.
 
 ## Tried without gain
 

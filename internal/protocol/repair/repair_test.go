@@ -188,7 +188,7 @@ func BenchmarkMissedWrites(b *testing.B) {
 	}
 }
 
-// Tables keep digests only for buckets of hundreds of keys, and must read the entries of any finer one.
+// Tables keep digests only for buckets of thousands of keys, and must read the entries of any finer one.
 func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
 	limits := Limits{Keys: 64, Bytes: 1 << 20}
 	table := filled(20_000, 10, 1)

@@ -28,7 +28,7 @@ These are single runs of `tutti scenario` at 167dc99, on 32 cores, some of which
 | `rebalance`, 200 nodes gain 40 | Ensembles moved; seconds; failed requests | 3,280; 14.8; 0 | 2,605; 14.9; 0 | 500; 30; 0 |
 | `rebalance --faults` | Kills; seconds; requests failed or unknown | 31; 56; 5 | 42; 66; 41 | |
 
-The rebalance's hold p99 was 137 ms even before it began, so its latency says nothing. We did not look for the 16 MB that an idle node has gained.
+The rebalance's hold p99 was 137 ms even before it began, so its latency says nothing. A node's memory includes about 32 MB of the program itself, which all share.
 
 ## Power cuts
 

@@ -39,7 +39,7 @@ Old sales are refunded, so seats never run out. Every run uses fresh keys, and l
 of sold seats behind. At the end, also after Ctrl-C, every seat is audited. The exit status
 is 1 if any answer was wrong or the audit was incomplete.`,
 		Example: `  tutti bench                                                 # a light sale, 10 s
-  tutti bench --reads 1500000 --writes 60000 --duration 60s   # Brightgate's peak
+  tutti bench --reads 1500000 --writes 60000 --duration 60s   # the full on-sale
   tutti bench --concurrency 4096                              # as fast as it will go
   tutti bench --basket 4                                      # four rows and a pool in each hold
   tutti bench --standing 1 --claims 1000000                   # standing room from one busy pool

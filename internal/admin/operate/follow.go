@@ -59,7 +59,7 @@ func (o Operator) Follow(ctx context.Context, dir string, options FollowOptions)
 	if options.Metrics != "" {
 		listener, err := net.Listen("tcp", options.Metrics)
 		if err != nil {
-			return fmt.Errorf("--metrics needs a free address of this machine, such as 127.0.0.1:7390: %w", err)
+			return fmt.Errorf("--metrics needs a free address of this machine, such as 127.0.0.1:9390: %w", err)
 		}
 		server := &http.Server{Handler: metric.Handler(f.report), ReadTimeout: patience, WriteTimeout: patience}
 		defer server.Close()

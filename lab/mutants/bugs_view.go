@@ -37,6 +37,8 @@ var viewBugs = []mutant{
 		[]edit{{"protocol/ensemble", "if s.mustBeProven() {", "if false {"}}},
 	{"overfull-fills-up-for-proof", "an overfull peer copies any amount in order to be proven",
 		[]edit{{"protocol/ensemble", "max(affordable, s.slightlyGrown())", "max(affordable, p.Keys.Bytes()+max(m.Summary.Bytes, leastProofBytes))"}}},
+	{"overfull-misses-confirms", "an overfull peer of a full cluster never copies a confirm that it has missed",
+		[]edit{{"protocol/ensemble", "p.Keys.Bytes()+p.Keys.Reserved())", "p.Keys.Bytes())"}}},
 	{"repeated-pull-is-progress", "a leader whose repairs never arrive goes on sealing for ever",
 		[]edit{{"protocol/ensemble", "!l.established && m.Request.ID != f.requestID", "!l.established"}}},
 	{"timeless-hold-blocks-all", "a request that waits for the time of day holds up all others",

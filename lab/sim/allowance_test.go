@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -484,5 +485,25 @@ func shareFollowers(t *testing.T, p params, leaders int) {
 		s.pass(s.lease)
 		promised := small[0].core.Stats().KeyBytes
 		s.require(limit <= promised && promised < limit+16<<20, "%d MiB are promised on a node whose limit is %d", promised>>20, limit>>20)
+	})
+}
+
+func TestAFollowerCopiesTheConfirmsThatItMissedWhileEveryNodeIsOverfull(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		leader, late := cast[0], cast[1]
+		s.exchange("SET a held PX 99999")
+		for _, n := range cast {
+			n.core.SetDiskRoom(room.Overfull)
+			defer n.core.SetDiskRoom(room.Plenty)
+		}
+		s.pass(2 * s.lease)
+		cut := s.drop(to(late))
+		s.pass(2 * s.lease)
+		s.require(s.exchange("SET a "+strings.Repeat("sold", 50)).outcome == kv.Done, "the confirm fails")
+		s.pass(2 * s.lease)
+		s.require(late.peer(0).Keys.Digest() != leader.peer(0).Keys.Digest(), "the follower has missed nothing")
+		s.mend(cut)
+		s.await("the follower has the confirm", func() bool { return late.peer(0).Keys.Digest() == leader.peer(0).Keys.Digest() })
 	})
 }

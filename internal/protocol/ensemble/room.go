@@ -365,6 +365,10 @@ func (s *sparing) sitsOutSeal(m *Message) bool {
 		return false
 	}
 	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())
+	if !p.quorumBelow(room.Full) && m.Summary.Keys <= p.Keys.Len() {
+		// Only confirms can make the keys grow now, and their room is counted already.
+		affordable = max(affordable, p.Keys.Bytes()+p.Keys.Reserved())
+	}
 	if s.mustBeProven() {
 		affordable = max(affordable, s.slightlyGrown())
 	}

@@ -492,7 +492,7 @@ func TestAFollowerCopiesTheConfirmsThatItMissedWhileEveryNodeIsOverfull(t *testi
 	t.Parallel()
 	onStage(t, 5, 5, func(s *story, cast []*node) {
 		leader, late := cast[0], cast[1]
-		s.exchange("SET a held PX 99999")
+		s.exchange("SET b held PX 99999")
 		for _, n := range cast {
 			n.core.SetDiskRoom(room.Overfull)
 			defer n.core.SetDiskRoom(room.Plenty)
@@ -500,7 +500,7 @@ func TestAFollowerCopiesTheConfirmsThatItMissedWhileEveryNodeIsOverfull(t *testi
 		s.pass(2 * s.lease)
 		cut := s.drop(to(late))
 		s.pass(2 * s.lease)
-		s.require(s.exchange("SET a "+strings.Repeat("sold", 50)).outcome == kv.Done, "the confirm fails")
+		s.require(s.exchange("SET b "+strings.Repeat("sold", 50)).outcome == kv.Done, "the confirm fails")
 		s.pass(2 * s.lease)
 		s.require(late.peer(0).Keys.Digest() != leader.peer(0).Keys.Digest(), "the follower has missed nothing")
 		s.mend(cut)

@@ -97,7 +97,7 @@ type timer struct {
 func (t *timer) stop() { *t = timer{due: mono.Never, at: -1} }
 
 func (w *world) newNode(name string) *node {
-	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w}, release: w.release,
+	n := &node{w: w, id: quorum.NodeID(len(w.nodes) + 1), name: name, clock: clock{w: w}, release: w.newNodesRelease(),
 		mayRememberResume: w.resumeAfter != 0 && !w.resumeIsOff, shown: new(meta.State), peers: make([]peerLedger, w.ensembles+1)}
 	n.clock.steadyDrift = time.Duration(n.id%2)*2 - 1
 	w.nodes = append(w.nodes, n)

@@ -49,6 +49,8 @@ type params struct {
 	ambushKinds uint32
 	// disaster adds a second act, in which more disks are lost than the protocol tolerates.
 	disaster bool
+	// upgrading is set while nodes come with the old release.
+	upgrading bool
 }
 
 func drawParams(r *rand.Rand) params {

@@ -13,7 +13,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -79,8 +78,6 @@ type world struct {
 	subscribers []*subscriber
 	// market is nil in a run without shoppers.
 	market *market
-	// release is the one that new nodes get.
-	release compat.Range
 	// finalized is set once any root has let the nodes use the next version.
 	finalized bool
 	// stormy is set while faults are being made.
@@ -105,7 +102,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{rand: rand.New(rand.NewPCG(seed, 0x7a77)), trace: trace, release: oldRelease, records: map[recordID]string{},
+	return &world{rand: rand.New(rand.NewPCG(seed, 0x7a77)), trace: trace, records: map[recordID]string{},
 		decisions: decisions{meanings: map[viewID]quorum.View{}, wishes: map[string]*wishes{}},
 		latest:    new(meta.State), result: Result{Reached: map[string]int{}}}
 }
@@ -133,6 +130,7 @@ func (w *world) found() {
 	cluster := meta.Cluster{ID: 1, Secret: secret, Ensembles: w.ensembles, Peers: w.peers, Lease: w.lease, HealAfter: w.healAfter}
 	genesis, err := root.Genesis(cluster, records)
 	w.require(err == nil, "init: %v", err)
+	w.finalized = !w.upgrading
 	w.limitTheWait(genesis)
 	for _, n := range w.nodes {
 		n.install(genesis)

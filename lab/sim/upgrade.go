@@ -9,19 +9,20 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// Both simulated releases run today's code. In place of new formats, the checkers follow where those could have got to:
+// Both simulated releases run today's code, and the old one's gate keeps it from the newest version. A cluster begins on the
+// next release unless its run is about upgrades. The checkers follow where the newest formats could have got to:
 // a node makes them whenever its gate allows, and passes them on in all that it sends or saves once it has read any.
 
-const nextVersion = compat.First + 1
-
 var (
-	oldRelease  = compat.FirstStanding.Range
-	nextRelease = compat.Range{Oldest: compat.First, Newest: nextVersion}
+	nextRelease = compat.Release
+	nextVersion = nextRelease.Newest
+	oldRelease  = compat.Range{Oldest: compat.First, Newest: nextVersion - 1}
 )
 
 // RunUpgrades is Run with an operator who restarts nodes on either release, and keeps trying to finalize.
 func RunUpgrades(seed uint64, trace io.Writer) Result {
 	w := newSeededWorld(seed, trace)
+	w.upgrading = true
 	return w.try(func() {
 		w.found()
 		w.after(w.calmFirst+1, func() {
@@ -29,7 +30,7 @@ func RunUpgrades(seed uint64, trace io.Writer) Result {
 			w.every(w.lease/4, func() { w.command(root.Finalize(nextVersion), func(error) {}) })
 		})
 		w.suffer()
-		w.release = nextRelease
+		w.upgrading = false
 		for _, n := range w.nodesWhere((*node).hasOldRelease) {
 			n.restartOn(nextRelease)
 		}
@@ -41,6 +42,14 @@ func RunUpgrades(seed uint64, trace io.Writer) Result {
 			w.recoverAndAudit()
 		}
 	})
+}
+
+// newNodesRelease returns the release with which a new node comes.
+func (w *world) newNodesRelease() compat.Range {
+	if w.upgrading {
+		return oldRelease
+	}
+	return nextRelease
 }
 
 func (n *node) hasOldRelease() bool { return n.release == oldRelease }

@@ -16,6 +16,11 @@ func TestUpgradeSeeds(t *testing.T) {
 
 func TestTraceUpgrades(t *testing.T) { replay(t, RunUpgrades) }
 
+func upgrading(p params) params {
+	p.upgrading = true
+	return p
+}
+
 func (s *story) rollForward(nodes ...*node) {
 	for _, n := range nodes {
 		s.settle()
@@ -40,7 +45,7 @@ func (s *story) followerOfTheRoot() *node {
 
 func TestTheRootFinalizesOnlyAmongNodesThatRunTheNewRelease(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(5, 5), func(s *story) {
+	tell(t, upgrading(calm(5, 5)), func(s *story) {
 		s.rollForward(s.nodes...)
 		finalize, n := root.Finalize(nextVersion), s.followerOfTheRoot()
 		n.restartOn(oldRelease)
@@ -72,7 +77,7 @@ func TestTheRootFinalizesOnlyAmongNodesThatRunTheNewRelease(t *testing.T) {
 // The survivor is back on an old disk, and gets frames but no gossip.
 func TestARootThatIsFoundedAgainKeepsAVersionThatOnlyAStampShows(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(4, 3), func(s *story) {
+	tell(t, upgrading(calm(4, 3)), func(s *story) {
 		s.rollForward(s.nodes...)
 		survivor := s.anyNode(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
 		doomed := s.nodesWhere(func(n *node) bool { return n != survivor })

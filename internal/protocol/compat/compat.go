@@ -12,11 +12,15 @@ import (
 // Version names a set of formats. Each has all those of the one before it, so bytes say by themselves which format they have.
 type Version uint8
 
-// First is the version of whatever does not name one.
-const First Version = 1
+const (
+	// First is the version of release 0.3, and of whatever does not name one.
+	First Version = 1
+	// Second is the version of release 0.4.
+	Second Version = 2
+)
 
 // Release is the versions at which this program can run. CONTRIBUTING.md says how to add one.
-var Release = Range{Oldest: 1, Newest: 1}
+var Release = Range{Oldest: 1, Newest: 2}
 
 // ErrRelease means that only another release will do.
 var ErrRelease = errors.New("wrong release")

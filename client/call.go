@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 )
 
 // Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero
@@ -236,7 +237,7 @@ func (c *Call) begin(deadline instant) {
 	c.Cost = 0
 	c.attempt = attempt{deadline: deadline}
 	if c.kind == kindOther && c.named != nil {
-		c.named.client, c.named.doubt = nil, nil
+		*c.named = named{doubt: admission.Doubt{Keep: c.named.doubt.Keep}}
 	}
 	if c.kind == 0 || c.slot < 0 {
 		c.invalid = errNoKeys

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // named is what a call has if it names itself, or if its keys are in several slots.
@@ -15,12 +17,10 @@ type named struct {
 	request *basket.Request
 	several basket.Several
 
-	// keep is for how long the reply to any other is saved. The client first sent it at began.
-	keep   time.Duration
-	client *Client
-	began  instant
-	// doubt is the first unknown outcome that it has had.
-	doubt error
+	// The rest is for any other. client is nil until it has been sent, and unknown until a copy has had that outcome.
+	doubt   admission.Doubt
+	client  *Client
+	unknown error
 }
 
 // recognize follows the last argument of a command, and prepares those that get more than a single try in a single slot.
@@ -36,12 +36,12 @@ func (c *Call) recognize(command string) {
 	}
 	if isOnce {
 		name, _, _ := basket.ParseName(args)
-		c.named = &named{keep: name.Keep}
+		c.named = &named{doubt: admission.Doubt{Keep: name.Keep}}
 	} else if request, several, err := basket.ParseAny(args); err == nil && request.Spans() {
 		// Steps go on after the call is done, so it gives its arguments away.
 		c.kind, c.request, c.named = kindSpan, nil, &named{request: request, several: several}
 	} else if err == nil {
-		c.named = &named{keep: request.Keep}
+		c.named = &named{doubt: admission.Doubt{Keep: request.Keep}}
 	}
 }
 
@@ -51,21 +51,23 @@ func (n *named) resend(call *Call, err error) (bool, error) {
 		return false, err
 	}
 	if now := n.client.now(); errors.Is(err, ErrUnknown) {
-		n.doubt = err
-		// A copy that started after the reply had ended would apply again.
-		call.deadline = min(call.deadline, n.began+n.keep/2)
+		n.unknown = err
+		n.doubt.Raise()
+		call.deadline = now + n.doubt.Left(mono.Time(now), call.deadline-now)
 		if now < call.deadline {
 			n.client.sweeper.pause(call, now, false)
 			return true, nil
 		}
 	}
-	refusal, answered := errors.AsType[ServerError](err)
-	switch refusal.Code() {
-	case "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN":
-		answered = false // These come before the saved reply is looked for.
+	last := admission.Barred
+	if reply, ok := errors.AsType[ServerError](err); ok && reply.verdict() == wire.Answered && !errors.Is(err, context.DeadlineExceeded) {
+		last = admission.Answered
 	}
-	if n.doubt != nil && (!answered || errors.Is(err, context.DeadlineExceeded)) && !errors.Is(err, ErrCancelled) {
-		err = n.doubt
+	switch {
+	case n.doubt.Conclude(last) != admission.Unknown:
+		return false, err
+	case errors.Is(err, ErrClosed):
+		return false, errAbandoned
 	}
-	return false, err
+	return false, n.unknown
 }

@@ -150,11 +150,7 @@ func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
 	}
 	for _, element := range c.Replies[:max(c.relay.Writes, 1)] {
 		refusal, isError := replyError(element)
-		if !isError {
-			return "", false
-		}
-		readTimedOut := refusal.Code() == "TIMEOUT" && !c.write
-		if refusal.Code() != "MOVED" && !refusal.passing() && !readTimedOut {
+		if !isError || !refusal.verdict().MayResend(c.write) {
 			return "", false
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // bundle is a short cut for most of a pipeline: small reads that arrived together, have one leader, and are behind nothing else
@@ -167,7 +168,7 @@ func (b *bundle) ended() {
 	for i := range b.reads {
 		read, claim := b.reads[i].read, b.reads[i].claim
 		followsTrouble := claim.line != nil && len(claim.line.waiting) > 0
-		if answers[i] == nil || mayResend(answers[i], false) || followsTrouble {
+		if answers[i] == nil || !fates[wire.Judge(answers[i])].Ends() || followsTrouble {
 			l := c.lineBehind(claim)
 			l.waiting, l.obstacle, answers[i] = append(l.waiting, read.Separate()), b.call.Err, nil
 		} else if prefetch.Value(read); claim.line != nil {

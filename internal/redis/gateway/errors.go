@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -17,26 +17,10 @@ var (
 	errClosing = wire.Errorf(wire.ClusterDown, "the gateway is shutting down")
 )
 
-// hasCode reports whether a whole reply is an error with the given code. An error within an array,
-// such as the reply to EXEC, is part of a result and does not count.
-func hasCode(reply []byte, code wire.Code) bool {
-	if reply[0] != '-' {
-		return false
-	}
-	text, found := bytes.CutPrefix(reply[1:], []byte(code.String()))
-	return found && text[0] == ' '
-}
-
-// mayResend reports whether a node's reply says that a command had no effect, and may succeed if it is
-// sent again. Nodes must never let a caller choose such a reply, or a write could be applied twice.
-func mayResend(reply []byte, write bool) bool {
-	if reply[0] != '-' {
-		return false
-	}
-	if hasCode(reply, wire.Timeout) {
-		return !write
-	}
-	return hasCode(reply, wire.Moved) || hasCode(reply, wire.TryAgain) || hasCode(reply, wire.ClusterDown) || hasCode(reply, wire.TooBig)
+// fates says what became of a command that got a reply with a verdict.
+var fates = [...]admission.Fate{
+	wire.Answered: admission.Answered, wire.Barred: admission.Barred, wire.Unknown: admission.Unknown,
+	wire.Passing: admission.TurnedDown, wire.Cramped: admission.TurnedDown,
 }
 
 // nodeError returns the reply from a node that err wraps, or nil.
@@ -58,8 +42,7 @@ func lastingError(err error) *wire.Error {
 	if refusal == nil || errors.Is(err, client.ErrRenamed) {
 		return refusal
 	}
-	switch refusal.Code {
-	case wire.Moved, wire.TryAgain, wire.ClusterDown, wire.Timeout:
+	if refusal.Verdict().MayResend(false) {
 		return nil
 	}
 	return refusal

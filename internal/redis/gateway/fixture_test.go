@@ -46,6 +46,9 @@ type testNode struct {
 	fate func(earlier int) kv.Outcome
 }
 
+// lostUnapplied is the fate of a request that is not applied, and whose outcome is Unknown.
+const lostUnapplied = ^kv.Outcome(0)
+
 // startNode serves on l. With passwords, which may change during the test, l should use TLS.
 func startNode(t *testing.T, l net.Listener, passwords func(user, password string) *auth.Grant) *testNode {
 	n := newTestNode(l)
@@ -116,6 +119,9 @@ func (n *testNode) Submit(requests []*kv.Request) {
 		n.requests++
 		if (outcome == kv.Done || outcome == kv.Unknown) && !n.apply(req) {
 			outcome = kv.Undecided
+		}
+		if outcome == lostUnapplied {
+			outcome = kv.Unknown
 		}
 		req.Finish(outcome, testNodeID)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -114,10 +115,11 @@ func (l *line) takeArrivals() {
 // deadline returns when a command must be answered. Time that it spends behind commands which are
 // being served is not held against it, or a long pipeline could fail on a healthy cluster.
 func (l *line) deadline(f *resp.Forwarded) time.Time {
-	if l.answered.After(f.Arrived) {
-		return l.caller.gateway.answerBy(l.answered)
+	g, from := l.caller.gateway, f.Arrived
+	if l.answered.After(from) {
+		from = l.answered
 	}
-	return l.caller.gateway.answerBy(f.Arrived)
+	return from.Add(f.Doubt.Left(g.pauses.instant(from), g.answerBy(from).Sub(from)))
 }
 
 // advance sends the next run, or ends the line if it is empty.
@@ -245,6 +247,7 @@ func (l *line) prepare(now time.Time) bool {
 	l.length, l.writes = runAtHead(l.waiting)
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
+		f.Doubt.Sending(l.caller.gateway.pauses.instant(now))
 	}
 	if l.length > 1 {
 		l.encoded = l.encoded[:0]
@@ -324,71 +327,40 @@ func (l *line) ended() {
 
 func (l *line) land() { l.caller.gateway.flights.land(l.slot, &l.flight) }
 
-// timedOut ends the writes of a run, which have applied or never will. Its reads are sent again, and so
-// are its last writes if they are repeatable.
+// timedOut ends a run whose writes have applied or never will.
 func (l *line) timedOut() {
 	l.land()
-	ended := l.doubtRepeatable(func(int) bool { return true })
-	for _, f := range l.waiting[:ended] {
-		f.Fail(errUnknown)
-	}
-	l.dropFirst(ended)
-	l.advance()
+	l.gotReplies(nil)
 }
 
-// doubtRepeatable marks the writes at the end of a run that are to be sent again although they may have applied, and
-// returns how many come before those. One that any other write follows must not be, since it would overtake that.
-func (l *line) doubtRepeatable(unknown func(i int) bool) (before int) {
-	for before = l.writes; before > 0 && l.waiting[before-1].Repeatable && unknown(before-1); before-- {
-		l.waiting[before-1].InDoubt = true
-	}
-	return before
-}
-
-// gotReplies answers the commands that are settled, and sends the rest again.
+// gotReplies answers the commands of a run that are over, and sends the rest again. Without replies, every fate is unknown.
 func (l *line) gotReplies(replies [][]byte) {
-	settled := settledCommands(replies, l.writes)
-	if before := l.doubtRepeatable(func(i int) bool { return hasCode(replies[i], wire.Timeout) }); before < l.writes {
-		settled = before
+	var few [8]admission.Sent
+	run := few[:0]
+	for i, f := range l.waiting[:l.length] {
+		run = append(run, admission.Sent{Writes: f.Writes, Fate: admission.Unknown, Doubt: &f.Doubt})
+		if replies != nil {
+			run[i].Fate = fates[wire.Judge(replies[i])]
+		}
 	}
-	for i, reply := range replies[:settled] {
-		if mayResend(reply, i < l.writes) {
-			// It changed nothing, and was given up while it waited for an earlier write to commit. A
-			// later write has started meanwhile, so it is too late to send this one again.
+	over := admission.Settle(run)
+	for i, sent := range run[:over] {
+		if sent.Fate == admission.Unknown {
 			l.waiting[i].Fail(errUnknown)
-			continue
+		} else {
+			l.justAnswered = true
+			l.waiting[i].Reply(replies[i])
 		}
-		l.justAnswered = l.justAnswered || !hasCode(reply, wire.Timeout)
-		l.waiting[i].Reply(reply)
 	}
-	l.dropFirst(settled)
-	if settled == len(replies) {
-		l.advance()
-		return
+	if l.dropFirst(over); over < len(replies) {
+		if refusal := wire.ParseError(replies[over]); refusal.Verdict() == wire.Cramped {
+			l.makeRoom(refusal)
+			return
+		} else if refusal != nil {
+			l.obstacle = client.ServerError(refusal.String())
+		}
 	}
-	refusal := wire.ParseError(replies[settled])
-	if refusal.Code == wire.TooBig {
-		l.makeRoom(refusal)
-		return
-	}
-	l.obstacle = client.ServerError(refusal.String())
 	l.advance()
-}
-
-// settledCommands returns how many commands at the start of a run are not to be sent again. The
-// others have changed nothing: they are reads, and writes that were turned down. Reads that follow
-// a refusal are repeated even if they succeeded, since they must come after the refused command.
-func settledCommands(replies [][]byte, writes int) int {
-	settled := 0
-	for i, reply := range replies[:writes] {
-		if !mayResend(reply, true) {
-			settled = i + 1
-		}
-	}
-	for settled < len(replies) && !mayResend(replies[settled], settled < writes) {
-		settled++
-	}
-	return settled
 }
 
 // makeRoom sends the first command again once the caller has room for its reply.

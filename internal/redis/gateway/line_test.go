@@ -11,13 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
 
 func TestALineThatIsAlwaysRefusedTriesLessAndLessOften(t *testing.T) {
 	began := time.Now()
-	l := &line{caller: &caller{gateway: new(Gateway)}, waiting: []*resp.Forwarded{{Arrived: began}}}
+	l := &line{caller: &caller{gateway: &Gateway{pauses: newPauseWatch(discard)}}, waiting: []*resp.Forwarded{{Arrived: began}}}
 	tries, now := 0, began
 	for ; now.Sub(began) < answerWithin; tries++ {
 		now = now.Add(l.retryPause(now))
@@ -80,28 +81,30 @@ func TestAReadThatIsSentAgainSeesNoLaterWrite(t *testing.T) {
 	c.expect("0", "0", "1", "1")
 }
 
-func TestWhichCommandsOfARunAreSettled(t *testing.T) {
-	const done, refused, unknown = ":1\r\n", "-MOVED 1 a:1\r\n", "-TIMEOUT who knows\r\n"
-	for _, test := range []struct {
-		name            string
-		replies         []string
-		writes, settled int
-	}{
-		{"all served", []string{done, done}, 1, 2},
-		{"a read that passed a refused write is repeated", []string{done, refused, done}, 2, 1},
-		{"so is one that passed a refused read", []string{done, refused, done}, 0, 1},
-		{"a write that was given up behind a started one is not", []string{refused, unknown, refused}, 3, 2},
-		{"a read that timed out is repeated", []string{unknown, unknown}, 1, 1},
-		{"an error within a result invites nothing", []string{"*1\r\n" + refused}, 1, 1},
-		{"nor does one that only looks like a refusal", []string{"-MOVEDX 1\r\n"}, 1, 1},
-	} {
-		var replies [][]byte
-		for _, reply := range test.replies {
-			replies = append(replies, []byte(reply))
-		}
-		if got := settledCommands(replies, test.writes); got != test.settled {
-			t.Errorf("%s: %d are settled, want %d", test.name, got, test.settled)
-		}
+// The first write saves no reply, as when its script is missing. If it were sent again, it would apply after the second.
+func TestANamedWriteIsNotSentAgainAfterALaterOneMayHaveApplied(t *testing.T) {
+	n, _, c := setUp(t)
+	n.inTurn(lostUnapplied, kv.Unknown)
+	c.send("ONCE {k}1 SET k held", "ONCE {k}2 SET k sold", "GET k")
+	c.expect("TIMEOUT...", "OK", "sold")
+}
+
+func TestAWriteThatMayHaveAppliedGetsItsSavedReplyOrATimeout(t *testing.T) {
+	n, _, c := setUp(t)
+	n.inTurn(kv.Unknown, kv.Full)
+	c.script("ONCE {k}1 SET k sold => TIMEOUT...")
+	n.inTurn(kv.Unknown)
+	c.script("ONCE {k}2 INCR k => ERR value is not an integer...")
+}
+
+func TestAWriteInDoubtGainsNoTimeBeyondHalfOfItsKeep(t *testing.T) {
+	began, g := time.Now(), &Gateway{pauses: newPauseWatch(discard)}
+	f := &resp.Forwarded{Arrived: began, Doubt: admission.Doubt{Keep: 10 * time.Second}}
+	f.Doubt.Sending(g.pauses.instant(began))
+	f.Doubt.Raise()
+	l := &line{caller: &caller{gateway: g}, answered: began.Add(11 * time.Second)}
+	if has := l.deadline(f).Sub(began); has != 5*time.Second {
+		t.Errorf("it may be sent for %v", has)
 	}
 }
 

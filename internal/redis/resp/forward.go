@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -80,8 +81,7 @@ type Forwarded struct {
 	RESP3  bool
 	// Scripted is set if it has a script, whose cost cannot be told beforehand.
 	Scripted bool
-	// Repeatable is set if it may be sent again after an unknown outcome. Once it has had one, InDoubt must be set.
-	Repeatable, InDoubt bool
+	Doubt    admission.Doubt
 	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
 	Encoded []byte
 	Args    int
@@ -132,12 +132,9 @@ func (f *Forwarded) recycle() {
 	f.Encoded = nil
 	f.watch = nil
 	f.reserved = 0
-	f.Repeatable, f.InDoubt = false, false
+	f.Doubt = admission.Doubt{}
 	spareForwarded.Put(f)
 }
-
-// leastKeepToRepeat is far longer than a gateway goes on sending a command.
-const leastKeepToRepeat = 10 * time.Second
 
 // smallReply is the room that any forwarded command has for its reply, besides its own cost.
 const smallReply = 4 << 10
@@ -183,7 +180,7 @@ func (f *Forwarded) Prefetch() { prefetch.Value(f) }
 // Fail ends the command with an error of the gateway's own.
 func (f *Forwarded) Fail(err *wire.Error) {
 	s := &f.request
-	if s.op.err = err; f.InDoubt {
+	if s.op.err = err; f.Doubt.Conclude(admission.Barred) == admission.Unknown {
 		s.op.err = failures[kv.Unknown]
 	}
 	s.conn.executor.(*forwarder).overdue.Store(true) // Only a forwarder makes a Forwarded.
@@ -342,7 +339,7 @@ func (g *forwarder) encode(j job) *Forwarded {
 	f.Received, f.Arrived, f.SentBy = g.received, g.arrival(), g.readAt
 	switch body := j.body.(type) {
 	case *command.Call:
-		f.Scripted, f.Repeatable = body.HasScript(), body.Keep() >= leastKeepToRepeat
+		f.Scripted, f.Doubt.Keep = body.HasScript(), body.Keep()
 		f.addCommand(body.Args)
 	case *command.Watch:
 		f.watch = body

@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero
@@ -61,6 +62,7 @@ type Call struct {
 	pinned  *node  // the only node that may be asked, if any
 	relay   Relay  // only a few of its fields are set for other kinds
 	named   *named // or nil
+	whole   *Call  // of a step that ends if that call is cancelled; otherwise nil
 }
 
 // attempt is how far a call has got. At any moment a call is in one queue, or in the hands of
@@ -241,7 +243,13 @@ func (c *Call) begin(deadline instant) {
 	}
 	if c.kind == 0 || c.slot < 0 {
 		c.invalid = errNoKeys
+	} else if most := wire.WrappedLimits; c.kind != kindRelay && (len(c.request) > most.Bytes || c.argc > most.Args) {
+		c.invalid = fmt.Errorf("the request has %d bytes in %d arguments, and may have %d in %d", len(c.request), c.argc, most.Bytes, most.Args)
 	}
+}
+
+func (c *Call) isCancelled() bool {
+	return c.cancelled.Load() || c.kind == kindStep && c.whole != nil && c.whole.cancelled.Load()
 }
 
 func (c *Call) finish(err error) {

@@ -156,7 +156,8 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	return nil, fmt.Errorf("tutti: cannot use the cluster at %v: %w", c.home.given, err)
 }
 
-// Close ends all connections. Calls that are under way fail with ErrClosed.
+// Close ends all connections. Calls that are under way fail with ErrClosed. It returns, as they do, only once
+// no write that was sent can still apply, which normally takes at most Options.StartWithin.
 func (c *Client) Close() error {
 	grace, cancel := context.WithTimeout(c.life, closingGrace)
 	defer cancel()
@@ -248,7 +249,7 @@ func (c *Client) Start(calls ...*Call) {
 	now := c.now()
 	b := batch{client: c, now: now}
 	for _, call := range calls {
-		call.begin(now + cmp.Or(call.Timeout, c.options.Timeout))
+		call.begin(after(now, cmp.Or(call.Timeout, c.options.Timeout)))
 		c.prefetchRoute(call)
 	}
 	for _, call := range calls {
@@ -273,7 +274,7 @@ func (c *Client) waiter() *waiter {
 }
 
 func (c *Client) release(w *waiter) {
-	if cap(w.request) <= keptBuffer {
+	if cap(w.request) <= keptBuffer && !w.cancelled.Load() {
 		c.waiters.Put(w)
 	}
 }
@@ -294,8 +295,7 @@ func (c *Client) wait(ctx context.Context, w *waiter) error {
 	case <-ctx.Done():
 		// A deadline is left to the sweeper, which alone knows when a timeout is final.
 		if _, timed := ctx.Deadline(); !timed || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			w.cancelled.Store(true)
-			return failure(ErrCancelled, ctx.Err())
+			return c.cancel(w, ctx.Err())
 		}
 		<-w.done
 	}
@@ -306,13 +306,34 @@ func (c *Client) wait(ctx context.Context, w *waiter) error {
 	return err
 }
 
+// cancel calls off what has not been sent of a call, and waits until what has been can no longer apply.
+// An answer that comes meanwhile is the call's result.
+func (c *Client) cancel(w *waiter, cause error) error {
+	w.cancelled.Store(true)
+	c.sweeper.noteCancel()
+	if w.write {
+		<-w.done
+		if !errors.Is(w.Err, ErrUnknown) && !errors.Is(w.Err, context.DeadlineExceeded) {
+			return w.Err
+		}
+	}
+	return failure(ErrCancelled, cause)
+}
+
 func (c *Client) now() instant { return time.Since(c.born) }
 
 func (c *Client) deadline(ctx context.Context) instant {
 	if at, ok := ctx.Deadline(); ok {
-		return at.Sub(c.born)
+		left := time.Until(at) // at may have no monotonic reading, and the wall clock may have been set since born.
+		return after(c.now(), left)
 	}
-	return c.now() + c.options.Timeout
+	return after(c.now(), c.options.Timeout)
+}
+
+// after returns a deadline that is near enough for no sum with it to overflow.
+func after(now instant, timeout time.Duration) instant {
+	const decade = 10 * 365 * 24 * time.Hour
+	return now + min(max(timeout, -decade), decade)
 }
 
 func (c *Client) closed() bool { return c.life.Err() != nil }

@@ -223,23 +223,6 @@ func TestAWriteToAnEnsembleThatIsDownIsKnownNotToHaveApplied(t *testing.T) {
 	})
 }
 
-func TestCancelIsNotFinal(t *testing.T) {
-	inCluster(t, func(t *testing.T, f *fakeCluster) {
-		// The first write must still be able to start when the node wakes.
-		c := f.dial(Options{StartWithin: 250 * ms})
-		expect(t, hold(t.Context(), c, "warm"))
-		f.nodes[0].freeze()
-		for _, key := range []string{"sent", "held back"} {
-			ctx, cancel := context.WithCancel(t.Context())
-			time.AfterFunc(100*ms, cancel)
-			expect(t, hold(ctx, c, key), ErrCancelled, context.Canceled)
-		}
-		f.nodes[0].wake()
-		expect(t, hold(t.Context(), c, "sent"), ErrRefused)
-		expect(t, hold(t.Context(), c, "held back"))
-	})
-}
-
 func TestChangesThatFailNoCall(t *testing.T) {
 	changes := map[string]func(f *fakeCluster){
 		"handover":             func(f *fakeCluster) { f.elect(2, 2, 0, 1, 2) },

@@ -65,9 +65,25 @@ func (q *spanQueue) setAlarm(c *Client) {
 		b := batch{client: c, now: c.now()}
 		q.mu.Lock()
 		q.alarm = nil
+		ended := q.takeEnded(b.now)
 		q.startNext(&b)
 		b.flush()
+		for _, call := range ended {
+			call.finish(timeout(ErrNotApplied, ErrBusy))
+		}
 	})
+}
+
+// takeEnded takes out the waiting calls that are cancelled, or whose time is up.
+func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(d *conductor) bool {
+		over := d.deadline <= now || d.call.isCancelled()
+		if over {
+			ended = append(ended, d.call)
+		}
+		return over
+	})
+	return ended
 }
 
 // leave gives up a request's place, if it has one. If it is timed, it has gone all the way without a pause.
@@ -102,14 +118,14 @@ func (q *spanQueue) noteTime(now instant, took time.Duration) {
 	q.quickest, q.periodBegan = never, now
 }
 
-// startNext starts those that have a place, or no time left. It unlocks mu.
+// startNext starts those that have a place, or all if the client is closed. It unlocks mu.
 func (q *spanQueue) startNext(b *batch) {
 	for len(q.running) > 0 && (!q.running[0].inside || b.now-q.running[0].entered > longestStay) {
 		q.remove(q.running[0])
 		q.running = dropFront(q.running, 1)
 	}
 	n := 0
-	for ; n < len(q.waiting) && (q.inside < q.limit || q.waiting[n].deadline <= b.now || b.client.closed()); n++ {
+	for ; n < len(q.waiting) && (q.inside < q.limit || b.client.closed()); n++ {
 		q.admit(q.waiting[n], b.now)
 	}
 	next := slices.Clone(q.waiting[:n])

@@ -128,16 +128,15 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 	d.paused = d.paused || pauses
 	timed := known && !d.paused && d.trouble == nil && len(result.Versions) > 0 && len(steps) > 0
 	var sender Sender
-	cancelled := false
 	if call != nil {
-		sender, cancelled = call.relay.Sender, call.cancelled.Load()
+		sender = call.relay.Sender
 	}
 	d.mu.Unlock()
 
 	for _, step := range steps {
-		switch s := d.callFor(step, sender, b.now); {
-		case cancelled && !step.Tidies:
-			s.finish(failure(ErrNotApplied, context.Canceled))
+		switch s := d.callFor(step, call, sender, b.now); {
+		case s.isCancelled():
+			s.finish(timeout(ErrNotApplied, nil))
 		case step.After > 0:
 			d.client.dispatchAfter(step.After, &s.Call)
 		default:
@@ -153,7 +152,7 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 	}
 }
 
-func (d *conductor) callFor(step basket.Step, sender Sender, now instant) *stepCall {
+func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now instant) *stepCall {
 	s, reused := spareSteps.Get().(*stepCall)
 	if !reused {
 		s = new(stepCall)
@@ -171,6 +170,7 @@ func (d *conductor) callFor(step basket.Step, sender Sender, now instant) *stepC
 	if step.Tidies {
 		s.begin(now + tidyFor)
 	} else {
+		s.whole = whole
 		s.begin(d.deadline)
 	}
 	return s
@@ -194,6 +194,7 @@ func (d *conductor) ended(s *stepCall) {
 		d.trouble = s.Err
 	}
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)
+	s.whole = nil
 	if s.Step, s.conductor, s.values, s.relay = (basket.Step{}), nil, nil, (Relay{}); cap(s.request) <= ordinaryBytes {
 		spareSteps.Put(s)
 	}
@@ -206,6 +207,10 @@ func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate
 	switch {
 	case fate == basket.Unknown && result.Error != "":
 		return failure(ErrUnknown, ServerError("ERR "+result.Error))
+	case fate == basket.Unknown && d.client.closed():
+		return errAbandoned
+	case fate == basket.NotApplied && d.client.closed():
+		return errClosed
 	case fate == basket.Unknown && errors.Is(d.trouble, ErrUnknown), fate == basket.NotApplied && errors.Is(d.trouble, ErrNotApplied):
 		return d.trouble
 	case fate == basket.Unknown:

@@ -310,28 +310,18 @@ func (l *line) ended() {
 		l.caller.noteCost(cost)
 		l.caller.leave(&l.place, cost)
 	}
+	l.land()
 	switch err := l.call.Err; {
 	case err == nil:
-		l.land()
 		l.gotReplies(l.call.Replies)
 	case errors.Is(err, client.ErrNotApplied):
-		l.land()
 		l.notSent(err)
-	case errors.Is(err, client.ErrUnknown):
-		l.timedOut()
 	default:
-		// The Go client was closed, so it has not waited until the writes can no longer start.
-		time.AfterFunc(answerWithin, l.timedOut)
+		l.gotReplies(nil)
 	}
 }
 
 func (l *line) land() { l.caller.gateway.flights.land(l.slot, &l.flight) }
-
-// timedOut ends a run whose writes have applied or never will.
-func (l *line) timedOut() {
-	l.land()
-	l.gotReplies(nil)
-}
 
 // gotReplies answers the commands of a run that are over, and sends the rest again. Without replies, every fate is unknown.
 func (l *line) gotReplies(replies [][]byte) {

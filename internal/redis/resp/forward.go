@@ -139,10 +139,6 @@ func (f *Forwarded) recycle() {
 // smallReply is the room that any forwarded command has for its reply, besides its own cost.
 const smallReply = 4 << 10
 
-// forwardedLimits leave room within memberLimits for what a gateway puts before a command. A node
-// would close the connection that carried a larger one, and with it other callers' commands.
-var forwardedLimits = wire.Limits{Args: memberLimits.Args - 16, Bytes: memberLimits.Bytes - 1<<10}
-
 var (
 	errForwardSize = wire.Errorf(wire.Err, "the request is too large")
 	errNodesOnly   = wire.Errorf(wire.Err, "this is a gateway, which is for Redis clients: give the Go client the nodes' addresses")
@@ -315,7 +311,7 @@ func (g *forwarder) lineUp(f *Forwarded) (room bool) {
 	g.filling = nil
 	g.unsentCost += f.request.cost
 	room = g.conn.keepPlace(&f.request)
-	if f.Args > forwardedLimits.Args || len(f.Encoded) > forwardedLimits.Bytes {
+	if f.Args > wire.WrappedLimits.Args || len(f.Encoded) > wire.WrappedLimits.Bytes {
 		f.Fail(errForwardSize)
 	} else {
 		g.unsent = append(g.unsent, f)

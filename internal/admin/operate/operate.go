@@ -218,50 +218,30 @@ func (o Operator) empty(ctx context.Context, verb admin.Verb, nodes ...string) (
 			return err
 		}
 	}
-	for _, node := range nodes {
-		d := departure{verb: verb, name: node, seen: map[string]bool{}}
-		if plan, err = o.follow(ctx, plan, "peers moved off "+node, 0, d.remaining); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err = o.follow(ctx, plan, "peers moved off "+strings.Join(nodes, ", "), 0, departure{verb, nodes}.remaining)
+	return err
 }
 
-// departure follows a drain or a removal. The name may stand for several nodes meanwhile, because
-// a machine that is wiped comes back as a new node while its lost former self still has peers.
+// departure follows a drain or a removal, which has ended when one plan shows that for all of the names. A name may stand
+// for several nodes meanwhile, because a machine that is wiped comes back as a new node while its lost former self still has peers.
 type departure struct {
-	verb admin.Verb
-	name string
-	// seen has the ids of the nodes that have been seen departing.
-	seen map[string]bool
+	verb  admin.Verb
+	names []string
 }
 
-func (d departure) remaining(p *admin.Plan) (int, error) {
-	left := 0
-	var active *admin.Load
+func (d departure) remaining(p *admin.Plan) (left int, err error) {
 	for _, load := range p.Nodes {
-		if load.Name != d.name {
-			continue
-		}
-		if load.State == meta.Active.String() {
-			active = &load
-			continue
-		}
-		d.seen[load.ID] = true
-		if load.InRoot || d.verb == admin.Remove {
+		switch {
+		case !slices.Contains(d.names, load.Name):
+		case load.State == meta.Active.String():
+			return 0, fmt.Errorf("%s is active again, so keep its data directory: the %s has been called off, or a new node has joined under that name", load.Name, d.verb)
+		case load.InRoot || d.verb == admin.Remove:
 			left += max(load.Peers, 1)
-		} else {
+		default:
 			left += load.Peers
 		}
 	}
-	if active == nil {
-		return left, nil
-	}
-	// Once a removal is complete, a new machine may join under the name.
-	if d.verb == admin.Remove && left == 0 && !d.seen[active.ID] {
-		return 0, nil
-	}
-	return 0, fmt.Errorf("%s is active again: the %s has been called off", d.name, d.verb)
+	return left, nil
 }
 
 // Undrain lets a node be given peers again.

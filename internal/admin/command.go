@@ -116,7 +116,7 @@ type Command struct {
 	// Spared is, for AcceptLoss, the nodes whose copies are kept even if they are recorded as lost:
 	// all but those that the operator saw to be both lost and silent.
 	Spared quorum.List `json:"spared,omitzero"`
-	// DryRun works out the plan from the answering node's metadata, and changes nothing.
+	// DryRun works out the plan from all that the root has decided, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
 }
 
@@ -225,9 +225,9 @@ func (s *Server) Join(ctx context.Context, joiner meta.Node, ousts quorum.NodeID
 
 func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 	if c.DryRun {
-		state, confirmed := s.metadata()
-		if !confirmed {
-			return nil, errUnconfirmed
+		state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+		if err != nil {
+			return nil, err
 		}
 		summary, err := root.DryRun(state, c.forRoot(s.node.Load().UnixSecond))
 		return planOf(state, summary), asRefusal(err)

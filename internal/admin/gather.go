@@ -128,7 +128,7 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 		return nil, err
 	}
 	status := a.Status
-	status.AskInstead = a.betterInformed(s.cfg.Self.ID)
+	status.AskInstead = a.betterInformed()
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
 	}
@@ -202,6 +202,7 @@ func combine(earlier, later map[quorum.NodeID]*report) map[quorum.NodeID]*report
 	return later
 }
 
+// gather returns the reports of the nodes that answer. Metadata that is to be judged by them must be read afterwards.
 func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.NodeID]*report {
 	var (
 		mu      sync.Mutex
@@ -214,6 +215,7 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 			reports[n.ID] = r
 		}
 	})
+	s.awaitGossip(ctx, reports)
 	return reports
 }
 

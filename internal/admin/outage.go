@@ -111,25 +111,6 @@ func (a *assessment) stalledBy(e *meta.Ensemble, l leadBy) quorum.List {
 // cutOff reports whether a node is known to be running, although it has not answered.
 func (a *assessment) cutOff(id quorum.NodeID) bool { return a.reports[id] == nil && a.heard[id] }
 
-// findNeeded notes the silent nodes that cannot be declared lost without giving up data. For all
-// that this side can tell, they are serving beyond a cut, or hold the last copy of a write.
-func (a *assessment) findNeeded() {
-	for e := range a.state.Ensembles() {
-		silent := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] == nil && !a.lost[m] })
-		if len(silent) == 0 {
-			continue
-		}
-		holding := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] != nil && !a.unsettled[peer{e.ID, m}].Empty })
-		answering := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] != nil })
-		if majorityOfEach(e.View, answering) && e.View.Rule().Intact(setOf(e.View, answering), setOf(e.View, holding)) && !root.Salvaging(a.state, e) {
-			continue
-		}
-		for _, m := range silent {
-			a.needed[m] = true
-		}
-	}
-}
-
 // silentClocks returns the nodes that are not lost, and have not answered.
 func (a *assessment) silentClocks() (silent quorum.List) {
 	for _, n := range a.state.Nodes() {
@@ -199,7 +180,7 @@ func setOf(v quorum.View, nodes quorum.List) (set quorum.Set) {
 func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) *Outage {
 	waitingFor := names(a.state, nodes)
 	slices.Sort(waitingFor)
-	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return a.needed[m] })
+	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return !a.dispensable[m] })
 	why, remedy := explain(reason, waitingFor, needed)
 	if e := a.state.Ensemble(id); e != nil && (reason == Electing || reason == CutOff) {
 		isFull := func(m quorum.NodeID) bool { return a.reports[m] != nil && a.reports[m].Full }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -52,36 +51,22 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 	if req.Node != "" {
 		req.Nodes = append(req.Nodes, req.Node)
 	}
-	var owners []*meta.Node
-	for _, name := range req.Nodes {
-		// A name that is already lost or removed is as good as done.
-		if owner := Owner(state, name); owner != nil {
-			owners = append(owners, owner)
-		} else if !slices.ContainsFunc(state.Nodes(), func(n *meta.Node) bool { return n.Name == name }) {
-			return done, rpc.Refuse("%s: %v", name, root.ErrNoSuchNode)
+	// The named nodes get longer to answer than a gathering gives one that is recorded as down.
+	asked := slices.Clone(state.Nodes())
+	for i, record := range asked {
+		if slices.Contains(req.Nodes, record.Name) {
+			asked[i] = new(*record)
+			asked[i].Down = false
 		}
 	}
-	// These get longer to answer than a gathering gives a node that is recorded as down.
-	running := make([]*report, len(owners))
-	var asking sync.WaitGroup
-	for i, owner := range owners {
-		asking.Go(func() { running[i] = s.ask(ctx, owner, reportTimeout) })
+	owners, err := s.assess(s.gather(ctx, asked)).judgeLoss(req)
+	if err != nil {
+		return done, err
 	}
-	a := assess(state, s.gather(ctx, state.Nodes()))
-	asking.Wait()
-	var unsure []string
-	for i, owner := range owners {
-		switch {
-		case running[i] != nil || a.reports[owner.ID] != nil:
-			return done, refuseRunning(owner.Name)
-		case a.cutOff(owner.ID):
-			return done, errStillHeard(owner.Name)
-		case a.needed[owner.ID]:
-			unsure = append(unsure, owner.Name)
+	for _, owner := range owners {
+		if state.Node(owner.ID) == nil {
+			return done, fmt.Errorf("nothing has changed, because node %s has only just joined", owner.Name)
 		}
-	}
-	if len(unsure) > 0 && !req.Sure {
-		return done, errUnsure(unsure)
 	}
 	for _, owner := range owners {
 		if ctx.Err() != nil {
@@ -93,6 +78,39 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 		}
 	}
 	return done, nil
+}
+
+// judgeLoss returns the nodes that are to be marked, or why none may be.
+func (a *assessment) judgeLoss(req lostRequest) (owners []*meta.Node, err error) {
+	_, outdated := a.current()
+	if errors.Is(outdated, errBehind) {
+		// Even the names may have passed to other nodes. This is no refusal, so the client asks elsewhere.
+		return nil, fmt.Errorf("nothing has changed, because %w", outdated)
+	}
+	var unsure []string
+	for _, name := range req.Nodes {
+		switch owner := Owner(a.state, name); {
+		case !slices.ContainsFunc(a.state.Nodes(), func(n *meta.Node) bool { return n.Name == name }):
+			return nil, rpc.Refuse("%s: %v", name, root.ErrNoSuchNode)
+		case owner == nil:
+			// A name that is already lost or removed is as good as done, unless a new node may have it.
+			if outdated != nil {
+				unsure = append(unsure, name)
+			}
+		case a.reports[owner.ID] != nil:
+			return nil, refuseRunning(name)
+		case a.cutOff(owner.ID):
+			return nil, errStillHeard(name)
+		default:
+			if owners = append(owners, owner); !a.dispensable[owner.ID] {
+				unsure = append(unsure, name)
+			}
+		}
+	}
+	if len(unsure) > 0 && !req.Sure {
+		return nil, errUnsure(unsure)
+	}
+	return owners, nil
 }
 
 // Spared returns the nodes whose data is not to be given up: those that are not lost, or are running.

@@ -20,25 +20,35 @@ type Returned struct {
 	Remedy string `json:"remedy"`
 }
 
-// findReturned returns nil if no lost node is running.
-func (a *assessment) findReturned() *Returned {
-	var returned []*meta.Node
+// findReturned returns the lost nodes that are running, ordered by name.
+func (a *assessment) findReturned() (returned []*meta.Node) {
 	for _, n := range a.state.Nodes() {
 		if a.hasReturned(n) {
 			returned = append(returned, n)
 		}
 	}
+	slices.SortFunc(returned, func(m, n *meta.Node) int { return strings.Compare(m.Name, n.Name) })
+	return returned
+}
+
+// nextToEmpty names the first of them that can be spared, if any can.
+func (c current) nextToEmpty(returned []*meta.Node) string {
+	for _, n := range returned {
+		if c.canSpare(n.ID, returned) {
+			return n.Name
+		}
+	}
+	return ""
+}
+
+// describeReturned returns nil if no lost node is running.
+func describeReturned(returned []*meta.Node, next string) *Returned {
 	if len(returned) == 0 {
 		return nil
 	}
-	slices.SortFunc(returned, func(m, n *meta.Node) int { return strings.Compare(m.Name, n.Name) })
 	var all []string
-	var next string
 	for _, n := range returned {
 		all = append(all, n.Name)
-		if next == "" && a.canSpare(n.ID, returned) {
-			next = n.Name
-		}
 	}
 	return explainReturned(all, next)
 }
@@ -49,25 +59,25 @@ func (a *assessment) hasReturned(n *meta.Node) bool {
 
 // canSpare reports whether every ensemble of a node is at rest, and has all its writes on a
 // majority of other peers.
-func (a *assessment) canSpare(id quorum.NodeID, returned []*meta.Node) bool {
+func (c current) canSpare(id quorum.NodeID, returned []*meta.Node) bool {
 	// The empty directory may have joined under the same name. It will never answer again, so
 	// there is no point in waiting for it.
 	displaced := func(member quorum.NodeID) bool {
-		sameName := func(n *meta.Node) bool { return n.Name == name(a.state, member) }
-		return a.reports[member] == nil && slices.ContainsFunc(returned, sameName)
+		sameName := func(n *meta.Node) bool { return n.Name == name(c.state, member) }
+		return c.reports[member] == nil && slices.ContainsFunc(returned, sameName)
 	}
-	for e := range a.state.Ensembles() {
+	for e := range c.state.Ensembles() {
 		if !e.View.Has(id) {
 			continue
 		}
-		l, serving := a.leads[e.ID]
+		l, serving := c.leads[e.ID]
 		atRest := serving && l.View == e.View.Version && !e.View.Changing() && len(e.Target) == 0
 		if !atRest {
 			return false
 		}
 		var caughtUp quorum.List
 		for _, member := range e.View.Old.Without(id) {
-			if a.caughtUp(e.ID, l, member) {
+			if c.caughtUp(e.ID, l, member) {
 				caughtUp = append(caughtUp, member)
 			} else if !displaced(member) {
 				return false

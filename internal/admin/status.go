@@ -29,7 +29,9 @@ type Status struct {
 	// the counts of peers and moves, and the nodes that an outage waits for may be out of date.
 	Confirmed bool          `json:"confirmed"`
 	Revision  meta.Revision `json:"revision,omitzero"`
-	// AskInstead is set if the answering node's disk has stalled, so that it takes in no metadata, and another node has newer.
+	// Outdated says why the answering node's metadata may be old, if so. Such a status gives no leave to stop, empty or give up a node.
+	Outdated string `json:"outdated,omitzero"`
+	// AskInstead is set if another node has newer metadata.
 	AskInstead address.Address `json:"ask_instead,omitzero"`
 	Peers      int             `json:"peers"`
 	Lease      string          `json:"lease"`
@@ -45,7 +47,7 @@ type Status struct {
 	// besides, that every peer is caught up, no node is stuck or slow, no view is pending, and no list is short or lopsided.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
-	// Survives is left out if no ensemble has a leader, or the views are not shown.
+	// Survives is left out if no ensemble has a leader, or the views are not shown or may be old.
 	Survives *Survival `json:"survives,omitempty"`
 	// RootLeader is empty while no node has the root's lease.
 	RootLeader  string        `json:"root_leader"`
@@ -129,14 +131,14 @@ type assessment struct {
 	state   *meta.State
 	reports map[quorum.NodeID]*report
 
-	nodes     map[quorum.NodeID]*NodeStatus
-	lost      map[quorum.NodeID]bool
-	aside     map[quorum.NodeID]bool // by a neighbour's word
-	heard     map[quorum.NodeID]bool // likewise, or by the operator's
-	needed    map[quorum.NodeID]bool // see findNeeded
-	leads     map[quorum.EnsembleID]leadBy
-	unsettled map[peer]unsettled
-	outages   map[string]*Outage
+	nodes       map[quorum.NodeID]*NodeStatus
+	lost        map[quorum.NodeID]bool
+	aside       map[quorum.NodeID]bool // by a neighbour's word
+	heard       map[quorum.NodeID]bool // likewise, or by the operator's
+	dispensable map[quorum.NodeID]bool // see findDispensable
+	leads       map[quorum.EnsembleID]leadBy
+	unsettled   map[peer]unsettled
+	outages     map[string]*Outage
 	// timeless is the ensembles that serve everything but dates, since their leaders do not know the time.
 	timeless []quorum.EnsembleID
 }
@@ -161,7 +163,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 		},
 		state: state, reports: reports,
 		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
-		heard: map[quorum.NodeID]bool{}, needed: map[quorum.NodeID]bool{},
+		heard: map[quorum.NodeID]bool{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
 	}
 	for _, r := range reports {
@@ -170,7 +172,10 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	for _, n := range state.Nodes() {
 		a.addNode(n)
 	}
-	a.findNeeded()
+	now, outdated := a.current()
+	if outdated == nil {
+		a.dispensable = now.findDispensable()
+	}
 	a.Upgrade = upgradeOf(state, a.nodes)
 	if c.ResumeTurningOff {
 		a.ResumeAfter = TurningOff
@@ -187,9 +192,15 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	for _, o := range a.Unavailable {
 		a.addTimes(o)
 	}
-	a.Returned = a.findReturned()
+	returned, next := a.findReturned(), ""
+	if outdated == nil {
+		a.Survives, next = now.survival(), now.nextToEmpty(returned)
+	} else {
+		a.Outdated = outdated.Error()
+	}
+	a.Returned = describeReturned(returned, next)
 	a.Available = len(a.Unavailable) == 0
-	a.Healthy = a.Healthy && a.Available && !a.Survives.Lopsided && a.Survives.Short == 0
+	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short == 0
 	// Shorter names first, so that n2 comes before n10.
 	slices.SortFunc(a.Nodes, func(m, n *NodeStatus) int {
 		return cmp.Or(len(m.Name)-len(n.Name), strings.Compare(m.Name, n.Name))
@@ -199,14 +210,11 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	return a
 }
 
-// betterInformed returns the sound node with the newest metadata, if self has stalled and is behind that.
-func (a *assessment) betterInformed(self quorum.NodeID) (at address.Address) {
-	if own := a.reports[self]; own == nil || !own.DiskStalled {
-		return at
-	}
+// betterInformed returns the node with the newest metadata and a working disk, if the answering node is behind that.
+func (a *assessment) betterInformed() (at address.Address) {
 	newest := a.state.Revision
 	for _, n := range a.state.Nodes() {
-		if r := a.reports[n.ID]; r != nil && r.Confirmed && !r.DiskStalled && r.Revision > newest {
+		if r := a.reports[n.ID]; r != nil && !r.DiskStalled && r.Revision > newest {
 			at, newest = address.Of(n), r.Revision
 		}
 	}
@@ -358,9 +366,6 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 			a.timeless = append(a.timeless, id)
 		}
 	}
-	if detail.Leader != "" {
-		a.addSurvival(e, l)
-	}
 	a.Details = append(a.Details, detail)
 	if e.View.Changing() || len(e.Target) > 0 || l.View != e.View.Version || len(detail.Behind) > 0 {
 		a.Healthy = false
@@ -369,17 +374,6 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 		a.RootLeader = detail.Leader
 	} else {
 		a.count(e, detail, l.node)
-	}
-}
-
-func (a *assessment) addSurvival(e *meta.Ensemble, l leadBy) {
-	if a.Survives == nil {
-		a.Survives = newSurvival(a.state)
-		a.Survives.addClocks(a.state.Nodes(), a.lost, a.silentClocks())
-	}
-	a.Survives.add(a.state, e.View, only(e.View.Members(), func(m quorum.NodeID) bool { return !a.lost[m] && a.caughtUp(e.ID, l, m) }))
-	if e.ID != quorum.Root && isShort(a.state, e.View) {
-		a.Survives.Short++
 	}
 }
 

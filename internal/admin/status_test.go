@@ -364,16 +364,3 @@ func TestALeaseIsNotServiceWhileStalledDisksLeaveNoMajority(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAStalledNodeThatIsBehindSendsTheOperatorOn(t *testing.T) {
-	for _, c := range []struct{ stalled, behind bool }{{true, true}, {true, false}, {false, true}} {
-		state, reports := stage(func(s scene) { s.reports[5].DiskStalled = c.stalled })
-		state.Node(2).ClientAddr = "n2:7379"
-		if c.behind {
-			reports[2].Revision = state.Revision + 1
-		}
-		if at := assess(state, reports).betterInformed(5); (at.Host == "n2") != (c.stalled && c.behind) {
-			t.Errorf("%+v: the operator is sent to %v", c, at)
-		}
-	}
-}

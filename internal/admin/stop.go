@@ -48,41 +48,49 @@ func (a *assessment) judgeStop(req StopRequest) (StopVerdict, error) {
 	if !a.Confirmed {
 		return StopVerdict{Objections: []string{"the root has not confirmed the metadata of the node that answered"}}, nil
 	}
-	stopping, err := req.resolve(a.state)
+	c, err := a.current()
+	if err != nil {
+		return StopVerdict{Objections: []string{err.Error()}}, nil
+	}
+	return c.weighStop(req)
+}
+
+func (c current) weighStop(req StopRequest) (StopVerdict, error) {
+	stopping, err := req.resolve(c.state)
 	if err != nil {
 		return StopVerdict{}, err
 	}
-	verdict := StopVerdict{Nodes: slices.Sorted(slices.Values(names(a.state, stopping)))}
+	verdict := StopVerdict{Nodes: slices.Sorted(slices.Values(names(c.state, stopping)))}
 	object := func(format string, args ...any) {
 		verdict.Objections = append(verdict.Objections, fmt.Sprintf(format, args...))
 	}
-	if !a.Available {
+	if !c.Available {
 		object("not every ensemble is serving in full even now")
 		return verdict, nil
 	}
 	broken, unsure, unsound := 0, 0, map[string]bool{}
-	for e := range a.state.Ensembles() {
-		l := a.leads[e.ID]
+	for e := range c.state.Ensembles() {
+		l := c.leads[e.ID]
 		if !slices.ContainsFunc(slices.Concat(e.View.Members(), e.Target), stopping.Has) {
 			continue
 		}
-		sound := only(e.View.Members(), func(m quorum.NodeID) bool { return a.working(m) && a.caughtUp(e.ID, l, m) })
+		sound := only(e.View.Members(), func(m quorum.NodeID) bool { return c.working(m) && c.caughtUp(e.ID, l, m) })
 		// A list that is being filled will have caught up by the time that it counts.
 		outvoted := func(next quorum.List) bool {
-			return len(next) > 0 && 2*len(only(next.Without(stopping...), a.working)) <= len(next)
+			return len(next) > 0 && 2*len(only(next.Without(stopping...), c.working)) <= len(next)
 		}
 		switch {
 		case !majorityOfEach(e.View, sound.Without(stopping...)):
 			broken++
 			for _, m := range e.View.Members().Without(sound...).Without(stopping...) {
-				unsound[name(a.state, m)] = true
+				unsound[name(c.state, m)] = true
 			}
 		case l.View != e.View.Version || outvoted(e.View.New) || outvoted(e.Target):
 			unsure++
 		}
 	}
 	if broken > 0 {
-		object("%d of %d ensembles, counting the root, would have no majority", broken, a.Ensembles.Total+1)
+		object("%d of %d ensembles, counting the root, would have no majority", broken, c.Ensembles.Total+1)
 	}
 	if len(unsound) > 0 {
 		object("they cannot count on %s, which are down, stopping, set aside, full or not caught up", strings.Join(slices.Sorted(maps.Keys(unsound)), ", "))
@@ -90,8 +98,8 @@ func (a *assessment) judgeStop(req StopRequest) (StopVerdict, error) {
 	if unsure > 0 {
 		object("%d ensembles are changing their members, and may come to have no majority", unsure)
 	}
-	clocks := only(stopping, func(id quorum.NodeID) bool { return a.reports[id] != nil && !a.lost[id] })
-	if len(clocks) > a.Survives.ClockNodes {
+	clocks := only(stopping, func(id quorum.NodeID) bool { return c.reports[id] != nil && !c.lost[id] })
+	if len(clocks) > c.Survives.ClockNodes {
 		object("fewer than half of the nodes would be left to tell the time of day, so dates would be refused")
 	}
 	return verdict, nil

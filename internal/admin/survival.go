@@ -38,6 +38,25 @@ type VitalZone struct {
 	Ensembles int    `json:"ensembles"`
 }
 
+// survival returns nil if no ensemble has a leader.
+func (c current) survival() (s *Survival) {
+	for _, detail := range c.Details {
+		if detail.Leader == "" {
+			continue
+		}
+		if s == nil {
+			s = newSurvival(c.state)
+			s.addClocks(c.state.Nodes(), c.lost, c.silentClocks())
+		}
+		e := c.state.Ensemble(detail.ID)
+		s.add(c.state, e.View, only(e.View.Members(), func(m quorum.NodeID) bool { return !c.lost[m] && c.caughtUp(e.ID, c.leads[e.ID], m) }))
+		if e.ID != quorum.Root && isShort(c.state, e.View) {
+			s.Short++
+		}
+	}
+	return s
+}
+
 func newSurvival(state *meta.State) *Survival {
 	zones := map[string]bool{}
 	for _, n := range state.Nodes() {

@@ -187,9 +187,8 @@ func (s *server) oust(ctx context.Context, m *member, newcomer *meta.Node) (quor
 		if g, err := s.hello(ctx, was, hello{}); err == nil && g.Node.ID == old.ID {
 			return 0, rpc.Refuse("the name %s belongs to a live node at %s: choose another --name, or stop that node first", old.Name, was)
 		}
-		// A node without peers has nothing to lose. It is nobody's neighbour, so it is never recorded as down.
-		if !old.Down && m.Confirmed() && admin.HoldsPeers(m.Meta(), old.ID) {
-			return 0, fmt.Errorf("the name %s belongs to a node at %s, which the cluster does not yet count as down", old.Name, was)
+		if err := s.admin.MayOust(ctx, old.ID); err != nil {
+			return 0, fmt.Errorf("the name %s belongs to a node at %s, which cannot be replaced yet: %w", old.Name, was, err)
 		}
 	}
 	s.Log.Warn("a node is back with an empty disk, so its old identity is lost", "name", old.Name, "old", old.ID, "new", newcomer.ID)

@@ -93,3 +93,18 @@ func TestADeadNodeThatHoldsNothingIsReplacedAtAnotherAddress(t *testing.T) {
 		t.Errorf("n3 is now %+v", n)
 	}
 }
+
+// The root cannot record the dead node as down, since it is waiting for that very node.
+func TestADeadNodeIsReplacedElsewhereWhileTheRootWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{})
+	sellSeats(t, c.Addrs()...)
+	// Without a runtime directory, a restart looks like a reboot.
+	restarted := c.Nodes()[2:4]
+	devcluster.Kill(c.Nodes()[2:]...)
+	must(t, devcluster.StartAll(devtest.Context(t), restarted...))
+	elsewhere := spareAddrs(t)[0]
+	background(t, serveArgs("n4", newData(t), elsewhere, "--join", c.Node("n0").Addr)...)
+	waitForNodes(t, 5, elsewhere)
+	wantSeatsSold(t, elsewhere)
+}

@@ -65,6 +65,8 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (status *adm
 			status = nil
 		case options.orClosed && openable(status) && !status.Confirmed:
 			err = errors.New("the root has not confirmed the metadata of the node that answers")
+		case status.Outdated != "" && (options.orClosed && openable(status) || options.Healthy && status.Available):
+			err = errors.New(status.Outdated)
 		case options.orClosed && openable(status):
 		case lacksOnlyTime(status):
 			err = errors.New("every ensemble is serving, but some refuse dates, since the time of day is unknown")
@@ -126,6 +128,9 @@ func (o Operator) printSummary(s *admin.Status) {
 		o.say("  root       led by %s", cmp.Or(s.RootLeader, "nobody"))
 		o.say("  views      not shown: the node that answered has restarted, and the root has not confirmed that its")
 		o.say("             disk is current. Its idea of which nodes hold which peers may be out of date.")
+	}
+	if s.Outdated != "" {
+		o.say("  metadata   %s", s.Outdated)
 	}
 	if s.Upgrade.Unfinished() {
 		o.say("  upgrade    unfinished; see tutti upgrade status")

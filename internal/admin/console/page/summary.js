@@ -40,13 +40,14 @@ function alerts(o) {
   const down = o.nodes.filter(n => !n.up && n.state !== 'lost').map(n => n.name);
   // In an outage, even of the root alone, this node may be the one that is cut off. The outage says what is safe.
   if (down.length && !all.length) {
-    const steps = o.unavailable.length || o.nodes.some(n => n.cut_off) ? ['If this lasts, check the network.'] : [
+    const steps = o.unavailable.length || o.outdated || o.nodes.some(n => n.cut_off) ? ['If this lasts, check the network.'] : [
       'Wait a moment: a node that was paused, or is restarting, comes back by itself.',
       'Look at its process, its machine and the network, and resume or start it.',
       `Only if the machine is off, and gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`];
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'Clients are served, since the other peers carry on.'),
       h('ol', steps.map(step => h('li', advice(step))))));
   }
+  if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   const warned = new Map();
   for (const n of o.nodes) for (const warning of n.warnings ?? []) warned.set(warning, [...warned.get(warning) ?? [], n.name]);

@@ -2,6 +2,7 @@ package direct
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 )
 
@@ -12,25 +13,26 @@ const mostRecords = 256
 type impatient interface{ setImpatient(bool) }
 
 // ReadRest follows a Read of c, on the same goroutine. Under TLS that gives only one record, which may be one of many
-// small requests. ReadRest adds the others that have arrived, without waiting. An error shows again in the next Read.
-func ReadRest(c net.Conn, b []byte) (n int) {
+// small requests. ReadRest adds the others that have arrived, without waiting. It also reports whether the other end
+// has closed behind them, which TLS can do without closing the socket. An error shows again in the next Read.
+func ReadRest(c net.Conn, b []byte) (n int, closed bool) {
 	secure, ok := c.(*tls.Conn)
 	if !ok {
-		return 0
+		return 0, false
 	}
 	socket := impatientBeneath(secure)
 	if socket == nil {
-		return 0
+		return 0, false
 	}
 	socket.setImpatient(true)
 	defer socket.setImpatient(false)
 	for records := 0; records < mostRecords && n < len(b); records++ {
 		read, err := secure.Read(b[n:])
 		if n += read; err != nil {
-			break
+			return n, err == io.EOF
 		}
 	}
-	return n
+	return n, false
 }
 
 func impatientBeneath(c net.Conn) impatient {

@@ -42,7 +42,7 @@ func TestReadRestTakesTheWholeRecordsThatHaveArrived(t *testing.T) {
 	b := make([]byte, 3*records)
 	read, _ := to.Read(b)
 	for _, want := range []int{2 * mostRecords, 2 * 8, 0} {
-		n := ReadRest(to, b[read:])
+		n, _ := ReadRest(to, b[read:])
 		if read += n; n != want {
 			t.Fatalf("read %d bytes, and not %d", n, want)
 		}

@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -78,8 +80,13 @@ func (in *inbox) read() *wire.Error {
 	n, err := c.socket.Read(in.input[len(in.input):cap(in.input)])
 	c.budget.member.Start()
 	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
+	closed := err == io.EOF
 	if err == nil {
-		n += direct.ReadRest(c.socket, in.input[len(in.input)+n:cap(in.input)])
+		n, closed = in.readRest(n)
+	}
+	if closed {
+		// TLS can say so without closing the socket, and together with the last requests. Those must not start.
+		c.sender.Leave()
 	}
 	if n > 0 && c.ending() {
 		// This input arrived between the flag and the deadline, which is too late to be run.
@@ -97,7 +104,6 @@ func (in *inbox) read() *wire.Error {
 		return errTalkative
 	case err == nil || n > 0:
 	case !errors.Is(err, os.ErrDeadlineExceeded):
-		// TLS can say that it has finished without closing the socket.
 		c.sender.Leave()
 		c.quitting = true
 	case c.ending():
@@ -108,6 +114,23 @@ func (in *inbox) read() *wire.Error {
 		return in.review()
 	}
 	return nil
+}
+
+// readRest adds what TLS has left unread to the n bytes that follow the input, and reports whether the client has closed
+// behind that. Only reading up to such a close shows it, so the buffer grows now, and not after its requests have run.
+func (in *inbox) readRest(n int) (_ int, closed bool) {
+	c, before := in.conn, len(in.input)
+	_, secured := c.socket.(*tls.Conn)
+	for grows := secured; grows; {
+		var more int
+		more, closed = direct.ReadRest(c.socket, in.input[before+n:cap(in.input)])
+		n += more
+		in.input = in.input[:before+n]
+		size := cap(in.input)
+		grows = !closed && len(in.input) == size && size < busyInput && c.role != auth.None && in.resize(2*size)
+		in.input = in.input[:before]
+	}
+	return n, closed
 }
 
 // refuseUnread answers the unfinished request in the input, and has the rest of it thrown away as it comes.

@@ -1,7 +1,9 @@
 package tcp
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"net"
 	"os"
 	"runtime"
@@ -42,29 +44,35 @@ func otherEndOf(c *net.TCPConn) *socketID {
 	if here == nil || there == nil || !there.IP.IsLoopback() && !there.IP.Equal(here.IP) {
 		return nil
 	}
+	return idOf(there, here)
+}
+
+// idOf names a socket by its own address and its peer's.
+func idOf(own, peer *net.TCPAddr) *socketID {
 	id := &socketID{family: unix.AF_INET6, cookie: [2]uint32{^uint32(0), ^uint32(0)}}
-	source, destination := there.AddrPort().Addr().Unmap(), here.AddrPort().Addr().Unmap()
+	source, destination := own.AddrPort().Addr().Unmap(), peer.AddrPort().Addr().Unmap()
 	if source.Is4() {
 		id.family = unix.AF_INET
 	}
 	copy(id.source[:], source.AsSlice())
 	copy(id.destination[:], destination.AsSlice())
-	binary.BigEndian.PutUint16(id.sourcePort[:], uint16(there.Port))
-	binary.BigEndian.PutUint16(id.destinationPort[:], uint16(here.Port))
+	binary.BigEndian.PutUint16(id.sourcePort[:], uint16(own.Port))
+	binary.BigEndian.PutUint16(id.destinationPort[:], uint16(peer.Port))
 	return id
 }
 
-// localSockets asks the kernel about the sockets of other programs, as ss(8) does. That takes no privilege.
-type localSockets struct {
+// LocalSockets asks the kernel about the sockets of other programs, as ss(8) does. That takes no privilege.
+type LocalSockets struct {
 	// err is why it cannot be asked.
 	err error
 	mu  sync.Mutex
 	fd  int
 }
 
-func openLocalSockets() *localSockets {
+// OpenLocalSockets returns one that may be Blind.
+func OpenLocalSockets() *LocalSockets {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
-	s := &localSockets{fd: fd, err: os.NewSyscallError("opening a netlink socket", err)}
+	s := &LocalSockets{fd: fd, err: os.NewSyscallError("opening a netlink socket", err)}
 	if err == nil {
 		runtime.AddCleanup(s, func(fd int) { unix.Close(fd) }, fd)
 	}
@@ -72,20 +80,38 @@ func openLocalSockets() *localSockets {
 }
 
 // look reports whether a socket's owner has closed it, and whether it holds data that has not arrived. Neither is so if it is not found.
-func (s *localSockets) look(id *socketID) (closed, unsent bool) {
-	const size = unsafe.Sizeof(diagRequest{})
-	request := diagRequest{family: id.family, protocol: unix.IPPROTO_TCP, states: ^uint32(0), socketID: *id}
-	request.NlMsghdr = unix.NlMsghdr{Len: uint32(size), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
-	var reply diagReply
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, err := unix.Write(s.fd, (*[size]byte)(unsafe.Pointer(&request))[:]); err != nil {
-		return false, false
-	}
-	// The kernel has answered within the write. In place of a connection that is gone, it may describe a listener.
-	_, err := unix.Read(s.fd, (*[unsafe.Sizeof(reply)]byte)(unsafe.Pointer(&reply))[:])
-	if err != nil || reply.Type != unix.SOCK_DIAG_BY_FAMILY || reply.state == unix.BPF_TCP_LISTEN {
+func (s *LocalSockets) look(id *socketID) (closed, unsent bool) {
+	// In place of a connection that is gone, the kernel may describe a listener.
+	reply, found := s.describe(id)
+	if !found || reply.state == unix.BPF_TCP_LISTEN {
 		return false, false
 	}
 	return reply.state != unix.BPF_TCP_ESTABLISHED, reply.unsent > 0
+}
+
+// Blind returns why hang-ups that are stuck cannot be seen at a listener of this process, or nil. A kernel may give
+// the socket for the questions and yet answer none, so this asks it about that listener.
+func (s *LocalSockets) Blind(listener net.Addr) error {
+	own, isTCP := listener.(*net.TCPAddr)
+	if !isTCP {
+		return nil
+	}
+	if _, found := s.describe(idOf(own, &net.TCPAddr{IP: own.IP})); !found {
+		return cmp.Or(s.err, errors.New("the kernel does not describe TCP sockets; it may lack tcp_diag"))
+	}
+	return nil
+}
+
+func (s *LocalSockets) describe(id *socketID) (reply diagReply, found bool) {
+	const size = unsafe.Sizeof(diagRequest{})
+	request := diagRequest{family: id.family, protocol: unix.IPPROTO_TCP, states: ^uint32(0), socketID: *id}
+	request.NlMsghdr = unix.NlMsghdr{Len: uint32(size), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, err := unix.Write(s.fd, (*[size]byte)(unsafe.Pointer(&request))[:]); err != nil {
+		return reply, false
+	}
+	// The kernel has answered within the write.
+	_, err := unix.Read(s.fd, (*[unsafe.Sizeof(reply)]byte)(unsafe.Pointer(&reply))[:])
+	return reply, err == nil && reply.Type == unix.SOCK_DIAG_BY_FAMILY
 }

@@ -302,15 +302,6 @@ func NeedAbsence(clauses []Clause) bool {
 	return true
 }
 
-// Uses yields each key of the request, and whether it needs that to itself.
-func (r *Request) Uses(yield func(key []byte, writes bool) bool) {
-	more := r.Keep == 0 || yield(r.Key, true)
-	for i := 0; more && i < len(r.Clauses); i++ {
-		c := &r.Clauses[i]
-		more = yield(c.Key, c.Verb.Writes()) && (c.Verb != Take || yield(c.Pool, false))
-	}
-}
-
 // Spans reports whether the request needs a Coordinator.
 func (r *Request) Spans() bool {
 	home := slot.Of(r.Key)

@@ -28,9 +28,10 @@ type bundle struct {
 // bundled is one read of a bundle.
 type bundled struct {
 	read *resp.Pipelined
-	// claim points at own in the bundle's first read of the slot. It is under the caller's lock until the call is done.
-	claim *claim
-	own   claim
+	// first is the bundle's first read of the slot. Only that has a turn, and a line if any of them has met trouble.
+	first *bundled
+	turn  turn
+	line  *line
 }
 
 const maxBundle = 32
@@ -58,36 +59,34 @@ func (b *bundle) free() {
 // bundler sorts the reads that will start together into bundles. It belongs to the caller's goroutine.
 type bundler struct {
 	reads int
-	// cluster and resp3, which is the protocol of them all, are set with the first read.
+	// cluster, began and resp3, which is the protocol of them all, are set with the first read.
 	cluster *client.Client
+	began   time.Time
 	resp3   bool
-	// noOrphans is set once all callers have been seen to be there, after the reads had arrived.
-	noOrphans bool
-	bundles   []*bundle
-	calls     []*client.Call
+	bundles []*bundle
+	calls   []*client.Call
 }
 
 // Bundle implements resp.Upstream.
 func (c *caller) Bundle(read *resp.Pipelined) bool {
-	s, flights := &c.bundler, &c.gateway.flights
+	s := &c.bundler
 	if s.reads == 0 {
-		s.cluster, s.resp3, s.noOrphans = c.account.client.Load(), read.RESP3, false
+		s.cluster, s.began, s.resp3 = c.account.client.Load(), time.Now(), read.RESP3
 	}
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false
 	}
-	if !s.noOrphans && flights.anyIn(read.Slot) {
-		if s.noOrphans = flights.crowd.AllThere(); !s.noOrphans {
-			return false
-		}
+	if waits := c.enter(read.Uses, s.began, s.began); waits != nil {
+		wakeAll(c.gateway.fence.Leave(waits))
+		return false
 	}
 	leader := s.cluster.LeaderNumber(read.Slot)
 	b := s.withRoomFor(leader)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ahead := *c.claims.find(read.Slot)
-	if ahead != nil && (b == nil || ahead.bundle != b) {
+	ahead := c.order.Last(read.Slot)
+	if ahead != nil && ahead.Holder != b {
 		return false
 	}
 	if b == nil {
@@ -96,9 +95,11 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	}
 	b.reads = b.reads[:len(b.reads)+1]
 	last := &b.reads[len(b.reads)-1]
-	if last.read, last.claim = read, ahead; ahead == nil {
-		last.own.slot, last.own.bundle, last.claim = read.Slot, b, &last.own
-		c.claims.add(last.claim)
+	if last.read, last.first = read, last; ahead == nil {
+		last.turn = turn{Slot: read.Slot, Holder: b}
+		c.order.Join(&last.turn)
+	} else {
+		last.first = &b.reads[slices.IndexFunc(b.reads, func(r bundled) bool { return r.read.Slot == read.Slot })]
 	}
 	s.reads++
 	return true
@@ -128,14 +129,8 @@ func (s *bundler) start(now time.Time) {
 	*s = bundler{bundles: s.bundles[:0], calls: s.calls[:0]}
 }
 
-// lineBehind returns the line of a claim. That of a bundled read passes to a new one. It is called with the caller's lock held.
-func (c *caller) lineBehind(bundled *claim) *line {
-	if bundled.line == nil {
-		c.claims.remove(bundled)
-		bundled.line = newLine(c, bundled.slot)
-	}
-	return bundled.line
-}
+// takeTurn implements holder. A bundle takes only turns that come at once.
+func (*bundle) takeTurn(time.Time) {}
 
 // prepare makes the bundle's call.
 func (b *bundle) prepare(now time.Time) {
@@ -164,29 +159,38 @@ func (b *bundle) ended() {
 	if b.call.Err == nil {
 		copy(answers[:], b.call.Replies)
 	}
+	var next [maxBundle]*turn
 	c.mu.Lock()
 	for i := range b.reads {
-		read, claim := b.reads[i].read, b.reads[i].claim
-		followsTrouble := claim.line != nil && len(claim.line.waiting) > 0
-		if answers[i] == nil || !fates[wire.Judge(answers[i])].Ends() || followsTrouble {
-			l := c.lineBehind(claim)
-			l.waiting, l.obstacle, answers[i] = append(l.waiting, read.Separate()), b.call.Err, nil
-		} else if prefetch.Value(read); claim.line != nil {
-			claim.line.justAnswered = true
+		read, first := b.reads[i].read, b.reads[i].first
+		if answers[i] != nil && fates[wire.Judge(answers[i])].Ends() && first.line == nil {
+			prefetch.Value(read)
+			continue
 		}
+		if first.line == nil {
+			first.line = newLine(c, first.turn.Slot)
+			c.order.Pass(&first.turn, &first.line.turn)
+		}
+		l := first.line
+		l.waiting, l.obstacle, answers[i] = append(l.waiting, read.Separate()), b.call.Err, nil
 	}
 	for i := range b.reads {
-		if own := &b.reads[i].own; own.bundle != nil && own.line == nil {
-			c.claims.remove(own)
+		if r := &b.reads[i]; r.line != nil {
+			next[i] = &r.line.turn
+		} else if r.first == r {
+			next[i] = c.order.Leave(&r.turn)
 		}
 	}
 	c.mu.Unlock()
 	for i := range b.reads {
+		var answered time.Time
 		if answers[i] != nil {
-			b.reads[i].read.Reply(answers[i])
+			if b.reads[i].read.Reply(answers[i]); next[i] != nil {
+				answered = time.Now()
+			}
 		}
-		if l := b.reads[i].own.line; l != nil {
-			l.advance()
+		if next[i] != nil {
+			next[i].Holder.takeTurn(answered)
 		}
 	}
 	b.free()

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -20,7 +19,7 @@ import (
 type caller struct {
 	gateway *Gateway
 	sender  *kv.Sender
-	socket  *tcp.Member
+	number  uint32
 	source  *source
 	// account is nil until the caller has logged in. It changes only while no command is under way.
 	account *account
@@ -34,26 +33,23 @@ type caller struct {
 	// lately is the time.Duration that its runs have lately cost, or zero before the first.
 	lately atomic.Int64
 
-	mu     sync.Mutex
-	claims claims
+	mu    sync.Mutex
+	order admission.Order[holder]
 }
 
 // Forward implements resp.Upstream.
 func (c *caller) Forward(commands []*resp.Forwarded) {
+	// Once the commands have started, the caller may be answered, but this goroutine is the only one that could change the account.
+	cluster, now := c.account.client.Load(), time.Now()
 	g, writes := c.gateway, 0
 	for _, f := range commands {
-		if g.flights.prefetch(f.Slot, f.Writes); f.Writes {
+		if c.admit(f, now); f.Writes {
 			writes++
 		}
 	}
-	// Once the commands have started, the caller may be answered, but this goroutine is the only one that could change the account.
-	cluster, now := c.account.client.Load(), time.Now()
 	if g.sources.several.Load() {
 		g.sources.count(c.source, c.bundler.reads+len(commands)-writes, writes, g.pauses.instant(now))
 	}
-	// All these commands have arrived by now, so one look for hang-ups serves them all.
-	meetsAWrite := func(f *resp.Forwarded) bool { return g.flights.anyIn(f.Slot) }
-	noOrphans := !slices.ContainsFunc(commands, meetsAWrite) || g.flights.crowd.AllThere()
 
 	c.mu.Lock()
 	for _, f := range commands {
@@ -67,8 +63,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// All start together, so that they share packets.
 	c.bundler.start(now)
 	for _, l := range c.opened {
-		l.cleared = noOrphans
-		if cluster != nil && l.clear() == nil && l.findPlace(cluster) && l.prepare(now) {
+		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.findPlace(cluster) && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()
@@ -84,24 +79,29 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 // lineUp puts a command behind the others of its slot. It is called with mu held.
 func (c *caller) lineUp(f *resp.Forwarded) {
-	if ahead := *c.claims.find(f.Slot); ahead != nil {
-		l := c.lineBehind(ahead)
-		l.arrivals = append(l.arrivals, f)
-		return
+	if last := c.order.Last(f.Slot); last != nil {
+		if l, isLine := last.Holder.(*line); isLine {
+			l.arrivals = append(l.arrivals, f)
+			return
+		}
 	}
 	l := newLine(c, f.Slot)
-	l.waiting = append(l.waiting, f)
-	c.opened = append(c.opened, l)
+	if l.waiting = append(l.waiting, f); c.order.Join(&l.turn) {
+		c.opened = append(c.opened, l)
+	}
 }
 
-// refill gives a line the commands that have joined it, and reports whether it has any. If not, the
-// line is no longer the caller's.
+// refill gives a line the commands that have joined it, and reports whether it has any. If not, its turn is over.
 func (c *caller) refill(l *line) bool {
+	var next *turn
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	l.takeArrivals()
-	if len(l.waiting) == 0 {
-		c.claims.remove(&l.claim)
+	if l.takeArrivals(); len(l.waiting) == 0 {
+		next = c.order.Leave(&l.turn)
+	}
+	c.mu.Unlock()
+	if next != nil {
+		l.noteAnswer(time.Now())
+		next.Holder.takeTurn(l.answered)
 	}
 	return len(l.waiting) > 0
 }
@@ -119,6 +119,9 @@ func (c *caller) mayWrite(f *resp.Forwarded, since mono.Time, now time.Time) *wi
 	}
 	if pauses.sleptOn(f.Received, now) {
 		return errPaused
+	}
+	if f.Ticket.Stage() == admission.Passed {
+		return errPassed
 	}
 	return nil
 }
@@ -141,4 +144,13 @@ func (c *caller) Logout() {
 		accounts.release(c.account)
 		c.account = nil
 	}
+}
+
+// CutOff implements resp.Upstream.
+func (c *caller) CutOff() { c.sender.Leave() }
+
+// Close implements resp.Upstream.
+func (c *caller) Close() {
+	c.Logout()
+	c.gateway.sources.leave(c.source)
 }

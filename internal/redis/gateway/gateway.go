@@ -1,10 +1,10 @@
 // Package gateway puts one address in front of a cluster. To a Redis client it looks like one server
-// that never fails over, except that it refuses a command across slots. It keeps nothing that outlives
+// that never fails over. It keeps nothing that outlives
 // a connection, so any number may run.
 //
 // Package resp serves the callers' connections, just as on a node, and hands over each command that
-// names keys. Here those wait in a line for each connection and slot (line.go), which keeps them in
-// order, and then share the few connections of a Go client, which finds their leaders. There is one
+// names keys. Here those wait until package admission lets them go (fence.go). They travel in lines, bundles
+// and spans, and share the few connections of a Go client, which finds their leaders. There is one
 // such client for each set of credentials (accounts.go), so the nodes decide what a caller may do.
 package gateway
 
@@ -25,9 +25,9 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
@@ -73,8 +73,11 @@ type Gateway struct {
 	pauses    *pauseWatch
 	mirrors   *mirrors
 	places    places
-	flights   flights
-	sources   sources
+	fence     admission.Fence
+	sockets   *tcp.LocalSockets
+	// opened counts the connections so far.
+	opened  atomic.Uint32
+	sources sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 
@@ -96,20 +99,16 @@ func Start(cfg Config) (*Gateway, error) {
 	}
 	ledger := fair.NewLedger()
 	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
-	g.flights.now = func() mono.Time { return g.pauses.instant(time.Now()) }
 	g.sources.byAddress = map[netip.Addr]*source{}
 	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
 	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
-	g.flights.crowd, err = tcp.NewCrowd()
-	if err != nil {
-		return nil, err
-	}
-	if err := g.flights.crowd.Blind(); err != nil {
-		cfg.Log.Warn("a caller's own timeout on a long pipeline is not final; allow the gateway AF_NETLINK sockets", "error", err)
-	}
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err
+	}
+	g.sockets = tcp.OpenLocalSockets()
+	if err := g.sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
+		cfg.Log.Warn("a hang-up that is stuck behind a long pipeline is seen late; allow the gateway AF_NETLINK sockets", "error", err)
 	}
 	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
 
@@ -170,10 +169,9 @@ type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
 func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
-	member := d.flights.crowd.Add(socket)
-	sender.HungUp = member.HungUp
+	sender.HungUp = d.sockets.HangUpProbe(socket)
 	from := d.sources.join(auth.Source(socket.RemoteAddr().String()))
-	return &caller{gateway: d.Gateway, source: from, sender: sender, socket: member, account: d.accounts.anonymous, charged: charged}
+	return &caller{gateway: d.Gateway, source: from, sender: sender, number: d.opened.Add(1), account: d.accounts.anonymous, charged: charged}
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.

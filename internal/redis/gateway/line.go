@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -27,7 +28,7 @@ const (
 	retryAfter, longestRetry = 10 * time.Millisecond, 250 * time.Millisecond
 )
 
-// line is one caller's unanswered commands on one slot, in order.
+// line is unanswered commands of one caller that follow each other on one slot.
 //
 // The simple way to keep them in order is to send each when the last has been answered. But then a
 // pipeline of writes would take a sync for each. So the line sends a run: some writes followed by
@@ -38,11 +39,11 @@ const (
 // A read is never sent ahead of a write in one run. If the leader failed, the write's outcome would
 // be unknown, and the read could not be sent again without the risk of seeing that later write.
 //
-// One goroutine at a time drives a line: the one that opened it, and then each that learns how a
+// One goroutine at a time drives a line: the one that finds that its turn has come, and then each that learns how a
 // run ended. All but arrivals belongs to that one.
 type line struct {
 	caller *caller
-	claim
+	turn   turn
 	// arrivals come after waiting, and are under the caller's lock.
 	arrivals []*resp.Forwarded
 	// waiting starts with the run that is under way, if there is one.
@@ -58,10 +59,8 @@ type line struct {
 	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
 	costly bool
 	place  place
-	// cleared is set from when the waiting commands are known to be behind no orphan until the next run is prepared.
-	// Meanwhile the line takes no arrivals, or a stream of orphans could hold it up for ever.
-	cleared bool
-	flight  flight
+	// launched is a time by which the writes of the run had been cleared.
+	launched mono.Time
 
 	call    client.Call
 	encoded []byte
@@ -74,7 +73,6 @@ type line struct {
 
 var spareLines sync.Pool
 
-// newLine claims a slot. It is called with the caller's lock held.
 func newLine(c *caller, slot int) *line {
 	l, reused := spareLines.Get().(*line)
 	if !reused {
@@ -86,8 +84,7 @@ func newLine(c *caller, slot int) *line {
 	}
 	prefetch.Value(l)
 	l.caller = c
-	l.claim = claim{slot: slot, line: l}
-	c.claims.add(&l.claim)
+	l.turn = turn{Slot: slot, Holder: l}
 	return l
 }
 
@@ -122,36 +119,45 @@ func (l *line) deadline(f *resp.Forwarded) time.Time {
 	return from.Add(f.Doubt.Left(g.pauses.instant(from), g.answerBy(from).Sub(from)))
 }
 
+// takeTurn implements holder.
+func (l *line) takeTurn(answered time.Time) {
+	l.answered = answered
+	l.advance()
+}
+
+func (l *line) noteAnswer(now time.Time) {
+	if l.justAnswered {
+		l.answered, l.justAnswered = now, false
+	}
+}
+
 // advance sends the next run, or ends the line if it is empty.
 func (l *line) advance() {
-	for l.cleared || l.caller.refill(l) {
+	for l.caller.refill(l) {
 		// The line has a command, so the caller's account cannot change.
 		account, now := l.caller.account, time.Now()
-		if l.justAnswered {
-			l.answered, l.justAnswered = now, false
-		}
+		l.noteAnswer(now)
 		cluster := account.client.Load()
 		if cluster == nil {
 			l.obstacle = account.lastTrouble()
 		}
-		l.failOverdue(now)
-		if cluster == nil || len(l.waiting) == 0 {
+		l.failHopeless(now)
+		fenced := len(l.waiting) > 0 && l.waiting[0].Ticket.Stage() == admission.Waiting
+		if cluster == nil || len(l.waiting) == 0 || fenced {
 			l.caller.leave(&l.place, 0)
 		}
-		if len(l.waiting) == 0 {
-			l.cleared = false
+		switch {
+		case len(l.waiting) == 0:
 			continue
-		}
-		switch orphans := l.clear(); {
-		case orphans != nil:
-			go l.awaitOrphans(orphans)
 		case cluster == nil:
-			l.cleared = false
 			time.AfterFunc(l.retryPause(now), l.advance)
+		case fenced:
+			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.advance)
 		case !l.findPlace(cluster):
 			go l.awaitPlace(cluster)
+		case !l.prepare(now):
+			continue
 		default:
-			l.prepare(now)
 			cluster.Start(&l.call)
 		}
 		return
@@ -167,23 +173,6 @@ func (l *line) retryPause(now time.Time) time.Duration {
 	return max(min(waited, longestRetry, l.deadline(first).Sub(now)), retryAfter)
 }
 
-// clear returns the orphans that the waiting commands must follow, or nil.
-func (l *line) clear() (ahead orphans) {
-	if !l.cleared {
-		g := l.caller.gateway
-		ahead = g.flights.orphansBy(l.slot, g.pauses.instant(l.waiting[len(l.waiting)-1].SentBy))
-		l.cleared = ahead == nil
-	}
-	return ahead
-}
-
-func (l *line) awaitOrphans(ahead orphans) {
-	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
-	defer cancel()
-	l.cleared = ahead.await(ctx)
-	l.advance()
-}
-
 // isCostly only saves a trip. It is the node that decides what is ordinary.
 func (c *caller) isCostly(f *resp.Forwarded) bool {
 	return f.Scripted && !c.runsAreBrief() || len(f.Encoded) > costlyBytes
@@ -193,7 +182,7 @@ func (c *caller) isCostly(f *resp.Forwarded) bool {
 func (l *line) findPlace(cluster *client.Client) bool {
 	l.costly = l.costly || l.caller.isCostly(l.waiting[0])
 	if l.costly && !l.place.taken() {
-		wanted := l.caller.placeFor(cluster, l.slot)
+		wanted := l.caller.placeFor(cluster, l.turn.Slot)
 		if wanted.queue.TryEnter(l.caller.charged, wanted.expected) {
 			l.place = wanted
 		}
@@ -204,7 +193,7 @@ func (l *line) findPlace(cluster *client.Client) bool {
 func (l *line) awaitPlace(cluster *client.Client) {
 	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
 	defer cancel()
-	wanted := l.caller.placeFor(cluster, l.slot)
+	wanted := l.caller.placeFor(cluster, l.turn.Slot)
 	if wanted.queue.Enter(ctx, l.caller.charged, wanted.expected) {
 		l.place = wanted
 	} else {
@@ -213,14 +202,17 @@ func (l *line) awaitPlace(cluster *client.Client) {
 	l.advance()
 }
 
-// failOverdue ends the commands whose time is up. They are the first, since deadlines rise along a line.
-func (l *line) failOverdue(now time.Time) {
-	overdue := 0
-	for overdue < len(l.waiting) && !now.Before(l.deadline(l.waiting[overdue])) {
-		l.waiting[overdue].Fail(notApplied(l.obstacle))
-		overdue++
+// failHopeless ends the first commands, for as long as they have been passed or their time is up. Deadlines rise along a line.
+func (l *line) failHopeless(now time.Time) {
+	failed := 0
+	for _, f := range l.waiting {
+		if f.Ticket.Stage() != admission.Passed && now.Before(l.deadline(f)) {
+			break
+		}
+		l.caller.gateway.fail(f, neverSent(f.Ticket, l.obstacle))
+		failed++
 	}
-	l.dropFirst(overdue)
+	l.dropFirst(failed)
 }
 
 // failWhere ends the commands for which reason returns an error. No run may be under way.
@@ -228,23 +220,26 @@ func (l *line) failWhere(reason func(*resp.Forwarded) *wire.Error) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(f *resp.Forwarded) bool {
 		err := reason(f)
 		if err != nil {
-			f.Fail(err)
+			l.caller.gateway.fail(f, err)
 		}
 		return err != nil
 	})
 }
 
 // prepare makes the line's call of the longest run at its head. It reports false if the first
-// command's time is up.
+// command's time is up, or the fence does not let it go.
 func (l *line) prepare(now time.Time) bool {
 	first := l.waiting[0]
 	l.call.Timeout = l.deadline(first).Sub(now)
 	if l.call.Timeout <= 0 {
 		return false
 	}
-	relay := client.Relay{Slot: l.slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
+	relay := client.Relay{Slot: l.turn.Slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
 	relay.Costly = l.costly
-	l.length, l.writes = runAtHead(l.waiting)
+	l.length, l.writes = launchRun(l.waiting)
+	if l.length == 0 {
+		return false
+	}
 	for _, f := range l.waiting[:l.length] {
 		relay.Args += f.Args
 		f.Doubt.Sending(l.caller.gateway.pauses.instant(now))
@@ -259,17 +254,15 @@ func (l *line) prepare(now time.Time) bool {
 	relay.Commands, relay.Writes = l.length, l.writes
 	relay.Group = l.caller.gateway.sources.groupOf(l.caller.source, l.writes > 0)
 	l.call.Relay(relay)
-	l.cleared = false
 	if l.writes > 0 {
-		l.flight.caller = l.caller
-		l.caller.gateway.flights.list(l.slot, &l.flight)
+		l.launched = l.caller.gateway.pauses.instant(time.Now())
 	}
 	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands
 	return true
 }
 
-// runAtHead returns how many of the commands can travel as one run, and how many of those write.
-func runAtHead(commands []*resp.Forwarded) (length, writes int) {
+// launchRun launches as many of the commands as can travel as one run. It returns their number, and how many of those write.
+func launchRun(commands []*resp.Forwarded) (length, writes int) {
 	first, size := commands[0], 0
 	for _, f := range commands[:min(len(commands), maxRun)] {
 		size += len(f.Encoded)
@@ -277,7 +270,7 @@ func runAtHead(commands []*resp.Forwarded) (length, writes int) {
 		// A run has one limit for its replies, the first command's, so all must have about that much room.
 		alike := f.RESP3 == first.RESP3 && 2*f.ReplyLimit >= first.ReplyLimit
 		joins := !writeAfterRead && alike && size <= maxRunBytes
-		if length > 0 && !joins {
+		if length > 0 && !joins || !f.Ticket.Launch() {
 			break
 		}
 		length++
@@ -290,7 +283,7 @@ func runAtHead(commands []*resp.Forwarded) (length, writes int) {
 
 // Waiting implements client.Sender. The first write of a run is its oldest.
 func (l *line) Waiting(now time.Time) bool {
-	return l.caller.mayWrite(l.waiting[0], l.flight.listedAt, now) == nil
+	return l.caller.mayWrite(l.waiting[0], l.launched, now) == nil
 }
 
 // Prefetch implements client.Sender.
@@ -310,7 +303,9 @@ func (l *line) ended() {
 		l.caller.noteCost(cost)
 		l.caller.leave(&l.place, cost)
 	}
-	l.land()
+	for _, f := range l.waiting[:l.length] {
+		f.Ticket.Land()
+	}
 	switch err := l.call.Err; {
 	case err == nil:
 		l.gotReplies(l.call.Replies)
@@ -320,8 +315,6 @@ func (l *line) ended() {
 		l.gotReplies(nil)
 	}
 }
-
-func (l *line) land() { l.caller.gateway.flights.land(l.slot, &l.flight) }
 
 // gotReplies answers the commands of a run that are over, and sends the rest again. Without replies, every fate is unknown.
 func (l *line) gotReplies(replies [][]byte) {
@@ -336,10 +329,10 @@ func (l *line) gotReplies(replies [][]byte) {
 	over := admission.Settle(run)
 	for i, sent := range run[:over] {
 		if sent.Fate == admission.Unknown {
-			l.waiting[i].Fail(errUnknown)
+			l.caller.gateway.fail(l.waiting[i], errUnknown)
 		} else {
 			l.justAnswered = true
-			l.waiting[i].Reply(replies[i])
+			l.caller.gateway.reply(l.waiting[i], replies[i])
 		}
 	}
 	if l.dropFirst(over); over < len(replies) {
@@ -368,7 +361,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 			// A few bytes of requests can stand for gigabytes of replies.
 			l.failWhere(func(*resp.Forwarded) *wire.Error { return errHungUp })
 		} else if err != nil {
-			l.waiting[0].Fail(err)
+			l.caller.gateway.fail(l.waiting[0], err)
 			l.dropFirst(1)
 		}
 		l.advance()

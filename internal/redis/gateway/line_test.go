@@ -185,6 +185,17 @@ func TestWritesThatSatOutAPauseAreRefused(t *testing.T) {
 	}
 }
 
+func TestWhatIsReadAfterAShortPauseMayBeAsOldAsThePause(t *testing.T) {
+	p := newPauseWatch(discard)
+	woke := p.start.Add(2 * admission.Grace)
+	before := p.unreadSince(woke, woke)
+	p.beat(woke)
+	later := woke.Add(drainTime)
+	if !before.Equal(p.start) || !p.unreadSince(woke, woke).Equal(p.start) || !p.unreadSince(later, later).Equal(later) {
+		t.Error("just the pause's backlog must count as old")
+	}
+}
+
 func TestLargeRepliesAreFetchedAgainAndAppliedOnce(t *testing.T) {
 	_, _, c := setUp(t)
 	medium, large := strings.Repeat("m", 10<<10), strings.Repeat("l", 1<<20)

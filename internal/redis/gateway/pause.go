@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 )
 
 const (
@@ -22,12 +24,27 @@ const (
 type pauseWatch struct {
 	log   *slog.Logger
 	start time.Time
-	// These are durations since start. woke is the end of the last pause, or zero.
-	pulse, woke atomic.Int64
-	count       atomic.Uint64
+	// pulse is when the process was last seen to run.
+	pulse atomic.Pointer[time.Time]
+	// pause is the last gap of over longestGap, and stall the last of over admission.Grace. Each is nil until then.
+	pause, stall atomic.Pointer[gap]
+	count        atomic.Uint64
 }
 
-func newPauseWatch(log *slog.Logger) *pauseWatch { return &pauseWatch{log: log, start: time.Now()} }
+func newPauseWatch(log *slog.Logger) *pauseWatch {
+	p := &pauseWatch{log: log, start: time.Now()}
+	p.pulse.Store(&p.start)
+	return p
+}
+
+// gap is the time between two signs of life.
+type gap struct{ from, to time.Time }
+
+// length goes by the time of day as well, since Go's own clock stands still while the machine is suspended.
+func (g gap) length() time.Duration { return max(g.to.Sub(g.from), g.to.Round(0).Sub(g.from)) }
+
+// mayHaveHeld reports whether a command that was read at the given time may have sat out the gap.
+func (g *gap) mayHaveHeld(received time.Time) bool { return g != nil && received.Sub(g.to) < drainTime }
 
 // instant puts a time on the clock that callers' senders go by. To them zero is "never", so it starts well above that.
 func (p *pauseWatch) instant(t time.Time) mono.Time { return mono.Time(t.Sub(p.start) + time.Second) }
@@ -46,22 +63,33 @@ func (p *pauseWatch) run(ctx context.Context) {
 }
 
 func (p *pauseWatch) beat(now time.Time) {
-	elapsed := now.Sub(p.start)
-	gap := elapsed - time.Duration(p.pulse.Load())
-	if gap > longestGap {
-		// This comes before the pulse, so that sleptOn sees one sign of the pause or the other.
-		p.woke.Store(int64(elapsed))
-		p.count.Add(1)
-		p.log.Warn("this gateway was paused", "for", gap.Round(time.Millisecond))
+	// A gap is noted before the pulse, so that whoever asks sees one sign of it or the other.
+	last := &gap{*p.pulse.Load(), now}
+	if last.length() > admission.Grace {
+		p.stall.Store(last)
 	}
-	p.pulse.Store(int64(elapsed))
+	if last.length() > longestGap {
+		p.pause.Store(last)
+		p.count.Add(1)
+		p.log.Warn("this gateway was paused", "for", last.length().Round(time.Millisecond))
+	}
+	p.pulse.Store(&last.to)
 }
 
 // sleptOn reports whether a command that was read at the given time may have sat out a pause.
 func (p *pauseWatch) sleptOn(received, now time.Time) bool {
-	if now.Sub(p.start)-time.Duration(p.pulse.Load()) > longestGap {
-		return true
+	return gap{*p.pulse.Load(), now}.length() > longestGap || p.pause.Load().mayHaveHeld(received)
+}
+
+// unreadSince returns when a command that seems to have arrived at the given time may really have done so.
+func (p *pauseWatch) unreadSince(arrived, now time.Time) time.Time {
+	stall := gap{*p.pulse.Load(), now}
+	if stall.length() <= admission.Grace {
+		last := p.stall.Load()
+		if !last.mayHaveHeld(arrived) {
+			return arrived
+		}
+		stall = *last
 	}
-	woke := time.Duration(p.woke.Load())
-	return woke != 0 && received.Sub(p.start) < woke+drainTime
+	return slices.MinFunc([]time.Time{arrived, stall.from}, time.Time.Compare)
 }

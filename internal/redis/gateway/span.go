@@ -2,29 +2,31 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"strconv"
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // span is a command whose keys are in several slots. The Go client coordinates it.
-//
-// It needs no flight. Its caller is asked once its keys are marked, so a command that follows a hang-up either meets
-// those marks and waits for them, or the request never commits.
+// It starts once it has its turn in each of those, and takes effect by the one step before which Waiting is asked.
 type span struct {
 	caller  *caller
 	command *resp.Forwarded
 	args    command.Args
 	// room is how much of the command's ReplyLimit is for values.
-	room int
-	call client.Call
+	room  int
+	call  client.Call
+	turns []turn
+	// awaited counts the turns that have not come. Until it is zero, it and answered are under the caller's lock.
+	awaited int
+	// answered is as in a line.
+	answered time.Time
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -34,32 +36,46 @@ const valueCopies = 4
 func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 	s := &span{caller: c, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
 	s.call.Done = func(*client.Call) { s.ended() }
-	var ahead orphans
-	for key := range call.Keys() {
-		ahead = append(ahead, c.gateway.flights.orphansIn(slot.Of(key))...)
+	c.admit(f, time.Now())
+	slots := f.Uses.Slots()
+	s.turns, s.awaited = make([]turn, len(slots)), 1
+	c.mu.Lock()
+	for i, slot := range slots {
+		if s.turns[i] = (turn{Slot: slot, Holder: s}); !c.order.Join(&s.turns[i]) {
+			s.awaited++
+		}
 	}
-	if ahead == nil {
-		s.start()
-		return
+	c.mu.Unlock()
+	s.takeTurn(f.Arrived)
+}
+
+// takeTurn implements holder.
+func (s *span) takeTurn(answered time.Time) {
+	s.caller.mu.Lock()
+	if answered.After(s.answered) {
+		s.answered = answered
 	}
-	go func() {
-		ctx, cancel := context.WithDeadline(context.Background(), c.gateway.answerBy(f.Arrived))
-		defer cancel()
-		ahead.await(ctx)
+	s.awaited--
+	starts := s.awaited == 0
+	s.caller.mu.Unlock()
+	if starts {
 		s.start()
-	}()
+	}
 }
 
 func (s *span) start() {
 	c, f := s.caller, s.command
-	cluster := c.account.client.Load()
-	switch s.call.Timeout = time.Until(c.gateway.answerBy(f.Arrived)); {
+	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
+	s.call.Timeout = time.Until(deadline)
+	switch stage := f.Ticket.Stage(); {
 	case s.call.Timeout <= 0 && cluster == nil:
-		f.Fail(notApplied(c.account.lastTrouble()))
-	case s.call.Timeout <= 0:
-		f.Fail(errNoReply)
+		s.fail(notApplied(c.account.lastTrouble()))
+	case s.call.Timeout <= 0 || stage == admission.Passed:
+		s.fail(neverSent(f.Ticket, nil))
 	case cluster == nil:
 		time.AfterFunc(retryAfter, s.start)
+	case stage == admission.Waiting:
+		c.gateway.awaitFence(f.Ticket, deadline, s.start)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		cluster.Start(&s.call)
@@ -67,7 +83,9 @@ func (s *span) start() {
 }
 
 // Waiting implements client.Sender.
-func (s *span) Waiting(now time.Time) bool { return s.hindrance(now) == nil }
+func (s *span) Waiting(now time.Time) bool {
+	return s.hindrance(now) == nil && s.command.Ticket.Launch()
+}
 
 func (s *span) hindrance(now time.Time) *wire.Error {
 	if !s.command.Writes {
@@ -83,26 +101,38 @@ func (s *span) ended() {
 	f, err := s.command, s.call.Err
 	switch refusal := nodeError(err); {
 	case err == nil:
-		f.Reply(wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
+		s.caller.gateway.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
+		s.endTurns(time.Now())
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Err:
-		f.Fail(refusal) // Sending it again would tell no more.
+		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
-		f.Fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
+		s.fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
 	case refusal != nil && refusal.Code == wire.TooBig:
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
 		f.Reserve(valueCopies*s.room, s.roomMade)
 	default:
-		f.Fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), notApplied(err)))
+		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), notApplied(err)))
+	}
+}
+
+func (s *span) fail(err *wire.Error) {
+	s.caller.gateway.fail(s.command, err)
+	s.endTurns(s.answered)
+}
+
+func (s *span) endTurns(answered time.Time) {
+	for i := range s.turns {
+		s.caller.endTurn(&s.turns[i], answered)
 	}
 }
 
 func (s *span) roomMade(waited bool, err *wire.Error) {
 	if waited {
-		s.command.Arrived = time.Now()
+		s.answered = time.Now()
 	}
 	if err != nil {
-		s.command.Fail(err)
+		s.fail(err)
 	} else {
 		s.start()
 	}

@@ -69,3 +69,32 @@ func TestAWriteAcrossSlotsDoesNotPassAReadOfItsKey(t *testing.T) {
 	c.send("MSET p 1 q 1", "GET b", "MSET x 1 b new")
 	c.expect("OK", "old", "OK")
 }
+
+// The first of each pair is held up in a slot that the second does not have.
+func TestRequestsAcrossSlotsKeepTheirOrderWhateverTheirVerbs(t *testing.T) {
+	start := func(t *testing.T) (*Gateway, *atomic.Int32) {
+		t.Parallel()
+		l, tries := listenAnywhere(t), new(atomic.Int32)
+		return gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
+			return r.Slot == slot.Of("slow") && tries.Add(1) < 1<<20
+		}}, l), tries
+	}
+	heldUp := func(tries *atomic.Int32) func() bool { return func() bool { return tries.Load() > 12 } }
+	t.Run("reads", func(t *testing.T) {
+		g, tries := start(t)
+		c := call(t, g)
+		c.send("MGET sold slow", "MGET sold other")
+		await(t, "the first has been held up", heldUp(tries))
+		call(t, g).script("INCR sold => 1")
+		tries.Store(1 << 20)
+		c.expect("[1 nil]", "[1 nil]")
+	})
+	t.Run("takes", func(t *testing.T) {
+		g, tries := start(t)
+		c := call(t, g)
+		c.send("CAS.DO slow TAKE pool {pool}1 1 OF 1", "CAS.DO other TAKE pool {pool}2 1 OF 1")
+		await(t, "the first has been held up", heldUp(tries))
+		tries.Store(1 << 20)
+		c.expect("[1 ...", "[0 1]")
+	})
+}

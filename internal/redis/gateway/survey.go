@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -31,6 +32,7 @@ var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the 
 // surveyed is a cluster, and the time that the survey has.
 type surveyed struct {
 	*client.Client
+	caller    *caller
 	ensembles int
 	deadline  time.Time
 }
@@ -46,16 +48,27 @@ func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire
 		}
 		time.Sleep(retryAfter)
 	}
-	if !c.gateway.flights.allOrphans().await(ctx) {
-		return errNoReply
-	}
-	c.account.client.Load().AwaitSpans(ctx) // A survey does not wait for marks.
 	err := errBusy
 	c.inTurn(ctx, c.gateway.surveys, func() {
 		cluster := c.account.client.Load()
-		err = ask(surveyed{cluster, cluster.Ensembles(), deadline})
+		err = ask(surveyed{cluster, c, cluster.Ensembles(), deadline})
 	})
 	return err
+}
+
+// settle waits for the writes that the gateway has taken in for some ensembles, from first up to end.
+func (s surveyed) settle(first, end int) *wire.Error {
+	var uses admission.Footprint
+	for ensemble := first; ensemble < end; ensemble++ {
+		uses.AddSlots(slot.Range(ensemble, s.ensembles))
+	}
+	if !s.caller.passFence(uses, s.deadline) {
+		return errFenced
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
+	defer cancel()
+	s.AwaitSpans(ctx) // A survey does not wait for marks.
+	return nil
 }
 
 // question returns a call that sends a command to the leader of an ensemble, and then gives done the
@@ -84,6 +97,9 @@ func question(cluster surveyed, ensemble, writes int, args command.Args, done fu
 // askAll sends a command with one argument to many ensembles at once, and returns their replies, which are integers.
 // An argument belongs to the ensemble that has its quotient by perEnsemble.
 func askAll(cluster surveyed, name string, writes int, arguments []uint64, perEnsemble uint64) ([]int, *wire.Error) {
+	if err := cluster.settle(0, cluster.ensembles); err != nil {
+		return nil, err
+	}
 	numbers, failures := make([]int, len(arguments)), make([]*wire.Error, len(arguments))
 	calls := make([]*client.Call, len(arguments))
 	var answered sync.WaitGroup
@@ -170,6 +186,10 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 
 // scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
 func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
+	ensemble := int(cursor / resp.ScanPlaces)
+	if err := cluster.settle(ensemble, ensemble+1); err != nil {
+		return 0, nil, err
+	}
 	var page []any
 	ended := make(chan *wire.Error, 1)
 	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)

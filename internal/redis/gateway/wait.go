@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -100,12 +101,17 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 	if refusal != nil {
 		return nil, refusal
 	}
-	if !c.gateway.flights.orphansIn(slot.Of(seen[0].Key)).await(ctx) {
-		return nil, errNoReply
-	}
+	var uses admission.Footprint
 	items := make([]client.Item, len(seen))
 	for i, s := range seen {
+		uses.Add(admission.Reads, []byte(s.Key))
 		items[i] = client.Item{Key: s.Key, Version: client.Version(s.Version)}
+	}
+	// A long wait outlasts many writes that are in its way, so it tries for one command's time after another.
+	for !c.passFence(uses, time.Now().Add(answerWithin)) {
+		if ctx.Err() != nil || time.Now().After(end) {
+			return nil, errFenced
+		}
 	}
 	read := func(ctx context.Context, keys ...string) ([]client.Item, error) {
 		return c.readForWait(ctx, cluster, keys)

@@ -42,7 +42,8 @@ type Upstream interface {
 	// Bundle reports whether a read can go by the short path, and if so keeps it for the next Forward. No request
 	// of its slot may be waiting for that call.
 	Bundle(read *Pipelined) bool
-	// Forward starts the bundled reads, and then some requests. Those of one slot take effect in order. It keeps no reference to the slice.
+	// Forward starts the bundled reads, and then some requests. It keeps no reference to the slice.
+	// Requests that share a slot take effect in the order in which these three methods were given them.
 	Forward(requests []*Forwarded)
 	// Span starts a request whose keys are in several slots, and has no Encoded. It keeps the arguments.
 	Span(f *Forwarded, call command.Call)
@@ -90,8 +91,9 @@ type Forwarded struct {
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as WATCH.
 	Received, Arrived time.Time
-	// SentBy is a time by which it had certainly been sent.
-	SentBy time.Time
+	// Uses is all that it may read and write. Ticket is the Upstream's.
+	Uses   admission.Footprint
+	Ticket *admission.Ticket
 
 	// reserved is the part of its cost that is for its reply.
 	reserved int
@@ -100,13 +102,13 @@ type Forwarded struct {
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
 	onTurn func()
 	volley *volley // or nil
-	spans  *spans  // nil unless its keys are in several slots
 
 	// A busy gateway mostly waits for memory. So all that an ordinary command needs is in one piece,
 	// which can be fetched at once.
 	request       submitted
 	usualEncoding [usualBytes]byte
 	usualReply    [usualBytes]byte
+	usualUses     [2]admission.Use
 }
 
 // usualBytes is room for most commands, and for most replies.
@@ -122,14 +124,14 @@ var spareForwarded = sync.Pool{New: func() any {
 func newForwarded() *Forwarded {
 	f := spareForwarded.Get().(*Forwarded)
 	prefetch.Value(f)
-	f.Encoded = f.usualEncoding[:0]
+	f.Encoded, f.Uses = f.usualEncoding[:0], f.usualUses[:0]
 	f.Args, f.Writes, f.Scripted = 0, false, false
 	f.request.reply.Use(f.usualReply[:])
 	return f
 }
 
 func (f *Forwarded) recycle() {
-	f.Encoded = nil
+	f.Encoded, f.Uses, f.Ticket = nil, nil, nil
 	f.watch = nil
 	f.reserved = 0
 	f.Doubt = admission.Doubt{}
@@ -261,13 +263,12 @@ type forwarder struct {
 	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
 	received time.Time
 	overdue  atomic.Bool
-	spans    spans
-	// readAt is received, without the allowance for pacing.
-	readAt time.Time
+	// readUses backs the Uses of a Pipelined.
+	readUses [2]admission.Use
 }
 
 func (g *forwarder) noteInput() {
-	g.received, g.readAt = g.conn.arrived.Add(-g.conn.waited()), g.conn.arrived
+	g.received = g.conn.arrived.Add(-g.conn.waited())
 	g.overdue.Store(false)
 	g.pipelines = false
 }
@@ -289,7 +290,6 @@ func (g *forwarder) try(slot int, body command.Body, writes bool) (done bool, er
 }
 
 func (g *forwarder) submit(j job) {
-	g.spans.beforeOther(g.conn, j)
 	bundled, room := g.batchRead(j)
 	if bundled {
 		g.bundled++
@@ -332,18 +332,22 @@ func (g *forwarder) encode(j job) *Forwarded {
 		f.request.cost += f.reserved
 	}
 	f.ReplyLimit = smallReply + j.cost + f.reserved
-	f.Received, f.Arrived, f.SentBy = g.received, g.arrival(), g.readAt
+	f.Received, f.Arrived = g.received, g.arrival()
 	switch body := j.body.(type) {
 	case *command.Call:
 		f.Scripted, f.Doubt.Keep = body.HasScript(), body.Keep()
 		f.addCommand(body.Args)
+		body.AddTo(&f.Uses)
 	case *command.Watch:
 		f.watch = body
+		body.AddTo(&f.Uses)
 		f.addCommand(body.Command("TUTTI.STAMP"))
 	case *transaction:
 		f.Scripted = body.scripted
 		f.addTransaction(body)
+		body.AddTo(&f.Uses)
 	}
+	f.request.cost += f.Uses.Bytes()
 	f.request.op.body = nil
 	return f
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
@@ -17,6 +18,8 @@ type Pipelined struct {
 	Encoded                []byte
 	Slot, Args, ReplyLimit int
 	RESP3                  bool
+	// Uses lasts only until Bundle returns.
+	Uses admission.Footprint
 
 	audience audience
 	spec     *command.Spec
@@ -78,7 +81,12 @@ func (g *forwarder) batchRead(j job) (taken, room bool) {
 	read.Slot, read.ReplyLimit, read.RESP3 = j.slot, smallReply+j.cost, c.resp3
 	read.audience, read.spec, read.batch = c.audienceFor(call), call.Spec, b
 	read.cost, read.reserved, read.to = int32(j.cost+pipelinedBytes), 0, 0
-	if len(read.Encoded) > longestPipelined || !g.upstream.Bundle(read) {
+	if len(read.Encoded) <= longestPipelined {
+		read.Uses = g.readUses[:0]
+		call.AddTo(&read.Uses)
+		taken, read.Uses = g.upstream.Bundle(read), nil
+	}
+	if !taken {
 		if len(b.reads) == 0 {
 			b.free()
 		}
@@ -191,7 +199,7 @@ func (b *readBatch) commandFor(p *Pipelined) *Forwarded {
 			read, f := &rest[i], newForwarded()
 			f.Slot, f.RESP3, f.Args, f.ReplyLimit = read.Slot, read.RESP3, read.Args, read.ReplyLimit
 			f.Encoded = append(f.Encoded, read.Encoded...)
-			f.Received, f.Arrived, f.SentBy = b.received, b.arrived, time.Now()
+			f.Received, f.Arrived = b.received, b.arrived
 			f.reserved = int(read.reserved)
 			last.divide(cost, &f.request, read)
 			last, cost = &f.request, int(read.cost)
@@ -225,7 +233,7 @@ func (s *submitted) divide(cost int, next *submitted, read *Pipelined) {
 	defer r.mu.Unlock()
 	s.cost, next.cost = submittedBytes+cost, s.cost-submittedBytes-cost
 	s.following, next.following = next.following, s.following
-	s.next, next.next, next.place = next, s.next, s.place
+	s.next, next.next = next, s.next
 	if r.last == s {
 		r.last = next
 	}

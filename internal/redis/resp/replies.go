@@ -54,9 +54,6 @@ type replies struct {
 	broken      bool // the socket has failed, and replies are discarded
 	anyFinished bool // since the last call of pacedByCluster
 
-	// places numbers the requests that have been put in line. Only the connection's goroutine changes it, with mu held.
-	places uint64
-
 	deadlineSet time.Time // belongs to the goroutine that is sending
 	// sentAt is the time.Duration since the server's start at which a reply was last sent.
 	sentAt  atomic.Int64
@@ -114,8 +111,7 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 	} else {
 		r.last.next = s
 	}
-	r.places++
-	r.last, s.place = s, r.places
+	r.last = s
 	if f := s.forwarded; f != nil && !f.Writes {
 		room := r.reserveForRead()
 		f.reserved += room
@@ -202,25 +198,6 @@ func (r *replies) settle() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for r.backlog > 0 {
-		r.drained.Wait()
-	}
-}
-
-// passed returns a place up to which all requests have finished.
-func (r *replies) passed() uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.first == nil {
-		return r.places
-	}
-	return r.first.place - 1
-}
-
-// await returns once no request up to a place is still in line.
-func (r *replies) await(place uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for r.first != nil && r.first.place <= place {
 		r.drained.Wait()
 	}
 }

@@ -40,10 +40,6 @@ func formVolleys(commands []*Forwarded) {
 
 // finish has the command's reply sent.
 func (f *Forwarded) finish() {
-	if f.spans != nil {
-		f.spans.underWay.Add(-1)
-		f.spans = nil
-	}
 	v := f.volley
 	f.volley = nil
 	// Once the first has been released, its memory may serve a command of another volley, but never one of this.

@@ -1,0 +1,119 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+)
+
+// Access is what a command does with a key, or with the key's whole slot.
+type Access uint8
+
+const (
+	Reads Access = iota
+	// ReadsSlot is for what depends on keys that it does not name: a script, a scan, or the sums of a pool.
+	ReadsSlot
+	// Sets is a write that cannot end a claim.
+	Sets
+	// Writes is any other write of a key.
+	Writes
+	// Takes is a basket's take from a pool. Its reply does not say what is left, so no take shows another to be absent.
+	Takes
+	// WritesSlot is for a script, which may write any key of its slot.
+	WritesSlot
+)
+
+// Footprint is all that a command may read and write.
+type Footprint []Use
+
+// Use is one access. Keys whose hashes collide only wait for each other.
+type Use struct {
+	key    uint64
+	slot   uint16
+	access Access
+}
+
+// Add notes an access to a key.
+func (f *Footprint) Add(a Access, key []byte) {
+	*f = append(*f, Use{xxh3.Hash(key), uint16(slot.Of(key)), a})
+}
+
+// AddSlots notes a read of the slots from first to last.
+func (f *Footprint) AddSlots(first, last int) {
+	for s := first; s <= last; s++ {
+		*f = append(*f, Use{slot: uint16(s), access: ReadsSlot})
+	}
+}
+
+// AddBasket notes all that a request does.
+func (f *Footprint) AddBasket(r *basket.Request) {
+	if r.Keep > 0 {
+		f.Add(Sets, r.Key)
+	}
+	for i := range r.Clauses {
+		switch c := &r.Clauses[i]; {
+		case !c.Verb.Writes():
+			f.Add(Reads, c.Key)
+		case c.Verb == basket.Take:
+			f.Add(Takes, c.Pool)
+			f.Add(Sets, c.Key)
+		case c.Verb == basket.Set || c.Verb == basket.Persist:
+			f.Add(Sets, c.Key)
+		default:
+			f.Add(Writes, c.Key)
+		}
+	}
+}
+
+// Slots returns each of them once.
+func (f Footprint) Slots() []int {
+	slots := make([]int, len(f))
+	for i, u := range f {
+		slots[i] = int(u.slot)
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
+// Bytes is about the most memory that the command holds in a Fence.
+func (f Footprint) Bytes() int {
+	const perUse = 256
+	return len(f) * perUse
+}
+
+func (u Use) writes() bool { return u.access >= Sets }
+
+// class is a set of the writes of a key, or of a slot.
+type class uint8
+
+const (
+	writesOfKey class = iota
+	takesOfKey
+	releasesInSlot
+	scriptsInSlot
+	allInSlot
+)
+
+// conflicts says to which classes an access belongs, and which it must follow.
+var conflicts = [...]struct{ joins, follows []class }{
+	Reads:      {nil, changesOfKey},
+	ReadsSlot:  {nil, []class{allInSlot}},
+	Sets:       {[]class{writesOfKey, allInSlot}, changesOfKey},
+	Writes:     {[]class{writesOfKey, releasesInSlot, allInSlot}, changesOfKey},
+	Takes:      {[]class{takesOfKey, allInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
+	WritesSlot: {[]class{scriptsInSlot, allInSlot}, []class{allInSlot}},
+}
+
+var changesOfKey = []class{writesOfKey, takesOfKey, scriptsInSlot}
+
+// name returns a number for a class of the use's key or slot.
+func (u Use) name(c class) uint64 {
+	name := uint64(u.slot)<<3 | uint64(c)
+	if c <= takesOfKey {
+		name |= u.key << 19
+	}
+	return name
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/resp"
+)
+
+// slowWay is a node that the next request reaches only when it is let through.
+type slowWay struct {
+	*testNode
+	holdsNext atomic.Bool
+	held      chan []*kv.Request
+}
+
+func (n *slowWay) Submit(requests []*kv.Request) {
+	if len(requests) > 0 && n.holdsNext.Swap(false) {
+		n.held <- append([]*kv.Request(nil), requests...)
+		return
+	}
+	n.testNode.Submit(requests)
+}
+
+// gatewayTo serves a node on l, and returns a gateway in front of it.
+func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
+	server := resp.NewServer(resp.Config{Backend: n})
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	return startGateway(t, Config{Addrs: []string{l.Addr().String()}})
+}
+
+func startSlowWay(t *testing.T) (*slowWay, *Gateway) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := &slowWay{testNode: newTestNode(l), held: make(chan []*kv.Request, 1)}
+	return n, gatewayTo(t, n, l)
+}
+
+// writeSlowly returns a gateway, a caller whose write is under way there, and the function that lets that write through.
+func writeSlowly(t *testing.T) (*Gateway, *testCaller, func()) {
+	n, g := startSlowWay(t)
+	writer := call(t, g)
+	writer.script("EXISTS k => 0")
+	n.holdsNext.Store(true)
+	writer.send("MSET k late {k}1 late")
+	held := <-n.held
+	return g, writer, func() { n.testNode.Submit(held) }
+}
+
+func TestACommandWaitsForAWriteHoweverItsCallerGivesUp(t *testing.T) {
+	for command, reply := range map[string]string{
+		"GET k": "late", "GET k,GET other": "late", "SET k next GET": "late", "MGET k other": "[late nil]",
+		"CAS.WAIT 0 k 0": "[[late 1]]", "DBSIZE": "2", "SCAN 0 MATCH {k}* COUNT 1000": "[0 [{k}1]]",
+	} {
+		for way, giveUp := range map[string]func(*net.TCPConn){
+			"a close": func(c *net.TCPConn) { c.Close() },
+			"a reset": func(c *net.TCPConn) { c.SetLinger(0); c.Close() },
+			"no sign": func(*net.TCPConn) {},
+		} {
+			t.Run(command+" after "+way, func(t *testing.T) {
+				g, writer, letThrough := writeSlowly(t)
+				next := call(t, g)
+				giveUp(writer.Conn.(*net.TCPConn))
+				next.send(strings.Split(command, ",")...)
+				time.AfterFunc(100*time.Millisecond, letThrough)
+				next.expect(reply)
+			})
+		}
+	}
+}
+
+func TestACommandWaitsForAWriteThatHasYetToBeSent(t *testing.T) {
+	for _, test := range []struct{ write, read, reply string }{
+		{"SET {k}2 late", "GET {k}2", "late"},
+		{"MSET {k}2 late other late", "GET other", "late"},
+		{"CAS.DO request SET {k}2 late SET other late", "EXISTS request", "1"},
+		{"CAS.DO request SET {k}2 late TAKE pool {pool}claim 1 OF 5", "POOL.GET pool", "[5 0 1]"},
+	} {
+		t.Run(test.write, func(t *testing.T) {
+			g, writer, letThrough := writeSlowly(t)
+			writer.send(test.write)
+			await(t, "the write has been taken in", func() bool { return g.fences(strings.Fields(test.read)[1]) })
+			next := call(t, g)
+			next.send(test.read)
+			time.AfterFunc(50*time.Millisecond, letThrough)
+			next.expect(test.reply)
+		})
+	}
+}
+
+// fences reports whether a read of a key would wait.
+func (g *Gateway) fences(key string) bool {
+	var uses admission.Footprint
+	uses.Add(admission.Reads, []byte(key))
+	return !(&caller{gateway: g}).passFence(uses, time.Now())
+}
+
+func TestNoCommandWaitsForAWriteOfOtherKeys(t *testing.T) {
+	g, writer, letThrough := writeSlowly(t)
+	// The Go client may send a read on the write's connection, where its reply has to wait. So this asks the fence.
+	if !g.fences("k") || g.fences("{k}2") {
+		t.Error("just the key that is being written must be fenced")
+	}
+	letThrough()
+	if writer.expect("OK"); g.fences("k") {
+		t.Error("the key is still fenced")
+	}
+}
+
+func TestAWriteThatCannotBeSentIsRefusedOnceItHasHeldUpAnotherCaller(t *testing.T) {
+	t.Run("its caller takes no replies", func(t *testing.T) {
+		_, g, c := setUp(t)
+		large := strings.Repeat("l", 1<<20)
+		c.script("SET k " + large + " => OK")
+		const reads = 30
+		c.send(append(slices.Repeat([]string{"GET k"}, reads), "SET {k}2 late")...)
+		await(t, "the write has been taken in", func() bool { return g.fences("{k}2") })
+		call(t, g).script("GET {k}2 => nil")
+		c.expect(append(slices.Repeat([]string{large}, reads), "NOTAPPLIED...")...)
+		c.script("GET {k}2 => nil")
+	})
+	t.Run("another of its slots is down", func(t *testing.T) {
+		t.Parallel()
+		l := listenAnywhere(t)
+		var up atomic.Bool
+		g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") && !up.Load() }}, l)
+		c := call(t, g)
+		c.send("CAS.DO {a}request SET a late SET b late")
+		await(t, "the write has been taken in", func() bool { return g.fences("a") })
+		call(t, g).script("GET a => nil")
+		up.Store(true)
+		c.expect("NOTAPPLIED...")
+		c.script("GET a => nil")
+	})
+}

@@ -325,20 +325,21 @@ func (c *conn) call(args ...string) any {
 	if c == nil {
 		return respErr("conn refused")
 	}
-	out, err := c.do(10*time.Second, args)
+	return c.callWithin(10*time.Second, args)
+}
+
+// declare opens the connection as one that may watch, and reports whether that worked.
+func (c *conn) declare(patience time.Duration) bool {
+	out, err := c.do(patience, []string{"HELLO", pick("2", "2", "3"), "SETNAME", "keeps-watch"})
+	return err == nil && codeOf(out[0]) == ""
+}
+
+func (c *conn) callWithin(patience time.Duration, args []string) any {
+	out, err := c.do(patience, args)
 	if err != nil {
 		return respErr("conn " + err.Error())
 	}
 	return out[0]
-}
-
-// watch sends a WATCH. The connection bears the name that permits it only meanwhile, since it carries plain writes too.
-func (c *conn) watch(patience time.Duration, args []string) any {
-	out, err := c.do(patience, []string{"CLIENT", "SETNAME", "keeps-watch"}, args, []string{"CLIENT", "SETNAME", ""})
-	if err != nil {
-		return respErr("conn " + err.Error())
-	}
-	return out[1]
 }
 
 func failureCode(err error) string {
@@ -362,6 +363,9 @@ type plain struct {
 	patience time.Duration
 	conns    map[string]*conn
 	route    map[int]string
+	// watches is set for a client whose connections may watch, and write nothing else. It is another's twin.
+	watches bool
+	twin    *plain
 }
 
 func newPlain(c *Cluster, who string, patience time.Duration) *plain {
@@ -384,7 +388,11 @@ func (w *plain) connect(tag string) (c *conn, addr string) {
 			return nil, addr
 		}
 		w.conns[addr] = c
-		if rand.IntN(3) == 0 {
+		if w.watches && !c.declare(w.patience) {
+			w.hangUp(tag, addr)
+			return nil, addr
+		}
+		if !w.watches && rand.IntN(3) == 0 {
 			if out, err := c.do(w.patience, []string{"HELLO", "3"}); err != nil || codeOf(out[0]) != "" {
 				w.hangUp(tag, addr)
 				return nil, addr
@@ -399,7 +407,18 @@ func (w *plain) hangUp(tag, addr string) {
 	delete(w.conns, addr)
 	delete(w.route, w.routeOf(tag))
 }
+
+// watcher returns the client for watched transactions. It shares the routes, since WATCH is never redirected.
+func (w *plain) watcher() *plain {
+	if w.twin == nil {
+		w.twin = &plain{c: w.c, who: w.who, proxied: w.proxied, from: w.from, patience: w.patience, conns: map[string]*conn{}, route: w.route, watches: true}
+	}
+	return w.twin
+}
 func (w *plain) close() {
+	if w.twin != nil {
+		w.twin.close()
+	}
 	for _, c := range w.conns {
 		c.Close()
 	}
@@ -428,6 +447,9 @@ func (w *plain) do(g *Group, via string, m ...Micro) (o *Op) {
 }
 
 func (w *plain) once(g *Group, via string, m []Micro) *Op {
+	if m[0].Op == "guard" {
+		w = w.watcher()
+	}
 	c, addr := w.connect(g.tag)
 	o := &Op{Who: w.who, At: w.at(addr), Via: via, M: m, Out: No}
 	if c == nil {
@@ -435,7 +457,7 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 	}
 	body, patience := m, w.patience
 	if m[0].Op == "guard" { // WATCH, read the versions, and only then send the transaction
-		if reply := c.watch(patience, m[0].args(g.tag)); reply != "OK" {
+		if reply := c.callWithin(patience, m[0].args(g.tag)); reply != "OK" {
 			w.hangUp(g.tag, addr)
 			w.learn(g.tag, reply)
 			return o

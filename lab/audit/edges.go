@@ -102,7 +102,7 @@ func movedWatch(s *story) {
 	n := s.shuffled()[0]
 	watchers := map[string]*conn{}
 	for _, key := range seats("watched", 100) {
-		if c := dial(n.addr()); c != nil && c.watch(time.Second, []string{"WATCH", key}) == "OK" {
+		if c := dial(n.addr()); c != nil && c.declare(time.Second) && c.callWithin(time.Second, []string{"WATCH", key}) == "OK" {
 			watchers[key] = c
 		}
 	}

@@ -189,7 +189,7 @@ func (l *load) hotGroups() {
 				}
 				if via != "" {
 					if m = nil; via == "exec" && rand.IntN(2) == 0 {
-						m = []Micro{{Op: "guard", K: rand.Perm(NK)[:1+rand.IntN(2)]}}
+						m = []Micro{{Op: "guard", K: rand.Perm(NK)}}
 					}
 					for range 1 + rand.IntN(3) {
 						m = append(m, g.micro(false))
@@ -395,7 +395,7 @@ func (l *load) pipelines(id int) {
 
 // watchedTransactions changes a watched key, and may change it back, while leaders come and go. EXEC must not apply.
 func (l *load) watchedTransactions(id int) {
-	w := newPlain(l.Cluster, []string{"direct", "gateway", "gateway"}[id%3], d(6000))
+	w := newPlain(l.Cluster, []string{"direct", "gateway", "gateway"}[id%3], d(6000)).watcher()
 	ids, n := map[string]string{"direct": "P4 P5", "gateway": "P4 P48"}[w.who], 0
 	loop(func() {
 		n++
@@ -410,9 +410,12 @@ func (l *load) watchedTransactions(id int) {
 		if c == nil {
 			return
 		}
-		watch := c.watch(10*time.Second, []string{"WATCH", watched, "{another slot}"}[:2+b2i(rand.IntN(10) == 0)])
-		if w.learn(tag, watch); codeOf(watch) == "MOVED" && rand.IntN(10) > 0 {
-			c.call("UNWATCH")
+		watch := c.call([]string{"WATCH", watched, other, "{another slot}"}[:3+b2i(rand.IntN(10) == 0)]...)
+		if codeOf(watch) == "NOTAPPLIED" && w.who == "direct" && rand.IntN(10) > 0 {
+			out, err := c.do(w.patience, []string{"UNWATCH"}, []string{"GET", watched})
+			if w.learn(tag, out[1]); err != nil {
+				w.hangUp(tag, addr)
+			}
 			n--
 			return
 		}

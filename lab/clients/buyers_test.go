@@ -11,7 +11,11 @@ import (
 
 // buyerLibrary takes the steps of a watched purchase as its own documents show them. A step is one of these:
 //
-//	open - [NAME]   makes a new client at its defaults, or with that name for its connections
+//	open -          makes a new client at its defaults
+//	open name NAME  makes one with its option for the name of its connections
+//	open user USER  makes one with its options for a user and any password
+//	nameByHand - -  sends CLIENT SETNAME keeps-watch as a command
+//	reload - KEY    has a cluster client learn who leads the key
 //	watch FAN KEY   begins the fan's transaction
 //	get FAN KEY     reads within it
 //	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
@@ -20,20 +24,29 @@ type buyerLibrary struct {
 	name string
 	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster".
 	start func(t testing.TB, addr, kind string) sender
-	// trustedIn lists the settings in which it may watch at its defaults.
-	trustedIn []setting
+	// declarations lists the arguments of "open" with which it may watch.
+	declarations [][]string
 }
+
+var (
+	byName, byUser = []string{"name", "keeps-watch"}, []string{"user", "default~keeps-watch"}
+
+	eitherWay = [][]string{byName, byUser}
+)
 
 var buyerLibraries = []buyerLibrary{
-	{"go-redis", startGoRedisBuyer, settings},
-	{"rueidis", startRueidisBuyer, nil},
+	{"go-redis", startGoRedisBuyer, eitherWay},
+	{"rueidis", startRueidisBuyer, eitherWay},
 }
 
-func nameIn(words []string) string {
-	if len(words) < 3 {
-		return ""
+func optionsIn(words []string) (name, user, password string) {
+	switch words[1] {
+	case "name":
+		return words[2], "", ""
+	case "user":
+		return "", words[2], "any"
 	}
-	return words[2]
+	return "", "", ""
 }
 
 func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
@@ -41,7 +54,8 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 	transactions := map[string]*redis.Tx{}
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
-			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: nameIn(words), IsClusterMode: kind == "cluster"})
+			name, user, password := optionsIn(words)
+			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: name, Username: user, Password: password, IsClusterMode: kind == "cluster"})
 			opened := c
 			t.Cleanup(func() { opened.Close() })
 			return nil, nil
@@ -60,6 +74,11 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 				}, key)
 			}()
 			return nil, <-began
+		case "nameByHand":
+			return nil, c.Do(ctx, "CLIENT", "SETNAME", "keeps-watch").Err()
+		case "reload":
+			c.(*redis.ClusterClient).ReloadState(ctx)
+			return nil, nil
 		case "get":
 			return valueOrNil(tx.Get(ctx, key).Result())
 		case "buy":
@@ -86,7 +105,8 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
 			var err error
-			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
+			name, user, password := optionsIn(words)
+			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: name, Username: user, Password: password, ForceSingleClient: kind == "plain"})
 			if err == nil {
 				t.Cleanup(c.Close)
 			}
@@ -99,6 +119,8 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 			t.Cleanup(release)
 			dedicated[fan] = own
 			return nil, own.Do(ctx, c.B().Watch().Key(key).Build()).Error()
+		case "nameByHand":
+			return nil, c.Do(ctx, c.B().ClientSetname().ConnectionName("keeps-watch").Build()).Error()
 		case "get":
 			return valueOrNil(own.Do(ctx, c.B().Get().Key(key).Build()).ToString())
 		case "buy":

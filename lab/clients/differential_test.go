@@ -41,16 +41,27 @@ func compareWithRedis(t *testing.T, tuttiAddr string) {
 			for _, c := range []rawConn{tutti, redis} {
 				c.do(t, "HELLO", strconv.Itoa(2+seed%2))
 			}
-			tutti.do(t, "CLIENT", "SETINFO", "LIB-NAME", "go-redis") // This lets it watch, and write without a watch, as on Redis.
+			tuttiWatcher, redisWatcher := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
+			for _, c := range []rawConn{tuttiWatcher, redisWatcher} {
+				c.do(t, "HELLO", strconv.Itoa(2+seed%2), "SETNAME", "keeps-watch")
+			}
 			g := newGenerator(seed)
 			var history [][]string
-			for len(history) < 2000 {
-				pipeline := g.pipeline()
+			run := func(tutti, redis rawConn, pipeline ...[]string) {
 				history = append(history, pipeline...)
 				if i, problem := compare(t, tutti, redis, pipeline); i >= 0 {
 					end := len(history) - len(pipeline) + i + 1
 					t.Fatalf("%s\nafter %q", problem, history[max(end-25, 0):end])
 				}
+			}
+			for len(history) < 3000 {
+				run(tutti, redis, g.pipeline()...)
+				run(tuttiWatcher, redisWatcher, append([]string{"WATCH"}, g.keys...))
+				// A BITFIELD that overflows ends a watch in Tutti, and not always in Redis.
+				if between := g.command(); between[0] != "BITFIELD" {
+					run(tutti, redis, between)
+				}
+				run(tuttiWatcher, redisWatcher, []string{"MULTI"}, g.command(), g.inScript(g.command()), []string{"EXEC"})
 			}
 			for _, c := range []rawConn{tutti, redis} {
 				c.do(t, "RESET")
@@ -157,12 +168,11 @@ APPEND K V,GETRANGE K I I,SUBSTR K I I,SETRANGE K P V,
 GETBIT K P,SETBIT K P B,SETBIT K P B,BITCOUNT K,BITCOUNT K I I,BITCOUNT K I I U,
 BITPOS K B,BITPOS K B I,BITPOS K B I I,BITPOS K B I I U,BITOP L K K,BITOP L K K K K,
 BITFIELD K D,BITFIELD K D D D D,BITFIELD K D D D D,BITFIELD_RO K GET T P,BITFIELD_RO K D,
-WATCH K,WATCH K K,UNWATCH,MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD`, ",")
+UNWATCH,MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD`, ",")
 
 type generator struct {
 	*rand.Rand
-	keys    []string
-	inMulti bool
+	keys []string
 }
 
 func newGenerator(seed int) *generator {
@@ -199,32 +209,28 @@ func (g *generator) pipeline() (commands [][]string) {
 		case 4, 5, 6, 7, 8, 9:
 			words = g.inScript(words)
 		}
-		if !g.isFailingWatch(words) {
-			commands = append(commands, words)
-		}
+		commands = append(commands, words)
 	}
 	return commands
 }
 
-// isFailingWatch must be shown every command. After a WATCH that fails, Redis applies the transaction
-// unguarded, and Tutti differs on purpose.
-func (g *generator) isFailingWatch(words []string) bool {
-	switch name := strings.ToUpper(words[0]); {
-	case name == "WATCH":
-		return g.inMulti || len(words) == 1
-	case len(words) > 1:
-	case name == "MULTI":
-		g.inMulti = true
-	case name == "EXEC" || name == "DISCARD":
-		g.inMulti = false
+// command returns one that neither begins nor ends a transaction.
+func (g *generator) command() []string {
+	for {
+		if words := g.expand(g.pick(forms...)); !steersTransaction(words) {
+			return words
+		}
 	}
-	return false
+}
+
+func steersTransaction(words []string) bool {
+	return slices.Contains([]string{"UNWATCH", "MULTI", "EXEC", "DISCARD"}, words[0])
 }
 
 // inScript has a script call a command. The script fails only if the command does, since Redis
 // would keep what it had written before.
 func (g *generator) inScript(words []string) []string {
-	if slices.Contains([]string{"WATCH", "UNWATCH", "MULTI", "EXEC", "DISCARD"}, words[0]) {
+	if steersTransaction(words) {
 		return words
 	}
 	source := g.pick(

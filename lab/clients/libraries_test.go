@@ -52,12 +52,14 @@ func testGoRedis(t *testing.T, c *redis.ClusterClient) {
 	}
 
 	// Unless WATCH works, racing increments are lost.
+	own := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Options().Addrs, ClientName: "keeps-watch"})
+	defer own.Close()
 	var commits atomic.Int64
 	var racers sync.WaitGroup
 	for range 8 {
 		racers.Go(func() {
 			for range 10 {
-				if err := c.Watch(ctx, incrementByHand(ctx), "count"); err == nil {
+				if err := own.Watch(ctx, incrementByHand(ctx), "count"); err == nil {
 					commits.Add(1)
 				} else if err != redis.TxFailedErr {
 					t.Error(err)

@@ -6,50 +6,41 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-func scriptBuyer(name string, trustedIn []setting, interpreter string, args ...string) buyerLibrary {
+func scriptBuyer(name string, declarations [][]string, interpreter string, args ...string) buyerLibrary {
 	return buyerLibrary{name, func(t testing.TB, addr, kind string) sender {
 		return scriptSender(kind, interpreter, args...)(t, addr)
-	}, trustedIn}
+	}, declarations}
 }
 
+// onlyByUser is for libraries whose handshake has neither HELLO nor CLIENT SETINFO.
+var onlyByUser = [][]string{byUser}
+
 var (
-	ioredis   = scriptBuyer("ioredis 6", nil, "node", "testdata/buyer.mjs", "ioredis")
-	nodeRedis = scriptBuyer("node-redis", nil, "node", "testdata/buyer.mjs", "node-redis")
-	phpredis  = scriptBuyer("phpredis", nil, "php", "testdata/buyer.php")
+	ioredis   = scriptBuyer("ioredis 6", eitherWay, "node", "testdata/buyer.mjs", "ioredis")
+	nodeRedis = scriptBuyer("node-redis", eitherWay, "node", "testdata/buyer.mjs", "node-redis")
+	phpredis  = scriptBuyer("phpredis", onlyByUser, "php", "testdata/buyer.php")
 )
 
 func init() {
 	buyerLibraries = append(buyerLibraries, ioredis, nodeRedis, phpredis,
-		scriptBuyer("ioredis 5", nil, "node", "testdata/buyer.mjs", "ioredis5"),
-		scriptBuyer("valkey-glide", nil, "node", "testdata/buyer.mjs", "valkey-glide"),
-		scriptBuyer("redis-py 4", nil, python, "testdata/buyer.py"),
-		scriptBuyer("redis-py 7", []setting{plainAtGateway, clusterAtNodes}, "env", withRedisPy7, python, "testdata/buyer.py"),
-		scriptBuyer("redis-rb", nil, "ruby", "testdata/buyer.rb"))
-}
-
-func TestANameThatIsSentByHandIsRefused(t *testing.T) {
-	t.Parallel()
-	for _, library := range []buyerLibrary{ioredis, nodeRedis} {
-		s := newStall(t, library, plainAtGateway)
-		seat := s.open()
-		if _, err := s.step("nameByHand", "-", seat); err == nil || !strings.Contains(err.Error(), "option") {
-			t.Errorf("%s would lose the name when it reconnects, and was told %v", library.name, err)
-		}
-	}
+		scriptBuyer("ioredis 5", eitherWay, "node", "testdata/buyer.mjs", "ioredis5"),
+		scriptBuyer("valkey-glide", eitherWay, "node", "testdata/buyer.mjs", "valkey-glide"),
+		scriptBuyer("redis-py 4", onlyByUser, python, "testdata/buyer.py"),
+		scriptBuyer("redis-py 7", eitherWay, "env", withRedisPy7, python, "testdata/buyer.py"),
+		scriptBuyer("redis-rb", onlyByUser, "ruby", "testdata/buyer.rb"))
 }
 
 // The library sends the write again on a new connection, which has had no MULTI.
 func TestTheWritesOfAnUnbatchedTransactionDoNotApplyBare(t *testing.T) {
 	t.Parallel()
 	s := newStall(t, ioredis, plainAtGateway)
-	seat := s.open("keeps-watch")
+	seat := s.open(byName...)
 	s.must("watch", "ann", seat)
 	s.atLeader("SET", seat, "bob")
 	s.breakAt("set")
@@ -81,7 +72,7 @@ func TestPhpredisThrowsOnAnOutage(t *testing.T) {
 func TestKnownW14AProgramSharesAConnectionThatItHasDeclaredItsOwn(t *testing.T) {
 	t.Parallel()
 	s := newStall(t, ioredis, plainAtGateway)
-	seat := s.open("keeps-watch")
+	seat := s.open(byName...)
 	s.must("watch", "ann", seat)
 	s.must("unwatch", "bob", seat)
 	s.atLeader("SET", seat, "dee")
@@ -108,7 +99,7 @@ func TestIoredisClusterCanEndAWatchWithATransaction(t *testing.T) {
 // watchByTurns watches two slots of one node by turns, and ends each watch with the given step. It returns the first refusal.
 func watchByTurns(t *testing.T, end string) error {
 	keys, s := []string{"b", "f"}, newStall(t, ioredis, clusterAtNodes)
-	s.open("keeps-watch")
+	s.open(byName...)
 	// A command without a key goes to either node, so all of these reach the right one once in 2^63 runs.
 	for i, key := range slices.Repeat(keys, 32) {
 		if _, err := s.step("watch", "ann", key); err != nil {

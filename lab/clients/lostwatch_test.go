@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -123,9 +125,12 @@ func (s *stall) must(words ...string) {
 }
 
 // open makes a new client, and returns a seat that is free.
-func (s *stall) open(name ...string) string {
+func (s *stall) open(how ...string) string {
 	s.t.Helper()
-	s.must(append([]string{"open", "-"}, name...)...)
+	if len(how) == 0 {
+		how = []string{"-"}
+	}
+	s.must(append([]string{"open"}, how...)...)
 	s.seats++
 	return fmt.Sprint("{b}seat", s.seats) // The tag puts it in the ensemble of "f", and in another slot.
 }
@@ -145,8 +150,8 @@ func (s *stall) expectOwner(seat, fan, story string) {
 }
 
 // race has Ann watch a seat and read it. Bob buys it, and then she tries to. The mishap comes before one of her steps.
-func (s *stall) race(name []string, story string, mishap func(), before string) {
-	seat := s.open(name...)
+func (s *stall) race(how []string, story string, mishap func(), before string) {
+	seat := s.open(how...)
 	s.must("watch", "ann", seat)
 	defer s.breakAt("")
 	if before == "get" {
@@ -158,7 +163,7 @@ func (s *stall) race(name []string, story string, mishap func(), before string) 
 	if before == "buy" {
 		mishap()
 	}
-	story = fmt.Sprintf("after %s before %q, with the name %v", story, before, name)
+	story = fmt.Sprintf("after %s before %q, with the %v", story, before, how)
 	if reply := s.atLeader("SET", seat, "bob", "NX"); reply != "+OK" {
 		s.t.Fatalf("%s, Bob was told %s", story, reply)
 	}
@@ -169,28 +174,49 @@ func (s *stall) race(name []string, story string, mishap func(), before string) 
 }
 
 // expectWatchesKept checks a client that is allowed to watch.
-func (s *stall) expectWatchesKept(in setting, name ...string) {
-	seat := s.open(name...)
+func (s *stall) expectWatchesKept(in setting, how ...string) {
+	seat := s.open(how...)
 	s.must("watch", "ann", seat)
 	s.must("get", "ann", seat)
 	if bought, err := s.step("buy", "ann", seat); bought != true {
-		s.t.Errorf("with the name %v, an undisturbed purchase failed: %v", name, err)
+		s.t.Errorf("with the %v, an undisturbed purchase failed: %v", how, err)
 	}
 	s.expectOwner(seat, "ann", "undisturbed")
 
-	s.race(name, "nothing", func() {}, "buy")
-	s.race(name, "the loss of MULTI", func() { s.breakAt("multi") }, "buy")
+	s.race(how, "nothing", func() {}, "buy")
+	s.race(how, "the loss of MULTI", func() { s.breakAt("multi") }, "buy")
 	for _, before := range []string{"get", "buy"} {
-		s.race(name, "a handover", s.handOver, before)
-		s.race(name, "a handover that another caller met", func() {
+		s.race(how, "a handover", s.handOver, before)
+		s.race(how, "a handover that another caller met", func() {
 			s.handOver()
 			s.step("browse", "-", "f")
 		}, before)
-		s.race(name, "a reconnection", s.snap, before)
+		s.race(how, "a reconnection", s.snap, before)
 		if in.way == "gateway" {
-			s.race(name, "a gateway's restart", s.replaceGateway, before)
+			s.race(how, "a gateway's restart", s.replaceGateway, before)
 		}
 	}
+	if in.way == "node" {
+		s.expectLeaderFound(how)
+	}
+}
+
+// expectLeaderFound has a client begin at a node that no longer leads, which must not redirect its WATCH.
+func (s *stall) expectLeaderFound(how []string) {
+	seat := s.open(how...)
+	s.must("browse", "-", seat)
+	s.handOver()
+	devtest.Must(s.t, devcluster.Until(devtest.Context(s.t), 20*time.Millisecond, func() error {
+		if _, err := s.step("watch", "ann", seat); err != nil {
+			s.step("reload", "-", seat)
+			return err
+		}
+		if bought, err := s.step("buy", "ann", seat); bought != true {
+			return fmt.Errorf("the purchase failed: %v", err)
+		}
+		return nil
+	}))
+	s.expectOwner(seat, "ann", "at the new leader")
 }
 
 // raceOnOneClient has two callers of one client want the same seat. They go on whatever they are told.
@@ -236,18 +262,44 @@ func testWatches(t *testing.T, library buyerLibrary, in setting) {
 		return
 	}
 	refusals := s.raceOnOneClient()
-	if slices.Contains(library.trustedIn, in) {
-		if len(refusals) > 0 {
-			t.Fatal(refusals[0])
-		}
-		s.expectWatchesKept(in)
-		return
-	}
 	if len(refusals) != 2 {
 		t.Fatalf("of two watches, %d were refused", len(refusals))
 	}
-	if text := refusals[0].Error(); !strings.Contains(text, "CAS.SET") || !strings.Contains(text, "CLIENT SETNAME keeps-watch") {
+	if text := refusals[0].Error(); !strings.Contains(text, "CAS.SET") || !strings.Contains(text, byName[1]) || !strings.Contains(text, byUser[1]) {
 		t.Errorf("the refusal lacks the remedies: %s", text)
 	}
-	s.expectWatchesKept(in, "keeps-watch")
+	if in == plainAtGateway {
+		seat := s.open()
+		s.must("nameByHand", "-", "-")
+		if _, err := s.step("watch", "ann", seat); err == nil {
+			t.Error("a name that the library would not send again allows a watch")
+		}
+	}
+	for _, declaration := range library.declarations {
+		s.expectWatchesKept(in, declaration...)
+	}
+}
+
+// If its last attempt ends in a redirect, go-redis reports success. Here each node takes the other for the leader.
+func TestGoRedisIsNeverToldOfASaleThatDidNotRun(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s, ctx := newStall(t, buyerLibraries[0], clusterAtNodes), devtest.Context(t)
+	s.handOver()
+	swapped := s.routes
+	s.handOver()
+	for _, n := range s.nodes {
+		n.with(func() {
+			if leaderOf(n.routes, slot.Of("b")) == n.id {
+				n.routes = swapped
+			}
+		})
+	}
+	for _, name := range []string{"", "keeps-watch"} {
+		c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.paths[0].addr}, ClientName: name})
+		defer c.Close()
+		if c.Watch(ctx, func(*redis.Tx) error { return errors.New("the seat is taken") }, "b") == nil {
+			t.Errorf("with the name %q, a transaction that never ran has succeeded", name)
+		}
+	}
 }

@@ -94,8 +94,13 @@ func TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress(t *testing.T) {
 // closedTo fails the test unless every way of reading or writing a key is refused with the phrase.
 func closedTo(t *testing.T, c *redis.Client, key, phrase string, more ...string) {
 	t.Helper()
+	refusedWith(t, c, key, phrase, append(more, "GET KEY", "SET KEY bob", "CAS.SET KEY 0 bob", "CAS.WAIT 1 KEY 7", "EVAL return(redis.call('GET',KEYS[1])) 1 KEY", "DBSIZE", "SCAN 0 COUNT 1000")...)
+}
+
+func refusedWith(t *testing.T, c *redis.Client, key, phrase string, lines ...string) {
+	t.Helper()
 	var asking sync.WaitGroup
-	for _, line := range append(more, "GET KEY", "SET KEY bob", "CAS.SET KEY 0 bob", "CAS.WAIT 1 KEY 7", "EVAL return(redis.call('GET',KEYS[1])) 1 KEY", "DBSIZE", "SCAN 0 COUNT 1000") {
+	for _, line := range lines {
 		asking.Go(func() {
 			var args []any
 			for _, arg := range strings.Fields(line) {
@@ -170,7 +175,10 @@ func TestARestoredClusterServesOnlyAReplayUntilItIsOpened(t *testing.T) {
 	admin := as(auth.Admin, false)
 	stock := redis.NewClient(&redis.Options{Addr: cluster.Addrs()[0], TLSConfig: admin.TLS, Password: admin.Password, MaxRetries: -1})
 	defer stock.Close()
-	closedTo(t, stock, "seat", "closed to clients", "WATCH KEY")
+	closedTo(t, stock, "seat", "closed to clients")
+	declared := redis.NewClient(&redis.Options{Addr: cluster.Addrs()[0], TLSConfig: admin.TLS, Password: admin.Password, MaxRetries: -1, ClientName: "keeps-watch"})
+	defer declared.Close()
+	refusedWith(t, declared, "seat", "closed to clients", "WATCH KEY")
 	if _, err := client.Dial(ctx, as(auth.Write, true)); !strings.Contains(fmt.Sprint(err), "only the admin password") {
 		t.Errorf("a replay with the write password gave %v", err)
 	}

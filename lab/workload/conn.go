@@ -29,6 +29,11 @@ type Conn struct {
 	brokeAt time.Duration
 	// unanswered has a key of each command that a gateway left without a reply.
 	unanswered []string
+
+	// watcher is nil until the first watched transaction.
+	watcher  *Conn
+	redial   func() (*Conn, error)
+	deadline time.Time
 }
 
 // FirstPlainClient is where the history's numbers for plain connections start.
@@ -71,7 +76,8 @@ func (r *Recorder) connect(dial dialer, addr string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{Conn: conn, recorder: r, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
+	redial := func() (*Conn, error) { return r.connect(dial, addr) }
+	return &Conn{Conn: conn, recorder: r, redial: redial, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
 }
 
 // Send writes a command. It enters the history only through Receive, which must follow.
@@ -167,21 +173,56 @@ func (c *Conn) transact(keys []string, counter string) *history.Op {
 	return c.transactAs("EXEC", func(plain Command) Command { return plain }, keys, counter)
 }
 
-// watch reports whether the keys are watched. The connection bears the name that permits WATCH for that
-// command alone, since it also carries writes that are in no transaction.
-func (c *Conn) watch(keys []string) bool {
-	c.write("CLIENT", "SETNAME", "keeps-watch")
-	c.write(append([]string{"WATCH"}, keys...)...)
-	c.write("CLIENT", "SETNAME", "")
-	_, named := c.reply()
-	_, watched := c.reply()
-	_, renamed := c.reply()
-	return errors.Join(named, watched, renamed) == nil
+// transactAs is transact with each queued command put in another form. A connection that may watch can write
+// nothing else, so the transaction takes a second one. The two fail together.
+func (c *Conn) transactAs(name string, form func(Command) Command, keys []string, counter string) *history.Op {
+	// Only a read shows where the row has moved, since WATCH is never redirected.
+	read := c.Do(Read(counter))
+	if !read.Answered() || c.openWatcher() != nil {
+		return read
+	}
+	w := c.watcher
+	op := w.transactWatched(name, form, keys, counter)
+	if w.brokeAt != 0 {
+		c.brokeAt, c.unanswered = cmp.Or(c.brokeAt, w.brokeAt), append(c.unanswered, w.unanswered...)
+		c.Close()
+	}
+	return op
 }
 
-// transactAs is transact with each queued command put in another form.
-func (c *Conn) transactAs(name string, form func(Command) Command, keys []string, counter string) *history.Op {
-	watching := c.watch(keys)
+func (c *Conn) openWatcher() error {
+	if c.watcher != nil {
+		return c.watcher.SetDeadline(c.deadline)
+	}
+	w, err := c.redial()
+	if err != nil {
+		return err
+	}
+	w.who, w.viaGateway = c.who, c.viaGateway
+	if err := errors.Join(w.SetDeadline(c.deadline), w.call("HELLO", "2", "SETNAME", "keeps-watch")); err != nil {
+		w.Close()
+		return err
+	}
+	c.watcher = w
+	return nil
+}
+
+// SetDeadline also covers the transactions that follow.
+func (c *Conn) SetDeadline(at time.Time) error {
+	c.deadline = at
+	return c.Conn.SetDeadline(at)
+}
+
+// Close also closes the connection for transactions.
+func (c *Conn) Close() error {
+	if c.watcher != nil {
+		c.watcher.Close()
+	}
+	return c.Conn.Close()
+}
+
+func (c *Conn) transactWatched(name string, form func(Command) Command, keys []string, counter string) *history.Op {
+	watching := c.call(append([]string{"WATCH", counter}, keys...)...) == nil
 	read := c.Do(Read(keys...))
 	if !watching || !read.Answered() || c.call("MULTI") != nil {
 		_ = c.call("UNWATCH")

@@ -55,36 +55,51 @@ func TestItIsAClusterOfOneNodeThatPretendsNothing(t *testing.T) {
 }
 
 func TestAWatchIsNeverLost(t *testing.T) {
-	n, g, c := setUp(t)
-	other := call(t, g)
+	n, g, other := setUp(t)
+	c := watcher(t, g)
 	transaction := func(result string) {
 		t.Helper()
 		n.inTurn(kv.Moved, kv.Electing)
 		c.send("MULTI", "INCR {k}n", "EXEC")
 		c.expect("OK", "QUEUED", result)
 	}
-	c.script("WATCH k => OK")
+	c.script("WATCH k {k}n => OK")
 	transaction("[1]")
 
-	c.script("WATCH k => OK")
+	c.script("WATCH k {k}n => OK")
 	other.script("SET k 1 => OK\nDEL k => 1")
 	transaction("nil")
 
-	c.script("SET k 1 => OK\nWATCH {k}absent => OK\nWATCH k => OK")
+	other.script("SET k 1 => OK")
+	c.script("WATCH {k}absent k {k}n => OK")
 	other.script("SET k 1 => OK")
 	transaction("nil")
 
 	// The WATCH fails, and the transaction that is already behind it must not run unguarded.
 	n.inTurn(kv.Full)
-	c.send("WATCH k", "MULTI", "INCR {k}n", "EXEC")
+	c.send("WATCH k {k}n", "MULTI", "INCR {k}n", "EXEC")
 	c.expect("OOM...", "OK", "QUEUED", "nil")
 
 	// An error would invite the client to send the transaction again without its watch.
-	c.script("WATCH k => OK")
+	c.script("WATCH k {k}n => OK")
 	n.always(kv.NoQuorum)
 	c.send("MULTI", "INCR {k}n", "EXEC")
 	c.expect("OK", "QUEUED", "nil")
+	n.always(kv.Done)
+	c.script("WATCH k {k}n => OK")
 	transaction("[2]")
+}
+
+// watcher returns a caller who may watch.
+func watcher(t *testing.T, g *Gateway) *testCaller {
+	c := call(t, g)
+	c.script("CLIENT SETNAME keeps-watch => OK\nCLIENT SETINFO LIB-NAME some-library => OK")
+	return c
+}
+
+func TestAWatcherWritesNothingAcrossSlots(t *testing.T) {
+	_, g, _ := setUp(t)
+	watcher(t, g).script("MSET k 1 elsewhere 2 => NOWATCH...")
 }
 
 func TestScanAndDBSizeCoverEveryEnsembleThroughRefusals(t *testing.T) {
@@ -185,15 +200,16 @@ func TestAStopAnswersWhatHasBeenRead(t *testing.T) {
 // A connection with a watch is still read after a stop has begun. The node here recovers too late for
 // the stop, but not for a command that had all its usual time.
 func TestAWatchDoesNotProlongAStop(t *testing.T) {
-	n, g, c := setUp(t)
-	c.script("WATCH k => OK")
+	n, g, _ := setUp(t)
+	c := watcher(t, g)
+	c.script("WATCH k {k}n => OK")
 	n.always(kv.Electing)
 	stopped := beginStop(t, g)
 	recovery := time.AfterFunc(1500*time.Millisecond, func() { n.always(kv.Done) })
 	defer recovery.Stop()
 	time.Sleep(500 * time.Millisecond)
-	c.send("INCR k")
-	if c.reply() == "1" {
+	c.send("MULTI", "INCR k", "EXEC")
+	if c.reply() == "OK" && c.reply() == "QUEUED" && c.reply() == "[1]" {
 		t.Error("a command was still being tried 1.5 s after the stop began")
 	}
 	must(t, <-stopped)

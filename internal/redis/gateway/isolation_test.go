@@ -79,14 +79,16 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
 }
 
-func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
-	_, _, c := setUp(t)
+func TestASecondWatchStopsItsTransaction(t *testing.T) {
+	_, g, _ := setUp(t)
+	c := watcher(t, g)
 	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
-	c.expect("OK", "ERR the transaction is too large", "OK", "QUEUED", "nil", "nil")
+	c.expect("OK", "NOWATCH...", "OK", "QUEUED", "EXECABORT...", "nil")
 }
 
 func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
-	n, _, c := setUp(t)
+	n, g, _ := setUp(t)
+	c := watcher(t, g)
 	transaction := func(watch, refusal string) {
 		t.Helper()
 		c.send(watch, "MULTI", "SET k 1", "EXEC")
@@ -99,8 +101,6 @@ func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
 	transaction("WATCH {k}"+strings.Repeat("x", kv.MaxKeyBytes), "ERR a key may hold...")
 	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
 	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
-	c.script("WATCH k => OK")
-	transaction("WATCH other", "CROSSSLOT...")
 	n.always(kv.NoQuorum)
 	transaction("WATCH k", "NOTAPPLIED too few...")
 }

@@ -23,7 +23,6 @@ func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
 	c.executor.noteInput()
-	c.guard.noteInput()
 	ahead := newLookahead()
 	defer ahead.free()
 	rest := c.input
@@ -138,5 +137,5 @@ func betweenBatches(c *conn, wait func()) {
 
 func (c *conn) failAt(slot int, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.putTo(c.audienceFor(&c.call), slot, c.arrived, c.mayLoseWatch(slot), err))
+	c.out.Error(c.putTo(c.audienceFor(&c.call), slot, c.arrived, forbidsRedirect(c), err))
 }

@@ -87,7 +87,7 @@ func TestAConnectionThatCanRepayIsNotClosed(t *testing.T) {
 				f = start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour, Gateway: &fakeGateway{saw: func(*Forwarded) {}}})
 			}
 			f.exhaust(f.resources.store)
-			hoarder := f.dial().trusted()
+			hoarder := f.dial().introduced()
 			hoarder.Write(append(encode("INCR", "a"), c.first...))
 			hoarder.reply()
 			f.await("it has borrowed", func() bool { return f.Stats().BufferBytes > 700_000 || f.Stats().Errors[wire.TryAgain] > 0 })
@@ -155,11 +155,12 @@ func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f.dial().script("SCRIPT LOAD return(1) => ...")
 	f.exhaust(f.resources.store)
 	f.exhaust(f.resources.processors)
-	c := f.dial().trusted()
+	c := f.dial().introduced()
 	c.script("SET a " + strings.Repeat("v", 2000) + " => OK\nGETRANGE a 0 0 => v\nCAS.SET {a}2 0 x PX 1000 => 2\nSETBIT b 800 1 => 0")
-	c.send("INCR c", "INCR c", "WATCH c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
-	c.expect("1", "2", "OK", "OK", "QUEUED", "[3]", "[3 3...", "[0 [...", "4")
+	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
+	c.expect("1", "2", "OK", "QUEUED", "[3]", "[3 3...", "[0 [...", "4")
 	c.script("EVAL return(1) 1 c => 1")
+	f.dial().watcher().script("WATCH c => OK\nMULTI => OK\nINCR c => QUEUED\nEXEC => [5]")
 }
 
 func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
@@ -189,7 +190,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 		"counting every key": {pipeline: [][]string{{"DBSIZE"}}},
 	} {
 		f := start(t, Config{})
-		client := f.dial().trusted()
+		client := f.dial().introduced()
 		client.do("SET", "a", long)
 		client.expect("OK")
 		if c.usesProcessors {
@@ -275,16 +276,17 @@ func (f *fixture) changeAfterEachRead(keys ...string) {
 func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 	const source = "return redis.call('get', KEYS[1]) - redis.call('get', KEYS[2])"
 	f := start(t, Config{})
-	c := f.dial().trusted()
+	c := f.dial().introduced()
 	f.changeAfterEachRead("a", "{a}2")
 	for _, command := range []string{"EVAL_RO", "EVAL"} {
 		c.do(command, source, "2", "a", "{a}2")
 		c.expect("0")
 	}
-	c.script("WATCH {a}quiet => OK\nMULTI => OK")
-	c.do("EVAL_RO", source, "2", "a", "{a}2")
-	c.send("EXEC")
-	c.expect("QUEUED", "[0]")
+	watcher := f.dial().watcher()
+	watcher.script("WATCH {a}quiet => OK\nMULTI => OK")
+	watcher.do("EVAL_RO", source, "2", "a", "{a}2")
+	watcher.send("EXEC")
+	watcher.expect("QUEUED", "[0]")
 
 	// What it writes on the strength of a frozen copy is checked like any other write.
 	f.node.with(func() { f.node.seq = 1000 })
@@ -295,7 +297,7 @@ func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 
 func TestAWatchedKeyThatChangesBeforeTheFreezeStopsTheTransaction(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial().trusted()
+	c := f.dial().watcher()
 	c.script("WATCH {a}watched => OK\nMULTI => OK")
 	c.do("EVAL_RO", "return redis.call('get', KEYS[1])", "1", "a")
 	c.expect("QUEUED")
@@ -419,15 +421,17 @@ func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
 	f.dial().script("SET a x => OK\nDBSIZE => 1")
 }
 
-// The hoarder has a write under way, and does not come to the end of its input.
+// The hoarder has a request under way, and does not come to the end of its input.
 func TestAHoardCannotHideBehindASlowPipeline(t *testing.T) {
 	const limit = 1 << 20
 	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
-	hoarder, polite := f.dial().trusted(), f.dial().trusted()
+	hoarder, polite := f.dial().watcher(), f.dial().introduced()
 	hoarder.script("WATCH" + strings.Repeat(" a", 4000) + " => OK")
 	f.node.stall(true)
-	hoarder.send("INCR b", "DBSIZE")
-	f.await("the pipeline waits", func() bool { return f.node.pending() > 0 })
+	f.dial().send("INCR b")
+	f.await("a write waits", func() bool { return f.node.pending() > 0 })
+	hoarder.send("GET b", "DBSIZE")
+	f.await("the pipeline waits", func() bool { return f.node.pending() > 1 })
 	polite.do("ECHO", strings.Repeat("v", 400_000))
 	polite.expect("vvv...")
 	f.await("the hoarder has paid", func() bool { return f.Stats().Dropped == 1 || f.Stats().BufferBytes < limit/2 })

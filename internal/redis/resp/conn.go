@@ -113,11 +113,12 @@ type session struct {
 	name     string
 	resp3    bool
 	hasClock bool // it has read the clock, and so understands GOODBYE
-	greeted  bool // it has sent HELLO
-	smart    bool // it has sent a command that only nodes serve, as no stock client does
+	smart    bool // it has opened as the Go client does
+	addition bool // the request in hand is one of the TUTTI commands
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
+	opening  opening
 	guard    guard
 }
 

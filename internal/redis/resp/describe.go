@@ -15,13 +15,12 @@ const maxDescribed = 256
 
 var errManyNames = wire.Errorf(wire.Err, "ask about at most %[1]d names at once, of at most %[1]d bytes each", maxDescribed)
 
-// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are. If screensWatch
-// is set, they are told to ask for the keys of each WATCH, and get its refusal when they do.
-func describeCommands(out *wire.Output, args command.Args, screensWatch bool) *wire.Error {
+// describeCommands serves COMMAND, from which go-redis and redis-py learn where keys are.
+func describeCommands(out *wire.Output, args command.Args) *wire.Error {
 	if len(args) == 1 || len(args) == 2 && wire.Is(args[1], "info") {
 		out.Array(len(handlerNames))
 		for _, name := range handlerNames {
-			handlers[name].describe(out, screensWatch)
+			handlers[name].describe(out)
 		}
 		return nil
 	}
@@ -39,13 +38,11 @@ func describeCommands(out *wire.Output, args command.Args, screensWatch bool) *w
 		out.Array(len(rest))
 		for _, name := range rest {
 			if h := lookup(name); h != nil {
-				h.describe(out, screensWatch)
+				h.describe(out)
 			} else {
 				out.Null()
 			}
 		}
-	case sub == "getkeys" && len(rest) > 0 && screensWatch && isWatch(rest):
-		return errWatchRefused
 	case sub == "getkeys" && len(rest) > 0:
 		return commandKeys(out, rest)
 	default:
@@ -54,7 +51,7 @@ func describeCommands(out *wire.Output, args command.Args, screensWatch bool) *w
 	return nil
 }
 
-func (h *handler) describe(out *wire.Output, screensWatch bool) {
+func (h *handler) describe(out *wire.Output) {
 	walksKeys := h.Name == "scan" || h.Name == "dbsize"
 	flags := []string{"fast"}
 	if h.flags&lua != 0 || h.Name == "scan" {
@@ -70,10 +67,8 @@ func (h *handler) describe(out *wire.Output, screensWatch bool) {
 		flags = append(flags, "no_auth")
 	}
 	keys := h.Keys
-	if keys.Counted || screensWatch && h.Name == "watch" {
-		flags = append(flags, "movablekeys")
-	}
 	if keys.Counted {
+		flags = append(flags, "movablekeys")
 		keys = command.Keys{} // Fixed positions cannot describe them.
 	}
 	none := []string{}

@@ -80,6 +80,8 @@ var (
 	handlerNames []string
 	// These two wrap other commands.
 	byHandler, relayHandler *handler
+
+	watchHandler *handler
 )
 
 func init() {
@@ -106,9 +108,7 @@ func init() {
 	add("readwrite", 1, onOutput(agree), 0)
 	add("asking", 1, onOutput(agree), 0)
 
-	add("command", -1, func(c *conn, args command.Args) *wire.Error {
-		return describeCommands(c.out, args, c.guard.screensClusterClients(c.server.isNode()))
-	}, 0)
+	add("command", -1, onOutput(describeCommands), 0)
 	add("info", -1, serveInfo, 0)
 	add("slowlog", -2, serveSlowLog, 0)
 	add("config", -2, onOutput(config), 0)
@@ -125,7 +125,8 @@ func init() {
 	add("exec", 1, (*conn).exec, immediate)
 	add("discard", 1, (*conn).discard, immediate)
 	add("watch", -2, (*conn).watch, immediate)
-	handlers["watch"].Keys = command.Keys{First: 1, Last: -1, Step: 1}
+	watchHandler = handlers["watch"]
+	watchHandler.Keys = command.Keys{First: 1, Last: -1, Step: 1}
 	handlers["unwatch"].run = (*conn).unwatch
 
 	add("cas.wait", -4, (*conn).casWait, 0)
@@ -173,13 +174,17 @@ var (
 
 // handle answers one request of a lookahead, or submits it. Every request passes here once, with its command and slot known.
 func (c *conn) handle(a *lookahead, p *parsed) {
+	if !c.opening.over {
+		c.smart = c.opening.note(p.args)
+	}
 	if p.lookup != nil && c.executor.(*local).answerLookup(a, p) {
 		return
 	}
-	c.parsed, c.startBy = p, 0
+	c.parsed, c.startBy, c.addition = p, 0, false
 	if isWatch(p.args) {
 		// This comes before every check, so that no way of failing can leave EXEC unguarded.
 		c.transaction().failedWatches++
+		c.guard.noteWatch()
 	}
 	caching := c.caching
 	c.answer(p.args)
@@ -229,7 +234,7 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
-	case h.Writes && c.guard.declared:
+	case h.Writes && c.heldToWatch():
 		return errBareWrite // Its MULTI may have gone out on a connection that has since been lost.
 	case len(c.subscriptions) > 0 && !c.resp3:
 		return pingSubscribed(c.out, args) // No other such command passes the check.
@@ -257,10 +262,7 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
-	if c.guard.library == unnamedLibrary && h.Name == "ping" {
-		c.guard.pingedFirst = true
-	}
-	c.smart = c.smart || h.flags&nodesOnly != 0
+	c.addition = c.addition || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err
 	}

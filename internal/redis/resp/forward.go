@@ -382,6 +382,9 @@ func (f *Forwarded) addTransaction(t *transaction) {
 	for _, call := range t.Calls {
 		commands = append(commands, call.Args)
 	}
+	if t.confined {
+		stamps = append(stamps, confinedMark...)
+	}
 	args := command.Args{[]byte("TUTTI.EXEC"), stamps}
 	for _, queued := range commands {
 		args = append(args, []byte(strconv.Itoa(len(queued))))

@@ -1,129 +1,102 @@
 package resp
 
 import (
-	"bytes"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// A watch belongs to its connection. But many libraries share a connection among their callers, or change
-// it unseen, and a transaction that has lost its watch looks just like one that never had any. So a client
-// may watch only if it is known to keep its watch, or if it can be held to having one.
+// A watch belongs to its connection. But libraries change connections unseen, and a transaction that has lost its watch
+// looks just like one that never had any. So a client may watch only if each of its connections declares, as it opens,
+// that it writes nothing but what it watches. A transaction that comes on the wrong one is then refused.
 
-// keepsWatch is the name by which a connection declares that it serves one watched transaction at a time.
-const keepsWatch = "keeps-watch"
+const (
+	// keepsWatch declares it as a connection's name, within a library's handshake.
+	keepsWatch = "keeps-watch"
+	// watcherSuffix declares it at the end of a user's name. That is for libraries whose handshake has no command
+	// of its own, so that a name in it cannot be told from one that a caller has sent once.
+	watcherSuffix = "~" + keepsWatch
+)
 
 // watchGrace is how long a shutdown waits for the transactions that have begun with WATCH.
 const watchGrace = time.Second
 
 var (
 	errWatchRefused = wire.Errorf(wire.NoWatch, "WATCH is refused, because this client could lose the watch unseen, and then write unguarded. "+
-		"Use CAS.SET or a script. Or give each transaction a client that nothing else is using, and have that send "+
-		"CLIENT SETNAME "+keepsWatch+" whenever it connects, by its library's option for the connection's name")
-	errNamedLate = wire.Errorf(wire.NoWatch, "a name that is sent by hand is gone when the library reconnects; "+
-		"give "+keepsWatch+" as its option for the connection's name, such as connectionName or clientName")
-	errSecondWatch = wire.Errorf(wire.NoWatch, "a connection named "+keepsWatch+" takes one WATCH for each transaction, because a second would hide "+
+		"Use CAS.SET or a script. Or make a separate client for watched transactions, and set its library's option for the connection's name to "+
+		keepsWatch+", or for the user to default"+watcherSuffix+", as older libraries must. A name sent by hand does not count. "+
+		"Without a library, begin every connection with HELLO 2 SETNAME "+keepsWatch)
+	errSecondWatch = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection takes one WATCH for each transaction, because a second would hide "+
 		"the loss of the first; start again, with all the keys in one WATCH")
-	errUnwatchedKey = wire.Errorf(wire.NoWatch, "on a node, a transaction of redis-py writes only keys that it watches, because its client may have lost "+
-		"an earlier WATCH; watch every key that it writes, or use a gateway")
-	errBareWrite = wire.Errorf(wire.NoWatch, "a connection named "+keepsWatch+" writes only between MULTI and EXEC. "+
-		"If this was part of a transaction, start again from WATCH; send other writes through a client without that name")
+	errUnwatchedKey = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection writes only keys that it watches, because its client may have lost "+
+		"an earlier WATCH; name every key that the transaction writes in its WATCH")
+	errBareWrite = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection writes only between MULTI and EXEC. "+
+		"If this was part of a transaction, start again from WATCH; send other writes through another client")
 
-	errAfterRefusal = wire.Errorf(wire.ExecAbort, "Transaction discarded because a WATCH on this connection was refused: %s", errWatchRefused.Text)
+	errAfterRefusal = wire.Errorf(wire.ExecAbort, "Transaction discarded, as is every one on a connection that has been refused a WATCH: %s", errWatchRefused.Text)
+	errOverlapped   = wire.Errorf(wire.ExecAbort, "Transaction discarded because two WATCH commands on this connection have overlapped. Start again from WATCH.")
 	errUnwatched    = wire.Errorf(wire.ExecAbort, "Transaction discarded because this connection has no watch, and its client may have lost one. "+
 		"Start again from WATCH, which every transaction of this client needs.")
-	errWatchLost = wire.Errorf(wire.TryAgain, "the watched keys may have a new leader; send UNWATCH, and start again from WATCH")
+	errWatchLost = wire.Errorf(wire.TryAgain, "the keys may have a new leader, and a watched transaction is never redirected; "+
+		"send UNWATCH, have the client reload its map of slots, and start again from WATCH")
 )
 
-// library is what CLIENT SETINFO has told of a client. lab/clients tests those that are trusted.
-type library uint8
-
-const (
-	unnamedLibrary library = iota
-	otherLibrary
-	// goRedis keeps a transaction on one connection, or fails it.
-	goRedis
-	// redisPy does so too, but its cluster client, which gives the same name, moves on to a new connection.
-	redisPy
-)
-
-func (g *guard) libraryNamed(name []byte) library {
-	// What is built on a library adds its own name in brackets.
-	name, _, _ = bytes.Cut(name, []byte("("))
-	switch string(name) {
-	case "go-redis":
-		return goRedis
-	case "redis-py":
-		if !g.pingedFirst {
-			return redisPy
-		}
-	}
-	return otherLibrary
-}
-
-// guard decides whether a connection may watch, and whether it may write without doing so.
+// guard decides whether a connection may watch. RESET does not clear it, since other callers may be relying on it.
 type guard struct {
-	library library
-	// introduced is set once input has come after that which named the library, so its handshake is over.
-	introduced bool
-	// pingedFirst is set if a PING came before the library's name. That is how redis-py begins with health_check_interval,
-	// whose checks replace a connection unseen, even one that has a watch.
-	pingedFirst bool
-	// declared is set while the connection is named keepsWatch.
+	// declared is set for good once the connection's opening has made the declaration.
 	declared bool
-	// refusals counts the refused WATCH commands that no MULTI or UNWATCH has followed yet. Callers who share
-	// the connection may all have overlooked theirs, so each costs one transaction.
-	refusals int
+	// refused is set for good by a WATCH without the declaration. Any later transaction may be that of a caller who has overlooked the error.
+	refused bool
+	// overlapped counts the WATCH commands that have overlapped, less the MULTI and UNWATCH commands since. Each may be
+	// that of another caller, whose transaction would pass under the next watch.
+	overlapped int
 }
 
-func (g *guard) noteInput() { g.introduced = g.library != unnamedLibrary }
-
-func (g *guard) trusted() bool { return g.library == goRedis || g.library == redisPy }
-
-// noteName is told of a new name for the connection, and returns an error if it must not take it.
-func (g *guard) noteName(name string) *wire.Error {
-	declares := name == keepsWatch
-	if declares && !g.declared && g.introduced && !g.trusted() {
-		return errNamedLate
-	}
-	g.declared = declares
-	return nil
+// noteHandshake is told whether all that the connection has sent is its library's handshake.
+func (s *session) noteHandshake(inHandshake bool) {
+	s.guard.declared = s.guard.declared || inHandshake && s.name == keepsWatch
 }
+
+// heldToWatch reports whether the connection may write only what it watches. A name that was sent by hand
+// gives no right to watch, but it shows that no other write is meant.
+func (s *session) heldToWatch() bool { return s.guard.declared || s.name == keepsWatch }
 
 // admitWatch returns the refusal of a WATCH, or nil.
 func (s *session) admitWatch() *wire.Error {
-	if s.guard.declared && s.multi.guarded {
+	switch {
+	case !s.guard.declared:
+		return errWatchRefused
+	case s.multi.guarded:
 		// The first may be a leftover, so it goes too.
 		s.endTransaction()
-		s.guard.refusals++
+		s.guard.overlapped += 2
 		return errSecondWatch
 	}
-	if s.guard.declared || s.guard.trusted() || s.smart {
-		return nil
-	}
-	s.guard.refusals++
-	return errWatchRefused
+	return nil
 }
 
-// admitTransaction comes at MULTI, and returns the error with which its EXEC must abort, or nil. Only
-// cluster clients go straight to the nodes, so redis-py is held to a watch there.
-func (g *guard) admitTransaction(followsWatch, onNode bool) *wire.Error {
+// admitTransaction comes at MULTI, and returns the error with which its EXEC must abort, or nil.
+func (s *session) admitTransaction() *wire.Error {
 	switch {
-	case g.refusals > 0:
-		g.refusals--
+	case s.guard.refused:
 		return errAfterRefusal
-	case !followsWatch && (g.declared || g.library == redisPy && onNode):
+	case s.guard.overlapped > 0:
+		s.guard.overlapped--
+		return errOverlapped
+	case s.heldToWatch() && !s.watching():
 		return errUnwatched
 	}
 	return nil
 }
 
-// admitWrite returns the refusal of a call that is to be queued, or nil. redis-py's cluster client takes its next WATCH to
-// a new leader without the earlier ones.
-func (g *guard) admitWrite(t *transaction, call *command.Call, onNode bool) *wire.Error {
-	if g.library != redisPy || g.declared || !onNode || !call.Spec.Writes || t.failed {
+func (g *guard) noteWatch()   { g.refused = !g.declared }
+func (g *guard) noteUnwatch() { g.overlapped = max(g.overlapped-1, 0) }
+
+// admitWrite returns the refusal of a call that is to be queued, or that a queued script makes, or nil.
+func (t *transaction) admitWrite(call *command.Call) *wire.Error {
+	if !t.confined || !call.Spec.Writes || t.failed {
 		return nil
 	}
 	if t.watched == nil {
@@ -142,20 +115,26 @@ func (g *guard) admitWrite(t *transaction, call *command.Call, onNode bool) *wir
 	return nil
 }
 
-func (g *guard) noteUnwatch() { g.refusals = max(g.refusals-1, 0) }
-
-// screensClusterClients reports whether COMMAND says that only the server can find the keys of a WATCH.
-// At a gateway redis-py's two clients look alike, but the cluster client then asks before each WATCH,
-// and is refused there.
-func (g *guard) screensClusterClients(onNode bool) bool {
-	return g.library == redisPy && !onNode && !g.declared
+// confine adds admitWrite to the check of a script's calls. The transaction, the check and the result may each be nil.
+func (t *transaction) confine(permit func(*command.Call) *wire.Error) func(*command.Call) *wire.Error {
+	if t == nil || !t.confined {
+		return permit
+	}
+	return func(call *command.Call) *wire.Error {
+		if err := t.admitWrite(call); err != nil || permit == nil {
+			return err
+		}
+		return permit(call)
+	}
 }
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
-// mayLoseWatch reports whether a redirect for the slot would part the client from its watch.
-func (s *session) mayLoseWatch(slot int) bool {
-	return s.multi != nil && s.multi.guarded && s.multi.slot == slot
+// forbidsRedirect reports whether the call in hand may be a step of a watched transaction. A redirect would part the
+// client from its watch. And go-redis reports success if its last attempt ends in one, even after EXEC has replied null,
+// so there every command may be such a step.
+func forbidsRedirect(c *conn) bool {
+	return c.guard.declared && (c.call.Spec == watchHandler.Spec || c.multi != nil && c.multi.guarded || strings.HasPrefix(c.card.library, "go-redis"))
 }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.

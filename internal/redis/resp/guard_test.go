@@ -7,104 +7,154 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
-// trusted makes the client one that may watch, and is held to nothing.
-func (c *testClient) trusted() *testClient {
+// watcher opens the connection as one that may watch.
+func (c *testClient) watcher() *testClient {
 	c.t.Helper()
-	c.script("CLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK")
+	c.script("HELLO 2 SETNAME keeps-watch => [...")
+	return c
+}
+
+// introduced opens the connection as a library that names itself.
+func (c *testClient) introduced() *testClient {
+	c.t.Helper()
+	c.script(introduction)
+	return c
+}
+
+// smart opens the connection as the Go client does.
+func (c *testClient) smart() *testClient {
+	c.t.Helper()
+	c.script("TUTTI.CLUSTER => [...\nTUTTI.CLOCK => [...")
 	return c
 }
 
 const (
-	sale        = "MULTI => OK\nSET a sold => QUEUED\nEXEC => [OK]"
-	abortedSale = "MULTI => OK\nSET a lost => QUEUED\nEXEC => EXECABORT..."
+	introduction = "CLIENT SETINFO LIB-NAME some-library => OK"
+	naming       = "CLIENT SETNAME keeps-watch => OK"
+	sale         = "MULTI => OK\nSET a sold => QUEUED\nEXEC => [OK]"
+	abortedSale  = "MULTI => OK\nSET a lost => QUEUED\nEXEC => EXECABORT..."
 )
 
-func TestAClientThatMayLoseItsWatchIsRefused(t *testing.T) {
+func TestOnlyADeclarationInTheHandshakeAllowsAWatch(t *testing.T) {
+	const hello, login = "HELLO 2 => [...", "AUTH default~keeps-watch x => OK"
 	f := start(t, Config{})
-	for _, greeting := range []string{"HELLO 2 => [...", "CLIENT SETINFO LIB-NAME ioredis => OK", "CLIENT SETINFO LIB-NAME go-redis-fork => OK"} {
+	for name, opening := range map[string][]string{
+		"nothing":                     nil,
+		"go-redis":                    {hello, "CLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK"},
+		"redis-py":                    {"CLIENT SETINFO LIB-NAME redis-py => OK"},
+		"a TUTTI command":             {"TUTTI.CLOCK => [..."},
+		"the Go client's handshake":   {"TUTTI.CLUSTER => [...", "TUTTI.CLOCK => [..."},
+		"a name alone":                {naming},
+		"a name after a greeting":     {hello, naming},
+		"a name after a library's":    {introduction, naming, introduction},
+		"a second greeting":           {hello, "HELLO 2 SETNAME keeps-watch => [..."},
+		"a greeting after a library":  {introduction, "HELLO 2 SETNAME keeps-watch => [..."},
+		"a handshake after a command": {"GET b => nil", naming, introduction},
+		"a handshake after RESET":     {"RESET => RESET", naming, introduction},
+		"a login after a greeting":    {hello, login},
+		"a login after a PING":        {"PING => PONG", login},
+		"a login after a command":     {"GET b => nil", login},
+		"a second login":              {"AUTH default x => OK", login},
+	} {
 		c := f.dial()
-		c.script(greeting)
-		// Three callers share the connection and overlook their refusals. One of them gives up.
-		c.script(strings.Repeat("WATCH a => NOWATCH WATCH is refused...\n", 3) + "UNWATCH => OK")
-		c.script(abortedSale)
-		c.script(abortedSale)
-		c.script(sale)
+		for _, line := range opening {
+			c.script(line)
+		}
+		c.send("WATCH a")
+		if reply := c.reply(); !strings.Contains(reply, "NOWATCH WATCH is refused") {
+			t.Errorf("after %s, WATCH was answered %s", name, reply)
+		}
+	}
+}
+
+// Many callers may share the connection, and any of them may have overlooked a refusal.
+func TestAConnectionThatWasRefusedAWatchRunsNoMoreTransactions(t *testing.T) {
+	f := start(t, Config{})
+	for _, watch := range []string{"WATCH a => NOWATCH...", "WATCH a b => CROSSSLOT..."} {
+		c := f.dial().introduced()
+		c.script(sale + "\n" + watch)
+		for _, between := range []string{"UNWATCH => OK", "MULTI => OK\nDISCARD => OK", naming, "RESET => RESET", "SET a free => OK"} {
+			c.script(between + "\n" + abortedSale)
+		}
 	}
 }
 
 func TestATransactionBehindARefusedWatchIsNotRedirected(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(3)
-	f.dial().script(strings.Repeat("WATCH a => CLUSTERDOWN_NOWATCH...\n", 2) + abortedSale + "\n" + abortedSale + "\nMULTI => OK\nSET a 1 => MOVED...")
+	f.dial().script("GET a => MOVED...\nWATCH a => CLUSTERDOWN_NOWATCH...\n" + abortedSale + "\n" + abortedSale)
 }
 
 func TestADeclaredConnectionWritesOnlyUnderAWatch(t *testing.T) {
 	f := start(t, Config{})
-	for _, declaration := range []string{"CLIENT SETNAME keeps-watch => OK", "HELLO 2 SETNAME keeps-watch => [...", "WATCH a => CLUSTERDOWN_NOWATCH...\nCLIENT SETNAME keeps-watch => OK"} {
+	for _, declaration := range []string{
+		naming + "\n" + introduction, "PING => PONG\n" + naming + "\n" + introduction, "HELLO 2 => [...\n" + naming + "\n" + introduction,
+		"HELLO 2 SETNAME keeps-watch => [...", "AUTH default~keeps-watch x => OK", "HELLO 2 AUTH default~keeps-watch x => [...",
+	} {
 		c := f.dial()
-		c.script(declaration + "\nWATCH a => OK\n" + sale)
+		c.script(declaration + "\n" + abortedSale + "\nWATCH a => OK\n" + sale)
 		c.script(abortedSale)
 		c.script("WATCH a => OK\nUNWATCH => OK\n" + abortedSale)
-		c.script("SET a lost => NOWATCH a connection named...\nEVAL return 1 a => NOWATCH...\nGET a => sold")
-		c.script("CLIENT SETNAME other => OK\nSET a free => OK\n" + sale)
+		c.script("SET a lost => NOWATCH a keeps-watch connection...\nEVAL return 1 a => NOWATCH...\nGET a => sold")
+		c.script("CLIENT SETNAME other => OK\n" + abortedSale + "\nRESET => RESET\n" + abortedSale)
 	}
+	f.dial().script(naming + "\nSET a lost => NOWATCH...\n" + abortedSale)
+}
+
+func TestADeclarationByLoginTakesTheUsersOwnPassword(t *testing.T) {
+	f := start(t, Config{Authenticate: granting(func(user, password string) auth.Role {
+		return map[string]auth.Role{"ann secret": auth.Write}[user+" "+password]
+	})})
+	f.dial().script("AUTH ann~keeps-watch guess => WRONGPASS...\nAUTH ann~keeps-watch secret => OK\nACL WHOAMI => ann\nWATCH a => OK\n" + sale)
 }
 
 // After a reconnection it would be the only one, and would vouch for the keys of the first.
 func TestADeclaredConnectionTakesNoSecondWatch(t *testing.T) {
-	c := start(t, Config{}).dial()
-	c.script("CLIENT SETNAME keeps-watch => OK\nHELLO 2 => [...\nWATCH a => OK\nWATCH {a}b => NOWATCH a connection named keeps-watch takes one...")
-	c.script(abortedSale)
+	c := start(t, Config{}).dial().watcher()
+	c.script("WATCH a => OK\nWATCH {a}b => NOWATCH a keeps-watch connection takes one...")
+	// The second caller starts again, and the first one's transaction must not pass under that watch.
+	c.script("UNWATCH => OK\nWATCH a => OK\n" + abortedSale)
 	c.script("WATCH a {a}b => OK\n" + sale)
 }
 
 func TestAWatchOnANodeEndsWithItsLeadership(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial().trusted()
-	c.script("SET a free => OK\nWATCH a => OK")
+	f.dial().script("SET a free => OK")
+	c := f.dial().watcher()
+	c.script("WATCH a => OK")
 	f.node.with(func() { f.node.elections++ })
 	c.script("MULTI => OK\nSET a lost => QUEUED\nEXEC => nil\nWATCH a => OK\n" + sale)
 }
 
-func TestRedisPyOnANodeWritesOnlyKeysThatItWatches(t *testing.T) {
-	c := start(t, Config{}).dial()
-	c.script("CLIENT SETINFO LIB-NAME redis-py => OK")
-	c.script("WATCH {a}b => OK\nMULTI => OK\nGET a => QUEUED\nSET a lost => NOWATCH on a node...\nEXEC => EXECABORT...")
-	c.script("WATCH {a}b => OK\nWATCH a => OK\n" + sale)
+// The client may have watched the other key on a connection that it has lost.
+func TestATransactionWritesOnlyKeysThatItWatches(t *testing.T) {
+	c := start(t, Config{}).dial().watcher()
+	for _, write := range []string{"SET a lost", "MSET {a}b 1 a lost", "RENAME {a}b a", "EVAL return 1 a", "ONCE {a}b SET a lost"} {
+		c.script("WATCH {a}b => OK\nMULTI => OK\nGET a => QUEUED\n" + write + " => NOWATCH a keeps-watch connection writes only keys...\nEXEC => EXECABORT...")
+	}
+	const unnamed = "MULTI => OK\nSET {a}b 1 => QUEUED\nEVAL pcall(redis.pcall,unpack(ARGV)) 1 {a}b SET a sold => QUEUED\nEXEC => "
+	c.script("WATCH {a}b => OK\n" + unnamed + "NOWATCH...\nMGET a {a}b => [nil nil]")
+	c.script("WATCH a {a}b => OK\n" + unnamed + "[OK nil]\nMGET a {a}b => [sold 1]")
 }
 
-func TestRedisPyMayNotWatchIfItChecksItsConnections(t *testing.T) {
+func TestNoStepOfAWatchedTransactionIsRedirected(t *testing.T) {
+	const refused = " => NOTAPPLIED the keys may have a new leader...\n"
 	f := start(t, Config{})
-	f.dial().script("PING => PONG\nCLIENT SETINFO LIB-NAME redis-py => OK\nWATCH a => NOWATCH WATCH is refused...")
-	f.dial().script("CLIENT SETINFO LIB-NAME redis-py => OK\nPING => PONG\nWATCH a => OK")
-	f.dial().script("PING => PONG\nCLIENT SETNAME keeps-watch => OK\nCLIENT SETINFO LIB-NAME redis-py => OK\nWATCH a => OK")
-}
-
-func TestANameThatTheLibraryWouldNotSendAgainDeclaresNothing(t *testing.T) {
-	f := start(t, Config{})
-	f.dial().script("CLIENT SETINFO LIB-NAME ioredis => OK\nCLIENT SETNAME keeps-watch => NOWATCH a name that is sent by hand...\nWATCH a => NOWATCH...")
-	c := f.dial()
-	c.send("CLIENT SETINFO LIB-NAME redis-rb", "CLIENT SETNAME keeps-watch")
-	c.expect("OK", "OK")
+	c, goRedis := f.dial().watcher(), f.dial().watcher()
 	c.script("WATCH a => OK")
-}
-
-func TestNoConnectionIsRedirectedForASlotThatItWatches(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial().trusted()
-	c.script("WATCH a => OK")
+	goRedis.script("CLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK\nWATCH a => OK")
 	f.node.giveAway(0)
 	f.node.giveAway(3)
-	c.script(`
-		GET b => MOVED ...
-		GET a => NOTAPPLIED the watched keys may have a new leader...
-		WATCH {a}too => NOTAPPLIED the watched keys may have a new leader...
-		SET a 1 => NOTAPPLIED the watched keys may have a new leader...
-		UNWATCH => OK
-		WATCH a => MOVED ...`)
+	c.script("GET b" + refused + "GET a" + refused + "UNWATCH => OK\nWATCH a" + refused + "GET a => MOVED...")
+	goRedis.script("MULTI => OK\nSET a 1 => QUEUED\nEXEC => nil\nGET a" + refused)
+
+	// Every other refusal for want of a majority would refer a client to another peer.
+	f.node.with(func() { f.node.outcome = kv.NoQuorum })
+	c.script(strings.Repeat("WATCH c => NOTAPPLIED too few...\n", 4))
 }
 
 func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
@@ -112,13 +162,13 @@ func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
 	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
 	near, far := net.Pipe()
 	f.admit(far)
-	c := f.newClient(near).trusted()
+	c := f.newClient(near).watcher()
 	node.with(func() { node.outcome = kv.NoQuorum })
 	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...\nCAS.WAIT 0 b 0 => MOVED 3300 10.0.0.2:7379")
 	node.with(func() { node.outcome = kv.Done })
 	c.script("WATCH b => OK")
 	node.giveAway(0)
-	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED the watched keys may have a new leader...")
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED the keys may have a new leader...")
 	c.script("UNWATCH => OK\nCAS.WAIT 0 b 0 => MOVED ...")
 }
 
@@ -126,7 +176,7 @@ func TestAShutdownLetsAWatchedTransactionFinish(t *testing.T) {
 	// Only a machine so busy that the grace runs out needs another try.
 	for range 5 {
 		f := start(t, Config{})
-		busy, idle, other := f.dial().trusted(), f.dial().trusted(), f.dial()
+		busy, idle, other := f.dial().watcher(), f.dial().watcher(), f.dial()
 		busy.script("WATCH a => OK")
 		idle.script("WATCH a => OK")
 		other.script("PING => PONG")

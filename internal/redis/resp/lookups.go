@@ -103,7 +103,6 @@ func (l *local) answerLookup(a *lookahead, p *parsed) bool {
 	c.out.RESP3 = p.relayed && p.resp3 || !p.relayed && c.resp3
 	p.listing.Write(c.out, p.lookup.Keys)
 	c.out.RESP3 = c.resp3
-	c.smart = c.smart || p.relayed
 	c.answered[Read]++
 	return true
 }

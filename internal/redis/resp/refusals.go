@@ -29,16 +29,21 @@ const (
 	// silentReader is a stock client that has not said what it is, and reads or watches. It may be phpredis's
 	// cluster client, to which an ordinary error is an absent key, or a watch that holds.
 	silentReader
-	// smartClient has sent one of the TUTTI commands, and so knows that a refusal is of one command.
+	// smartClient has opened as the Go client does, and so knows that a refusal is of one command.
 	smartClient
+	// bareCaller has sent a TUTTI command with no sign of a library around it. It gets TRYAGAIN, which those commands
+	// promise, and on which no library that opens silently sends other commands again.
+	bareCaller
 	// loggedOut can have had nothing run that would matter.
 	loggedOut
 )
 
 func (s *session) audience() audience {
 	switch {
-	case s.smart:
+	case s.smart, s.opening.bound && !s.opening.over:
 		return smartClient
+	case s.addition && s.opening.silent():
+		return bareCaller
 	case s.role == auth.None:
 		return loggedOut
 	}
@@ -48,7 +53,7 @@ func (s *session) audience() audience {
 // audienceFor returns who reads the error of a call.
 func (s *session) audienceFor(call *command.Call) audience {
 	a := s.audience()
-	if a == stockClient && !s.greeted && s.guard.library == unnamedLibrary && call.Spec != nil && call.Reveals() {
+	if a == stockClient && s.opening.silent() && call.Spec != nil && call.Reveals() {
 		return silentReader
 	}
 	return a
@@ -56,10 +61,10 @@ func (s *session) audienceFor(call *command.Call) audience {
 
 func (a audience) isStock() bool { return a == stockClient || a == silentReader }
 
-// putTo returns what is sent for an error of a request for a slot, which the connection may have been watching.
+// putTo returns what is sent for an error of a request for a slot, which may be a step of a watched transaction.
 // It may be called on any goroutine.
 func (c *conn) putTo(a audience, at int, arrived time.Time, watched bool, err *wire.Error) *wire.Error {
-	if a.isStock() && at != command.NoSlot && err == failures[kv.NoQuorum] {
+	if a.isStock() && !watched && at != command.NoSlot && err == failures[kv.NoQuorum] {
 		err = cmp.Or(c.referrals.refer(c.server, at, arrived), err)
 	}
 	if err.Code == wire.Moved && watched {

@@ -79,13 +79,26 @@ func TestCommandsThatArrivedTogetherAreReferredAlikeHoweverLongTheyWait(t *testi
 	}
 }
 
+// Any caller can send one through a library's pool, and the connection then goes on to carry others' pipelines.
+func TestATuttiCommandDoesNotMakeAStockClientSmart(t *testing.T) {
+	f := start(t, Config{})
+	f.node.with(func() { f.node.outcome = kv.Electing })
+	for _, opening := range []string{"TUTTI.MAP => [...", "PING => PONG\nTUTTI.CLUSTER => [...", introduction + "\nTUTTI.CLUSTER => [...", "HELLO 2 => [...\nTUTTI.CLUSTER => [..."} {
+		f.dial().script(opening + "\nTUTTI.CLOCK => [...\nINCR a => NOTAPPLIED...")
+	}
+	f.dial().script("TUTTI.CLUSTER => [...\nINCR a => NOTAPPLIED...")
+	f.dial().introduced().script("TUTTI.BY clock 1 INCR a => NOTAPPLIED...")
+	f.dial().script("TUTTI.BY clock 1 INCR a => TRYAGAIN...\nINCR a => NOTAPPLIED...")
+	f.dial().smart().script("INCR a => TRYAGAIN...")
+}
+
 func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
 	f := start(t, Config{})
 	f.node.with(func() { f.node.outcome = kv.Electing })
 	for _, command := range []string{"GET a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
 		f.dial().script(command + " => CLUSTERDOWN_NOTAPPLIED ...")
 		f.dial().script("HELLO 2 => [...\n" + command + " => NOTAPPLIED ...")
-		f.dial().trusted().script(command + " => NOTAPPLIED ...")
+		f.dial().introduced().script(command + " => NOTAPPLIED ...")
 	}
 	f.dial().script("SET a get => NOTAPPLIED ...")
 }

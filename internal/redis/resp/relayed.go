@@ -129,6 +129,9 @@ func (c *conn) setProtocol(resp3 bool) {
 	c.out.RESP3 = resp3
 }
 
+// confinedMark follows the stamps of a transaction whose scripts may write only watched keys. A node that does not know it ignores it.
+const confinedMark = "c"
+
 // execRelayed serves TUTTI.EXEC stamps n argument... [n argument...], which is a whole
 // transaction. The stamps are what TUTTI.STAMP said of the keys of the WATCH commands in it.
 func (l *local) execRelayed(args command.Args) *wire.Error {
@@ -165,7 +168,7 @@ func (l *local) execRelayed(args command.Args) *wire.Error {
 		}
 		t.addSlot(at)
 	}
-	t.open = true
+	t.open, t.confined = true, string(stamps) == confinedMark
 	return c.exec(nil)
 }
 

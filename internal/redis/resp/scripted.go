@@ -482,7 +482,7 @@ func (s *scripted) run() *wire.Error {
 	c := s.conn
 	a := &attempt{unchecked: s.slot == command.NoSlot, terms: c.terms}
 	a.reply.RESP3 = c.resp3
-	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Permit: c.identity.forScripts(), Pause: s.pause}
+	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Permit: s.transaction.confine(c.identity.forScripts()), Pause: s.pause}
 	s.attempt = a
 	s.garbage = 0
 	if s.slot == command.NoSlot {
@@ -576,6 +576,11 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 			err = session.Exec(call, out)
 		}
 		if deniesRun(err) {
+			return err
+		}
+		if err != nil && err.Code == wire.NoWatch {
+			// Like a write that is refused as it is queued, it stops the whole transaction.
+			session.Draft.RollBack(kv.Savepoint{})
 			return err
 		}
 		if err != nil {

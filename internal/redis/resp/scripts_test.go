@@ -75,13 +75,14 @@ func TestScriptsKeepTheirPlaceInAPipeline(t *testing.T) {
 
 func TestAFailedScriptInATransactionTakesBackOnlyItsOwnChanges(t *testing.T) {
 	f := start(t, Config{})
-	c, rival := f.dial().trusted(), f.dial().trusted()
+	c, rival := f.dial().introduced(), f.dial().introduced()
 	c.send("MULTI", "SET k 1")
 	c.do("EVAL", "redis.call('incr', KEYS[1]) redis.call('set', '{k}2', 1) return {err = 'NO'}", "1", "k")
 	c.do("EVAL", increment, "1", "k")
 	c.send("EVALSHA unknown 0", "EXEC", "CAS.GET k {k}2")
 	c.expect("OK", "QUEUED", "QUEUED", "QUEUED", "QUEUED", "[OK NO 2 NOSCRIPT No matching script. Please use EVAL.]", "[[2 1] [nil 0]]")
 
+	c = f.dial().watcher()
 	c.script("WATCH k => OK\nMULTI => OK")
 	rival.script("SET k 5 => OK")
 	c.do("EVAL", increment, "1", "k")

@@ -93,15 +93,14 @@ func TestRoles(t *testing.T) {
 
 func TestOutcomes(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial()
-	c.script("TUTTI.CLOCK => [...")
+	c := f.dial().smart()
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
 		kv.HungUp: "ERR ...", kv.Unknown: "TIMEOUT ...",
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
-		c.script("SET a 1 => " + want + "\nWATCH a => " + want + "\nDBSIZE => TRYAGAIN ...")
+		c.script("SET a 1 => " + want + "\nDBSIZE => TRYAGAIN ...")
 	}
 }
 
@@ -168,8 +167,8 @@ func TestTopology(t *testing.T) {
 func TestTransactions(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(1)
-	c, rival := f.dial().trusted(), f.dial().trusted()
-	c.script(`
+	c, rival := f.dial().watcher(), f.dial().introduced()
+	rival.script(`
 		EXEC => ERR EXEC without MULTI
 		MULTI => OK
 		SET a x => QUEUED
@@ -184,12 +183,7 @@ func TestTransactions(t *testing.T) {
 		EXEC => CROSSSLOT ...
 		MULTI => OK
 		GET c => MOVED ...
-		DISCARD => OK
-		WATCH a => OK
-		WATCH b => CROSSSLOT ...
-		MULTI => OK
-		GET a => QUEUED
-		EXEC => nil`)
+		DISCARD => OK`)
 
 	for _, interference := range []string{"SET a x => OK", "SET {a}new 1 => OK\nDEL {a}new => 1"} {
 		c.script("WATCH a {a}new => OK")
@@ -198,13 +192,13 @@ func TestTransactions(t *testing.T) {
 	}
 
 	// This WATCH has to wait for the write before it.
-	c.send("SET a 1", "WATCH a", "MULTI", "INCR a", "EXEC", "SET a 5", "WATCH a", "SET a 6", "MULTI", "INCR a", "EXEC")
-	c.expect("OK", "OK", "OK", "QUEUED", "[2]", "OK", "OK", "OK", "OK", "QUEUED", "nil")
+	c.send("WATCH a", "MULTI", "SET a 1", "EXEC", "WATCH a", "MULTI", "INCR a", "EXEC")
+	c.expect("OK", "OK", "QUEUED", "[OK]", "OK", "OK", "QUEUED", "[2]")
 }
 
 func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial().trusted()
+	c := f.dial().watcher()
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "nil", kv.Electing: "nil", kv.Overloaded: "nil", kv.Late: "nil", kv.NoQuorum: "nil",
 		kv.Closed: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",
@@ -216,7 +210,7 @@ func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
 	}
 	c.script("WATCH c => OK")
 	f.node.giveAway(1)
-	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => MOVED ...")
+	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => NOTAPPLIED ...")
 }
 
 func TestScan(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -39,7 +40,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if c.role == auth.None {
 		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
 	}
-	c.greeted = true
+	c.noteHandshake(c.opening.noteHello())
 	c.resp3, c.out.RESP3 = resp3, resp3
 	proto := 2
 	if resp3 {
@@ -54,7 +55,7 @@ func (c *conn) helloOptions(options command.Args) (err *wire.Error) {
 	for err == nil && len(options) > 0 {
 		switch {
 		case wire.Is(options[0], "auth") && len(options) >= 3:
-			err, options = c.login(string(options[1]), string(options[2])), options[3:]
+			err, options = logInAs(c, string(options[1]), string(options[2])), options[3:]
 		case wire.Is(options[0], "setname") && len(options) >= 2:
 			err, options = c.setName(options[1]), options[2:]
 		default:
@@ -71,28 +72,30 @@ func (c *conn) auth(args command.Args) *wire.Error {
 	case len(args) == 2 && !c.server.checksPasswords():
 		err = errNoPasswords
 	case len(args) == 2:
-		err = c.login(auth.DefaultUser, string(args[1]))
+		err = logInAs(c, auth.DefaultUser, string(args[1]))
 	case len(args) == 3:
-		err = c.login(string(args[1]), string(args[2]))
+		err = logInAs(c, string(args[1]), string(args[2]))
 	default:
 		err = command.ErrSyntax
 	}
 	return confirm(c.out, err) // The login may have started a new output.
 }
 
+// logInAs logs in with a user's name that may end in watcherSuffix.
+func logInAs(c *conn, name, password string) *wire.Error {
+	user, declares := strings.CutSuffix(name, watcherSuffix)
+	err := c.login(user, password)
+	if err == nil && c.opening.noteLogin() && declares {
+		c.guard.declared = true
+	}
+	return err
+}
+
 func (s *session) setName(name []byte) *wire.Error {
 	if len(name) > maxClientName || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
 	}
-	if err := s.guard.noteName(string(name)); err != nil {
-		return err
-	}
 	s.name = string(name)
-	if s.guard.declared && s.guard.refusals > 0 {
-		// It has read the refusal, and starts afresh.
-		s.guard.refusals = 0
-		s.endTransaction()
-	}
 	return nil
 }
 
@@ -111,9 +114,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 	case sub == "info" && n == 0:
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
-		if wire.Is(args[2], "lib-name") {
-			s.guard.library = s.guard.libraryNamed(args[3])
-		}
+		s.noteHandshake(s.opening.noteIntroduction())
 		out.OK()
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()
@@ -155,7 +156,7 @@ func (c *conn) reset(command.Args) *wire.Error {
 	c.endTransaction()
 	c.executor.logout()
 	c.identity.forget()
-	c.session = session{}
+	c.session = session{opening: c.opening, guard: c.guard}
 	c.setRole(c.server.firstRole())
 	c.out.RESP3 = false
 	c.out.Status("RESET")

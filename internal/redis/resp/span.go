@@ -13,7 +13,7 @@ const spanCopies, spanBytes = 3, 1 << 10
 // span forwards the call in hand, whose keys are in several slots.
 func (g *forwarder) span() *wire.Error {
 	c := g.conn
-	if c.call.Spec.Writes && c.guard.declared {
+	if c.call.Spec.Writes && c.heldToWatch() {
 		return errBareWrite
 	}
 	var call command.Call

@@ -35,7 +35,7 @@ type submitted struct {
 	// guarded is set for the EXEC of a guarded transaction.
 	guarded  bool
 	audience audience
-	// watched is set if a redirect would part its client from a watch.
+	// watched is set if it must not be redirected.
 	watched bool
 
 	outcome kv.Outcome
@@ -102,7 +102,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
 	s.audience = c.audienceFor(&c.call)
-	s.watched = c.mayLoseWatch(j.slot)
+	s.watched = forbidsRedirect(c)
 	s.cost = j.cost + submittedBytes
 }
 

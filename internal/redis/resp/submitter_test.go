@@ -105,7 +105,7 @@ func TestACrowdOfPipelinesStartsOnlyWhatCanCommitInTime(t *testing.T) {
 func TestASharedConnectionDoesNotWaitForItsEarlierWrites(t *testing.T) {
 	const writes = 2500
 	f := start(t, Config{})
-	c := f.dial()
+	c := f.dial().smart()
 	c.script("TUTTI.GROUP 1 => OK")
 	f.node.stall(true)
 	go c.send(slices.Repeat([]string{"SET a 1"}, writes)...)

@@ -33,7 +33,9 @@ type transaction struct {
 	failedWatches int
 	// refusal, unless nil, is the reply to EXEC, because the transaction may have lost a watch.
 	refusal *wire.Error
-	// watched has the keys of Watches, if guard.admitWrite has needed them.
+	// confined is set if it may write only the keys that it watches.
+	confined bool
+	// watched has the keys of Watches, if admitWrite has needed them.
 	watched map[string]bool
 
 	split    bool // a command was queued for another slot; as in Redis, EXEC says so
@@ -145,7 +147,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		c.budget.cover(&t.loan, t.cost)
 		return err
 	}
-	t.guarded = true
+	t.guarded, t.confined = true, true
 	t.slot = at
 	if !t.failed {
 		t.Watches = append(t.Watches, w)
@@ -169,7 +171,7 @@ func (c *conn) begin(command.Args) *wire.Error {
 	}
 	t := c.transaction()
 	t.open = true
-	t.refusal = c.guard.admitTransaction(t.followsWatch(), c.server.isNode())
+	t.refusal = c.admitTransaction()
 	if t.refusal != nil {
 		t.failedWatches++ // This keeps its commands from being redirected to a node that knows of no refusal.
 		t.fail()
@@ -190,7 +192,7 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
 	if err == nil {
-		err = c.guard.admitWrite(t, &c.call, c.server.isNode())
+		err = t.admitWrite(&c.call)
 	}
 	if t.followsWatch() && invitesResend(err) {
 		err = errNoRoom

@@ -12,16 +12,19 @@ import { createInterface } from "node:readline";
  * @property {() => Promise<unknown>} [nameByHand]
  */
 
+/** @typedef {{name?: string, login?: {username: string, password: string}}} Options */
+
 const [library, address, kind] = process.argv.slice(2);
 const [host, port] = address.split(":");
 const url = `redis://${address}`;
 const ignore = () => {};
 
-/** @type {(name: string | undefined) => Promise<Buyer>} */
-async function openIoredis(connectionName) {
+/** @type {(options: Options) => Promise<Buyer>} */
+async function openIoredis({ name, login }) {
+  const redisOptions = { connectionName: name, ...login };
   /** @type {typeof import("ioredis")} */
   const { Cluster, Redis } = await import(library);
-  const tutti = kind === "cluster" ? new Cluster([url], { redisOptions: { connectionName } }) : new Redis(url, { connectionName });
+  const tutti = kind === "cluster" ? new Cluster([url], { redisOptions }) : new Redis(url, redisOptions);
   tutti.on("error", ignore);
   return {
     watch: (key) => tutti.watch(key),
@@ -37,18 +40,18 @@ async function openIoredis(connectionName) {
   };
 }
 
-/** @type {(name: string | undefined) => Promise<Buyer>} */
-async function openNodeRedis(name) {
+/** @type {(options: Options) => Promise<Buyer>} */
+async function openNodeRedis({ name, login }) {
   const { createClient, createCluster } = await import("redis");
   if (kind === "cluster") {
-    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name } }).on("error", ignore).connect();
+    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name, ...login } }).on("error", ignore).connect();
     return {
       watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
       get: (key) => tutti.get(key),
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
   }
-  const tutti = await createClient({ url, name }).on("error", ignore).connect();
+  const tutti = await createClient({ url, name, ...login }).on("error", ignore).connect();
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
@@ -57,15 +60,16 @@ async function openNodeRedis(name) {
   };
 }
 
-/** @type {(name: string | undefined) => Promise<Buyer>} */
-async function openGlide(clientName) {
+/** @type {(options: Options) => Promise<Buyer>} */
+async function openGlide({ name, login }) {
   const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
   Logger.init("off");
   // The default of 250 ms is too short for a busy machine.
-  const options = { addresses: [{ host, port: Number(port) }], clientName, requestTimeout: 5000 };
+  const options = { addresses: [{ host, port: Number(port) }], clientName: name, credentials: login, requestTimeout: 5000 };
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
   return {
     watch: (key) => tutti.watch([key]),
+    nameByHand: () => tutti.customCommand(["CLIENT", "SETNAME", "keeps-watch"]),
     get: (key) => tutti.get(key),
     buy: (key, fan) =>
       tutti instanceof GlideClient ? tutti.exec(new Batch(true).set(key, fan), true) : tutti.exec(new ClusterBatch(true).set(key, fan), true),
@@ -79,10 +83,10 @@ let buyer;
 /** @type {(step: string, fan: string, key: string) => Promise<unknown>} */
 async function take(step, fan, key) {
   if (step === "open") {
-    buyer = await open(key);
+    buyer = await open(fan === "user" ? { login: { username: key, password: "any" } } : { name: key });
     return null;
   }
-  const method = /** @type {keyof Buyer} */ (step === "browse" ? "get" : step);
+  const method = /** @type {keyof Buyer} */ (step === "browse" || step === "reload" ? "get" : step);
   const reply = await buyer[method]?.(key, fan);
   return step.startsWith("buy") ? reply !== null : reply;
 }

@@ -3,21 +3,18 @@
 
 [, $address, $kind] = $argv;
 
-function open(string $address, string $kind, string $name): Redis|RedisCluster
+// The library has no option for a connection's name.
+function open(string $address, string $kind, string $user): Redis|RedisCluster
 {
-    // The library has no option for a connection's name.
+    $login = $user === '' ? null : [$user, 'any'];
     if ($kind === 'cluster') {
-        $tutti = new RedisCluster(null, [$address], 5, 5);
-        foreach ($name === '' ? [] : $tutti->_masters() as $node) {
-            $tutti->client($node, 'setname', $name);
-        }
-        return $tutti;
+        return new RedisCluster(null, [$address], 5, 5, false, $login);
     }
     [$host, $port] = explode(':', $address);
     $tutti = new Redis();
     $tutti->connect($host, (int) $port, 3, null, 0, 3); // After a lost MULTI it would wait for a minute.
-    if ($name !== '') {
-        $tutti->client('setname', $name);
+    if ($login !== null) {
+        $tutti->auth($login);
     }
     return $tutti;
 }
@@ -28,7 +25,8 @@ while (($line = fgets(STDIN)) !== false) {
         $result = ['reply' => match ($step) {
             'open' => (bool) ($tutti = open($address, $kind, $key)),
             'watch' => $tutti->watch($key),
-            'get', 'browse' => $tutti->get($key) ?: null,
+            'nameByHand' => $tutti->client('setname', 'keeps-watch'),
+            'get', 'browse', 'reload' => $tutti->get($key) ?: null,
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],
         }];
     } catch (Throwable $error) {

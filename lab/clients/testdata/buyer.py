@@ -3,7 +3,7 @@
 import json
 import logging
 import sys
-from typing import Any, Optional
+from typing import Any
 
 import redis
 
@@ -11,9 +11,9 @@ import redis
 class Buyer:
     """One client, on which each fan has a pipeline of her own."""
 
-    def __init__(self, address: str, kind: str, name: Optional[str]) -> None:
+    def __init__(self, address: str, kind: str, **options: str) -> None:
         client: Any = redis.RedisCluster if kind == "cluster" else redis.Redis
-        self.tutti = client.from_url(f"redis://{address}", decode_responses=True, client_name=name)
+        self.tutti = client.from_url(f"redis://{address}", decode_responses=True, **options)
         self.pipelines: dict[str, Any] = {}
 
     def watch(self, fan: str, key: str) -> None:
@@ -26,6 +26,8 @@ class Buyer:
 
     def browse(self, _fan: str, key: str) -> Any:
         return self.tutti.get(key)
+
+    reload = browse
 
     def buy(self, fan: str, key: str) -> bool:
         if fan not in self.pipelines:
@@ -44,7 +46,10 @@ def main() -> None:
         result: dict[str, Any] = {}
         try:
             if step == "open":
-                buyer = Buyer(address, kind, keys[0] if keys else None)
+                options = dict(zip(["username", "password"], [*keys, "any"]) if fan == "user" else zip(["client_name"], keys))
+                buyer = Buyer(address, kind, **options)
+            elif step == "nameByHand":
+                buyer.tutti.client_setname("keeps-watch")
             else:
                 result["reply"] = getattr(buyer, step)(fan, *keys)
         except (redis.RedisError, redis.exceptions.RedisClusterException) as error:

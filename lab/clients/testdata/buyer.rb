@@ -12,10 +12,12 @@ $stdin.each_line do |line|
   reply =
     case step
     when "open"
-      tutti = kind == "cluster" ? Redis.new(cluster: [url], id: key) : Redis.new(url: url, id: key)
+      options = fan == "user" ? { username: key, password: "any" } : { id: key }
+      tutti = kind == "cluster" ? Redis.new(cluster: [url], **options) : Redis.new(url: url, **options)
       nil
     when "watch" then tutti.watch(key)
-    when "get", "browse" then tutti.get(key)
+    when "nameByHand" then tutti.call("CLIENT", "SETNAME", "keeps-watch")
+    when "get", "browse", "reload" then tutti.get(key)
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
     end
   puts({ reply: reply }.to_json)

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	memberLimits   = wire.Limits{Args: 1 << 15, Bytes: kv.MaxWriteBytes + 1<<20}
+	memberLimits   = wire.MemberLimits
 	strangerLimits = wire.Limits{Args: 10, Bytes: idleInput}
 
 	errEvicted = wire.Errorf(wire.Goodbye, "memory or connections are short, and this client had the most, so nothing more will be run from this connection")

@@ -201,7 +201,7 @@ func (c *conn) answer(args command.Args) {
 	}
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
-		if invitesResend(err) || err == errCostly {
+		if err.Verdict() == wire.Passing || err == errCostly {
 			c.terms.refuse()
 		}
 		c.failAt(c.slot, err)

@@ -66,7 +66,7 @@ func (s *submitted) init() {
 	}
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
 		s.outcome, s.leader = s.op.ticket.finish(outcome, leader, s.op.err)
-		if outcome == kv.Moved || invitesResend(failures[outcome]) {
+		if outcome == kv.Moved || failures[outcome].Verdict() == wire.Passing {
 			s.op.terms.refuse()
 		}
 		if a, isScripted := s.op.body.(*attempt); isScripted {
@@ -118,7 +118,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	default:
 		kind, err = Other, failureOf(s.outcome, s.conn.tunnelled.Load())
 	}
-	if s.guarded && invitesResend(err) {
+	if s.guarded && err.Verdict() == wire.Passing {
 		// As when a watched key has changed, the client must start again from WATCH.
 		s.reply.Rewind(wire.Mark{})
 		s.reply.NullArray()

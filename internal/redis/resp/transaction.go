@@ -81,10 +81,6 @@ func (t *transaction) expire() {
 	t.fail()
 }
 
-func invitesResend(err *wire.Error) bool {
-	return err != nil && (err.Code == wire.Moved || err.Code == wire.TryAgain || err.Code == wire.ClusterDown)
-}
-
 func (t *transaction) excludes(at int) bool {
 	return at != command.NoSlot && t.slot != command.NoSlot && at != t.slot
 }
@@ -194,7 +190,7 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if err == nil {
 		err = t.admitWrite(&c.call)
 	}
-	if t.followsWatch() && invitesResend(err) {
+	if t.followsWatch() && err.Verdict() == wire.Passing {
 		err = errNoRoom
 	}
 	if err == nil && at != command.NoSlot && !t.followsWatch() {
@@ -277,7 +273,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	} else {
 		done, err = c.executor.try(t.slot, t, t.writes)
 	}
-	if t.guarded && invitesResend(err) {
+	if t.guarded && err.Verdict() == wire.Passing {
 		c.out.NullArray()
 		return nil
 	}

@@ -119,7 +119,7 @@ func (n *Node) syncIfNeeded() {
 		return // Looking at the lanes would take their memory from those who are at work there.
 	}
 	unsaved := n.lanes.unsaved()
-	signalIf(unsaved > 0, n.sync)
+	signalIf(unsaved > 0 || n.core.WantsCredit(), n.sync)
 	signalIf(unsaved >= worthASync && n.Gap() > 0, n.batching.worthwhile)
 }
 

@@ -164,6 +164,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.batching.lull = time.AfterFunc(0, n.sendFrames)
 	n.closing, n.stop = context.WithCancel(context.Background())
+	n.judgeDisk()
 	n.running.Go(n.syncBatches)
 	n.running.Go(n.tick)
 	for _, l := range n.lanes {

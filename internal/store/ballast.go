@@ -26,6 +26,9 @@ type ballast struct {
 	// allocated is the capacity of all segments, in the log or not, and numbered their highest number.
 	allocated int64
 	numbered  int
+	// refused is set if the last segment found no room although the filesystem showed some, as it does under a quota.
+	// The store then counts only on what it has, and gives none of that back.
+	refused bool
 
 	// mu is never held during I/O, since commits take it.
 	mu sync.Mutex
@@ -107,6 +110,17 @@ func (b *ballast) grow(bytes int64) error {
 	return b.add(int((bytes-b.size())/int64(capacity)), capacity, false)
 }
 
+// retry returns an error if the filesystem still refuses segments.
+func (b *ballast) retry() error {
+	b.sizing.Lock()
+	refused := b.refused
+	b.sizing.Unlock()
+	if !refused {
+		return nil
+	}
+	return b.add(1, b.space.segmentBytes(0), false)
+}
+
 // add makes segments, and keeps those that it has made if it fails. Some filesystems cannot allocate ahead.
 // There a store has no ballast but what its log has given back, and makes a segment only when that is needed.
 func (b *ballast) add(count, capacity int, needed bool) (err error) {
@@ -142,11 +156,14 @@ func (b *ballast) make(capacity int, needed bool) (*segment, error) {
 	b.numbered++
 	s := &segment{number: b.numbered, capacity: capacity}
 	err := b.allocate(s)
+	b.refused = false
 	if unsupported := errors.Is(err, errors.ErrUnsupported); err != nil && !(unsupported && needed) {
 		_ = b.dir.fs.Remove(b.dir.join(s.name()))
 		if unsupported {
 			return nil, nil
 		}
+		free, _ := b.free()
+		b.refused = isNoRoom(err) && free >= int64(capacity)
 		return nil, fmt.Errorf("%w: %w", errNoSegment, err)
 	}
 	b.allocated += int64(capacity)
@@ -220,13 +237,21 @@ func (b *ballast) measure(wait bool) error {
 		return nil
 	}
 	defer b.sizing.Unlock()
-	const unlimited = math.MaxInt64 / 8
-	usage, err := b.dir.fs.GetDiskUsage(b.dir.path)
-	if err != nil {
-		usage.AvailBytes = unlimited // A disk that cannot say is taken for one with room.
+	unclaimed, err := b.free()
+	if b.refused {
+		unclaimed = 0
 	}
-	unclaimed := int64(min(usage.AvailBytes, unlimited))
 	b.space.unclaimed.Store(unclaimed)
 	b.space.all.Store(unclaimed + b.allocated)
 	return err
+}
+
+// free returns the room that the filesystem shows for more segments.
+func (b *ballast) free() (int64, error) {
+	const unlimited = math.MaxInt64 / 8
+	usage, err := b.dir.fs.GetDiskUsage(b.dir.path)
+	if err != nil {
+		return unlimited, err // A disk that cannot say is taken to have room until it refuses.
+	}
+	return int64(min(usage.AvailBytes, min(b.dir.freeFiles(), math.MaxInt32)*uint64(b.space.unit))), nil
 }

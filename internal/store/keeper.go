@@ -90,6 +90,9 @@ func (b *ballast) wanted() int64 {
 // resize gives the ballast the size that it should have, as far as that leaves the given number of bytes free.
 func (b *ballast) resize(leave int64) error {
 	space := b.space
+	if err := b.retry(); err != nil {
+		return err
+	}
 	_ = b.measure(true)
 	wanted := b.wanted()
 	if space.unclaimed.Load() > wanted+space.reserve() {

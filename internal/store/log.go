@@ -15,6 +15,8 @@ type log struct {
 	closed                      []*segment
 	closedBytes, closedSnapshot int64
 	head                        head
+	// hump is extent.hump for the closed segments, or zero if those have changed.
+	hump int64
 	// released is the capacity of all the segments that have been given back.
 	released int64
 
@@ -93,6 +95,7 @@ func (l *log) close(s *segment) {
 	l.closed = append(l.closed, s)
 	l.closedBytes += int64(s.capacity)
 	l.closedSnapshot += int64(s.snapshotBytes)
+	l.hump = 0
 }
 
 // lappedBy returns how many of the oldest segments are not needed once the snapshot has reached a cursor.
@@ -109,6 +112,7 @@ func (l *log) release(segments int) {
 		l.closedBytes -= int64(s.capacity)
 		l.closedSnapshot -= int64(s.snapshotBytes)
 		l.released += int64(s.capacity)
+		l.hump = 0
 		l.ballast.put(s)
 	}
 	l.closed = slices.Delete(l.closed, 0, segments)
@@ -125,6 +129,23 @@ func (l *log) publish(to *space) {
 	}
 	if len(l.closed) > 0 {
 		grain = max(grain, l.closed[0].capacity)
+		if l.hump == 0 {
+			l.hump = l.findHump()
+		}
 	}
-	to.log.Store(&extent{bytes: bytes, snapshot: ofSnapshot, grain: int64(grain)})
+	to.log.Store(&extent{bytes: bytes, snapshot: ofSnapshot, grain: int64(grain), hump: l.hump})
+}
+
+// findHump follows a round. A commit's segments share its cursor, so none is freed until all their slices have been saved again.
+func (l *log) findHump() int64 {
+	var hump, saved, freed, passed int64
+	for i, s := range l.closed {
+		// The commit that ends the segment before may go on in this one.
+		saved += int64(s.snapshotBytes)
+		if hump = max(hump, saved-freed); i > 0 && s.cursor != l.closed[i-1].cursor {
+			freed = passed
+		}
+		passed += int64(s.capacity)
+	}
+	return max(hump, saved+int64(l.head.snapshotBytes)-freed, 1)
 }

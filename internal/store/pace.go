@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/snapshot"
 )
 
 // The snapshot goes round once for each allowance of changes, a little with every batch. So the log holds
@@ -30,7 +31,7 @@ func (s *space) allowance() int64 {
 }
 
 // packed reports whether the log cannot afford to leave the ends of segments unused.
-func (s *space) packed() bool { return s.allowance() < s.held.Load()/2 }
+func (s *space) packed() bool { return s.allowance() < s.held.Load()/2 || s.pressed() }
 
 // catchUpBytes is smaller where the log can afford the padding, since writes wait for it.
 func (s *space) catchUpBytes() int64 {
@@ -41,12 +42,11 @@ func (s *space) catchUpBytes() int64 {
 }
 
 // behind reports whether the snapshot must go on even without changes: after deletes, after a burst, or
-// because the room has shrunk. The padding of frames, and the segments at the log's ends, are garbage that
-// no round would remove.
+// because the room has shrunk. The padding of frames is garbage that no round would remove.
 func (s *space) behind() bool {
-	removable := s.garbage() - 2*s.log.Load().grain
+	removable := s.removable()
 	padding := s.held.Load() / s.catchUpBytes() * 2 * blockBytes
-	return removable > padding && (removable > s.allowance()*5/4 || s.urgency() > room.Plenty)
+	return removable > padding && (removable > s.allowance()*5/4 || s.urgency() > room.Plenty) || s.pressed()
 }
 
 // sliceRoom returns the most snapshot that may go with a batch. It must be written before it frees anything, and
@@ -54,7 +54,7 @@ func (s *space) behind() bool {
 // left so little that a round is sure to fit.
 func (s *space) sliceRoom(batchBytes int) int64 {
 	grain := s.log.Load().grain
-	kept := 3 * grain
+	kept := keptGrains * grain
 	if s.held.Load() < grain*3/4 {
 		kept = grain / 2
 	}
@@ -67,6 +67,18 @@ type pacer struct {
 	debt int64
 	// No commit catches up before restUntil.
 	restUntil time.Time
+	// slices is the size of the largest slice in the round that ends at roundEnd, and in the one before.
+	slices   [2]int64
+	roundEnd snapshot.Cursor
+}
+
+// sliced is told of a slice that starts at a cursor.
+func (p *pacer) sliced(at snapshot.Cursor, bytes int, s *space) {
+	if at.NextRound() != p.roundEnd {
+		p.roundEnd, p.slices = at.NextRound(), [2]int64{0, p.slices[0]}
+	}
+	p.slices[0] = max(p.slices[0], int64(bytes))
+	s.slice.Store(max(p.slices[0], p.slices[1]))
 }
 
 // debtWith returns the debt once some more bytes of changes are counted.
@@ -102,12 +114,12 @@ func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 		wait, behind := s.CatchUpIn()
 		if b.catchesUp = behind && wait <= 0; b.catchesUp {
 			owed = max(owed, 0) + space.catchUpBytes()
-			if space.urgency() > room.Plenty {
+			if space.urgency() > room.Plenty || space.pressed() {
 				owed += 2 * space.unit
 			}
 		}
 		// A large debt is spread over several commits, so that none takes much longer than its own changes would.
-		b.owed = int(min(owed, space.sliceRoom(b.expectedLen())/2, 4*space.unit+2*int64(b.expectedLen())))
+		b.owed = int(min(owed, space.sliceRoom(b.expectedLen())/2, 4*space.unit+2*int64(b.expectedLen()), space.pieceBytes()))
 	}
 	if b.owed < leastSliceBytes || space.sliceRoom(b.expectedLen()) < space.misfit.Load() {
 		return false
@@ -121,6 +133,7 @@ func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 		return false
 	}
 	space.misfit.Store(0)
+	s.pacer.sliced(s.log.cursor+before.advance, b.Len()-before.Len(), space)
 	return b.snapshotBytes < b.owed && !b.advance.Laps(0)
 }
 
@@ -129,6 +142,9 @@ func (s *Store) Snapshot(b *Batch, source Source) (more bool) {
 func (s *Store) CatchUpIn() (wait time.Duration, behind bool) {
 	if !s.space.behind() || s.space.stuck() {
 		return 0, false
+	}
+	if s.space.pressed() {
+		return 0, true
 	}
 	return time.Until(s.pacer.restUntil), true
 }

@@ -33,6 +33,8 @@ type extent struct {
 	bytes, snapshot int64
 	// grain is the size of the segments at its ends, which are freed whole or not at all.
 	grain int64
+	// hump is the most by which saving its slices again makes the log grow, before that frees them.
+	hump int64
 }
 
 // changes returns what the log has beside the snapshot.
@@ -52,6 +54,10 @@ type space struct {
 	starved atomic.Bool
 	// misfit is the size of a slice of the snapshot for which there was no room, until something is deleted.
 	misfit atomic.Int64
+	// slice is the size of the largest slice of this round and the last. One is at least a whole value.
+	slice atomic.Int64
+	// wanted is the credit that the caller is waiting for.
+	wanted atomic.Int64
 }
 
 // needed returns the free space that the store needs to keep up with overwrites. It grows with the

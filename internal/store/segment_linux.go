@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -13,4 +15,13 @@ func bypassCache(file vfs.File) {
 			_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
 		}
 	}
+}
+
+// freeFiles returns how many more files the filesystem has inodes for.
+func (d directory) freeFiles() uint64 {
+	var disk unix.Statfs_t
+	if d.fs != vfs.Default || unix.Statfs(d.path, &disk) != nil || disk.Files == 0 {
+		return math.MaxUint64
+	}
+	return disk.Ffree
 }

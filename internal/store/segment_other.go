@@ -2,6 +2,12 @@
 
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func bypassCache(vfs.File) {}
+
+func (directory) freeFiles() uint64 { return math.MaxUint64 }

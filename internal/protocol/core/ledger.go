@@ -38,17 +38,19 @@ type ledger struct {
 
 	waitingBytes atomic.Int64
 	electedAt    atomic.Int64
+	wantedCredit atomic.Int64
 }
 
 type totals struct {
 	load    ensemble.Load
 	needs   needs
-	backlog int
+	backlog backlog
 }
 
 type diskState struct {
 	room     room.Level
 	capacity capacity
+	credit   room.Credit
 	// cutAt is when the last batch was stamped, and syncing is set until that is on the disk.
 	cutAt   mono.Time
 	syncing bool
@@ -96,7 +98,7 @@ func (g *ledger) close(s *step) {
 	g.mu.Lock()
 	g.load.Add(&s.before.load, &s.Load)
 	g.needs.replace(&s.before.needs, &s.needs)
-	g.backlog += s.backlog - s.before.backlog
+	g.backlog.replace(s.before.backlog, s.backlog)
 	g.publish()
 	g.mu.Unlock()
 	if s.inSingleFile {
@@ -107,9 +109,9 @@ func (g *ledger) close(s *step) {
 // publish brings up to date what is read without the lock. It writes only what has changed, which keeps that in all the caches.
 func (g *ledger) publish() {
 	headroom := g.needs.headroom(g.memory, g.disk.capacity)
-	// A leader promises a quarter of the headroom. Half of it must cover a step of each lane.
-	mostPerStep := int64(workPerStep + kv.MaxWriteBytes)
-	if nearlyFull := headroom < 2*mostPerStep*int64(len(g.core.lanes)); nearlyFull != g.nearlyFull.Load() {
+	// A leader promises a quarter of the headroom. Half of it must cover a step of each lane, and so must the credit.
+	mostPerStep, credit := int64(workPerStep+kv.MaxWriteBytes), g.disk.credit.Bytes-int64(g.backlog.unsynced)
+	if nearlyFull := min(headroom/2, credit) < mostPerStep*int64(len(g.core.lanes)); nearlyFull != g.nearlyFull.Load() {
 		g.nearlyFull.Store(nearlyFull)
 	}
 	update(&g.core.pulse.heart.headroom, min(headroom, health.ShortBelow))
@@ -126,7 +128,7 @@ func update(v *atomic.Int64, to int64) {
 
 func (g *ledger) start(c *Core, now mono.Time) {
 	g.core, g.steppedAt = c, now
-	g.disk.capacity, g.memory = unlimited, unlimited
+	g.disk.capacity, g.memory, g.disk.credit = unlimited, unlimited, room.Unlimited
 	if limit := c.cfg.MemoryLimit; limit != 0 {
 		g.memory = capacity{limit, limit + max(limit/2, 2*leastMargin)}
 	}
@@ -210,8 +212,8 @@ func (g *ledger) takeSyncTimes(take func(time.Duration)) {
 	g.syncTimes = g.syncTimes[:0]
 }
 
-func (g *ledger) addBacklog(bytes int) {
+func (g *ledger) addBacklog(old, now backlog) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.backlog += bytes
+	g.backlog.replace(old, now)
 }

@@ -51,7 +51,7 @@ type outbox struct {
 	open, syncing batch // syncing.saved is zero unless a sync is under way
 	dirtyMarks    []*hosted
 	// counted is the lane's part of its step's backlog.
-	counted int
+	counted backlog
 
 	// loopback and ownAcks are this node's messages to itself.
 	loopback []byte
@@ -124,18 +124,25 @@ func (o *outbox) afterSync(f func()) {
 	}
 }
 
-func (o *outbox) backlog() int {
-	return o.open.saved + o.open.answers.size() + o.syncing.answers.size()
+// backlog is what waits for the disk, in bytes.
+type backlog struct {
+	// queued is the open batch and all answers, and unsynced is the saves of both batches.
+	queued, unsynced int
 }
 
-// recount returns how much the backlog has grown since the last call.
-func (o *outbox) recount() (growth int) {
-	growth = o.backlog() - o.counted
-	o.counted += growth
-	return growth
+func (b *backlog) replace(old, now backlog) {
+	b.queued += now.queued - old.queued
+	b.unsynced += now.unsynced - old.unsynced
 }
 
-func (l *Lane) countBacklog() { l.step.backlog += l.recount() }
+// recount returns the lane's backlog as of the last call, and as it is.
+func (o *outbox) recount() (old, now backlog) {
+	old = o.counted
+	o.counted = backlog{o.open.saved + o.open.answers.size() + o.syncing.answers.size(), o.open.saved + o.syncing.saved}
+	return old, o.counted
+}
+
+func (l *Lane) countBacklog() { l.step.backlog.replace(l.recount()) }
 
 func (l *Lane) backlogged() bool {
 	limit := cmp.Or(l.core.cfg.BacklogBytes, maxBacklogBytes)
@@ -144,7 +151,7 @@ func (l *Lane) backlogged() bool {
 		limit /= 4
 	}
 	l.countBacklog()
-	return l.step.backlog > limit
+	return l.step.backlog.queued > limit
 }
 
 // start begins a payload in the scratch buffer.

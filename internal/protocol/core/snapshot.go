@@ -59,7 +59,7 @@ func (all holdings) saveSlice(at snapshot.Cursor, bytes int) snapshot.Cursor {
 				if at.Place() == 0 {
 					left -= all.standing(id, d) + all.mark(id, d)
 				}
-				bucket := bucketAt(at.Place(), d, min(bytes, mostBucketBytes))
+				bucket := narrow(bucketAt(at.Place(), d, min(bytes, mostBucketBytes)), d)
 				left -= all.saveKeys(id, d, bucket)
 				next = at + snapshot.Places>>bucket.Depth
 			})
@@ -100,6 +100,20 @@ func bucketAt(place uint32, d *ensemble.Durable, bytes int) kv.Bucket {
 	buckets := min(uint(size)/uint(bytes), uint(keys))
 	depth := max(min(bits.Len(buckets), int(kv.FinestDepth)), placeBits-bits.TrailingZeros32(place))
 	return kv.Bucket{Depth: kv.Depth(depth), Index: int(uint64(place) >> (placeBits - depth))}
+}
+
+// narrow halves a bucket for as long as it has several keys and is far too large. The store must have room for
+// a whole slice, so large values go one at a time.
+func narrow(bucket kv.Bucket, d *ensemble.Durable) kv.Bucket {
+	for bucket.Depth < kv.FinestDepth && (crowded(bucket, &d.Keys) || d.Draft != nil && crowded(bucket, d.Draft)) {
+		bucket = kv.Bucket{Depth: bucket.Depth + 1, Index: 2 * bucket.Index}
+	}
+	return bucket
+}
+
+func crowded(bucket kv.Bucket, t *kv.Table) bool {
+	keys, bytes := t.LargeIn(bucket)
+	return keys > 1 && bytes > 4*mostBucketBytes
 }
 
 func (all holdings) saveKeys(id quorum.EnsembleID, d *ensemble.Durable, bucket kv.Bucket) (bytes int) {

@@ -7,8 +7,8 @@ import "github.com/brightgate/tutti/internal/protocol/ensemble"
 type step struct {
 	ensemble.Step
 	needs needs
-	// backlog is the bytes that wait for the disk in all the lanes.
-	backlog int
+	// backlog is that of all the lanes.
+	backlog backlog
 	// before is what the Load and those two were at the start.
 	before totals
 	disk   diskState

@@ -45,6 +45,9 @@ type Effects interface {
 	SaveOriginal(id quorum.EnsembleID, marked kv.Entry)
 	DropOriginal(id quorum.EnsembleID, key []byte)
 	DropOriginals(id quorum.EnsembleID)
+	// Afford returns Done if the disk's room.Credit covers so many more bytes. Otherwise it returns
+	// Overloaded and has room made, or Full if none can be.
+	Afford(bytes int, freeing bool) kv.Outcome
 
 	// Done finishes a request that has a Prefetch with that outcome, at the latest just after the step.
 	Done(req *kv.Request)

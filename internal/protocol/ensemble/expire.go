@@ -166,7 +166,7 @@ func (x *expiring) sweep(allowed int) (work int) {
 		x.cursor = p.Keys.Expired(basis.Now, x.cursor, collect)
 		work += searchWork
 	}
-	if len(ending)+len(ended) > 0 {
+	if len(ending)+len(ended) > 0 && p.afford(savedSize(ending)+savedSize(ended), true) == kv.Done {
 		// Deleting some of a hold's keys must end the rest of them too.
 		if len(ending) > 0 || x.advancesInPassing() {
 			ending = append(ending, basis.Advance())

@@ -30,7 +30,7 @@ type copier struct {
 type repairing struct {
 	repair.Receiver
 
-	// source is this node while the Draft is being given up. Of the fields below, only copiedAt is then used.
+	// source is this node while the Draft is being given up. Of the fields below, only copiedAt and unaffordable are then used.
 	source quorum.NodeID
 	ask    Kind // Pull or Fetch
 	epoch  quorum.Epoch
@@ -46,6 +46,8 @@ type repairing struct {
 
 	// copiedAt is when the last reply was taken in.
 	copiedAt mono.Time
+	// unaffordable is set if the disk had no credit for all of that.
+	unaffordable bool
 
 	askedAt mono.Time // zero unless an answer is outstanding
 	// charged is what the throttle has been paid in advance for the reply that is awaited.
@@ -168,7 +170,7 @@ func (c *copier) takeReply(reply *repair.Reply) {
 	changes := r.Take(c.repaired(), reply)
 	originals := 0
 	for i, change := range changes {
-		if originals >= p.originalsLimit() {
+		if r.unaffordable = !p.affordsToDraft(change); r.unaffordable || originals >= p.originalsLimit() {
 			changes = changes[:i] // A later pass finds the rest.
 			break
 		}
@@ -200,7 +202,7 @@ func (c *copier) draftWrite(m *WriteMessage) {
 	for _, change := range changes {
 		originals += c.peer.originalSize(change.Key)
 	}
-	if originals > 0 && c.repair.unsyncedOriginals+originals > c.peer.originalsLimit() {
+	if originals > 0 && c.repair.unsyncedOriginals+originals > c.peer.originalsLimit() || !c.peer.affordsToDraft(changes...) {
 		return // as if the write had been lost
 	}
 	c.repair.unsyncedOriginals += originals
@@ -309,7 +311,7 @@ func (c *copier) tickRepair() mono.Time {
 // the lag may not be its doing, and a leader that hears nothing gives up.
 func (c *copier) yieldsToDisk() bool {
 	env := c.peer.env
-	return env.Now < c.repair.copiedAt.Add(env.retry()) && env.DiskLags != nil && env.DiskLags()
+	return env.Now < c.repair.copiedAt.Add(env.retry()) && (c.repair.unaffordable || env.DiskLags != nil && env.DiskLags())
 }
 
 func (c *copier) askSource() {
@@ -345,6 +347,9 @@ func (c *copier) revertDraft() mono.Time {
 		reply := c.answer(&request, 0)
 		changes := r.Take(p.Draft, &reply)
 		for _, change := range changes {
+			if r.unaffordable = !p.affordsToDraft(change); r.unaffordable {
+				break
+			}
 			c.draft(change)
 		}
 		_, bytes := reply.Size()

@@ -333,6 +333,10 @@ func (s *sparing) lacksRoomToFetch(source repair.Summary) bool {
 
 func (p *Peer) sitsOutWrite(m *WriteMessage) bool {
 	own := p.env.Health.Room
+	next := p.Mark == Mark{m.Epoch, m.Seq - 1}
+	if next && p.affordWrite(len(m.Write.Records()), m.Write.Changes) != kv.Done {
+		return true
+	}
 	repeated := p.Mark.Epoch == m.Epoch && m.Seq <= p.Mark.Seq
 	if own < room.Overfull || p.id == quorum.Root || repeated {
 		return false

@@ -225,6 +225,9 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 	case !l.findsRoomFor(changes):
 		return kv.Full
 	}
+	if refusal := p.admitSize(changes); refusal != kv.Done {
+		return refusal
+	}
 	if refusal := l.paceGrowth(changes); refusal != kv.Done || !tx.MadeRecords() {
 		return refusal
 	}

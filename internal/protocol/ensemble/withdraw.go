@@ -29,6 +29,8 @@ type tail struct {
 	// replaced is oldest first, and covers every write after skipped.
 	replaced []replacement
 	skipped  kv.Seq
+	// ahead is kept for every write.
+	ahead headStart
 }
 
 type replacement struct {
@@ -43,6 +45,7 @@ const smallWriteBytes = 512
 // remember must come before the write with the given seq and size is applied.
 func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
 	p, t := l.peer, &l.tail
+	t.ahead.add(seq, copiedSize(changes))
 	wanted := t.wanted || writeBytes > smallWriteBytes || len(t.replaced) > 0
 	for i := range changes {
 		if !wanted || p.env.tailBytes >= maxTailBytes {
@@ -61,6 +64,7 @@ func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
 // forgetTail drops what the writes up to seq replaced.
 func (l *leadership) forgetTail(seq kv.Seq) {
 	t, count := &l.tail, 0
+	t.ahead.commit(seq)
 	for ; count < len(t.replaced) && t.replaced[count].by <= seq; count++ {
 		l.peer.env.tailBytes -= tailCost(t.replaced[count].old)
 	}
@@ -98,7 +102,16 @@ func (l *leadership) holdsUpElections() bool {
 	if !l.established || l.committed == p.Mark.Seq || l.tail.skipped > l.committed {
 		return false
 	}
-	return !p.rule.Met(l.where(func(f *follower) bool { return f.id != p.env.Self && l.countsOn(f) }))
+	return !p.rule.Met(l.where(func(f *follower) bool { return f.id != p.env.Self && l.countsOn(f) })) &&
+		p.afford(l.tail.savedSize(), false) == kv.Done
+}
+
+// savedSize returns what a withdrawal would save.
+func (t *tail) savedSize() (bytes int) {
+	for _, r := range t.replaced {
+		bytes += size(r.old) + savedOverhead
+	}
+	return bytes
 }
 
 // givesUpAt returns when a leader that must withdraw does so although no follower has objected. Nobody could

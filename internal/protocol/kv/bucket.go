@@ -41,6 +41,19 @@ func (t *Table) LenOf(b Bucket) (keys int) {
 	return keys
 }
 
+// LargeIn returns how many of a bucket's entries are large, and their size.
+func (t *Table) LargeIn(b Bucket) (keys, bytes int) {
+	for p, slots := range t.directory.between(b.tags()) {
+		for i := 0; i < len(slots) && len(p.large) > 0; i++ {
+			if s := slots[i]; s != gap && !s.isRecord() {
+				e := &p.large[s.place()]
+				keys, bytes = keys+1, bytes+len(e.Key)+len(e.Value)
+			}
+		}
+	}
+	return keys, bytes
+}
+
 // DigestOf returns the digest of a bucket's entries.
 func (t *Table) DigestOf(b Bucket) (digest Digest) {
 	for p, slots := range t.directory.between(b.tags()) {

@@ -53,6 +53,10 @@ type cluster struct {
 
 // start gives the first nodes disks of the usual size, and the given number at the end larger ones.
 func start(t *testing.T, kind string, larger int) *cluster {
+	return startSized(t, kind, *diskMiB, larger)
+}
+
+func startSized(t *testing.T, kind string, usualMiB, larger int) *cluster {
 	if testing.Short() {
 		t.Skip("filling disks takes a while")
 	}
@@ -61,7 +65,7 @@ func start(t *testing.T, kind string, larger int) *cluster {
 	}
 	dir := t.TempDir()
 	for i := range nodes {
-		mib := *diskMiB
+		mib := usualMiB
 		if i >= nodes-larger {
 			mib *= 4
 		}

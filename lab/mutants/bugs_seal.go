@@ -7,6 +7,8 @@ var sealBugs = []mutant{
 	{"write-skips-a-seq", "a peer takes a write although it missed the one before",
 		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1", "p.Mark.Epoch != m.Epoch"},
 			{"protocol/ensemble", "if m.Seq == p.Mark.Seq+1", "if m.Seq > p.Mark.Seq"}}},
+	{"damaged-write-applied", "a peer takes a write whose records do not match its leader's digests",
+		[]edit{{"protocol/ensemble", "&& !p.Keys.Agrees(&m.Write)", "&& false"}}},
 	{"write-before-seal", "a peer takes a write on top of another epoch's state",
 		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1", "m.Epoch != p.Promised || m.Seq > p.Mark.Seq+1"}}},
 	{"unproven-commits", "acknowledgements count although the peer is not proven (F2)",

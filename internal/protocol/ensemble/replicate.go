@@ -125,7 +125,9 @@ func (p *Peer) onWrite(m *WriteMessage) {
 	if sitsOut {
 		p.suspendRepair(m.Epoch)
 	}
-	if sitsOut || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+	// A damaged write counts as lost. Applied, it would give this peer the leader's mark without its keys.
+	damaged := !sitsOut && p.Mark == Mark{m.Epoch, m.Seq - 1} && !p.Keys.Agrees(&m.Write)
+	if sitsOut || damaged || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
 		if p.repairsFrom(m.Epoch) {
 			p.draftWrite(m)
 		} else {

@@ -13,7 +13,7 @@ import (
 // every link, every log and every page.
 type Write struct {
 	records []byte
-	// notes, unless empty, spares followers all hashing. It has the digest of the leader's table before the write, and then
+	// notes, unless empty, is what a follower checks the records by. It has the digest of the leader's table before the write, and then
 	// for each record its key's tag and how much it changed that digest. No disk has them, so a start checks the sum.
 	notes []byte
 }
@@ -23,7 +23,7 @@ const (
 	noteBytes   = tagBits/8 + digestBytes
 )
 
-// Make applies some changes, and has w hold them in the memory that it had.
+// Make applies some changes, each to a different key, and has w hold them in the memory that it had.
 func (w *Write) Make(t *Table, changes []Entry) {
 	size := 0
 	for i := range changes {
@@ -109,12 +109,49 @@ func (w *Write) Changes() (changes []Entry) {
 	return changes
 }
 
+// Agrees reports whether a write would make this table equal to its leader's. It would not if the two differed
+// before, or if a record has been damaged since the leader hashed it.
+func (t *Table) Agrees(w *Write) bool {
+	if !w.beginsAt(t) {
+		return false
+	}
+	for i, r := range w.all() {
+		w.prefetchRest(t, i)
+		var e Entry
+		r.read(&e)
+		hash := t.hasher.Hash(e.Key)
+		tag, difference := w.note(i)
+		if !e.Deletes() {
+			difference -= t.hasher.digest(&e, hash)
+		}
+		if tag != tagOf(hash) || difference+t.digestOfKey(e.Key, hash) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *Write) beginsAt(t *Table) bool {
+	return len(w.notes) > 0 && Digest(binary.LittleEndian.Uint64(w.notes)) == t.digest
+}
+
+// digestOfKey returns zero for an absent key.
+func (t *Table) digestOfKey(key []byte, hash uint64) Digest {
+	if t.keys > 0 {
+		p := t.directory.pageOf(tagOf(hash))
+		if i, found := p.find(tagOf(hash), key); found {
+			return p.digestAt(p.slots[i], &t.hasher, hash)
+		}
+	}
+	return 0
+}
+
 // ApplyWrite is Apply for each change of a write. It reuses the memory that the table has taken in earlier calls
 // since the last of Lend, and so needs no more unless the table grows. No entry that has been read from the table
 // in that time may still be in use.
 func (t *Table) ApplyWrite(w *Write) {
 	// The notes are true only of a table that is like the leader's. Any other must keep a digest that a repair can work with.
-	noted := len(w.notes) > 0 && Digest(binary.LittleEndian.Uint64(w.notes)) == t.digest
+	noted := w.beginsAt(t)
 	for i, r := range w.all() {
 		switch {
 		case r.head().isLarge():
@@ -122,7 +159,6 @@ func (t *Table) ApplyWrite(w *Write) {
 			r.read(&e)
 			t.putLarge(&e, t.hasher.Hash(e.Key))
 		case noted:
-			w.prefetchRest(t, i)
 			tag, difference := w.note(i)
 			p, at, found := t.locate(tag, r.key())
 			t.putAt(p, at, found, r, tag, difference, true)

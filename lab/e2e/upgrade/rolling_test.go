@@ -98,7 +98,11 @@ func (m mixed) comesToSay(command, phrase string) {
 	}))
 }
 
-func (m mixed) finalize() { m.comesToSay("upgrade finalize", fmt.Sprintf("at version %d. ", tomorrow)) }
+func (m mixed) finalize() { m.finalizeAt(tomorrow) }
+
+func (m mixed) finalizeAt(v compat.Version) {
+	m.comesToSay("upgrade finalize", fmt.Sprintf("at version %d. ", v))
+}
 
 // roll follows docs/operations.md.
 func (m mixed) roll(to build, nodes ...*devcluster.Node) {
@@ -174,18 +178,22 @@ func (m mixed) sell() (stop func()) {
 	}
 }
 
-func TestARollingUpgradeFailsNoRequest(t *testing.T) {
+func TestARollingUpgradeFailsNoRequest(t *testing.T) { rollUnderLoad(t, old, next, today) }
+
+// rollUnderLoad goes to the next release, back, and forward again for good. The old release runs at the given version.
+func rollUnderLoad(t *testing.T, old, next build, from compat.Version) {
+	next(t) // No compiler must run beside the cluster.
 	// The long lease keeps a busy machine from looking like a frozen one.
-	m := start(t, devcluster.Config{Lease: 2 * time.Second}, old, old, old)
+	m := start(t, devcluster.Config{Binary: old(t), Lease: 2 * time.Second}, old, old, old)
 	nodes, stop := m.Nodes(), m.sell()
 	defer stop()
 	m.roll(next, nodes...)
-	m.reaches(admin.Rolled, today)
+	m.reaches(admin.Rolled, from)
 	m.roll(old, nodes...)
-	m.reaches(admin.Finalized, today)
+	m.reaches(admin.Finalized, from)
 	m.roll(next, nodes...)
-	m.finalize()
-	m.reaches(admin.Finalized, tomorrow)
+	m.finalizeAt(from + 1)
+	m.reaches(admin.Finalized, from+1)
 	m.roll(next, nodes[0]) // It reads both formats back from its disk.
 	stop()
 	m.understoodEveryMessage()

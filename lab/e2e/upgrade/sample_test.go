@@ -66,20 +66,36 @@ func TestMakeSample(t *testing.T) {
 	client = connect(t, c)
 	do("DEL", "{row0}:sold")
 	sell(20)
+	do("POOL.SET", "{floor}", 10)
+	do("POOL.TAKE", "{floor}", "{floor}:sold", 2)
+	do("POOL.TAKE", "{floor}", "{floor}:held", 3, "PX", lifetime.Milliseconds())
+	commands := map[string][]any{
+		"{floor}":         {"POOL.GET", "{floor}"},
+		"{count}:request": {"ONCE", "{count}:request", "KEEP", "86400000", "INCR", "{count}"},
+	}
+	ask(t, client, commands["{count}:request"])
+	keys = append(keys, "{floor}:sold", "{floor}:held", "{count}:request", "{count}")
 	time.Sleep(2 * time.Second) // for the holds that lapse
 
 	var said []stored
 	seen := map[string]bool{}
 	for _, key := range keys {
-		if !seen[key] {
-			seen[key], said = true, append(said, read(t, client, key))
+		if seen[key] {
+			continue
 		}
+		s := read(t, client, key)
+		if s.ExpiresAt > 0 && !strings.HasSuffix(key, ":dated") {
+			s.ExpiresAt, s.Left = 0, s.ExpiresAt-time.Now().UnixMilli()
+		}
+		if s.Command = commands[key]; s.Command != nil {
+			s.Reply = ask(t, client, s.Command)
+		}
+		seen[key], said = true, append(said, s)
 	}
 	// These holds are still running when the nodes stop, and have ended long before the sample is opened.
-	// A release that measures durations only while its nodes run needs PXAT for that.
 	for row := range 20 {
 		key := fmt.Sprintf("{row%d}:running", row)
-		do("SET", key, "hold:kim", "PX", 20_000)
+		do("SET", key, "hold:kim", "PXAT", time.Now().Add(20*time.Second).UnixMilli())
 		said = append(said, stored{Key: []byte(key)})
 	}
 	_, err = c.Admin(ctx, "backup", filepath.Join(dir, backupDir))

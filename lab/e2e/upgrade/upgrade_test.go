@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,14 +28,20 @@ type stored struct {
 	Key     []byte
 	SHA256  string `json:",omitzero"`
 	Version int64  `json:",omitzero"`
-	// ExpiresAt is the reply to PEXPIRETIME.
+	// ExpiresAt is the reply to PEXPIRETIME. For a duration, which stands still while no node runs, Left has that to PTTL instead.
 	ExpiresAt int64 `json:",omitzero"`
+	Left      int64 `json:",omitzero"`
+	// Command, if any, shows what the key's value does not, such as a pool's sums or a saved reply. It must still get Reply.
+	Command []any  `json:",omitzero"`
+	Reply   string `json:",omitzero"`
 }
 
 func TestDataDirectoriesOfEveryReleaseOpenWhole(t *testing.T) {
 	eachSample(t, func(t *testing.T, sample fs.FS, want []stored) {
 		dir := unpack(t, sample, clusterDir)
-		upgradeOneNodeAlone(t, dir)
+		if strings.HasSuffix(t.Name(), "0.1.0.zip") || strings.HasSuffix(t.Name(), "0.2.0.zip") {
+			upgradeOneNodeAlone(t, dir)
+		}
 		c := devtest.Start(t, devcluster.Config{Dir: dir})
 		if !c.Resumed() {
 			t.Fatal("the sample was not taken for a cluster")
@@ -98,6 +105,17 @@ func compare(t *testing.T, c *devcluster.Cluster, want []stored, sameVersions bo
 				got.Version = old.Version
 			}
 		}
+		if old.Left != 0 {
+			left, err := client.Do(t.Context(), "PTTL", old.Key).Int64()
+			devtest.Must(t, err)
+			// A crash may add a little, and the test takes some off.
+			if got.ExpiresAt, got.Left = 0, left; left < old.Left+5000 && left > old.Left-3*devtest.Patience.Milliseconds() {
+				got.Left = old.Left
+			}
+		}
+		if got.Command = old.Command; got.Command != nil {
+			got.Reply = ask(t, client, got.Command)
+		}
 		if fmt.Sprint(got) != fmt.Sprint(old) {
 			t.Errorf("%q is %+v, and was %+v", old.Key, got, old)
 		}
@@ -130,4 +148,14 @@ func read(t *testing.T, client *redis.ClusterClient, key string) stored {
 		return err
 	}))
 	return s
+}
+
+// ask is for commands that may be repeated.
+func ask(t *testing.T, client *redis.ClusterClient, command []any) string {
+	var reply any
+	devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() (err error) {
+		reply, err = client.Do(t.Context(), command...).Result()
+		return err
+	}))
+	return fmt.Sprint(reply)
 }

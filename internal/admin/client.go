@@ -38,6 +38,8 @@ type Client struct {
 	credentials auth.Client
 	// series is zero unless the client is a Follower's: see cutClaim.
 	series uint64
+	// understood has the nodes whose release has been checked.
+	understood []address.Address
 }
 
 // NewClient returns a client for the cluster at an address, which may be split at its commas. Whether that may
@@ -179,7 +181,13 @@ func (c *Client) passOver() { c.addrs = append(c.addrs[1:], c.addrs[0]) }
 // choose brings a node that answers to the front of the list. With member set, only one that
 // belongs to a cluster will do.
 func (c *Client) choose(ctx context.Context, member bool) error {
-	return hosts.Known.Retry(ctx, func() error { return c.probeAll(ctx, member) })
+	if err := hosts.Known.Retry(ctx, func() error { return c.probeAll(ctx, member) }); err != nil {
+		return err
+	}
+	if !slices.Contains(c.understood, c.addrs[0]) {
+		c.understood = append(c.understood, c.addrs[0])
+	}
+	return nil
 }
 
 func (c *Client) probeAll(ctx context.Context, member bool) error {
@@ -196,8 +204,14 @@ func (c *Client) probeAll(ctx context.Context, member bool) error {
 		var next <-chan time.Time
 		if asked < len(c.addrs) {
 			// A probe may outlast this call, so it takes copies.
-			i, at, caller := asked, c.addrs[asked], c.caller
-			go func() { answers <- answer{i, probe(ctx, caller, at, member)} }()
+			i, at, caller, understood := asked, c.addrs[asked], c.caller, slices.Contains(c.understood, c.addrs[asked])
+			go func() {
+				err := probe(ctx, caller, at, member)
+				if err == nil && !understood {
+					err = checkRelease(ctx, caller, at)
+				}
+				answers <- answer{i, err}
+			}()
 			asked, next = asked+1, time.After(probeStagger)
 		}
 		select {
@@ -205,6 +219,9 @@ func (c *Client) probeAll(ctx context.Context, member bool) error {
 			if a.err == nil {
 				c.addrs[0], c.addrs[a.index] = c.addrs[a.index], c.addrs[0]
 				return nil
+			}
+			if errors.Is(a.err, errUnversioned) {
+				return rpc.Refuse("%v", a.err)
 			}
 			failed++
 			if errors.Is(a.err, errStranger) {

@@ -28,7 +28,10 @@ func fakeNode[T any](t *testing.T, says **T) address.Address {
 }
 
 func serving(t *testing.T, handler http.HandlerFunc) address.Address {
-	server := httptest.NewServer(handler)
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.HandleFunc("GET "+cutPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusMethodNotAllowed) })
+	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: server.Listener.Addr().(*net.TCPAddr).Port}
 }

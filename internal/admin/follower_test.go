@@ -70,7 +70,7 @@ func TestAFollowerGivesUpOnACoordinatorThatFreezes(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(health{Member: true})
 	}))
 	NewFollower(client, 1)
-	if err := client.call(t.Context(), cutPath, nil, nil); !errors.Is(err, errFellSilent) {
+	if err := client.call(t.Context(), cutPath, struct{}{}, nil); !errors.Is(err, errFellSilent) {
 		t.Errorf("the call ended with %v", err)
 	}
 }

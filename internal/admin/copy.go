@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // This file is the backup command's side of a cut: it asks for one, keeps it alive, and reads it.
@@ -33,17 +34,28 @@ func (t *Transfer) Cut(ctx context.Context) (backup.Cut, error) {
 // errFinalizedMeanwhile keeps a backup from claiming an older version than its keys may need.
 var errFinalizedMeanwhile = errors.New("an upgrade of the cluster has been finalized since the backup began, so it must begin again")
 
+// checkUnchanged refuses a cut that the cluster's description no longer fits, since the wait for a cut may be long.
+func (t *Transfer) checkUnchanged(made *madeCut) error {
+	switch {
+	case made.Generation > t.Generation:
+		return refuseRenamed(meta.Name{Cluster: t.Cluster, Generation: t.Generation})
+	case made.Version > t.Version:
+		return errFinalizedMeanwhile
+	}
+	return nil
+}
+
 // makeCut keeps asking, of each node in turn, for as long as an ensemble may go without a leader.
 func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 	giveUp := time.Now().Add(transferPatience)
 	for pause := retryEvery; ; pause = min(2*pause, longestCutPause) {
 		made := new(madeCut)
 		err := t.client.call(ctx, path, struct{}{}, made)
-		if err == nil && made.Version > t.Version {
-			t.hold(ctx, made, 0, 0).Release()
-			return nil, errFinalizedMeanwhile
-		}
 		if err == nil {
+			if err := t.checkUnchanged(made); err != nil {
+				t.hold(ctx, made, 0, 0).Release()
+				return nil, err
+			}
 			return made, nil
 		}
 		// The pause is random, since two backups that ask in step refuse each other.

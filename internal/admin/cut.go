@@ -57,6 +57,8 @@ type madeCut struct {
 	Age time.Duration `json:"age"`
 	// Version is as in Leaders, but from after the instant.
 	Version compat.Version `json:"cluster_version"`
+	// Generation is the latest of the nodes' cutResults.
+	Generation uint32 `json:"generation,omitzero"`
 }
 
 // cutter makes one cut at a time for admins, and one for others.
@@ -279,7 +281,7 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 		for _, id := range p.Pinned {
 			made.Holders[id] = len(made.Nodes)
 		}
-		made.Nodes = append(made.Nodes, address.Of(p.Node))
+		made.Nodes, made.Generation = append(made.Nodes, address.Of(p.Node)), max(made.Generation, p.Generation)
 	}
 	missing := slices.Index(made.Holders, -1)
 	if missing < 0 {

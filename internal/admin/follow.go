@@ -57,7 +57,7 @@ func (p *pins) exportChanges(w http.ResponseWriter, r *http.Request) {
 		rpc.Fail(w, rpc.Refuse("this call needs the numbers of a cut and a generation: run `tutti backup` of the same release as the nodes"))
 	case c.keys == nil:
 		rpc.Fail(w, errCutGone)
-	case uint64(p.node().Meta().Name().Generation) > generation:
+	case uint64(c.generation) > generation:
 		// The backup may have waited for this cut since before the loss, and must not record it as changes.
 		rpc.Fail(w, rpc.Refuse("the cluster has given up data, and has a new name"))
 	default:

@@ -59,6 +59,10 @@ func (c *Client) checkUnbroken(present meta.Name) error {
 	if !c.given.Named() || c.given.Name == present {
 		return nil
 	}
-	return rpc.Refuse("data has been given up since the cluster was named %s, so it may lack writes that its backups have. "+
-		"Keep those backups; `tutti status` shows the address under which to make more", c.given.Name)
+	return refuseRenamed(c.given.Name)
+}
+
+func refuseRenamed(was meta.Name) error {
+	return rpc.Refuse("the cluster has given up data since it was named %s, so it may lack writes that its backups have. "+
+		"Keep those backups; `tutti status` shows the address under which to make more", was)
 }

@@ -78,6 +78,8 @@ type cutOrder struct {
 type cutResult struct {
 	Pinned []quorum.EnsembleID
 	Late   bool
+	// Generation is that of the earliest meta.Name under which the pinned keys may be saved.
+	Generation uint32 `json:",omitzero"`
 }
 
 // cutName is the argument of the calls that keep and drop a cut. Its id is a secret of the backup that asked for it.
@@ -100,9 +102,11 @@ type keptCut struct {
 	// ordered is set once the reservation has been used. It is guarded by pins.mu.
 	ordered bool
 	// keys is nil until the cut has been made. It is guarded by pins.mu.
-	keys    core.Pinned
-	exports chan struct{}
-	expiry  *time.Timer
+	keys core.Pinned
+	// generation is as in cutResult, and is set with keys.
+	generation uint32
+	exports    chan struct{}
+	expiry     *time.Timer
 	// kept ends when the cut is dropped.
 	kept context.Context
 	drop context.CancelFunc
@@ -190,11 +194,16 @@ func (p *pins) useReservation(id uint64) uint64 {
 }
 
 func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err error) {
-	keys, err := p.node().Pin(ctx, p.useReservation(o.ID), o.Boot, o.Window)
+	keys, pinnedIn, err := p.node().Pin(ctx, p.useReservation(o.ID), o.Boot, o.Window)
 	if errors.Is(err, core.ErrCutLate) {
 		return cutResult{Late: true}, nil
 	} else if err != nil {
 		return result, err
+	}
+	state := p.node().Meta()
+	result.Generation = state.Name().Generation
+	if pinnedIn > state.Cluster.Generation {
+		result.Generation = max(result.Generation, pinnedIn)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -202,7 +211,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 	if c == nil {
 		return result, core.ErrCutUnreserved
 	}
-	c.keys = keys
+	c.keys, c.generation = keys, result.Generation
 	c.expiry.Reset(pinLife)
 	for id := range keys {
 		result.Pinned = append(result.Pinned, id)

@@ -23,14 +23,17 @@ func (n *Node) CancelCut(id uint64) {
 }
 
 // Pin is core.Cuts.Order, and waits for its result.
-func (n *Node) Pin(ctx context.Context, id uint64, boot quorum.Boot, w cut.Window) (core.Pinned, error) {
-	var pinned core.Pinned
+func (n *Node) Pin(ctx context.Context, id uint64, boot quorum.Boot, w cut.Window) (pinned core.Pinned, generation uint32, err error) {
+	var made struct {
+		keys       core.Pinned
+		generation uint32
+	}
 	if err := n.await(ctx, func(done func(error)) {
-		if err := n.core.Cuts.Order(id, boot, w, func(p core.Pinned) { pinned = p; done(nil) }); err != nil {
+		if err := n.core.Cuts.Order(id, boot, w, func(p core.Pinned) { made.keys, made.generation = p, n.core.Cuts.Generation(); done(nil) }); err != nil {
 			done(err)
 		}
 	}); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return pinned, nil
+	return made.keys, made.generation, nil
 }

@@ -42,6 +42,7 @@ type Cuts struct {
 	due     mono.Time
 	// Urgent cuts have a rest of their own, so that no others can keep them waiting.
 	restsUntil map[bool]mono.Time
+	generation uint32
 }
 
 type reservation struct {
@@ -106,6 +107,9 @@ func (s *Cuts) Cancel(id uint64) {
 	}
 }
 
+// Generation returns the latest in which any keys have been pinned. A view can arrive before the metadata that has it.
+func (s *Cuts) Generation() uint32 { return s.generation }
+
 // advance runs at the start of the first step of the whole node at or after due.
 func (s *Cuts) advance() {
 	env, r := &s.core.env, s.current
@@ -150,6 +154,7 @@ func (s *Cuts) pinLeaders() {
 		h.mu.Lock()
 		if p, leads := ensemble.NewPin(&h.Peer); leads {
 			r.unconfirmed = append(r.unconfirmed, pin{p, h})
+			s.generation = max(s.generation, h.View.Generation)
 		}
 		h.mu.Unlock()
 	}

@@ -34,6 +34,8 @@ func TestARestoreGoesOnWithNodesThatWereStillStartingWhenItBegan(t *testing.T) {
 			rpc.Fail(w, rpc.Refuse("already initialised"))
 		} else if r.URL.Path == "/healthz" {
 			fmt.Fprintf(w, `{"member":%t}`, started.Load())
+		} else if r.URL.Path == "/v1/cut" {
+			w.WriteHeader(http.StatusMethodNotAllowed)
 		} else {
 			_ = json.NewEncoder(w).Encode(admin.Leaders{Restoring: 7})
 		}

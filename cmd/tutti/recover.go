@@ -10,8 +10,8 @@ import (
 
 func recoverCommand() *cobra.Command {
 	var (
-		lost            []string
-		acceptLoss, yes bool
+		lost                           []string
+		acceptLoss, yes, keepPasswords bool
 	)
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "recover",
@@ -26,11 +26,13 @@ out of reach, it says what to make sure of, and changes nothing without --yes.
 --accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
 their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,
 and changes nothing without --yes. The cluster then has a new name. Those slots are closed
-until "tutti open", and are refused for good to clients that have the old name.`,
+until "tutti open", and are refused for good to clients that have the old name.
+If the root is lost too, named users lose their passwords, since a revocation may be lost with it.
+If the command is interrupted, run it again.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error {
 		if acceptLoss {
-			return o.AcceptLoss(ctx, yes)
+			return o.AcceptLoss(ctx, operate.LossOptions{Confirmed: yes, KeepPasswords: keepPasswords})
 		}
 		return o.MarkLost(ctx, lost, yes)
 	})
@@ -44,6 +46,11 @@ until "tutti open", and are refused for good to clients that have the old name.`
 	// gain to measure. It is off because no message can tell such machines from destroyed ones. Give it only after seeing
 	// that they are switched off. See journal/w01-one-sided-status.md.
 	flags.BoolVar(&yes, "yes", false, "confirm that the lost machines are off, and that their data may be given up")
+	// --keep-passwords spares named users' clients a refused login after the root is lost; there is no gain to measure.
+	// It is off because a revoked password may then work again. Give it once `tutti user list` shows none that you have
+	// revoked. See journal/s39-revived-passwords.md.
+	flags.BoolVar(&keepPasswords, "keep-passwords", false, "confirm that \"tutti user list\" shows no password that has been revoked")
+	cmd.MarkFlagsMutuallyExclusive("lost", "keep-passwords")
 	cmd.MarkFlagsOneRequired("lost", "accept-data-loss")
 	cmd.MarkFlagsMutuallyExclusive("lost", "accept-data-loss")
 	return cmd

@@ -99,8 +99,8 @@ func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error 
 }
 
 // RefoundRoot founds the root again from its survivors, if it has lost most of its disks.
-func (c *Client) RefoundRoot(ctx context.Context) error {
-	return retry(ctx, func() error { return c.call(ctx, refoundPath, struct{}{}, nil) })
+func (c *Client) RefoundRoot(ctx context.Context, keepPasswords bool) error {
+	return retry(ctx, func() error { return c.call(ctx, refoundPath, refoundRequest{keepPasswords}, nil) })
 }
 
 // Plan returns what remains of the plan. It keeps trying until ctx ends.

@@ -118,6 +118,8 @@ type Command struct {
 	Spared quorum.List `json:"spared,omitzero"`
 	// DryRun works out the plan from all that the root has decided, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
+	// Census is, for AcceptLoss, filled in by the node that takes the command.
+	Census census `json:"census,omitzero"`
 }
 
 // forRoot is given a way to read the fleet's time, since this node's system clock may be wrong.
@@ -148,10 +150,10 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 	case AcceptLoss:
 		return func(s *meta.State) ([]meta.Record, error) {
 			generation, err := unixSecond()
-			if err != nil {
+			if err != nil && len(c.Ensembles) > 0 {
 				return nil, fmt.Errorf("%w; if most machines are gone, start more nodes under new names, and stop none that is running, though it be lost: %w", err, root.ErrBusy)
 			}
-			return root.AcceptLoss(c.notYetRestarted(s), generation, c.Spared...)(s)
+			return c.Census.forRoot().AcceptLoss(c.notYetRestarted(s), generation, c.Spared...)(s)
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
@@ -238,6 +240,9 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 			return nil, err
 		}
 		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
+		if c.Census, err = takeCensus(ctx, s); err != nil {
+			return nil, err
+		}
 	}
 	if c.Verb == Finalize {
 		if err := mayFinalize(ctx, s, c.Version); err != nil {

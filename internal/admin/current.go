@@ -66,8 +66,8 @@ func isBehind(state *meta.State, reports map[quorum.NodeID]*report) bool {
 			}
 		}
 	}
-	for _, e := range viewsAhead(reports) {
-		if later(e.ID, e.View.Version) {
+	for id, v := range heldIn(reports) {
+		if later(id, v.Version) {
 			return true
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -137,85 +136,4 @@ func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err
 		}
 	}
 	return a.Spared(), nil
-}
-
-// refoundRoot founds the root again if it has lost most of its disks, and otherwise does nothing.
-// Two refoundings would be two roots. So every node that is not lost must answer, and each
-// passes the request to the same one of them.
-func (s *Server) refoundRoot(ctx context.Context, _ struct{}) (done struct{}, err error) {
-	if err := confirmCaller(ctx, s); err != nil {
-		return done, err
-	}
-	s.refounding.Lock()
-	defer s.refounding.Unlock()
-	n := s.node.Load()
-	reports := s.gather(ctx, n.Meta().Nodes())
-	members, err := assess(n.Meta(), reports).refounders()
-	switch {
-	case len(members) == 0:
-		return done, err
-	case members[0] != n.Self():
-		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-		defer cancel()
-		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, done, nil)
-	}
-	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
-	return done, n.RefoundRoot(ctx, members, viewsAhead(reports))
-}
-
-// viewsAhead returns the views that peers hold, and their nodes' metadata does not.
-func viewsAhead(reports map[quorum.NodeID]*report) (ahead []*meta.Ensemble) {
-	for _, report := range reports {
-		for _, encoded := range report.Ahead {
-			r := codec.NewReader(encoded)
-			if e, ok := meta.ReadRecord(&r).(*meta.Ensemble); ok && r.Finish() == nil {
-				ahead = append(ahead, e)
-			}
-		}
-	}
-	return ahead
-}
-
-// refounders returns the peers of the new root, ordered by id, if there must be one: the old
-// root's survivors or, if it has none, the first node that is left.
-func (a *assessment) refounders() (quorum.List, error) {
-	e := a.state.Ensemble(quorum.Root)
-	if reason, _ := a.diagnose(e); reason != DataLost || a.RootLeader != "" {
-		return nil, nil
-	}
-	var left, returned quorum.List
-	for _, n := range a.state.Nodes() {
-		switch r := a.reports[n.ID]; {
-		case a.cutOff(n.ID):
-			return nil, fmt.Errorf("node %s is running, but cut off from this one: mend the network first", n.Name)
-		case a.lost[n.ID] && r == nil:
-		case r == nil:
-			return nil, rpc.Refuse("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
-				"Only if its machine is off and its disk is gone for good: tutti recover --lost %[1]s", n.Name)
-		case r.Revision != a.state.Revision:
-			return nil, fmt.Errorf("gossip has not yet settled between this node and %s", n.Name)
-		case !a.knowsEveryLoss(r):
-			// As the root's leader it might grow the root onto a lost node, which cannot be undone.
-			return nil, fmt.Errorf("node %s has not yet heard of every lost node", n.Name)
-		case a.lost[n.ID]:
-			// It must not be stopped, since it may have the last copy of a write.
-			returned = append(returned, n.ID)
-		default:
-			left = append(left, n.ID)
-		}
-	}
-	if len(left) == 0 {
-		left = returned
-	}
-	if survivors := only(left, e.View.Has); len(survivors) > 0 {
-		return survivors[:min(len(survivors), a.Peers)], nil
-	}
-	return left[:1], nil
-}
-
-// knowsEveryLoss reports whether a node has heard of the losses that the root has not recorded.
-func (a *assessment) knowsEveryLoss(r *report) bool {
-	return !slices.ContainsFunc(a.state.Nodes(), func(n *meta.Node) bool {
-		return a.lost[n.ID] && n.State < meta.Lost && !r.Lost.Has(n.ID)
-	})
 }

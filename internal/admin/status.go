@@ -139,6 +139,8 @@ type assessment struct {
 	leads       map[quorum.EnsembleID]leadBy
 	unsettled   map[peer]unsettled
 	outages     map[string]*Outage
+	// held is nil unless the root is lost, or its successor awaits a census.
+	held root.Held
 	// timeless is the ensembles that serve everything but dates, since their leaders do not know the time.
 	timeless []quorum.EnsembleID
 }
@@ -329,7 +331,7 @@ func (a *assessment) addNode(n *meta.Node) {
 }
 
 func (a *assessment) addEnsemble(id quorum.EnsembleID) {
-	e := a.state.Ensemble(id)
+	e := a.latest(id)
 	if e == nil {
 		a.addOutage(id, Creating, nil)
 		return
@@ -337,12 +339,16 @@ func (a *assessment) addEnsemble(id quorum.EnsembleID) {
 	l, serving := a.leads[id]
 	detail := EnsembleStatus{View: viewOf(a.state, e), Keys: l.Keys, Bytes: l.Bytes, Reads: l.Reads, Writes: l.Writes}
 	// A leader takes no client's request under a founding view, and may not have heard of a later one.
-	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil
+	gone, doubted := a.inDoubt(e)
+	detail.Serving = serving && !e.View.Founding() && a.nodes[l.node] != nil && !doubted
 	detail.Leader = ""
 	stalledBy := a.stalledBy(e, l)
 	switch {
 	case !detail.Serving:
 		reason, waitingFor := a.diagnose(e)
+		if doubted && reason != DataLost {
+			reason, waitingFor = DataLost, gone
+		}
 		// Whatever else is wrong, nothing is to be given up while a member runs out of sight.
 		if cut := only(e.View.Members(), a.cutOff); len(cut) > 0 && reason != Electing && reason != Resuming {
 			reason, waitingFor = CutOff, cut

@@ -326,7 +326,7 @@ func TestReportsCarryTheViewsThatAreAheadOfGossip(t *testing.T) {
 	if err := json.Unmarshal(encoded, &r); err != nil {
 		t.Fatal(err)
 	}
-	if ahead := viewsAhead(map[quorum.NodeID]*report{1: &r}); len(ahead) != 1 || ahead[0].ID != 7 || !reflect.DeepEqual(ahead[0].View, view) {
+	if ahead := heldIn(map[quorum.NodeID]*report{1: &r}); len(ahead) != 1 || !reflect.DeepEqual(ahead[7], view) {
 		t.Errorf("%v arrives as %+v", view, ahead)
 	}
 }

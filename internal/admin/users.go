@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
@@ -140,9 +141,7 @@ func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision me
 	nodes = slices.Clone(nodes)
 	for {
 		reports := s.gather(ctx, nodes)
-		nodes = slices.DeleteFunc(nodes, func(n *meta.Node) bool {
-			return n.State >= meta.Lost || reports[n.ID] != nil && reports[n.ID].Revision >= revision
-		})
+		nodes = slices.DeleteFunc(nodes, func(n *meta.Node) bool { return !mayLack(n, revision, reports) })
 		if !slices.ContainsFunc(nodes, func(n *meta.Node) bool { return reports[n.ID] != nil }) || !wait.For(ctx, lookAgainAfter) {
 			break
 		}
@@ -152,6 +151,19 @@ func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision me
 	}
 	slices.Sort(unheard)
 	return unheard
+}
+
+// mayLack reports whether a node may be letting users in by what it knew before a revision. A lost one does so for as long as it runs.
+func mayLack(n *meta.Node, revision meta.Revision, reports map[quorum.NodeID]*report) bool {
+	if r := reports[n.ID]; r != nil {
+		return r.Revision < revision
+	}
+	for _, r := range reports {
+		if r.Heard.Has(n.ID) {
+			return true
+		}
+	}
+	return n.State < meta.Lost
 }
 
 // Users returns the users as the best informed node knows them or, with latest, as the root does. It keeps trying until ctx ends.

@@ -37,6 +37,8 @@ var (
 	ErrNoCluster = core.ErrNoCluster
 	// ErrRemoved means that the cluster has removed this node.
 	ErrRemoved = errors.New("this node has been removed from its cluster")
+	// ErrExcluded is the ErrRemoved of a node that a new root has never heard of.
+	ErrExcluded = fmt.Errorf("the root has been founded again, and %w", ErrRemoved)
 	// ErrClosed means that the node has stopped.
 	ErrClosed = errors.New("this node is shutting down")
 )
@@ -284,6 +286,9 @@ func (n *Node) watch() {
 	for {
 		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
 			n.fail(ErrRemoved)
+		}
+		if core.Excluded(n.core) {
+			n.fail(ErrExcluded)
 		}
 		gatekeeper{n}.followCluster()
 		// Even with nothing to save, the disk's room may have changed, and the snapshot may have to go on.

@@ -61,9 +61,9 @@ func (n *Node) MarkLost(ctx context.Context, id quorum.NodeID) error {
 }
 
 // RefoundRoot is core.Core.RefoundRoot, whose warnings apply.
-func (n *Node) RefoundRoot(ctx context.Context, members quorum.List, ahead []*meta.Ensemble) error {
+func (n *Node) RefoundRoot(ctx context.Context, r root.Refounding) error {
 	return n.await(ctx, func(done func(error)) {
-		if err := n.core.RefoundRoot(members, func() { done(nil) }, ahead...); err != nil {
+		if err := n.core.RefoundRoot(r, func() { done(nil) }); err != nil {
 			done(err)
 		}
 	})

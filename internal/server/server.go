@@ -322,6 +322,9 @@ func (s *server) explain(err error) error {
 	switch {
 	case errors.Is(err, node.ErrNoCluster):
 		return s.dir.damaged(errors.New("its store has been emptied"))
+	case errors.Is(err, node.ErrExcluded):
+		return refusal("the cluster has been recovered by nodes that had not heard of node %s, so data directory %s can never be used again. "+
+			"It may hold writes that were given up. To add this machine as a new node, move the directory aside and start again", s.Name, s.Data)
 	case errors.Is(err, node.ErrRemoved):
 		return s.dir.removed()
 	case errors.Is(err, store.ErrCorrupt), errors.Is(err, core.ErrDamaged):

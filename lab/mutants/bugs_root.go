@@ -4,8 +4,6 @@ package main
 var rootBugs = []mutant{
 	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",
 		[]edit{{"protocol/root", "return slices.Concat(holders, planned.Without(holders...))[:length]", "return planned[:min(length, len(planned))]"}}},
-	{"new-root-ignores-peers", "a root that is founded again ignores views that only peers still hold",
-		[]edit{{"protocol/core", "known.View.Version >= held.View.Version", "true"}}},
 	{"salvage-elects-early", "such an ensemble chooses its state before every member has voted",
 		[]edit{{"protocol/ensemble", "p.id != quorum.Root && p.rule.Absent(votes.Given) > 0", "false"}}},
 	{"gossip-skips-a-gap", "a node takes on a delta's revision although it missed the one before",

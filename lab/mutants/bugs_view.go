@@ -46,7 +46,7 @@ var viewBugs = []mutant{
 	{"install-of-any-version", "a report that an earlier joint view was installed finishes this one",
 		[]edit{{"protocol/root", "l.Installed == e.View.Version", "l.Installed != 0"}}},
 	{"keep-state-across-founding", "a peer that missed a refounding keeps its old state and mark",
-		[]edit{{"protocol/ensemble", "v.Origin() != p.View.Origin()", "false"}}},
+		[]edit{{"protocol/ensemble", "v.Origin() != p.View.Origin()", "false"}, epochsGoOn}},
 	{"serve-while-founding", "clients are served before the first stable view",
 		[]edit{{"protocol/ensemble", "&& (!p.View.Founding() || p.id == quorum.Root)", ""}}},
 }

@@ -23,6 +23,7 @@ var catalog = slices.Concat(
 	timeBugs,
 	elapsedBugs,
 	rootBugs,
+	recoveryBugs,
 	nameBugs,
 	historyBugs,
 	commandBugs,

@@ -9,9 +9,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// This file checks that what the root has decided stays decided. Refounding the root could break
-// that, by losing decisions that no survivor heard of; but the simulator's disasters strike a
-// cluster that has settled, so these checks make no exception for it.
+// This file checks that what the root has decided stays decided. A new root lacks the decisions that
+// no survivor has heard of, so a disaster that strikes a busy cluster clears the wishes.
 
 // decisions is what the checkers know of the root's work.
 type decisions struct {
@@ -55,7 +54,7 @@ func (n *node) submit(cmd root.Command, done func(error)) {
 		wanted []meta.Record
 	)
 	run := func(s *meta.State) (_ []meta.Record, err error) {
-		w.require(s.Revision >= w.acknowledged, "command undone: %v decides at revision %d, after %d was acknowledged", n, s.Revision, w.acknowledged)
+		w.require(s.Revision >= w.acknowledged || s.Era() < w.latest.Era(), "command undone: %v decides at revision %d, after %d was acknowledged", n, s.Revision, w.acknowledged)
 		if wanted, err = cmd(s); err != nil {
 			return nil, err
 		}

@@ -287,7 +287,7 @@ func TestRefoundedRootIsLedByAnotherSurvivor(t *testing.T) {
 		s.drop(func(p *packet, m *ensemble.Message) bool {
 			return isOf(m, quorum.Root) && m.Kind == ensemble.Prepare && p.from == founder
 		})
-		founder.step(func() { _ = founder.core.RefoundRoot(ids(founder, other), func() {}) })
+		founder.step(func() { _ = founder.core.RefoundRoot(root.Refounding{Members: ids(founder, other)}, func() {}) })
 		s.await("the root is stable again", func() bool {
 			v := s.latest.Ensemble(quorum.Root).View
 			return v.Generation > 0 && !v.Joint()
@@ -464,7 +464,7 @@ func TestRootThatGrowsOntoALostNodeCanBeRefounded(t *testing.T) {
 		s.pass(s.leases(10))
 		s.require(s.leader(quorum.Root) == nil, "the story needs a root that is stuck")
 		only.step(func() { only.core.MarkLost(joiner.id, func() {}) })
-		s.refoundRoot()
+		s.giveUpLostData(func() {})
 		s.recoverAndAudit()
 		s.require(s.call(only, 0, get, 0).seen[0] > w.version, "the keys are gone")
 	})

@@ -86,7 +86,8 @@ func (w *world) checkMark(n *node, l *ledger) {
 
 func (w *world) checkLease(holder *node, l *ledger) {
 	for _, n := range w.nodes {
-		if n != holder && n.serves(l.id) {
+		// Peers that were given up, and run nevertheless, may serve their own generation until they hear of that.
+		if n != holder && n.serves(l.id) && n.peer(l.id).View.Generation == holder.peer(l.id).View.Generation {
 			w.fail("two leases overlap: %v and %v both serve ensemble %d", holder, n, l.id)
 		}
 	}
@@ -113,6 +114,9 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 	}
 	if p.View.Joint() && !p.View.Founding() {
 		w.reach("commit under a joint view")
+	}
+	if len(l.views) > 0 && p.View.Generation < l.views[0].Generation {
+		return // Its writes have been given up.
 	}
 	witness := l.findWitness(p, committed.Seq)
 	if w.checkElectable(l, witness); witness.Version > l.witness.Version {

@@ -49,6 +49,8 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 	for _, r := range l.requests {
 		version, applied := receipts[r.id]
 		acknowledged := r.outcome == kv.Done && r.wrote
+		// A survivor may have had a write that never committed, under the number of one that did and has been given up.
+		numbered := acknowledged || applied && r.version > firstSeq
 		switch {
 		case applied && r.outcome != kv.Done && r.outcome != kv.Unknown:
 			w.fail("refused write was applied: %v was answered %q", r, outcomeNames[r.outcome])
@@ -56,14 +58,14 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 			w.fail("write was applied twice: %v ran as version %d and has version %d", r, r.version, version)
 		case acknowledged && !applied && r.version > firstSeq:
 			w.fail("acknowledged write is lost: %v, version %d", r, r.version)
-		case (applied || acknowledged) && versions[r.version] != nil:
+		case numbered && versions[r.version] != nil:
 			w.fail("version reused: %v and %v both have %d", versions[r.version], r, r.version)
 		case r.outcome == kv.Unknown && r.wrote && applied:
 			w.reach("timed-out write took effect")
 		case r.outcome == kv.Unknown && r.wrote:
 			w.reach("timed-out write never took effect")
 		}
-		if applied || acknowledged {
+		if numbered {
 			versions[r.version] = r
 		}
 		if applied {

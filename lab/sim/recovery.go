@@ -10,7 +10,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
-	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // recoverAndAudit ends every fault, waits for the cluster to heal by itself, and checks what
@@ -212,35 +211,5 @@ func (w *world) loseMajority() {
 	for _, id := range ruined {
 		w.require(w.leader(id) == nil, "ensemble %d is served without a majority of its disks", id)
 	}
-	for _, id := range ruined {
-		if id == quorum.Root {
-			w.refoundRoot()
-			continue
-		}
-		generation := w.latest.Ensemble(id).View.Generation
-		w.reach("accept loss")
-		w.persist(func() bool { return w.latest.Ensemble(id).View.Generation > generation }, func() {
-			w.command(root.AcceptLoss([]quorum.EnsembleID{id}, w.second()), func(error) {})
-		})
-	}
-}
-
-func (w *world) refoundRoot() {
-	survivors := w.nodesWhere((*node).up)
-	n := slices.MaxFunc(survivors, func(a, b *node) int { return int(a.meta.Revision) - int(b.meta.Revision) })
-	members := quorum.List{n.id}
-	for _, o := range survivors {
-		if o != n && len(members) < w.peers {
-			members = append(members, o.id)
-		}
-	}
-	w.require(w.within(time.Minute, func() bool { return n.core.TimeOfDay() != 0 }), "no recovery: %v never knows the time", n)
-	var ahead []*meta.Ensemble
-	for _, o := range survivors {
-		ahead = append(ahead, o.core.Status().Ahead...)
-	}
-	n.step(func() {
-		err := n.core.RefoundRoot(members, func() { w.note(n, "refound root", members) }, ahead...)
-		w.require(err == nil, "cannot refound the root: %v", err)
-	})
+	w.giveUpLostData(func() {})
 }

@@ -138,7 +138,7 @@ func TestARefoundedRootGoesOnFromTheViewsThatPeersHold(t *testing.T) {
 				s.mend(noNews)
 				declareLost(rest[0], doomed[:5]...)
 				s.pass(s.leases(10))
-				s.refoundRoot()
+				s.giveUpLostData(func() {})
 				s.recoverAndAudit()
 				s.require(s.view().Version > held, "the root is at version %d, and the peers were at %d", s.view().Version, held)
 				_, err := address.Parse(address.Of(s.latest.Node(incoming.id)).String())

@@ -100,7 +100,7 @@ func TestARootThatIsFoundedAgainKeepsAVersionThatOnlyAStampShows(t *testing.T) {
 		// The checkers would hold the new root to all that the old one decided.
 		s.latest, s.wishes = survivor.meta, map[string]*wishes{}
 		s.require(s.latest.Cluster.Required < nextVersion, "the survivor has heard after all")
-		survivor.step(func() { _ = survivor.core.RefoundRoot(ids(survivor), func() {}) })
+		survivor.step(func() { _ = survivor.core.RefoundRoot(root.Refounding{Members: ids(survivor)}, func() {}) })
 		s.await("the new root has the version", func() bool { return survivor.meta.Cluster.Version == nextVersion })
 	})
 }

@@ -51,7 +51,9 @@ func TestARevocationOutlastsALateCopyARestartAndTheLossOfTheRoot(t *testing.T) {
 		for _, n := range s.nodes[2:5] {
 			founder.step(func() { founder.core.MarkLost(n.id, func() {}) })
 		}
-		founder.step(func() { _ = founder.core.RefoundRoot(ids(founder, away), func() {}) })
+		founder.step(func() {
+			_ = founder.core.RefoundRoot(root.Refounding{Members: ids(founder, away), KeepPasswords: true}, func() {})
+		})
 		s.await("the root is stable again", func() bool {
 			v := s.latest.Ensemble(quorum.Root).View
 			return v.Generation > 0 && !v.Joint()

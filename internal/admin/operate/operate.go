@@ -15,7 +15,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/meta"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 const (
@@ -367,54 +366,4 @@ func (o Operator) undividedStatus(ctx context.Context) (*admin.Status, error) {
 			return nil, fmt.Errorf("nothing has changed, because %s is running but cut off from other nodes, and giving up data now could sell seats twice: mend the network first", status.Nodes[cut].Name)
 		}
 	}
-}
-
-// AcceptLoss says what restarting the ensembles that have lost most of their disks may cost,
-// and restarts them if that is confirmed.
-func (o Operator) AcceptLoss(ctx context.Context, confirmed bool) error {
-	status, err := o.undividedStatus(ctx)
-	if err != nil {
-		return err
-	}
-	var ids []quorum.EnsembleID
-	var generation uint32
-	for _, outage := range status.Unavailable {
-		if outage.Reason == admin.DataLost {
-			ids = append(ids, outage.Ensembles...)
-			generation = max(generation, outage.Generation)
-		}
-	}
-	if len(ids) == 0 {
-		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
-	}
-	o.printAtRisk(status, ids)
-	if !confirmed {
-		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
-	}
-	if slices.Contains(ids, quorum.Root) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		if err := o.Client.RefoundRoot(ctx); err != nil {
-			return err
-		}
-	}
-	ids = slices.DeleteFunc(ids, func(id quorum.EnsembleID) bool { return id == quorum.Root })
-	if _, err := o.do(ctx, admin.Command{Verb: admin.AcceptLoss, Ensembles: ids, Generation: generation, Spared: status.Spared()}); err != nil {
-		return err
-	}
-	o.say("Restarted %s from what survives.", count(len(ids), "ensemble"))
-	if len(ids) == 0 {
-		o.reportRecovery(ctx)
-		return nil
-	}
-	status, err = o.awaitOpenable(ctx, recoveryTimeout)
-	if status == nil {
-		return fmt.Errorf("their slots are closed, and the cluster has a new address, which `tutti status` shows: %w", err)
-	}
-	status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
-	o.printOutages(status)
-	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")
-	o.printAddress(status.Address)
-	o.printHowToOpen(status.Address, "These slots are")
-	return nil
 }

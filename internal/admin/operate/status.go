@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -211,47 +210,6 @@ func (o Operator) printOutages(s *admin.Status) {
 	if more := len(s.Unavailable) - screenful; more > 0 {
 		o.say("\n%s more; `tutti status --json` lists them all.", count(more, "group"))
 	}
-}
-
-func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
-	var ranges []string
-	ensembles, run := 0, admin.View{}
-	for _, e := range s.Details {
-		if e.ID == quorum.Root || !slices.Contains(ids, e.ID) {
-			continue
-		}
-		if ensembles++; run.Slots != nil && run.Slots[1]+1 == e.Slots[0] {
-			run.Slots[1], ranges = e.Slots[1], ranges[:len(ranges)-1]
-		} else {
-			run.Slots = slices.Clone(e.Slots)
-		}
-		ranges = append(ranges, slots(run))
-	}
-	o.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
-if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
-and a released one as held. Versions handed out before are never used again.
-If the lost disks still exist, do not go on: start their nodes on them instead, which loses nothing.
-
-Slots: %s
-`, count(ensembles, "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
-	if slices.Contains(ids, quorum.Root) {
-		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
-hold. That is safe only if the lost nodes never run again from their old data directories.
-An ensemble that was moving may lose its last writes too, if most of its new peers are lost.
-A change of users that only the lost nodes had heard of is undone, so a revoked password may work
-again. Afterwards, check them with: tutti user list
-`)
-	}
-	var gone []string
-	for _, outage := range s.Unavailable {
-		if outage.Reason == admin.DataLost {
-			gone = append(gone, outage.WaitingFor...)
-		}
-	}
-	slices.Sort(gone)
-	o.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
-One that is only paused, or out of reach, may still be selling the same seats.
-`, strings.Join(slices.Compact(gone), ", "))
 }
 
 func (o Operator) printPlan(p *admin.Plan) {

@@ -95,6 +95,10 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 		}
 		if rec := meta.ReadRecord(r); r.Err() == nil {
 			im.records[string(rec.Key())] = rec
+			if e, ok := rec.(*meta.Ensemble); ok && e.ID == quorum.Root && e.View.Version.Era() > 0 {
+				first := meta.FirstRevision(e.View.Version.Era())
+				maps.DeleteFunc(im.records, func(_ string, old meta.Record) bool { return meta.RevisionOf(old) < first })
+			}
 		}
 	case stampTag:
 		im.stamp = r.Fixed()

@@ -100,6 +100,9 @@ func (s *Sorter) Clear() {
 
 // Deliver hands a parcel from another node to the lane's peers. Acknowledgements go first, since clients are waiting for them.
 func (l *Lane) Deliver(from quorum.NodeID, p *Parcel) {
+	if l.core.Meta().Excludes(from) {
+		return
+	}
 	l.begin()
 	l.deliverAcks(from, p.acks)
 	p.peers = p.peers[:0]

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,6 +62,10 @@ func (c *Core) onReport(from quorum.NodeID, report meta.Report, boot quorum.Boot
 	if t == nil {
 		c.relayReport(report)
 		return
+	}
+	if c.Meta().Era() > 0 {
+		// A report does not say of which era it is. Gossip does, and brings every loss here too.
+		report.Lost = slices.DeleteFunc(report.Lost, func(id quorum.NodeID) bool { return !c.env.Lost.Has(id) })
 	}
 	t.Report(c.env.Now, from, report)
 	if boot != 0 && len(t.toConfirm) < meta.MaxNodes {
@@ -202,83 +205,31 @@ func recordsSince(keys *kv.Table, from meta.Revision) (records []meta.Record) {
 }
 
 // disputed returns the newer of each record on which the root's keys and this node's metadata
-// differ. The keys lack those of init, and after a refounding either side may be ahead.
+// differ. The keys lack those of init, and those with which an era has begun.
 func disputed(keys *kv.Table, state *meta.State) []meta.Record {
 	newest, records := state.Merge(meta.Delta{Records: recordsSince(keys, 0)})
 	for _, rec := range newest.Since(0).Records {
 		if e, ok := keys.Get(rec.Key()); !ok || meta.Revision(e.Version) < meta.RevisionOf(rec) {
-			records = append(records, withLaterView(rec, e.Value))
+			records = append(records, rec)
 		}
 	}
 	return records
 }
 
-// withLaterView returns the stored record in place of one from adoptViews, if its view is later still.
-func withLaterView(rec meta.Record, stored []byte) meta.Record {
-	if adopted, ok := rec.(*meta.Ensemble); ok && len(stored) > 0 {
-		r := codec.NewReader(stored)
-		if e, ok := meta.ReadRecord(&r).(*meta.Ensemble); ok && r.Finish() == nil && e.View.Version > adopted.View.Version {
-			return e
-		}
-	}
-	return rec
-}
-
-// RefoundRoot gives up on a root that has lost too many disks, and founds it again on the
-// given nodes, this one among them, from what they and this node's metadata still hold. It is
-// the one change of view that the root does not decide, so it is safe only if the old root can
-// never run again, and only on one node. It must be given the Status.Ahead of every node that is left.
-// saved is called once the new view is on disk.
-func (c *Core) RefoundRoot(members quorum.List, saved func(), ahead ...*meta.Ensemble) error {
+// RefoundRoot gives up on a root that has lost too many disks, and begins a new era from this node's metadata. It is
+// the one change that the root does not decide, so only one node may make it, which must be among the members.
+// saved is called once it is on disk. The new root changes no view until it has been given a root.Census.
+func (c *Core) RefoundRoot(r root.Refounding, saved func()) error {
 	c.begin()
 	defer c.end()
-	rec := *c.Meta().Ensemble(quorum.Root)
-	if h := c.peer(quorum.Root); h != nil && h.View.Version > rec.View.Version {
-		rec.View = h.View
+	if !r.Members.Has(c.cfg.Self) || len(r.Members) > quorum.MaxPeers {
+		return fmt.Errorf("cannot refound the root on %v from node %v", r.Members, c.cfg.Self)
 	}
-	if !members.Has(c.cfg.Self) || len(members) > quorum.MaxPeers {
-		return fmt.Errorf("cannot refound the root on %v from node %v", members, c.cfg.Self)
-	}
-	// This does without the time, which too few nodes may be left to find until the root admits more.
-	// The root commits so seldom that a whole generation is well clear of what no survivor heard of.
-	second, _ := c.UnixSecond()
-	generation := max(second, rec.View.Generation+1, uint32(kv.Seq(c.Meta().Revision)/kv.FirstSeq(1))+2)
-	// The old root may have decided a few views that no survivor heard of.
-	const unheardViews = 1000
-	rec.View = quorum.View{Version: rec.View.Version + unheardViews, New: members, Generation: generation}
-	rec.Revision, rec.Preferred, rec.Target = meta.Revision(kv.FirstSeq(rec.View.Generation)), c.cfg.Self, nil
-	c.gossip.Publish(meta.Delta{To: rec.Revision, Records: append(adoptViews(c.Meta(), ahead, rec.Revision), &rec)})
+	// Too few nodes may be left to find the time until the root admits more. No key's version depends on this guess.
+	c.gossip.Publish(r.Begin(c.gossip.Saved(), c.env.Lost, uint32(c.roughTime()/1e6)))
 	c.home.afterSync(saved)
 	return nil
 }
 
-// adoptViews returns the records that bring metadata up to the latest views that peers hold. A view
-// travels with an ensemble's messages too, so it can outlive all that had it by gossip. A new root
-// that did not know of it would give its version to another list.
-func adoptViews(state *meta.State, ahead []*meta.Ensemble, revision meta.Revision) (records []meta.Record) {
-	ahead = slices.SortedFunc(slices.Values(ahead), func(a, b *meta.Ensemble) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.View.Version, a.View.Version))
-	})
-	var strangers quorum.List
-	for _, held := range slices.CompactFunc(ahead, func(a, b *meta.Ensemble) bool { return a.ID == b.ID }) {
-		known := state.Ensemble(held.ID)
-		if held.ID == quorum.Root || known == nil || known.View.Version >= held.View.Version {
-			continue
-		}
-		e := *known
-		e.Closed = e.Closed || held.View.Generation > known.View.Generation
-		if e.Revision, e.View, e.Target = revision, held.View, nil; !e.View.Has(e.Preferred) {
-			e.Preferred = e.View.Members()[0]
-		}
-		records = append(records, &e)
-		for _, id := range e.View.Members() {
-			// A node has its own record from its start, so one that nobody knows is not among those left.
-			if state.Node(id) == nil && !strangers.Has(id) {
-				strangers = append(strangers, id)
-				records = append(records, &meta.Node{Revision: revision, ID: id, Name: "unknown-" + id.String(),
-					ClientAddr: "0.0.0.0:1", PeerAddr: "0.0.0.0:2", HTTPAddr: "0.0.0.0:3", State: meta.Lost, Down: true})
-			}
-		}
-	}
-	return records
-}
+// Excluded is gossip.Gossip.Excluded.
+func Excluded(c *Core) bool { return c.gossip.Excluded() }

@@ -76,7 +76,7 @@ func (c *Core) Status() Status {
 	s.Heard, s.Silent = env.Leases.Neighbours(env.Now)
 	s.Closed = map[quorum.EnsembleID]bool{}
 	for _, h := range c.hosted {
-		if rec := c.Meta().Ensemble(h.id); rec != nil && rec.View.Version < h.View.Version {
+		if rec := c.Meta().Ensemble(h.id); rec == nil && h.View.Version > 0 || rec != nil && rec.View.Version < h.View.Version {
 			s.Ahead = append(s.Ahead, &meta.Ensemble{ID: h.id, View: h.View})
 		}
 		if h.Members() != nil {

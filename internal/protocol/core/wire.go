@@ -45,10 +45,31 @@ func (c *Core) Receive(from quorum.NodeID, payload []byte) (rest []byte, err err
 		return nil, fmt.Errorf("a message claims to be from this node, %v", from)
 	}
 	c.begin()
-	rest, err = c.dispatch(from, payload)
+	if len(payload) > 0 && c.Meta().Excludes(from) {
+		rest, err = c.receiveFromStranger(from, payload)
+	} else {
+		rest, err = c.dispatch(from, payload)
+	}
 	// Not deferred: after a panic it would wait for ever for the lock of the peer that panicked.
 	c.end()
 	return rest, err
+}
+
+// receiveFromStranger takes nothing but gossip, which tells either that the sender has just joined, or the sender that it must stop.
+func (c *Core) receiveFromStranger(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+	r := codec.NewReader(payload)
+	if !r.Skip(tagGossip) {
+		c.gossip.Ask(from)
+		return nil, nil
+	}
+	c.receiveGossip(from, &r)
+	return restOf(from, &r)
+}
+
+func (c *Core) receiveGossip(from quorum.NodeID, r *codec.Reader) {
+	if m := gossip.ReadMessage(r); r.Err() == nil {
+		c.gossip.Receive(from, m)
+	}
 }
 
 // turnBytes is how much of a payload is handled in one turn, give or take a few messages.
@@ -74,9 +95,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 				c.wall.Receive(c.cfg.Clock.Read(), a)
 			}
 		case tagGossip:
-			if m := gossip.ReadMessage(&r); r.Err() == nil {
-				c.gossip.Receive(from, m)
-			}
+			c.receiveGossip(from, &r)
 		case tagReport:
 			if report, boot := meta.ReadReport(&r), quorum.Boot(r.Fixed()); r.Err() == nil {
 				c.onReport(from, report, boot)

@@ -168,12 +168,16 @@ func (c *campaign) enter(next phase) {
 
 func (c *campaign) prepare() {
 	p := c.peer
-	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest) + 1, Node: p.env.Self, Boot: p.env.Boot}
+	c.epoch = quorum.Epoch{Number: max(p.Promised.Number, p.highest, firstEpoch(p.View.Generation)) + 1, Node: p.env.Self, Boot: p.env.Boot}
 	// Even if its own promise is never given, this boot must not use the number again.
 	p.highest = c.epoch.Number
 	c.ballots = nil
 	c.enter(preparing)
 }
+
+// firstEpoch puts a generation's epochs, and so its marks, above those of all earlier ones, even those of which no member has heard.
+// No ensemble has 256 elections in every second.
+func firstEpoch(generation uint32) uint64 { return uint64(generation) << 8 }
 
 // underNewView carries on under a new view. Promises stay good, but those that have been
 // confirmed may no longer be a quorum.

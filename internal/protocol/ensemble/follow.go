@@ -77,7 +77,8 @@ func (p *Peer) heeds(from quorum.NodeID, e quorum.Epoch, view quorum.Version) bo
 	case e.Node != from || from == p.env.Self && !p.holds(e):
 		// Not the sender's to use, or a leftover of this peer's own campaign.
 		return false
-	case p.retired() || e.Less(p.Promised):
+	case p.retired() || e.Less(p.Promised) || view < p.View.Origin():
+		// However high its epoch, a leader from before the ensemble was founded again has other keys.
 		p.replyUnder(from, e, view, &Message{Kind: Refuse, Promised: p.Promised})
 		return false
 	}

@@ -11,6 +11,7 @@ package gossip
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -98,6 +99,7 @@ type Gossip struct {
 	lost          quorum.List
 	neighbours    quorum.List
 	due           mono.Time
+	excluded      atomic.Bool
 }
 
 // New returns a Gossip with what the disk held.
@@ -110,6 +112,10 @@ func (g *Gossip) State() *meta.State { return g.state }
 
 // Lost returns the nodes that are gone for good and not yet removed.
 func (g *Gossip) Lost() quorum.List { return g.lost }
+
+// Excluded reports whether this node has heard of an era that has begun without it. It takes in nothing of that era, so that
+// its peers keep their keys, and it must stop. Any goroutine may ask.
+func (g *Gossip) Excluded() bool { return g.excluded.Load() }
 
 // Due returns when Tick must next be called.
 func (g *Gossip) Due() mono.Time { return g.due }
@@ -149,13 +155,17 @@ func (g *Gossip) Ask(id quorum.NodeID) { g.Gossip(quorum.List{id}, g.digest()) }
 
 // Receive handles a message.
 func (g *Gossip) Receive(from quorum.NodeID, m *Message) {
-	g.MarkLost(m.Lost)
 	d := m.Delta
+	// An earlier root may have given up the very nodes from which this one was founded.
+	if d.To >= meta.FirstRevision(g.merged.Era()) {
+		g.MarkLost(m.Lost)
+	}
 	// Records from beyond a gap may name nodes that joined within it. They come again with the rest.
 	if d.From <= g.merged.Revision {
 		g.merge(d, false)
 	}
 	switch {
+	case g.Excluded():
 	case d.To > g.merged.Revision:
 		g.Ask(from)
 	case d.From == d.To && d.To < g.state.Revision:
@@ -212,6 +222,13 @@ func (g *Gossip) merge(d meta.Delta, origin bool) {
 	if next == g.merged {
 		return
 	}
+	if next.Era() > g.merged.Era() {
+		if next.Excludes(g.Self) {
+			g.excluded.Store(true)
+			return
+		}
+		g.forgetUnrecordedLosses(next)
+	}
 	g.merged = next
 	g.SaveMeta(news, next.Revision, func() {
 		before := g.state.Revision
@@ -222,6 +239,15 @@ func (g *Gossip) merge(d meta.Delta, origin bool) {
 			g.push(before, origin)
 		}
 	})
+}
+
+// forgetUnrecordedLosses begins an era, whose records have every loss that it was founded on.
+func (g *Gossip) forgetUnrecordedLosses(state *meta.State) {
+	g.lost = slices.DeleteFunc(slices.Clone(g.lost), func(id quorum.NodeID) bool {
+		n := state.Node(id)
+		return n == nil || n.State != meta.Lost
+	})
+	g.SaveLost(g.lost)
 }
 
 // followRecords keeps Lost in step with the root's decisions.

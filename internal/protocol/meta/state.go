@@ -87,19 +87,23 @@ func (s *State) Since(from Revision) Delta {
 
 // Merge returns the state with a delta applied, and the records that were news. Records
 // merge one by one, so nothing ever goes backwards. The revision rises only if the delta
-// leaves no gap. If nothing changes, the result is s itself.
+// leaves no gap. A later era replaces every record, and those of an earlier one are never news. If nothing changes, the result is s itself.
 func (s *State) Merge(d Delta) (*State, []Record) {
 	next := *s
 	if d.From <= s.Revision {
 		next.Revision = max(s.Revision, d.To)
 	}
+	era := max(s.Era(), d.era())
+	if era > s.Era() {
+		next = State{Revision: next.Revision}
+	}
 	var news []Record
 	for _, rec := range d.Records {
-		if !next.isNews(rec) {
+		if RevisionOf(rec) < FirstRevision(era) || !next.isNews(rec) {
 			continue
 		}
 		if news == nil {
-			next.nodes, next.ensembles = slices.Clone(s.nodes), slices.Clone(s.ensembles)
+			next.nodes, next.ensembles = slices.Clone(next.nodes), slices.Clone(next.ensembles)
 		}
 		next.put(rec)
 		news = append(news, rec)

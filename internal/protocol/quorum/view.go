@@ -64,6 +64,18 @@ func ReadList(r *codec.Reader, limit int) List {
 // Version numbers an ensemble's views in the order in which the root decided them.
 type Version uint64
 
+// An Era is the time of one root. The first is zero, and a root that is founded again has its generation as its era.
+// Nobody may know how far the last root had counted, so each era's versions begin above all that an earlier one can reach.
+type Era uint32
+
+const versionsPerEra = 1 << 21
+
+// FirstVersion returns the lowest version of the era's views.
+func (e Era) FirstVersion() Version { return Version(e) * versionsPerEra }
+
+// Era returns that of the root which decided the view.
+func (v Version) Era() Era { return Era(v / versionsPerEra) }
+
 // View is an ensemble's membership. The root takes it from stable(old) to learning(old, new), then
 // to joint(old, new), and on to stable(new). From either of the middle two it may go back to
 // stable(old). An ensemble starts as joint(nobody, new).

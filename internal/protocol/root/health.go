@@ -278,6 +278,9 @@ func holders(s *meta.State) map[quorum.NodeID]bool {
 // committed views only: a node is refused once it is removed, and until the view that
 // retires it is committed, the root itself may need it.
 func (r *Root) removeEmptyNodes(d *draft) {
+	if d.AwaitsCensus() {
+		return // Peers may hold views that name them.
+	}
 	var removed []meta.Record
 	for _, n := range d.Nodes() {
 		// A wiped node reports its loss just before it joins. Ending its removal in between would

@@ -30,6 +30,9 @@ func Open(seen uint32) Command {
 		if s.Cluster.Restoring != 0 {
 			return nil, errors.New("the backup has not been loaded in full: if `tutti restore` has stopped, run it again")
 		}
+		if s.AwaitsCensus() {
+			return nil, errAwaitsCensus
+		}
 		return setClosed(s, false, func(e *meta.Ensemble) bool {
 			return e.View.Generation <= max(seen, s.Cluster.Generation) && !e.View.Founding()
 		}), nil

@@ -152,9 +152,29 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.recordVersions(d)
 	r.runCommands(d)
 	r.checkHealth(d, hears)
+	switch {
+	case d.AwaitsCensus():
+		// The root finishes its own founding, and leaves all other views as they are.
+		maps.DeleteFunc(r.leads, func(id quorum.EnsembleID, _ meta.Lead) bool { return id != quorum.Root })
+		r.recordLeads(d)
+	case s.AwaitsCensus():
+		r.due = now // The census is committed first.
+	default:
+		r.decideViews(d, s, hears)
+	}
+	finishUpgrade(d)
+	records := d.changes()
+	if r.committing = len(records) > 0; !r.committing {
+		r.answer(nil)
+	}
+	return records
+}
+
+// decideViews is the part of a decision that concerns the ensembles.
+func (r *Root) decideViews(d *draft, s *meta.State, hears func(quorum.NodeID) bool) {
 	learned := r.recordLeads(d)
 	r.endShunning()
-	if r.mustPlan || r.interrupted.lapsed(now) {
+	if r.mustPlan || r.interrupted.lapsed(r.now) {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)
 		clear(r.health.stalled)
@@ -166,12 +186,6 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	if r.mustMove {
 		r.move(d, s, learned, hears)
 	}
-	finishUpgrade(d)
-	records := d.changes()
-	if r.committing = len(records) > 0; !r.committing {
-		r.answer(nil)
-	}
-	return records
 }
 
 // Committed says that the last non-empty decision is committed and in the node's metadata.
@@ -222,6 +236,9 @@ func (r *Root) runCommands(d *draft) {
 	r.queue = nil
 	for _, req := range queue {
 		records, err := req.cmd(d.State)
+		if err == nil && slices.ContainsFunc(records, d.isOfEarlierEra) {
+			err = errAwaitsCensus
+		}
 		if err != nil {
 			req.done(err)
 			continue

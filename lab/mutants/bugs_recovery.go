@@ -1,0 +1,35 @@
+package main
+
+var (
+	// epochsGoOn lets a new generation count its epochs on from those that its members know.
+	epochsGoOn = edit{"protocol/ensemble", "return uint64(generation) << 8", "return 0"}
+	// strangersAreHeard takes the fence away from around a new root.
+	strangersAreHeard = edit{"protocol/meta", "return n == nil || n.PeerAddr == nowhere", "return n == nil && false"}
+)
+
+// recoveryBugs are in going on after most disks, and the root, have been lost.
+var recoveryBugs = []mutant{
+	{"new-root-ignores-peers", "a root that is founded again ignores views that only peers still hold",
+		[]edit{{"protocol/root", "if e.View.Version > h[e.ID].Version {", "if false {"}}},
+	{"new-root-counts-on", "a new root numbers views on from the survivors', and nodes that it has never heard of bring higher ones",
+		[]edit{{"protocol/root", "e.View.Version = c.Era.FirstVersion()", ""}, strangersAreHeard,
+			{"protocol/root", "return ok && e.View.Version.Era() < d.Era()", "return ok && e == nil"},
+			{"protocol/meta", "first.View.Version.Era() < s.Era()", "first.Revision <= FirstRevision(s.Era())+1"}}},
+	{"new-root-aborts-a-finished-move", "a new root goes back to the old list of a move that the last one may have finished",
+		[]edit{{"protocol/root", " || v.Joint() && 2*gone(v.New) > len(v.New)", ""}}},
+	{"new-root-trusts-a-founding", "a new root takes an ensemble that it knows only as being founded never to have served",
+		[]edit{{"protocol/root", "return v.Founding() || 2*gone(v.Old) >= len(v.Old) ||", "return !v.Founding() && 2*gone(v.Old) >= len(v.Old) ||"}}},
+	{"new-root-moves-at-once", "a new root changes views before its census",
+		[]edit{{"protocol/root", "case d.AwaitsCensus():", "case false:"}, {"protocol/root", "case s.AwaitsCensus():", "case s.AwaitsCensus() && !d.AwaitsCensus():"}}},
+	{"new-root-hears-strangers", "a node that the new root has never heard of runs on", []edit{strangersAreHeard}},
+	{"old-root-records-merge", "the records of a root that has been given up are taken in, and kept",
+		[]edit{{"protocol/meta", "RevisionOf(rec) < FirstRevision(era) || ", ""}, {"protocol/meta", "next = State{Revision: next.Revision}", ""}}},
+	{"old-losses-by-gossip", "a node from before a new root is believed about who is lost",
+		[]edit{{"protocol/gossip", "if d.To >= meta.FirstRevision(g.merged.Era()) {", "if true {"}}},
+	{"old-losses-by-report", "the new root believes its report of who is lost",
+		[]edit{{"protocol/core", "return !c.env.Lost.Has(id)", "return false"}}},
+	{"old-losses-kept", "a node takes its list of lost nodes into a new era",
+		[]edit{{"protocol/gossip", "g.forgetUnrecordedLosses(next)", ""}}},
+	{"old-generation-seals", "a leader whose data has been given up puts its keys on the peers of the new generation",
+		[]edit{{"protocol/ensemble", " || view < p.View.Origin():", ":"}, epochsGoOn}},
+}

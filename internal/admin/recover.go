@@ -82,7 +82,7 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 // judgeLoss returns the nodes that are to be marked, or why none may be.
 func (a *assessment) judgeLoss(req lostRequest) (owners []*meta.Node, err error) {
 	_, outdated := a.current()
-	if errors.Is(outdated, errBehind) {
+	if errors.Is(outdated, errBehind) && a.mayCatchUp() {
 		// Even the names may have passed to other nodes. This is no refusal, so the client asks elsewhere.
 		return nil, fmt.Errorf("nothing has changed, because %w", outdated)
 	}
@@ -110,6 +110,17 @@ func (a *assessment) judgeLoss(req lostRequest) (owners []*meta.Node, err error)
 		return nil, errUnsure(unsure)
 	}
 	return owners, nil
+}
+
+// mayCatchUp reports whether gossip can still bring this node news. It never brings a view that only peers have had from a root that is gone.
+func (a *assessment) mayCatchUp() bool {
+	for _, r := range a.reports {
+		if r.Revision > a.state.Revision {
+			return true
+		}
+	}
+	_, led := a.leads[quorum.Root]
+	return led && !a.state.AwaitsCensus()
 }
 
 // Spared returns the nodes whose data is not to be given up: those that are not lost, or are running.

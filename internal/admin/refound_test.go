@@ -111,3 +111,14 @@ func TestALostNodeThatRunsMustHearOfARevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesCanBeDeclaredLostAlthoughAViewHasOutlivedItsGossip(t *testing.T) {
+	stable := quorum.View{Version: 2, Old: quorum.List{1, 2, 4, 5, 6}}
+	a := assess(ruins(stable, stable.Begin(quorum.List{1, 2, 3, 4, 5})))
+	if _, err := a.judgeLoss(lostRequest{Nodes: []string{"n1"}}); err == nil {
+		t.Error("it needs no confirmation")
+	}
+	if owners, err := a.judgeLoss(lostRequest{Nodes: []string{"n1"}, Sure: true}); len(owners) != 1 {
+		t.Errorf("it is refused: %v", err)
+	}
+}

@@ -27,7 +27,7 @@ const keptWishes = 16
 // Order is holds in any parts of the hall, of which all will be sold or none.
 type Order struct {
 	ID    string
-	Ends  time.Time // no timer of its holds runs out before then
+	Ends  time.Time // by the clock of the server that opened it; it is only for show
 	Holds []Hold
 	Price int
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -9,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	_ "github.com/jackc/pgx/v5/stdlib"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite"
 )
 
@@ -59,6 +61,11 @@ const (
 	END;`
 )
 
+// shopTable takes a random id, which tells this database from any other.
+const shopTable = `
+	CREATE TABLE shop (id TEXT NOT NULL);
+	INSERT INTO shop VALUES ('%s');`
+
 // openDatabase is connect, and makes the tables if they are missing.
 func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
 	db, err := connect(postgres, file)
@@ -73,10 +80,17 @@ func openDatabase(ctx context.Context, postgres, file string) (*sql.DB, error) {
 }
 
 // connect prepares to use PostgreSQL, or if none is named an SQLite file. The database need not be up.
+// A sale leaves the outbox as soon as it is committed, so each commit must outlast a power cut.
 func connect(postgres, file string) (*sql.DB, error) {
-	driver, source, connections := "pgx", postgres, workers
-	if postgres == "" {
-		driver, source, connections = "sqlite", file+"?_pragma=busy_timeout(5000)", 1
+	// SQLite commits by deleting its journal, and only EXTRA syncs that.
+	driver, source, connections := "sqlite", file+"?_pragma=busy_timeout(5000)&_pragma=synchronous(EXTRA)&_pragma=fullfsync(1)", 1
+	if postgres != "" {
+		config, err := pgx.ParseConfig(postgres)
+		if err != nil {
+			return nil, err
+		}
+		config.RuntimeParams["synchronous_commit"] = "on"
+		driver, source, connections = "pgx", stdlib.RegisterConnConfig(config), workers
 	}
 	db, err := sql.Open(driver, source)
 	if err != nil {
@@ -93,6 +107,9 @@ func ensureSchema(ctx context.Context, db *sql.DB, isPostgres bool) error {
 		trigger, counter = postgresTrigger, postgresCounter
 	}
 	if err := ensureTable(ctx, db, "tickets", tables+trigger); err != nil {
+		return err
+	}
+	if err := ensureTable(ctx, db, "shop", fmt.Sprintf(shopTable, rand.Text())); err != nil {
 		return err
 	}
 	return ensureTable(ctx, db, "standing", fmt.Sprintf(standingTable+counter, floor.Pool+":%", floor.Capacity))

@@ -88,6 +88,7 @@ func TestAChangedOrderIsBoughtOnlyWithNewConsent(t *testing.T) {
 	w.startPart("web", "-listen", address, "-hold", "1h")
 	w.startPart("consumer")
 	b := openBrowser(t, address)
+	b.missRefreshes()
 	b.click("#seat-3-1-1")
 	b.shows("#pay", "£40")
 	name, customer := w.onlyCustomer()

@@ -117,7 +117,11 @@ func run(ctx context.Context) error {
 		if !awaitSchema(ctx, db, *postgres != "") || *only == "web" {
 			return nil
 		}
-		return Consumer{store: store{tutti: tutti}, db: db}.Run(ctx)
+		consumer := Consumer{store: store{tutti: tutti}, db: db}
+		if err := consumer.claimOutbox(ctx); err != nil {
+			return err
+		}
+		return consumer.Run(ctx)
 	})
 	return group.Wait()
 }

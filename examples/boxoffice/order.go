@@ -22,6 +22,8 @@ type Office struct {
 type turn struct {
 	Customer
 	basket client.Basket
+	// left is the time that her open order has, or that a new one would.
+	left time.Duration
 	// floorIsFull is set if an earlier turn of the same call has been refused standing room.
 	floorIsFull bool
 }
@@ -34,9 +36,14 @@ func (o *Office) serve(ctx context.Context, name string, plan func(*turn) error)
 		if err != nil {
 			return err
 		}
-		before, t := string(encode(customer)), turn{Customer: customer, floorIsFull: floorIsFull}
+		before, t := string(encode(customer)), turn{Customer: customer, left: o.holdTime, floorIsFull: floorIsFull}
 		t.basket.IfVersion(customerKey(name), version)
-		outOfTime := t.Order != nil && time.Now().After(t.Order.Ends)
+		if t.Order != nil {
+			if t.left, err = o.timeLeft(ctx, t.Order); err != nil {
+				return err
+			}
+		}
+		outOfTime := t.Order != nil && t.left <= 0
 		if outOfTime {
 			err = o.endOrder(ctx, &t)
 		} else {
@@ -57,13 +64,15 @@ func (o *Office) serve(ctx context.Context, name string, plan func(*turn) error)
 	}
 }
 
-// Account returns a customer, without any order that is out of time.
-func (o *Office) Account(ctx context.Context, name string) (customer Customer, err error) {
+// Account returns a customer, without any order that is out of time, and the time on the clock that her order's end goes by.
+func (o *Office) Account(ctx context.Context, name string) (customer Customer, now time.Time, err error) {
 	err = o.serve(ctx, name, func(t *turn) error {
-		customer = t.Customer
+		if customer, now = t.Customer, time.Now(); t.Order != nil {
+			now = t.Order.Ends.Add(-t.left)
+		}
 		return nil
 	})
-	return customer, err
+	return customer, now, err
 }
 
 // Hold takes the wanted tickets and adds them to the customer's order, which it opens if need be. It is
@@ -108,14 +117,13 @@ func (o *Office) add(ctx context.Context, t *turn, hold Hold, id string) error {
 	if t.Order == nil {
 		t.Order = &Order{ID: rand.Text(), Ends: time.Now().Add(o.holdTime)}
 	}
-	timer := max(time.Until(t.Order.Ends), time.Millisecond)
 	if hold.ID, hold.After = id, 0; hold.Standing {
 		hold.Price = floor.Price
-		t.basket.Take(client.Claim{Pool: floor.Pool, Key: hold.keys()[0], Amount: int64(hold.Count), Of: int64(floor.Capacity), TTL: timer})
+		t.basket.Take(client.Claim{Pool: floor.Pool, Key: hold.keys()[0], Amount: int64(hold.Count), Of: int64(floor.Capacity), TTL: t.left})
 	} else {
 		hold.Price = hall[hold.Block].Price
 		for _, seat := range hold.keys() {
-			t.basket.IfVersion(seat, 0).Set(seat, []byte(held+hold.ID), timer)
+			t.basket.IfVersion(seat, 0).Set(seat, []byte(held+hold.ID), t.left)
 		}
 	}
 	t.Order.Holds = append(t.Order.Holds, hold)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"time"
@@ -26,6 +27,33 @@ const workers = 16
 type Consumer struct {
 	store
 	db *sql.DB
+}
+
+// shopKey has the id of the database that the cluster's sales go to.
+const shopKey = "shop:database"
+
+var errOtherDatabase = errors.New("this cluster's sales go to another database, which would miss any that were delivered here; " +
+	"name it with -postgres, or run beside its orders.db, or if it is gone for good delete the key " + shopKey)
+
+// claimOutbox must succeed before Run. The first database to ask gets all the sales.
+func (c Consumer) claimOutbox(ctx context.Context) error {
+	for pause := time.Duration(0); sleep(ctx, pause); pause = time.Second {
+		var own string
+		var earlier any
+		err := c.db.QueryRowContext(ctx, `SELECT id FROM shop`).Scan(&own)
+		if err == nil {
+			earlier, err = c.tutti.Do(ctx, "SET", shopKey, own, "NX", "GET")
+		}
+		switch {
+		case err != nil:
+			log.Printf("sales wait in the outbox until it is known that they belong in this database: %v", err)
+		case earlier == nil || earlier == own:
+			return nil
+		default:
+			return errOtherDatabase
+		}
+	}
+	return ctx.Err()
 }
 
 // Run delivers sales until ctx ends. A watch may skip states, but an entry stays until it is delivered.

@@ -67,6 +67,7 @@ func TestAPageThatIsOutOfDateBuysNothing(t *testing.T) {
 	w.startPart("web", "-listen", address)
 	w.startPart("consumer")
 	b := openBrowser(t, address)
+	b.missRefreshes()
 	b.click("#seat-3-1-1")
 	b.shows("#pay", "£40")
 	customer := slices.Collect(maps.Keys(w.customers()))[0]

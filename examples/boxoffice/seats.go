@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/brightgate/tutti/client"
 )
@@ -57,6 +58,25 @@ func (s store) stillHeld(ctx context.Context, holds []Hold) (own []client.Item, 
 		}
 	}
 	return own, len(own) == all, nil
+}
+
+// timeLeft returns how long an order's oldest hold still lasts. Tutti's timers decide that, since web servers' clocks may differ.
+func (s store) timeLeft(ctx context.Context, order *Order) (left time.Duration, err error) {
+	key := order.Holds[0].keys()[0]
+	err = s.step("read the timer of "+key, func() error {
+		reply, err := s.tutti.Do(ctx, "PTTL", key)
+		ms, _ := reply.(int64)
+		left = time.Duration(ms) * time.Millisecond
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	// If the hold has the key now, the timer was its own.
+	if _, isWhole, err := s.stillHeld(ctx, order.Holds[:1]); !isWhole {
+		return 0, err
+	}
+	return left, nil
 }
 
 // without takes one of its seats out of a hold, and returns that and what is left on either side. Standing room goes whole.

@@ -109,7 +109,7 @@ func (j *journey) run(w *world, faulty store) error {
 	if err := office.Drop(ctx, j.name(), customer.Order.ID, customer.Order.Holds[0]); err != nil {
 		return err
 	}
-	if customer, err = office.Account(ctx, j.name()); err != nil || customer.Order == nil {
+	if customer, _, err = office.Account(ctx, j.name()); err != nil || customer.Order == nil {
 		return err
 	}
 	order := *customer.Order

@@ -106,14 +106,13 @@ func (w *Web) action(act func(ctx context.Context, name string, r Request) error
 		var account Account
 		err := act(ctx, name, request)
 		if err == nil || errors.As(err, &account.Refusal) {
-			account.Customer, err = w.office.Account(ctx, name)
+			account.Customer, account.Now, err = w.office.Account(ctx, name)
 		}
 		if err != nil {
 			log.Printf("%s for %s: %v", in.URL.Path, name, err)
 			http.Error(out, "The outcome is not known yet. Ask again.", http.StatusServiceUnavailable)
 			return
 		}
-		account.Now = time.Now()
 		_, _ = out.Write(encode(account))
 	}
 }

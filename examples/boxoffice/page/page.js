@@ -32,37 +32,59 @@ function askForTickets(hold) {
 
 let queue = Promise.resolve();
 
+// The server finishes a payment even if the page is closed. So one that has no answer is kept here, for the next page to ask about.
+const unansweredPayment = 'unanswered payment';
+const paymentInDoubt = 'It is not known yet whether your payment went through.';
+
 /**
  * Requests go one at a time, so that an old account never replaces a newer one.
  * @param {string} action
  * @param {Request} request
+ * @param {boolean} isNew false if an earlier page may have sent it
  */
-function ask(action, request = {}) {
+function ask(action, request = {}, isNew = true) {
   const seen = quote;
   // A refusal stays until she asks for something afresh, or one of several quick taps could fail unseen.
   if (action !== 'account' && !unanswered.includes('hold')) $('message').textContent = '';
   unanswered.push(action);
+  if (action === 'pay') localStorage.setItem(unansweredPayment, JSON.stringify(request));
   drawButtons();
   queue = queue.then(async () => {
-    const answer = await send(action, request);
+    const answer = await send(action, request, isNew);
     unanswered.shift();
+    if (localStorage.getItem(unansweredPayment) === JSON.stringify(request)) localStorage.removeItem(unansweredPayment);
     if (answer) drawAnswer(action, request, answer, seen);
     drawButtons();
   });
   return queue;
 }
 
+/** @type {(action: string, request: Request) => Promise<Response>} */
+const post = (action, request) => fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
+
+/** Another tab may pay for the order that is shown, or release it. This holds up no click, and gives way to any. */
+async function followOrder() {
+  for (;; await pause(2000)) {
+    if (!account.Order || unanswered.length > 0) continue;
+    const last = queue;
+    const answer = await post('account', {}).then(response => response.ok && response.json()).catch(() => null);
+    if (answer && queue === last) drawAnswer('account', {}, answer, quote);
+    drawButtons();
+  }
+}
+
 /**
  * Every request is safe to repeat, and so is sent until it is answered. Only the answer tells what it did.
  * @param {string} action
  * @param {Request} request
+ * @param {boolean} isNew
  * @returns {Promise<Account | null>}
  */
-async function send(action, request) {
+async function send(action, request, isNew) {
   const message = $('message').textContent;
-  for (let isFirst = true; ; isFirst = false) {
+  for (let isFirst = isNew; ; isFirst = false) {
     try {
-      const response = await fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
+      const response = await post(action, request);
       if (response.ok) {
         const answer = await response.json();
         $('message').textContent = message;
@@ -75,7 +97,7 @@ async function send(action, request) {
     } catch {
       // No answer came, and the request may or may not have arrived.
     }
-    const what = action === 'pay' ? 'It is not known yet whether your payment went through.' : 'The box office has not answered.';
+    const what = action === 'pay' ? paymentInDoubt : 'The box office has not answered.';
     $('message').textContent = `${what} Asking again…`;
     await pause(500);
   }
@@ -121,7 +143,9 @@ function lacksConsent() {
 
 function drawButtons() {
   const busy = unanswered.find(action => action !== 'account');
-  if ($('working').textContent !== (progress[busy] ?? '')) $('working').textContent = progress[busy] ?? '';
+  const loading = busy === 'pay' ? paymentInDoubt : 'Looking up your tickets…';
+  const working = !account.Now && unanswered.length > 0 ? loading : progress[busy] ?? '';
+  if ($('working').textContent !== working) $('working').textContent = working;
   $('best').disabled = unanswered.includes('hold');
   // Pay is never quite disabled, or the Tab key would skip it and land on Release.
   $('pay').ariaDisabled = Boolean(busy || lacksConsent() || performance.now() < restsUntil);
@@ -193,7 +217,10 @@ $('block').onchange = () => showBlock($('block').value);
 
 drawHall(askForTickets);
 followHall();
-ask('account');
+const payment = localStorage.getItem(unansweredPayment);
+if (payment) ask('pay', JSON.parse(payment), false);
+else ask('account');
+followOrder();
 setInterval(() => {
   drawTimer();
   drawButtons();

@@ -72,10 +72,16 @@ func (b BoxOffice) Extend(ctx context.Context, h Hold, ttl time.Duration) error 
 
 // Confirm makes a hold permanent, or returns client.ErrRefused if it has ended.
 func (b BoxOffice) Confirm(ctx context.Context, h Hold) error {
-	return b.whileHeld(ctx, h, func(version client.Version) error {
-		_, err := b.swap(ctx, h.Seats, version, h.marked("sold"), 0)
+	sold := h.marked("sold")
+	err := b.whileHeld(ctx, h, func(version client.Version) error {
+		_, err := b.swap(ctx, h.Seats, version, sold, 0)
 		return err
 	})
+	if errors.Is(err, client.ErrRefused) {
+		// Another call may have ended the hold by selling it. A sale lasts, so that is looked for last.
+		_, err = b.find(ctx, h.Seats, sold)
+	}
+	return err
 }
 
 // Release frees the seats, unless the hold has ended. If it fails, the hold still expires.
@@ -96,14 +102,9 @@ func (b BoxOffice) whileHeld(ctx context.Context, h Hold, write func(client.Vers
 		if !errors.Is(err, client.ErrRefused) {
 			return err
 		}
-		found, readErr := b.tutti.MGet(ctx, h.Seats...)
-		if readErr != nil {
-			return fmt.Errorf("the hold may have been extended, so repeat the step: %w", readErr)
-		}
-		if !setTogether(found, h.marked("hold")) {
+		if version, err = b.find(ctx, h.Seats, h.marked("hold")); err != nil {
 			return err
 		}
-		version = found[0].Version
 	}
 }
 
@@ -116,27 +117,26 @@ func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version
 		}
 		// A write whose outcome is unknown may have applied. So may the first attempt of a step that is
 		// being repeated, which is then what refused this one. Either way, one read tells.
-		found, readErr := b.tutti.MGet(ctx, seats...)
-		if readErr != nil {
-			return 0, fmt.Errorf("the outcome is unknown, so repeat the step: %w", readErr)
-		}
-		if setTogether(found, value) {
-			return found[0].Version, nil
-		}
-		if isRefused {
-			return 0, err
+		version, err = b.find(ctx, seats, value)
+		if isRefused || !errors.Is(err, client.ErrRefused) {
+			return version, err
 		}
 	}
 }
 
-// setTogether reports whether one write has given every seat the value.
-func setTogether(seats []client.Item, value string) bool {
-	for _, seat := range seats {
-		if string(seat.Value) != value || seat.Version != seats[0].Version {
-			return false
+// find returns the version of the one write that has given every seat the value, or else client.ErrRefused.
+func (b BoxOffice) find(ctx context.Context, seats []string, value string) (client.Version, error) {
+	found, err := b.tutti.MGet(ctx, seats...)
+	if err != nil {
+		// The read's own outcome, such as ErrNotApplied, must not pass for the step's.
+		return 0, fmt.Errorf("%w, so repeat the step: %v", client.ErrUnknown, err)
+	}
+	for _, seat := range found {
+		if string(seat.Value) != value || seat.Version != found[0].Version {
+			return 0, client.ErrRefused
 		}
 	}
-	return true
+	return found[0].Version, nil
 }
 
 func items(seats []string, version client.Version, value string) (items []client.Item) {

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,13 +17,72 @@ import (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-func openOffice(t *testing.T) BoxOffice {
+func startCluster(t *testing.T) client.Options {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
-	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	return client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute}
+}
+
+func openOffice(t *testing.T) BoxOffice { return dialOffice(t, startCluster(t)) }
+
+func dialOffice(t *testing.T, options client.Options) BoxOffice {
+	tutti, err := client.Dial(devtest.Context(t), options)
 	devtest.Must(t, err)
 	t.Cleanup(func() { tutti.Close() })
 	return BoxOffice{tutti, seating.Block{Name: "{stalls}", Rows: 1, RowSeats: 2}}
+}
+
+// spiedConn calls a function before it sends each read of seats.
+type spiedConn struct {
+	net.Conn
+	beforeRead func()
+}
+
+func (c spiedConn) Write(request []byte) (int, error) {
+	if bytes.Contains(request, []byte("CAS.GET")) {
+		c.beforeRead()
+	}
+	return c.Conn.Write(request)
+}
+
+func spiedOffice(t *testing.T, options client.Options, beforeRead func()) BoxOffice {
+	options.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return spiedConn{conn, beforeRead}, err
+	}
+	return dialOffice(t, options)
+}
+
+func TestBothHalvesOfADoubleClickAreToldOfTheSale(t *testing.T) {
+	options, ctx := startCluster(t), devtest.Context(t)
+	first := dialOffice(t, options)
+	hold, err := first.HoldBest(ctx, "ann", 2)
+	devtest.Must(t, err)
+	devtest.Must(t, first.Extend(ctx, hold, time.Hour))
+	var reads atomic.Int32
+	second := spiedOffice(t, options, func() {
+		if reads.Add(1) == 2 && first.Confirm(ctx, hold) != nil {
+			t.Error("the first click has failed")
+		}
+	})
+	devtest.Must(t, second.Confirm(ctx, hold))
+}
+
+func TestAFailedReadDoesNotDenyASale(t *testing.T) {
+	options, ctx := startCluster(t), devtest.Context(t)
+	first := dialOffice(t, options)
+	hold, err := first.HoldBest(ctx, "ann", 2)
+	devtest.Must(t, err)
+	devtest.Must(t, first.Confirm(ctx, hold))
+	impatient, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	second := spiedOffice(t, options, func() {
+		giveUp()
+		<-t.Context().Done()
+	})
+	if err := second.Confirm(impatient, hold); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrNotApplied) {
+		t.Errorf("the repeat of a confirm that had sold the seats gave %v", err)
+	}
 }
 
 // lab/clients tells these stories to the examples in Python and JavaScript too.

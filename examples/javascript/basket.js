@@ -3,6 +3,7 @@
 //   npm install && node basket.js 127.0.0.1:6379
 
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Redis, ReplyError } from "ioredis";
@@ -14,26 +15,34 @@ const RETRY_MS = 30_000;
 
 /** @typedef {(string | number)[]} Clause */
 
+/** The step may have been made. Repeat it until it is answered, and meanwhile void no payment. */
+export class OutcomeUnknown extends Error {}
+
 /**
- * Applies all the clauses, once. Or it changes nothing, and gives the clause that failed.
+ * Applies all the clauses, once. Or it changes nothing, and gives the clause that failed or throws a ReplyError.
+ * Or it throws OutcomeUnknown.
  * @param {Redis} tutti
  * @param {Clause[]} clauses
  * @returns {Promise<Clause | null>}
  */
 export async function submit(tutti, clauses) {
   const request = [`request:${randomUUID()}`, ...clauses.flat()];
-  for (const deadline = performance.now() + RETRY_MS; ; await sleep(100)) {
+  const deadline = performance.now() + RETRY_MS;
+  for (let isFirst = true; ; isFirst = false) {
     try {
       const [applied, failed] = /** @type {number[]} */ (await tutti.call("CAS.DO", request));
       return applied ? null : clauses[failed - 1];
     } catch (error) {
-      const isFinal = error instanceof ReplyError && !/^(TIMEOUT|NOTAPPLIED)/.test(error.message);
-      if (isFinal || performance.now() > deadline) throw error;
+      const isLasting = error instanceof ReplyError && !/^(TIMEOUT|NOTAPPLIED)/.test(error.message);
+      if (isLasting && isFirst) throw error;
+      await sleep(100);
+      // The error of one copy says nothing of the earlier ones.
+      if (isLasting || performance.now() > deadline) throw new OutcomeUnknown("the request may have applied, so repeat the step", { cause: error });
     }
   }
 }
 
-/** Each step is one write, and gives the clause that failed, if any. */
+/** Each step is one write, and gives the clause that failed, if any. After an error, repeat the step. */
 export class Basket {
   /**
    * @param {Redis} tutti
@@ -56,27 +65,51 @@ export class Basket {
 
   hold() {
     const writes = [...this.keys.map((key) => ["SET", key, `hold:${this.id}`]), ...this.takes];
-    return submit(this.tutti, [...this.keys.map((key) => ["IFVER", key, 0]), ...writes.map((write) => [...write, "PX", HOLD_MS])]);
+    return this.#reach(["hold", "sold"], [...this.keys.map((key) => ["IFVER", key, 0]), ...writes.map((write) => [...write, "PX", HOLD_MS])]);
   }
 
   extend() {
     return submit(this.tutti, [...this.isHeld, ...[...this.keys, ...this.claims].map((key) => ["PEXPIRE", key, HOLD_MS])]);
   }
 
-  async confirm() {
+  confirm() {
     const sales = this.keys.map((key) => ["SET", key, `sold:${this.id}`]);
-    const failed = await submit(this.tutti, [...this.isHeld, ...sales, ...this.claims.map((claim) => ["PERSIST", claim])]);
-    const wasSoldBefore = failed && (await this.tutti.get(this.keys.at(-1))) === `sold:${this.id}`;
-    return wasSoldBefore ? null : failed;
+    return this.#reach(["sold"], [...this.isHeld, ...sales, ...this.claims.map((claim) => ["PERSIST", claim])]);
   }
 
   release() {
     return submit(this.tutti, [...this.isHeld, ...[...this.keys, ...this.claims].map((key) => ["DEL", key])]);
   }
+
+  /**
+   * A step that is refused has succeeded all the same if an earlier call has brought the basket to one of the states.
+   * @param {string[]} states
+   * @param {Clause[]} clauses
+   * @returns {Promise<Clause | null>}
+   */
+  async #reach(states, clauses) {
+    try {
+      const failed = await submit(this.tutti, clauses);
+      return failed && (await this.#isIn(states)) ? null : failed;
+    } catch (error) {
+      if (error instanceof ReplyError && (await this.#isIn(states))) return null;
+      throw error;
+    }
+  }
+
+  /** @param {string[]} states */
+  async #isIn(states) {
+    const value = await this.tutti.get(this.keys.at(-1)).catch((cause) => {
+      throw new OutcomeUnknown("an earlier call may have made this step, so repeat it", { cause });
+    });
+    return states.some((state) => value === `${state}:${this.id}`);
+  }
 }
 
 if (process.argv[1] === fileURLToPath(import.meta.url)) {
-  const tutti = new Redis(`redis://${process.argv[2]}`, { commandTimeout: 5000 });
+  // With these, ioredis sends no command again, and none after it has timed out.
+  const tutti = new Redis(`redis://${process.argv[2]}`, { commandTimeout: 5000, maxRetriesPerRequest: 0, enableOfflineQueue: false });
+  await once(tutti, "ready");
   const gig = randomUUID();
   const floor = `{${gig}:floor}`;
   await tutti.call("POOL.SET", floor, 5);

@@ -34,8 +34,9 @@ export class BoxOffice {
     this.block = block;
     this.rows = rows;
     this.rowSeats = rowSeats;
+    // If ioredis sent a write again by itself, the second copy's NOTAPPLIED could deny a sale that the first had made.
     /** @type {Redis & { holdBest?: (...args: (string | number)[]) => Promise<number[] | null> }} */
-    this.tutti = new Redis(address, { scripts: { holdBest: { lua: BEST } } });
+    this.tutti = new Redis(address, { maxRetriesPerRequest: 0, scripts: { holdBest: { lua: BEST } } });
   }
 
   seat(row, number) {

@@ -17,23 +17,33 @@ RETRY_SECONDS = 30
 Clause = tuple[str | int, ...]
 
 
+class OutcomeUnknown(redis.RedisError):
+    """The step may have been made. Repeat it until it is answered, and meanwhile void no payment."""
+
+
 def submit(tutti: redis.Redis, clauses: list[Clause]) -> Clause | None:
-    """Applies all the clauses, once. Or it changes nothing, and returns the clause that failed."""
+    """Applies all the clauses, once. Or it changes nothing, and returns the clause that failed or raises a ResponseError.
+    Or it raises OutcomeUnknown."""
     request = ["CAS.DO", f"request:{uuid.uuid4()}", *(word for clause in clauses for word in clause)]
-    deadline = time.monotonic() + RETRY_SECONDS
+    deadline, is_first = time.monotonic() + RETRY_SECONDS, True
     while True:
         try:
             applied, *rest = tutti.execute_command(*request)
             return None if applied else clauses[rest[0] - 1]
         except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
-            is_final = isinstance(error, redis.ResponseError) and not str(error).startswith(("TIMEOUT", "NOTAPPLIED"))
-            if is_final or time.monotonic() > deadline:
+            is_lasting = isinstance(error, redis.ResponseError) and not str(error).startswith(("TIMEOUT", "NOTAPPLIED"))
+            if is_lasting and is_first:
                 raise
+            is_first = False
             time.sleep(0.1)
+            if is_lasting or time.monotonic() > deadline:
+                # The error of one copy says nothing of the earlier ones.
+                raise OutcomeUnknown("the request may have applied, so repeat the step") from error
 
 
 class Basket:
-    """Each step is one write, and returns the clause that failed, if any. The floor is a pool, with a {hash tag}."""
+    """Each step is one write, and returns the clause that failed, if any. After an error, repeat the step.
+    The floor is a pool, with a {hash tag}."""
 
     def __init__(self, tutti: redis.Redis, fan: str, seats: list[str], floor: str, standing: int) -> None:
         self.tutti, self.id = tutti, uuid.uuid4().hex
@@ -48,19 +58,33 @@ class Basket:
 
     def hold(self) -> Clause | None:
         writes: list[Clause] = [("SET", key, f"hold:{self.id}") for key in self.keys]
-        return submit(self.tutti, [*(("IFVER", key, 0) for key in self.keys), *((*write, "PX", HOLD_MS) for write in writes + self.takes)])
+        return self._reach(["hold", "sold"], [*(("IFVER", key, 0) for key in self.keys), *((*write, "PX", HOLD_MS) for write in writes + self.takes)])
 
     def extend(self) -> Clause | None:
         return submit(self.tutti, [*self.is_held, *(("PEXPIRE", key, HOLD_MS) for key in [*self.keys, *self.claims])])
 
     def confirm(self) -> Clause | None:
         sales = [("SET", key, f"sold:{self.id}") for key in self.keys]
-        failed = submit(self.tutti, [*self.is_held, *sales, *(("PERSIST", claim) for claim in self.claims)])
-        was_sold_before = failed and self.tutti.get(self.keys[-1]) == f"sold:{self.id}".encode()
-        return None if was_sold_before else failed
+        return self._reach(["sold"], [*self.is_held, *sales, *(("PERSIST", claim) for claim in self.claims)])
 
     def release(self) -> Clause | None:
         return submit(self.tutti, [*self.is_held, *(("DEL", key) for key in [*self.keys, *self.claims])])
+
+    def _reach(self, states: list[str], clauses: list[Clause]) -> Clause | None:
+        """A step that is refused has succeeded all the same if an earlier call has brought the basket to one of the states."""
+        try:
+            failed = submit(self.tutti, clauses)
+        except redis.ResponseError:
+            if self._is_in(states):
+                return None
+            raise
+        return None if failed and self._is_in(states) else failed
+
+    def _is_in(self, states: list[str]) -> bool:
+        try:
+            return self.tutti.get(self.keys[-1]) in [f"{state}:{self.id}".encode() for state in states]
+        except redis.RedisError as error:
+            raise OutcomeUnknown("an earlier call may have made this step, so repeat it") from error
 
 
 if __name__ == "__main__":

@@ -363,3 +363,67 @@ import(path).then(() => require("assert").equal(seen.size, 10));
 		}
 	}
 }
+
+// In these the first copy of a confirm sells the seats, and is answered TIMEOUT. Later copies get an error that passes,
+// on a clock that runs fast, or one that lasts. Then the fan clicks again, while requests are refused for want of room.
+const (
+	doubtInPython = `
+import itertools, sys, time, types, redis
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+import basket
+basket.time = types.SimpleNamespace(sleep=time.sleep, monotonic=itertools.count(0, 10).__next__)
+tutti = redis.from_url("redis://" + sys.argv[1])
+send = tutti.execute_command
+for word in "NOTAPPLIED", "NOPERM":
+    tutti.execute_command = send
+    b = basket.Basket(tutti, "python" + word, ["{python}" + word], "{floor}", 0)
+    print(b.hold() or "held", b.hold() or "held", end=" ")
+    errors = itertools.chain(["TIMEOUT"], itertools.repeat(word))
+    def failing(*command: object, **options: object) -> object:
+        reply = send(*command, **options)
+        if command[0] == "CAS.DO":
+            raise redis.ResponseError(next(errors))
+        return reply
+    tutti.execute_command = failing
+    try:
+        b.confirm()
+    except redis.RedisError as error:
+        print(type(error).__name__, end=" ")
+    errors = itertools.repeat("OOM")
+    print(b.confirm() or "sold")
+`
+	doubtInJavaScript = `
+import { Basket } from "../../examples/javascript/basket.js";
+import { createRequire } from "node:module";
+const { Redis, ReplyError } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
+const tutti = new Redis(process.argv[1]);
+const send = tutti.call.bind(tutti);
+let now = 0;
+performance.now = () => (now += 10000);
+for (const word of ["NOTAPPLIED", "NOPERM"]) {
+  tutti.call = send;
+  const b = new Basket(tutti, "javascript" + word, ["{javascript}" + word], "{floor}", 0);
+  const said = [(await b.hold()) ?? "held", (await b.hold()) ?? "held"];
+  const errors = ["TIMEOUT"];
+  tutti.call = (...command) => send(...command).then(() => Promise.reject(new ReplyError(errors.pop() ?? word)));
+  said.push(await b.confirm().catch((error) => error.constructor.name));
+  errors.push("OOM");
+  console.log(...said, (await b.confirm()) ?? "sold");
+}
+tutti.disconnect();
+`
+)
+
+func TestABasketNeverDeniesAStepThatItHasMade(t *testing.T) {
+	t.Parallel()
+	const story = "held held OutcomeUnknown sold\n"
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{{python, "-c", doubtInPython, gateway}, {"node", "--input-type=module", "-e", doubtInJavaScript, gateway}} {
+		t.Run(argv[0], func(t *testing.T) {
+			if out := run(t, argv...); out != story+story {
+				t.Errorf("it printed:\n%s", out)
+			}
+		})
+	}
+}

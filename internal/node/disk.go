@@ -48,6 +48,7 @@ func load(s *store.Store, genesis meta.Delta) (*core.Image, error) {
 // syncBatches is the group commit: while one batch is being synced, the next one fills.
 func (n *Node) syncBatches() {
 	disk := n.cfg.Store
+	disk.OnProgress(n.core.Syncs.Progressed)
 	catchUp := time.NewTimer(0)
 	defer catchUp.Stop()
 	for {

@@ -94,14 +94,14 @@ func (b *ballast) take(capacity, waiting int) (*segment, error) {
 	}
 }
 
-// provide makes sure that the ballast has room for frames with the given number of bytes.
-func (b *ballast) provide(bytes int) error {
+// provide makes sure that the ballast has room for frames with the given number of bytes, and reports whether it had to make any.
+func (b *ballast) provide(bytes int) (made bool, err error) {
 	lacking := int64(bytes+bytes/(minUnitBytes/headerBytes)+headerBytes) - b.size()
 	if lacking <= 0 {
-		return nil
+		return false, nil
 	}
 	capacity := b.space.segmentBytes(bytes)
-	return b.add(int((lacking-1)/int64(capacity))+1, capacity, true)
+	return true, b.add(int((lacking-1)/int64(capacity))+1, capacity, true)
 }
 
 // grow adds as many whole segments as the size allows.

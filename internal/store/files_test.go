@@ -73,8 +73,8 @@ func (f rationedFile) Close() error {
 func TestALogOfManySegmentsNeedsFewOpenFiles(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		// A running store has the head, the witness, and one more while it makes or changes segments.
-		disk := &rationedDisk{FS: vfs.NewMem(), mostOpen: 3, opensLeft: math.MaxInt}
+		// A running store has the head, the echo, the witness, and one more while it makes or changes segments.
+		disk := &rationedDisk{FS: vfs.NewMem(), mostOpen: 4, opensLeft: math.MaxInt}
 		s := mustOpen(t, disk)
 		for len(s.log.closed) < 4*mostReaders {
 			must(t, errors.Join(s.put(fmt.Sprint(len(s.want)), strings.Repeat("v", 50_000)), s.tend()))

@@ -40,6 +40,8 @@ type part uint32
 const (
 	hasEarlier part = 1 << iota
 	hasLater
+	// isReceipt is only for an echo.
+	isReceipt
 )
 
 // blocks returns the frame's size on disk.

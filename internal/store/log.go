@@ -37,8 +37,10 @@ func (l *log) append(b *Batch, packed bool) error {
 		rest := b.Len() - b.written
 		if room := h.room(); room < rest && !l.failed {
 			// A batch that cannot be finished must not use up what a restart would need for elections.
-			if err := l.ballast.provide(rest - room); err != nil {
+			if made, err := l.ballast.provide(rest - room); err != nil {
 				return err
+			} else if made {
+				h.progressed()
 			}
 			if room < 0 || !packed && h.used > 0 && room < h.capacity/8 {
 				if err := l.advance(rest); err != nil {
@@ -68,6 +70,7 @@ func (l *log) append(b *Batch, packed bool) error {
 			l.release(lapped)
 			return nil
 		}
+		h.progressed()
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // Damage must not pass for a write that a crash cut short. Writes are numbered, and every whole frame is
 // found wherever it lies, so none can go missing before a later one. The newest says where the log starts,
-// so none can go missing from the start. And the witness keeps any from going missing from the end.
+// so none can go missing from the start. And the echo and the witness keep any from going missing from the end.
 
 // mostReaders bounds the goroutines, and so the files and the buffers, that a start uses at once.
 const mostReaders = 16
@@ -28,6 +28,9 @@ type located struct {
 	segment *segment
 	at      int
 }
+
+// errMended means that load has given the log the frame that only its echo had, and must begin again.
+var errMended = errors.New("its last write does not stay in its log")
 
 // load opens everything. Unless the store is new, that needs no space but what it has set aside (see
 // writeAgain), and changes nothing that a damaged store might still hold.
@@ -58,11 +61,19 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	echo, err := s.log.head.echo.open(s.dir, s.log.head.salt)
+	if err != nil {
+		return err
+	}
+	witnessed = max(witnessed, echo.durable())
 	if err := s.chain(frames, witnessed); err != nil {
 		return err
 	}
 	if err := s.resume(segments, frames, witnessed); err != nil {
 		return err
+	}
+	if echo.last > s.log.last {
+		return cmp.Or(s.writeCopy(echo.header, echo.records), errMended)
 	}
 	// A copy of a directory has no blocks allocated ahead. A failure means little, since some filesystems
 	// refuse this when they are full, even for a file that has them all.
@@ -71,6 +82,7 @@ func (s *Store) load() error {
 			_ = s.ballast.allocate(segment)
 		}
 	}
+	_ = s.log.head.echo.file.Preallocate(0, 2*echoBytes)
 	s.log.publish(&s.space)
 	_ = s.ballast.measure(true)
 	// The ballast for the data comes when its size is known.
@@ -228,8 +240,13 @@ func (s *Store) writeAgain(f located) error {
 	if err != nil {
 		return err
 	}
+	return s.writeCopy(f.header, records)
+}
+
+// writeCopy adds a frame to the log under the numbers that it has.
+func (s *Store) writeCopy(f header, records []byte) error {
 	h := &s.log.head
-	err = s.withRoom(f.blocks(), func() error {
+	err := s.withRoom(f.blocks(), func() error {
 		if h.room() < f.length {
 			next, err := s.ballast.take(f.blocks(), 0)
 			if err != nil {
@@ -242,7 +259,7 @@ func (s *Store) writeAgain(f located) error {
 		// Room that an earlier process set aside may be all there is, so no zeroes are written ahead.
 		buffer := h.bufferOf(f.blocks())
 		copy(buffer[headerBytes:], records)
-		return h.write(f.header, buffer, h.used)
+		return h.write(f, buffer, h.used)
 	})
 	if isNoRoom(err) {
 		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w",

@@ -76,6 +76,9 @@ type head struct {
 	*segment // nil until the first write
 	file     vfs.File
 	salt     uint64
+	echo     echo
+	// progressed is called after each sync of a commit that another will follow.
+	progressed func()
 
 	// No block at or after used holds a commit. Neither does the one at spare.
 	used, spare int
@@ -158,7 +161,7 @@ func (h *head) append(f header, b *Batch) error {
 func (h *head) write(f header, buffer []byte, at int) error {
 	f.seal(buffer, h.salt)
 	clear(buffer[headerBytes+f.length:])
-	if err := writeAndSync(h.file, buffer, at); err != nil {
+	if err := h.writeWithEcho(f, buffer, at); err != nil {
 		return err
 	}
 	h.size = max(h.size, at+len(buffer))

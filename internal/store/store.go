@@ -1,7 +1,7 @@
 // Package store is a node's disk: a log of records, read once at start and from then on only written,
 // in atomic, synced batches.
 //
-// A commit is one write and one sync. Nothing is ever sorted or read back to reclaim space. Instead the
+// A commit is one write and one sync, and its echo. Nothing is ever sorted or read back to reclaim space. Instead the
 // caller adds a slice of a rolling snapshot to its batches, from its memory, and the segments of the log
 // that the snapshot has lapped are written over. No write ever touches a block that holds the only copy
 // of a commit, and a want of room is never a failure. journal/rolling-snapshot.md has the argument.
@@ -85,10 +85,15 @@ func Open(path string, o Options) (*Store, error) {
 			ErrInUse, path, err)
 	}
 	s := newStore(dir, o)
-	s.lock = lock
 	if err = migrate(dir, o); err == nil {
 		err = s.load()
 	}
+	if err == errMended {
+		mended := s
+		s = newStore(dir, o)
+		err = errors.Join(mended.closeFiles(), s.load())
+	}
+	s.lock = lock
 	if err != nil {
 		return nil, errors.Join(s.unreadable(err), s.closeFiles(), lock.Close())
 	}
@@ -99,7 +104,7 @@ func newStore(dir directory, o Options) *Store {
 	s := &Store{dir: dir, logger: o.Log}
 	s.space.unit, s.space.keepFree = unitFor(dir), o.KeepFree
 	s.ballast.dir, s.ballast.space = dir, &s.space
-	s.log = log{dir: dir, ballast: &s.ballast, start: 1}
+	s.log = log{dir: dir, ballast: &s.ballast, start: 1, head: head{progressed: func() {}}}
 	s.log.publish(&s.space)
 	s.keeper = keeper{store: s, moved: make(chan struct{}, 1), closing: make(chan struct{})}
 	return s
@@ -161,6 +166,9 @@ func (s *Store) commit(b *Batch) error {
 	return err
 }
 
+// OnProgress has Commit call f whenever one of its syncs has ended, and another will follow. It must not overlap with a Commit.
+func (s *Store) OnProgress(f func()) { s.log.head.progressed = f }
+
 // Commits returns how long the commits so far have taken.
 func (s *Store) Commits() (h metric.Histogram) {
 	s.commits.AddTo(&h)
@@ -204,8 +212,9 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() error {
+	err := errors.Join(s.log.head.close(), s.log.head.echo.close())
 	if s.witness.File == nil {
-		return s.log.head.close()
+		return err
 	}
-	return errors.Join(s.log.head.close(), s.witness.File.Close())
+	return errors.Join(err, s.witness.File.Close())
 }

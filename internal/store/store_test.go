@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -93,7 +94,10 @@ func beforeWrites(disk vfs.FS, before func(errorfs.Op)) vfs.FS {
 func TestCrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
 	disk, acknowledged, crashes := vfs.NewCrashableMem(), 0, 0
+	var inTurn sync.Mutex // A frame and its echo are written at once.
 	watched := beforeWrites(disk, func(errorfs.Op) {
+		inTurn.Lock()
+		defer inTurn.Unlock()
 		crashes++
 		after := crash(disk, crashes%3*50, uint64(crashes))
 		s := mustOpen(t, after)
@@ -232,7 +236,7 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 				must(t, s.put("first", "kept"))
 				synctest.Wait()
 				files.Store(new(c.files(s)))
-				var acknowledged contents
+				var acknowledged, tried contents
 				var err error
 				for syncs.Load() == 0 {
 					if must(t, err); len(s.want) > 200 {
@@ -242,6 +246,7 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 					if err = s.put(fmt.Sprint(len(s.want)), strings.Repeat("v", 20_000)); err == nil {
 						acknowledged = maps.Clone(s.want)
 					}
+					tried = maps.Clone(s.want)
 					time.Sleep(lookEvery / 8)
 					synctest.Wait()
 				}
@@ -257,7 +262,8 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 				if syncs.Load() != 1 {
 					t.Errorf("there were %d syncs", syncs.Load())
 				}
-				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, acknowledged) {
+				// The commit that failed may have its echo.
+				if got, err := load(crash(disk, 0, 0)); err != nil || !maps.Equal(got, acknowledged) && !maps.Equal(got, tried) {
 					t.Errorf("a restart finds %d of %d commits: %v", len(got), len(acknowledged), err)
 				}
 			})

@@ -133,7 +133,7 @@ func TestTornWritesSpareAcknowledgedCommits(t *testing.T) {
 	}
 }
 
-// A power cut has taken the witness, and a block of the log is damaged as well. Only the very
+// A power cut has taken the witness, the echo is lost, and a block of the log is damaged as well. Only the very
 // last commit may go missing in silence, since nothing tells that from a write that was torn.
 func TestDamageIsNotTakenForTheEndOfTheLog(t *testing.T) {
 	t.Parallel()
@@ -146,6 +146,7 @@ func TestDamageIsNotTakenForTheEndOfTheLog(t *testing.T) {
 			}
 			must(t, s.Close())
 			rewrite(t, disk, dir+"/"+witness.Name, func([]byte) []byte { return nil })
+			must(t, disk.Remove(s.dir.join(echoName)))
 			for _, segment := range append(s.log.closed, s.log.head.segment) {
 				for at := 0; at < segment.size; at += blockBytes {
 					damaged := crash(disk, 100, 0)

@@ -35,7 +35,7 @@ func (c *Core) checkHealth() bool {
 	timeChanged := c.tickWall()
 	health := lease.Health{
 		// A paused node has not given its disk a chance.
-		Stalled: disk.syncing && env.Now >= max(disk.cutAt.Add(env.Leases.Patience(2)), env.WokeUntil),
+		Stalled: disk.syncing && env.Now >= max(disk.progressAt.Add(env.Leases.Patience(2)), env.WokeUntil),
 		Room:    c.whole.room(),
 	}
 	health.Aside = c.monitor.standing.Aside()
@@ -53,7 +53,7 @@ func (c *Core) checkHealth() bool {
 		env.StalledBytes = 0
 	}
 	if health.Stalled && !env.Health.Stalled {
-		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(disk.cutAt))
+		log.Warn("the disk has stalled; this node will not lead until it recovers", "for", env.Now.Sub(disk.progressAt))
 	}
 	if health.Room > room.Plenty && env.Health.Room == room.Plenty {
 		env.FullSince = env.Now

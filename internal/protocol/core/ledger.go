@@ -54,6 +54,8 @@ type diskState struct {
 	// cutAt is when the last batch was stamped, and syncing is set until that is on the disk.
 	cutAt   mono.Time
 	syncing bool
+	// progressAt is when the latest of that batch's syncs began.
+	progressAt mono.Time
 }
 
 // ownRecords is what the node has saved apart from its peers, and how many of those it has.
@@ -193,7 +195,13 @@ func (g *ledger) ownRecords() ownRecords {
 func (g *ledger) syncBegan(now mono.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.disk.cutAt, g.disk.syncing = now, true
+	g.disk.cutAt, g.disk.progressAt, g.disk.syncing = now, now, true
+}
+
+func (g *ledger) syncProgressed(now mono.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.disk.progressAt = now
 }
 
 func (g *ledger) syncEnded(now mono.Time) {

@@ -29,6 +29,9 @@ func (s *Syncs) Stamp(disk Disk) {
 	c.ledger.syncBegan(at.Now)
 }
 
+// Progressed says that the disk has finished one of several syncs that the batch takes. Only a single one can stall.
+func (s *Syncs) Progressed() { s.core.ledger.syncProgressed(s.core.cfg.Clock.Now()) }
+
 // Done says that the batch is on disk.
 func (s *Syncs) Done() {
 	c := s.core

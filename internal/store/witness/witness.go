@@ -1,5 +1,5 @@
-// Package witness keeps the number of a log's last write in a file of its own, so that damage to the end
-// of the log cannot pass for a write that a crash cut short.
+// Package witness keeps the number of a log's last write in a file of its own. That tells a start
+// that the write's sync has succeeded, and that a log without it is damaged.
 //
 // The witness is given each number once that write is durable, and is synced later, not with the write.
 // So a power cut can make it forget, but never accuse falsely.

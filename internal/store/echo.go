@@ -1,0 +1,90 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// If the log's last frame is not whole, the log cannot say whether a power cut tore it, or it was acknowledged and then
+// damaged. So no commit ends before another file has its echo. That of a small frame is a copy, which is synced at the same
+// time, and from which a start mends the log. That of a large one is a receipt, which is synced afterwards.
+const (
+	echoName = "ECHO"
+	// echoBytes is the largest frame that is copied. The file has two slots of that size, which are
+	// written in turn, so that a power cut tears only the newer.
+	echoBytes = 256 << 10
+)
+
+type echo struct {
+	file vfs.File
+	// next is the offset of the slot with the older echo.
+	next int
+}
+
+// echoed is the newest whole echo, or zero.
+type echoed struct {
+	header
+	records []byte
+}
+
+// durable returns the last write that is known to have reached the log.
+func (e echoed) durable() uint64 {
+	if e.part == isReceipt {
+		return e.last
+	}
+	return max(e.last, 1) - 1
+}
+
+func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
+	if e.file, err = d.openForWrites(echoName); err != nil {
+		return echoed{}, err
+	}
+	for _, at := range []int{0, echoBytes} {
+		slot := make([]byte, echoBytes)
+		if _, err := e.file.ReadAt(slot, int64(at)); err != nil && !errors.Is(err, io.EOF) {
+			return echoed{}, err
+		}
+		if h, records, whole := readFrame(slot, salt); whole && h.last > newest.last {
+			newest, e.next = echoed{h, records}, echoBytes-at
+		}
+	}
+	bypassCache(e.file)
+	return newest, nil
+}
+
+func (e *echo) close() error {
+	if e.file == nil {
+		return nil
+	}
+	return e.file.Close()
+}
+
+// writeWithEcho makes a sealed frame durable. Only one that ends a commit can be acknowledged, and so needs an echo.
+func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
+	e := &h.echo
+	if e.file == nil || f.part&hasLater != 0 {
+		return writeAndSync(h.file, buffer, at)
+	}
+	if f.blocks() <= echoBytes {
+		var copying sync.WaitGroup
+		var copyErr error
+		copying.Go(func() { copyErr = writeAndSync(e.file, buffer[:f.blocks()], e.next) })
+		err = writeAndSync(h.file, buffer, at)
+		copying.Wait()
+		// A want of room is tried again, and must not hide a failure.
+		err = cmp.Or(unlessNoRoom(err), copyErr, err)
+	} else if err = writeAndSync(h.file, buffer, at); err == nil {
+		h.progressed()
+		receipt := aligned(blockBytes)
+		header{first: f.last, last: f.last, part: isReceipt}.seal(receipt, h.salt)
+		err = writeAndSync(e.file, receipt, e.next)
+	}
+	if err == nil {
+		e.next = echoBytes - e.next
+	}
+	return err
+}

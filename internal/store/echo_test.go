@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// damageFrom zeroes the first block of every frame in the log that has the given write, or a later one.
+func damageFrom(t *testing.T, disk vfs.FS, salt, write uint64) {
+	names, err := disk.List(dir)
+	must(t, err)
+	for _, name := range names {
+		if segmentNamed(name) == nil {
+			continue
+		}
+		rewrite(t, disk, dir+"/"+name, func(b []byte) []byte {
+			for at := 0; at < len(b); at += blockBytes {
+				if h, _, whole := readFrame(b[at:], salt); whole && h.last >= write {
+					clear(b[at : at+blockBytes])
+				}
+			}
+			return b
+		})
+	}
+}
+
+// The power fails just after a commit, or during the next, and the end of the log is damaged as well.
+func TestNoAcknowledgedCommitGoesMissingInSilence(t *testing.T) {
+	t.Parallel()
+	memory, roomy := vfs.NewCrashableMem(), newSmallDisk(256<<20)
+	disk := &tearingDisk{MemFS: memory, t: t, random: rand.New(rand.NewPCG(1, 2)), unsynced: map[string][]int{}, onCut: func(*vfs.MemFS) {}}
+	roomy.FS = disk
+	s := mustOpen(t, roomy)
+	defer s.Close()
+	s.ballast.shrink(0) // Large commits then get large segments.
+	var commits, write atomic.Uint64
+	disk.onCut = func(after *vfs.MemFS) {
+		damageFrom(t, after, s.log.head.salt, write.Load())
+		if got, err := load(after); !errors.Is(err, ErrCorrupt) && uint64(len(got)) < commits.Load() {
+			t.Errorf("a start finds %d of %d commits: %v", len(got), commits.Load(), err)
+		}
+	}
+	for i, bytes := range []int{10, 10, 5000, 10, 900_000, 900_000, 10, 200_000, 10} {
+		b := s.NewBatch()
+		s.save(b, fmt.Sprint(i), strings.Repeat("v", bytes))
+		must(t, s.Commit(b))
+		commits.Add(1)
+		write.Store(s.log.last)
+		disk.onCut(crash(memory, 0, 0))
+	}
+}
+
+func TestACommitReportsEachSyncThatAnotherFollows(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem())
+	defer s.Close()
+	reports := 0
+	s.OnProgress(func() { reports++ })
+	must(t, s.put("small", ""))
+	if reports != 0 {
+		t.Errorf("a commit of one sync has made %d reports", reports)
+	}
+	before := s.log.last
+	must(t, s.put("large", strings.Repeat("v", 4*minUnitBytes)))
+	if parts := int(s.log.last - before); parts < 4 || reports != parts-1 {
+		t.Errorf("a commit of %d parts has made %d reports", parts, reports)
+	}
+}

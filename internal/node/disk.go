@@ -58,6 +58,10 @@ func (n *Node) syncBatches() {
 		case <-n.closing.Done():
 			return
 		}
+		if err := disk.Err(); err != nil {
+			n.fail(err)
+			return
+		}
 		n.batching.awaitSync(n.clock)
 		if batch, saving := n.cut(); batch != nil {
 			n.batching.beginSync(n.clock.Now(), batch.Len())

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/store"
 )
 
 const (
@@ -59,17 +59,17 @@ type dataDir struct {
 }
 
 // lockDir waits a little, since a process that has just been killed holds its lock until the
-// kernel has freed its memory.
+// kernel has freed its memory. That can take any time, so a lock that stays held is no lasting refusal.
 func lockDir(path, kind, flag string) (io.Closer, error) {
 	for giveUp := time.Now().Add(2 * time.Second); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
 		lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
-		if _, cannotOpen := errors.AsType[*os.PathError](err); cannotOpen {
-			return nil, fmt.Errorf("locking the %s directory: %w", kind, err)
-		} else if err == nil {
+		if err == nil {
 			return lock, nil
+		} else if !store.IsHeld(err) {
+			return nil, fmt.Errorf("locking the %s directory %s: %w", kind, path, err)
 		}
 	}
-	return nil, refusal("%s directory %s is in use by another process: stop that one, or give this node its own %s", kind, path, flag)
+	return nil, fmt.Errorf("%s directory %s is in use by another process: stop that one, or give this node its own %s", kind, path, flag)
 }
 
 // openDataDir locks the directory, and makes it and its identity if it is new.
@@ -133,16 +133,25 @@ func (d *dataDir) saveStamp(stamp compat.Version) error {
 	return d.save(id)
 }
 
-// raiseFormat follows the opening of the store. Earlier releases refuse a converted store in any case, but without
-// this they would call it damaged. That is no reason not to start on a full disk, so it can wait for the next start.
+// raiseFormat comes just before a conversion takes the old store away. Earlier releases refuse a converted store in
+// any case, but without this they would call it damaged.
 func (d *dataDir) raiseFormat() error {
-	if d.Format == identityFormat {
-		return nil
-	}
 	raised := d.identity
 	raised.Format = identityFormat
-	if err := d.save(raised); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	return d.save(raised)
+}
+
+// check fails if the next start would not find the identity, or if the lock no longer keeps others out. Any goroutine may call it.
+func (d *dataDir) check() error {
+	text, err := os.ReadFile(filepath.Join(d.path, identityFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
+	}
+	if _, intact := checkedLine(text); !intact {
+		return d.damaged(errors.New("its identity file has been removed or changed"))
+	}
+	if _, err := os.Stat(filepath.Join(d.path, lockFile)); err != nil {
+		return fmt.Errorf("the data directory is no longer locked; start the node again: %w", err)
 	}
 	return nil
 }

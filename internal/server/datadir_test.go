@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,13 +20,27 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	other := devtest.Start(t, devcluster.Config{Nodes: 1})
 	n, elsewhere := c.Node("n2"), spareAddrs(t)[0]
 
-	wantRefusal(t, "in use by another process", serveArgs(n.Name, n.Data, elsewhere)...)
+	wantExit(t, 1, "in use by another process", serveArgs(n.Name, n.Data, elsewhere)...)
 	copied, err := n.Snapshot()
 	must(t, err)
 	wantRefusal(t, "may not run at another address", serveArgs(n.Name, string(copied), elsewhere)...)
 	wantRefusal(t, "belongs to node n2", serveArgs("n9", string(copied), elsewhere)...)
 	devcluster.Kill(c.Nodes()...) // Killing the whole cluster would give its ports up to other tests.
 	wantRefusal(t, "belongs to another cluster", serveArgs(n.Name, n.Data, n.Addr, "--join", other.Addrs()[0])...)
+}
+
+func TestAnIdleNodeStopsWhenItsFilesAreRemoved(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 3})
+	for i, name := range []string{identityFile, lockFile, storeDir} {
+		must(t, os.Rename(filepath.Join(c.Nodes()[i].Data, name), filepath.Join(c.Nodes()[i].Data, "aside")))
+	}
+	must(t, devcluster.Until(devtest.Context(t), 20*time.Millisecond, func() error {
+		if live := c.Live(); len(live) > 0 {
+			return fmt.Errorf("%v are still running", live)
+		}
+		return nil
+	}))
 }
 
 func TestDamageIsNeverTakenForEmptiness(t *testing.T) {

@@ -51,9 +51,14 @@ func serveArgs(name, data, addr string, more ...string) []string {
 // wantRefusal runs the binary, which must exit for good and say why.
 func wantRefusal(t *testing.T, phrase string, args ...string) {
 	t.Helper()
+	wantExit(t, 78, phrase, args...)
+}
+
+func wantExit(t *testing.T, status int, phrase string, args ...string) {
+	t.Helper()
 	out, err := exec.CommandContext(devtest.Context(t), devtest.Binary(t), args...).CombinedOutput()
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 78 || !strings.Contains(string(out), phrase) {
-		t.Fatalf("want exit status 78 and %q, got %v:\n%s", phrase, err, out)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != status || !strings.Contains(string(out), phrase) {
+		t.Fatalf("want exit status %d and %q, got %v:\n%s", status, phrase, err, out)
 	}
 }
 

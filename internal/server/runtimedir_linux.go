@@ -40,10 +40,14 @@ type mappedToken struct {
 // if the directory is not in memory, it holds only a link to a token that is.
 func openToken(dir string, owner quorum.NodeID, log *slog.Logger) (*core.Token, error) {
 	path := filepath.Join(dir, tokenFile)
-	if inMemory(dir) {
+	if in, err := inMemory(dir); err != nil {
+		return nil, err
+	} else if in {
 		return mapToken(path)
 	}
-	if !inMemory(sharedMemory) {
+	if in, err := inMemory(sharedMemory); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	} else if !in {
 		log.Warn("ignoring --runtime-dir, which is not in memory: give a directory on a tmpfs, such as /run/tutti", "dir", dir)
 		return nil, nil
 	}
@@ -68,13 +72,13 @@ func openToken(dir string, owner quorum.NodeID, log *slog.Logger) (*core.Token, 
 	return token, errors.Join(os.RemoveAll(path), os.Symlink(target, path))
 }
 
-func inMemory(dir string) bool {
+func inMemory(dir string) (bool, error) {
 	var fs unix.Statfs_t
-	if unix.Statfs(dir, &fs) != nil {
-		return false
+	if err := unix.Statfs(dir, &fs); err != nil {
+		return false, fmt.Errorf("%w of %s: %w", errUnknownFilesystem, dir, err)
 	}
 	kind := uint32(fs.Type)
-	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC
+	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC, nil
 }
 
 func mapToken(path string) (*core.Token, error) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ import (
 // A token on a disk could be rolled back with the data.
 func TestATokenIsNeverKeptOnADisk(t *testing.T) {
 	dir := t.TempDir()
-	if inMemory(dir) || !inMemory(sharedMemory) {
+	if isInMemory(dir) || !isInMemory(sharedMemory) {
 		t.Skip("this needs a temporary directory on a disk, and shared memory")
 	}
 	open := func() []byte {
@@ -29,7 +30,7 @@ func TestATokenIsNeverKeptOnADisk(t *testing.T) {
 	}
 	blank := open()
 	target, err := os.Readlink(filepath.Join(dir, tokenFile))
-	if err != nil || !inMemory(target) {
+	if err != nil || !isInMemory(target) {
 		t.Fatalf("the token is at %q: %v", target, err)
 	}
 	defer os.Remove(target)
@@ -65,7 +66,7 @@ func TestATokenIsNeverKeptOnADisk(t *testing.T) {
 // Two containers each have a directory of their own at one path, and share the machine's memory.
 func TestNodesWithTheSamePathDoNotShareAToken(t *testing.T) {
 	dir := t.TempDir()
-	if inMemory(dir) || !inMemory(sharedMemory) {
+	if isInMemory(dir) || !isInMemory(sharedMemory) {
 		t.Skip("this needs a temporary directory on a disk, and shared memory")
 	}
 	tokenOf := func(owner quorum.NodeID) string {
@@ -78,5 +79,16 @@ func TestNodesWithTheSamePathDoNotShareAToken(t *testing.T) {
 	}
 	if first := tokenOf(1); first == tokenOf(2) {
 		t.Errorf("both keep their token in %s", first)
+	}
+}
+
+func isInMemory(path string) bool {
+	in, _ := inMemory(path)
+	return in
+}
+
+func TestAnUnknownFilesystemIsNotTakenForADisk(t *testing.T) {
+	if _, err := openToken(filepath.Join(t.TempDir(), "gone"), 1, slog.New(slog.DiscardHandler)); !errors.Is(err, errUnknownFilesystem) {
+		t.Errorf("the error is %v", err)
 	}
 }

@@ -179,7 +179,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.listeners.close()
-	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Convert: node.NewConverter(s.checkEarlierReleaseHasStopped)}
+	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Check: s.dir.check,
+		Convert: node.NewConverter(s.checkEarlierReleaseHasStopped), Converted: s.dir.raiseFormat}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if cfg.Faults != nil {
@@ -190,9 +191,6 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return s.explain(err)
 	}
 	defer func() { err = errors.Join(err, s.store.Close()) }()
-	if err := s.dir.raiseFormat(); err != nil {
-		return err
-	}
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: s.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
 		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Inviter: s.invitedBy, Log: cfg.Log,

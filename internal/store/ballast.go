@@ -175,7 +175,7 @@ func (b *ballast) allocate(s *segment) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(uninterrupted(func() error { return file.Preallocate(0, int64(s.capacity)) }), file.Close())
+	return errors.Join(uninterrupted(func() error { return b.dir.preallocate(file, s.capacity) }), file.Close())
 }
 
 func (b *ballast) remove(s *segment) {

@@ -34,6 +34,14 @@ func (d directory) openForWrites(name string) (vfs.File, error) {
 	return file, err
 }
 
+// reopen is openForWrites for a file that must be there. One that was made anew would have no blocks, and no name after a power cut.
+func (d directory) reopen(name string) (vfs.File, error) {
+	if _, err := d.fs.Stat(d.join(name)); err != nil {
+		return nil, err
+	}
+	return d.openForWrites(name)
+}
+
 // make syncs every parent, or a power cut could take the new directory and all that is in it.
 func (d directory) make() error {
 	parent := directory{d.fs, d.fs.PathDir(d.path)}

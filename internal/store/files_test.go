@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // rationedDisk gives out a limited number of file descriptors.
@@ -120,4 +122,32 @@ func TestRunningOutOfDescriptorsIsNotDamage(t *testing.T) {
 			}
 		}
 	})
+}
+
+type unlockable struct {
+	vfs.FS
+	err error
+}
+
+func (d unlockable) Lock(string) (io.Closer, error) { return nil, d.err }
+
+func TestOnlyALockThatIsHeldMeansInUse(t *testing.T) {
+	for errno, held := range map[syscall.Errno]bool{syscall.EAGAIN: true, syscall.EACCES: true, syscall.ENOLCK: false} {
+		if _, err := Open(dir, Options{FS: unlockable{vfs.NewMem(), errno}}); err == nil || errors.Is(err, ErrInUse) != held {
+			t.Errorf("after %v, the error is %v", errno, err)
+		}
+	}
+}
+
+func TestABlockThatCannotBeReadIsDamage(t *testing.T) {
+	disk, _ := killed(t)
+	_, err := load(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "segment") {
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	})))
+	if !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the error is %v", err)
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// lookEvery is how often the keeper looks at the free space, and syncs the witness.
+	// lookEvery is how often the keeper looks at the free space and the files, and syncs the witness.
 	lookEvery = time.Second
 	// ballastSegments is what the ballast has beyond all that is promised. With that much, a store whose disk another
 	// program has filled is not even exhausted.
@@ -48,6 +48,7 @@ func (k *keeper) run() {
 	s := k.store
 	look := time.NewTicker(lookEvery)
 	defer look.Stop()
+	var scrub scrubber
 	for s.fuse.check() == nil {
 		var err error
 		select {
@@ -55,6 +56,7 @@ func (k *keeper) run() {
 			err = k.tend(true)
 		case <-look.C:
 			s.fuse.blow(s.syncWitness())
+			s.fuse.blow(scrub.look(s))
 			err = k.tend(false)
 		case <-k.closing:
 			return
@@ -140,7 +142,7 @@ var zeroes = sync.OnceValue(func() []byte { return aligned(maxGrowth) })
 
 // writeZeroes takes small steps, since the disk may make a commit wait for the one under way.
 func (b *ballast) writeZeroes(s *segment) error {
-	file, err := b.dir.openForWrites(s.name())
+	file, err := b.dir.reopen(s.name())
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
 )
@@ -15,13 +16,16 @@ type log struct {
 	closed                      []*segment
 	closedBytes, closedSnapshot int64
 	head                        head
-	// hump is extent.hump for the closed segments, or zero if those have changed.
-	hump int64
+	// hump and spans are for the extent. The hump is zero if the closed segments have changed since.
+	hump  int64
+	spans []span
 	// released is the capacity of all the segments that have been given back.
 	released int64
 
 	// start and last are the numbers of the oldest write that is needed, and of the newest.
 	start, last uint64
+	// needed is start, for other goroutines. It moves before any segment is freed.
+	needed atomic.Uint64
 	// cursor is where the snapshot was at the end of the last whole commit.
 	cursor snapshot.Cursor
 	// failed is set if the last write did. It may be whole on the disk, so its number can only go to the same frame again.
@@ -67,6 +71,7 @@ func (l *log) append(b *Batch, packed bool) error {
 		b.written += f.length
 		if f.part&hasLater == 0 {
 			l.start, l.cursor = f.start, f.cursor
+			l.needed.Store(l.start)
 			l.release(lapped)
 			return nil
 		}
@@ -126,17 +131,23 @@ func (l *log) travelled() int64 { return l.released + l.closedBytes + int64(l.he
 
 // publish tells other goroutines about the log.
 func (l *log) publish(to *space) {
-	bytes, ofSnapshot, grain := l.closedBytes, l.closedSnapshot, 0
+	e := &extent{bytes: l.closedBytes, snapshot: l.closedSnapshot, moving: l.last + 1}
 	if h := &l.head; h.segment != nil {
-		bytes, ofSnapshot, grain = bytes+int64(h.used), ofSnapshot+int64(h.snapshotBytes), h.capacity
-	}
-	if len(l.closed) > 0 {
-		grain = max(grain, l.closed[0].capacity)
-		if l.hump == 0 {
-			l.hump = l.findHump()
+		e.bytes, e.snapshot, e.grain = e.bytes+int64(h.used), e.snapshot+int64(h.snapshotBytes), int64(h.capacity)
+		if e.head = (span{h.segment, h.used, l.last}); h.tailAt != noBlock {
+			e.moving = h.tail.first
 		}
 	}
-	to.log.Store(&extent{bytes: bytes, snapshot: ofSnapshot, grain: int64(grain), hump: l.hump})
+	if len(l.closed) > 0 {
+		if l.hump == 0 {
+			l.hump, l.spans = l.findHump(), make([]span, len(l.closed))
+			for i, s := range l.closed {
+				l.spans[i] = span{s, s.capacity, s.last}
+			}
+		}
+		e.grain, e.hump, e.closed = max(e.grain, int64(l.closed[0].capacity)), l.hump, l.spans
+	}
+	to.log.Store(e)
 }
 
 // findHump follows a round. A commit's segments share its cursor, so none is freed until all their slices have been saved again.

@@ -91,6 +91,9 @@ func convert(dir directory, o Options) error {
 	if err == nil {
 		err = dir.writeFormat(s.log.head.salt)
 	}
+	if err == nil && o.Converted != nil {
+		err = o.Converted()
+	}
 	if isNoRoom(err) {
 		err = errors.Join(err, dir.remove(isOfThisFormat))
 		return fmt.Errorf("to be converted to this release's format it needs %d MiB of free space, which it will mostly give back; "+

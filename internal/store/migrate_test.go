@@ -178,3 +178,13 @@ func TestDamageIsNotTakenForTheEndOfAnOldLog(t *testing.T) {
 		t.Errorf("the start finds %d entries: %v", len(got), err)
 	}
 }
+
+func TestTheOldStoreStaysUntilItsOwnerHasNotedTheConversion(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	want := unpack(t, "0.2.0", disk)
+	_, err := Open(dir, Options{FS: disk, Convert: newMemory(), Converted: func() error { return errDiskFull }})
+	if old, _ := readOld(disk); !isNoRoom(err) || !maps.Equal(old, want) {
+		t.Errorf("the old release finds %d of %d entries, after %v", len(old), len(want), err)
+	}
+}

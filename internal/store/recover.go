@@ -145,17 +145,26 @@ func (s *Store) survey() (segments []*segment, frames []located, err error) {
 			for i := first; i < len(segments) && err == nil; i += step {
 				contents, err = segments[i].read(s.dir, contents)
 				segments[i].size = len(contents)
-				for at := 0; at < len(contents); at += blockBytes {
-					if h, _, whole := readFrame(contents[at:], s.log.head.salt); whole {
-						found[i] = append(found[i], located{h, segments[i], at})
-					}
-				}
+				found[i] = framesIn(contents, s.log.head.salt, segments[i])
 			}
 			return err
 		})
 	}
 	err = group.Wait()
 	return segments, slices.Concat(found...), err
+}
+
+func framesIn(contents []byte, salt uint64, of *segment) (frames []located) {
+	for at := 0; at < len(contents); at += blockBytes {
+		if h, _, whole := readFrame(contents[at:], salt); whole {
+			frames = append(frames, located{h, of, at})
+		}
+	}
+	return frames
+}
+
+func inOrder(a, b located) int {
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
 }
 
 // chain finds the frames that make up the log. They overlap: a short one may have a longer copy.
@@ -165,8 +174,9 @@ func (s *Store) chain(frames []located, witnessed uint64) error {
 		l.start = max(l.start, f.start)
 		newest = max(newest, f.last)
 	}
-	slices.SortStableFunc(frames, func(a, b located) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
+	slices.SortStableFunc(frames, inOrder)
 	l.last = l.start - 1
+	l.needed.Store(l.start)
 	for _, f := range frames {
 		if f.first != l.last+1 {
 			continue

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -27,7 +28,7 @@ const (
 	leastSegmentBytes = 256 << 10
 )
 
-// extent is the size of the log.
+// extent is the size and the shape of the log.
 type extent struct {
 	// snapshot is how many of the bytes are slices of the snapshot.
 	bytes, snapshot int64
@@ -35,6 +36,17 @@ type extent struct {
 	grain int64
 	// hump is the most by which saving its slices again makes the log grow, before that frees them.
 	hump int64
+	// closed and head are its segments. The writes from moving on are in a frame that the next commits may move.
+	closed []span
+	head   span
+	moving uint64
+}
+
+func (e *extent) spans() []span {
+	if e.head.of == nil {
+		return e.closed
+	}
+	return append(slices.Clip(e.closed), e.head)
 }
 
 // changes returns what the log has beside the snapshot.

@@ -494,11 +494,15 @@ func TestAnIdleStoreWritesNothing(t *testing.T) {
 			n.awaitRest()
 			before := *n.space.log.Load()
 			n.restart()
-			if _, behind := n.CatchUpIn(); behind || *n.space.log.Load() != before {
+			if _, behind := n.CatchUpIn(); behind || !sameSize(*n.space.log.Load(), before) {
 				t.Errorf("a restart has made %+v of %+v", *n.space.log.Load(), before)
 			}
 		})
 	}
+}
+
+func sameSize(a, b extent) bool {
+	return a.bytes == b.bytes && a.snapshot == b.snapshot && a.grain == b.grain
 }
 
 // The disk fills while the keeper is held up, as on a busy machine. Commits must notice by themselves, and

@@ -92,7 +92,7 @@ type head struct {
 
 // moveTo goes on in a segment, of which the given number of bytes are in use.
 func (h *head) moveTo(d directory, s *segment, used int) error {
-	file, err := d.openForWrites(s.name())
+	file, err := d.reopen(s.name())
 	if err != nil {
 		return err
 	}

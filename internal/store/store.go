@@ -1,5 +1,5 @@
-// Package store is a node's disk: a log of records, read once at start and from then on only written,
-// in atomic, synced batches.
+// Package store is a node's disk: a log of records, read at start and from then on written
+// in atomic, synced batches. It is read again only to look for damage.
 //
 // A commit is one write and one sync, and its echo. Nothing is ever sorted or read back to reclaim space. Instead the
 // caller adds a slice of a rolling snapshot to its batches, from its memory, and the segments of the log
@@ -42,6 +42,10 @@ type Options struct {
 	KeepFree int64
 	// Convert is needed to open a store of format 2.
 	Convert Converter
+	// Converted, unless nil, is called once the converted store is whole, and before the old one is taken away.
+	Converted func() error
+	// Check, unless nil, is called every second. Its error fails the store.
+	Check func() error
 }
 
 // Store is an open data directory. After its first failure it does nothing more: see fuse.
@@ -52,6 +56,7 @@ type Store struct {
 	logger *slog.Logger
 	fuse   fuse
 	lock   io.Closer
+	check  func() error
 
 	log     log
 	witness witness.Witness
@@ -78,11 +83,11 @@ func Open(path string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := o.FS.Lock(dir.join(lockName))
-	if errors.As(err, new(*fs.PathError)) {
-		return nil, fmt.Errorf("lock data directory: %w", err)
-	} else if err != nil {
+	if IsHeld(err) {
 		return nil, fmt.Errorf("%w: %s: stop the node that is running there, or give this one a directory of its own (%v)",
 			ErrInUse, path, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
 	}
 	s := newStore(dir, o)
 	if err = migrate(dir, o); err == nil {
@@ -100,8 +105,14 @@ func Open(path string, o Options) (*Store, error) {
 	return s, nil
 }
 
+// IsHeld reports whether an error of vfs.FS.Lock means that somebody else has the lock.
+func IsHeld(err error) bool {
+	errno, ofSystem := errors.AsType[syscall.Errno](err)
+	return err != nil && !errors.As(err, new(*fs.PathError)) && (!ofSystem || errno == syscall.EAGAIN || errno == syscall.EACCES)
+}
+
 func newStore(dir directory, o Options) *Store {
-	s := &Store{dir: dir, logger: o.Log}
+	s := &Store{dir: dir, logger: o.Log, check: o.Check}
 	s.space.unit, s.space.keepFree = unitFor(dir), o.KeepFree
 	s.ballast.dir, s.ballast.space = dir, &s.space
 	s.log = log{dir: dir, ballast: &s.ballast, start: 1, head: head{progressed: func() {}}}
@@ -110,12 +121,15 @@ func newStore(dir directory, o Options) *Store {
 	return s
 }
 
-// unreadable explains a failure to read the store. Whatever the operating system is not to blame for is damage.
+// unreadable explains a failure to read the store. Whatever the operating system is not to blame for is damage, and so
+// are blocks that the disk cannot read.
 func (s *Store) unreadable(err error) error {
 	if rejected, ok := errors.AsType[rejection](err); ok {
 		return rejected.error
 	}
-	if errors.Is(err, ErrFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+	failed, _ := errors.AsType[*fs.PathError](err)
+	badBlock := failed != nil && failed.Op == "read" && (errors.Is(failed, syscall.EIO) || errors.Is(failed, syscall.EBADMSG))
+	if errors.Is(err, ErrFormat) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) && !badBlock {
 		return fmt.Errorf("open data directory %s: %w", s.dir.path, err)
 	}
 	return fmt.Errorf("%w: %s: %v", ErrCorrupt, s.dir.path, err)
@@ -165,6 +179,9 @@ func (s *Store) commit(b *Batch) error {
 	s.commits.Observe(1, time.Since(began))
 	return err
 }
+
+// Err returns the store's failure, if it has failed. It can do so between commits, by finding damage.
+func (s *Store) Err() error { return s.fuse.check() }
 
 // OnProgress has Commit call f whenever one of its syncs has ended, and another will follow. It must not overlap with a Commit.
 func (s *Store) OnProgress(f func()) { s.log.head.progressed = f }

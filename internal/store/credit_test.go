@@ -9,6 +9,12 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes many megabytes, which takes minutes under the race detector")
+	}
+}
+
 // withinCredit writes as a node does that ignores the levels. It reports whether the disk can ever take so many bytes.
 func (n *tenant) withinCredit(bytes int, freeing bool, change func(*Batch)) bool {
 	n.t.Helper()
@@ -27,6 +33,7 @@ func (n *tenant) withinCredit(bytes int, freeing bool, change func(*Batch)) bool
 
 // Whatever is saved within the credit, no commit lacks room, the snapshot can go round, and every key can be deleted.
 func TestWithinItsCreditAStoreCanAlwaysFreeItsGarbage(t *testing.T) {
+	skipIfShort(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 1))
@@ -82,6 +89,7 @@ func TestWithinItsCreditAStoreCanAlwaysFreeItsGarbage(t *testing.T) {
 }
 
 func TestAQuotaRefusesGrowthBeforeAnyCommitLacksRoom(t *testing.T) {
+	skipIfShort(t)
 	disk := newSmallDisk(64 << 20)
 	disk.taken = 32 << 20
 	n := newTenant(t, disk)

@@ -32,6 +32,7 @@ func damageFrom(t *testing.T, disk vfs.FS, salt, write uint64) {
 
 // The power fails just after a commit, or during the next, and the end of the log is damaged as well.
 func TestNoAcknowledgedCommitGoesMissingInSilence(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	memory, roomy := vfs.NewCrashableMem(), newSmallDisk(256<<20)
 	disk := &tearingDisk{MemFS: memory, t: t, random: rand.New(rand.NewPCG(1, 2)), unsynced: map[string][]int{}, onCut: func(*vfs.MemFS) {}}

@@ -77,7 +77,11 @@ func TestASoundLogIsNeverCalledDamaged(t *testing.T) {
 			s.ballast.shrink(10 * s.space.unit)
 		}
 	})
-	for i := range 20_000 {
+	commits := 20_000
+	if testing.Short() {
+		commits /= 20
+	}
+	for i := range commits {
 		must(t, s.put(fmt.Sprint(i%7), strings.Repeat("v", []int{10, 10, 300, 10, 1500, 9000}[i%6])))
 	}
 	close(done)

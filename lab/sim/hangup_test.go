@@ -71,7 +71,7 @@ func TestAWriteParkedForAnElectionDoesNotOutliveItsSender(t *testing.T) {
 	})
 }
 
-func TestReadsPassAWriteOnlyUntilItsSenderHangsUp(t *testing.T) {
+func TestNoReadPassesAWriteWithoutADeadline(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		a := cast[0]
@@ -86,7 +86,7 @@ func TestReadsPassAWriteOnlyUntilItsSenderHangsUp(t *testing.T) {
 		s.start(a, set, 0) // An earlier write of the key, whose client stays, must not hide the later one.
 		w := s.stockWrite(a, 0, s.lease/4)
 		s.pass(s.lease / 100)
-		s.require(read(0).done(), "a read waits for a write whose sender is still connected")
+		s.require(!read(0).done(), "a read passes a write whose sender may have given up without a sign")
 		s.await("the client hangs up", func() bool { return w.ended != 0 })
 		s.require(read(1).done(), "a read of another key waits")
 		s.require(!read(0).done(), "a read passes a write whose sender has hung up")

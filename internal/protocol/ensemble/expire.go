@@ -171,7 +171,7 @@ func (x *expiring) sweep(allowed int) (work int) {
 		if len(ending) > 0 || x.advancesInPassing() {
 			ending = append(ending, basis.Advance())
 		}
-		l.undo.record(&p.Keys, basis.Next, ending, mono.Never, nil)
+		l.undo.record(&p.Keys, basis.Next, ending, mono.Never)
 		l.replicate(append(ended, ending...))
 		copy(x.lastSweeps[:], x.lastSweeps[1:])
 		x.lastSweeps[sweepsInFlight-1] = p.Mark.Seq

@@ -226,11 +226,10 @@ func (l *leadership) sealWith(f *follower, reply repair.Reply) {
 		Timing: Timing{LeadersClock: p.Clock}, Summary: p.summary(), Reply: reply, Urgent: urgent})
 }
 
-// write replicates a write that reads may pass until the given time, or until its sender, if it
-// has one, hangs up.
-func (l *leadership) write(changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+// write replicates a write that reads may pass until the given time.
+func (l *leadership) write(changes []kv.Entry, passable mono.Time) {
 	p := l.peer
-	l.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable, sender)
+	l.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable)
 	l.replicate(changes)
 }
 

@@ -54,6 +54,14 @@ func (w waiter) deadline() mono.Time {
 	return w.expires
 }
 
+// passable returns until when reads may pass the request's write.
+func (w waiter) passable() mono.Time {
+	if w.Sender != nil {
+		return 0
+	}
+	return w.deadline()
+}
+
 // Read runs an op and reports whether that settled it: this peer has a lease, and the op
 // changed nothing and saw only committed writes. The times must have been read after the
 // caller excluded other calls, so that reading the keys and checking the lease are one instant.
@@ -72,9 +80,6 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 		return false
 	}
 	if tx.ReadsEverything() && p.lead.marks.hidesBy(p.Mark.Seq) {
-		return false
-	}
-	if !p.lead.undo.sendersWait(now, tx) {
 		return false
 	}
 	p.lead.lastArrival = now
@@ -176,7 +181,7 @@ func (q *queue) start(w waiter) bool {
 			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}
 		env.tracing = w.Trace != nil
-		l.write(changes, w.deadline(), w.Sender)
+		l.write(changes, w.passable())
 		if l.marks != nil || tx.MadeRecords() && p.Keys.Records().Marked > 0 {
 			l.noteMarks(changes)
 		}

@@ -1,7 +1,6 @@
 package ensemble
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -14,7 +13,7 @@ import (
 //
 // A read may pass a write only while the write's client cannot have been told of a timeout. From
 // then on it must wait, or it could show a timed-out write absent that a later read shows present.
-// A client that has hung up has timed out by its own clock, so the same holds for its writes.
+// A client that sends no deadline may time out at any moment, and give no sign, so no read passes its writes.
 type undo struct {
 	replaced []kv.Entry // oldest first; a key that was absent has version zero
 	writes   []undoWrite
@@ -25,20 +24,19 @@ type undo struct {
 type undoWrite struct {
 	seq      kv.Seq
 	keys     int
-	passable mono.Time  // until
-	sender   *kv.Sender // or nil
+	passable mono.Time // until
 }
 
 // maxUndoKeys keeps the search short. Beyond it, reads wait.
 const maxUndoKeys = 64
 
 // record must come before the write is applied to keys.
-func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time, sender *kv.Sender) {
+func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time) {
 	if len(u.replaced)+len(changes) > maxUndoKeys {
 		u.skipped = seq
 		return
 	}
-	u.writes = append(u.writes, undoWrite{seq, len(changes), passable, sender})
+	u.writes = append(u.writes, undoWrite{seq, len(changes), passable})
 	for i := range changes {
 		u.replaced = append(u.replaced, kv.Entry{})
 		// An absent key is the request's, and is not read after the request has timed out.
@@ -60,27 +58,4 @@ func (u *undo) passable(now mono.Time, committed kv.Seq) []kv.Entry {
 		return nil
 	}
 	return u.replaced
-}
-
-// maxSendersAsked bounds the system calls that one read makes to pass writes. Beyond it, the read waits.
-const maxSendersAsked = 4
-
-// sendersWait reports whether the senders of the writes that a read has passed were all still
-// connected after the read had arrived. The reads of one pipeline arrive together, and so share
-// one question to each sender.
-func (u *undo) sendersWait(now mono.Time, read *kv.Txn) bool {
-	arrived, passed := cmp.Or(read.Arrived, now), read.Passed()
-	asked := 0
-	for i := len(u.writes) - 1; passed > 0; i-- {
-		w := &u.writes[i]
-		passed -= w.keys
-		if w.sender == nil || w.sender.SeenAfter(arrived) {
-			continue
-		}
-		if asked == maxSendersAsked || !w.sender.Connected(now) {
-			return false
-		}
-		asked++
-	}
-	return true
 }

@@ -16,7 +16,7 @@ func TestReadsPassOnlyWritesThatAreAllRecordedAndInTime(t *testing.T) {
 		for i := range count {
 			changes = append(changes, kv.Entry{Key: fmt.Append(nil, i), Version: seq})
 		}
-		u.record(&keys, seq, changes, passable, nil)
+		u.record(&keys, seq, changes, passable)
 		for _, change := range changes {
 			keys.Apply(change)
 		}

@@ -33,9 +33,6 @@ type Basis struct {
 	Horizon, CommittedHorizon *Horizon
 	// Lulls is nil unless the keys have lately had marks.
 	Lulls *Lulls
-
-	// passed counts the elements of Replaced from the oldest that has been read to the end.
-	passed int
 }
 
 func (b *Basis) get(key []byte, hash uint64) (e Entry, stored bool) {
@@ -47,7 +44,6 @@ func (b *Basis) get(key []byte, hash uint64) (e Entry, stored bool) {
 func (b *Basis) read(key []byte, hash uint64, into *Entry) bool {
 	for i := range b.Replaced {
 		if old := &b.Replaced[i]; (hash == old.hash || hash == 0 || old.hash == 0) && bytes.Equal(old.Key, key) {
-			b.passed = max(b.passed, len(b.Replaced)-i)
 			*into = *old
 			into.hash = 0
 			return !old.Deletes()
@@ -308,10 +304,6 @@ func (tx *Txn) Depends() Seq { return tx.depends }
 
 // Advances reports whether the transaction's write advances the horizon.
 func (tx *Txn) Advances() bool { return tx.advances }
-
-// Passed returns how many of the last changes in Basis.Replaced the transaction must be ordered
-// before: the oldest that it looked behind, and all that follow it.
-func (tx *Txn) Passed() int { return tx.basis.passed }
 
 // Valid reports whether the run had everything that it asked for.
 func (tx *Txn) Valid() bool { return !tx.blocked && (!tx.needsWall || tx.basis.Now.Wall != 0) }

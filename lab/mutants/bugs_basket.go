@@ -9,7 +9,7 @@ var basketBugs = []mutant{
 	{"command-reply-of-another-request", "a different request under a used key runs as if the key were fresh",
 		[]edit{{"protocol/kv", "r.refuse(errOtherRequest)", "r.change(Entry{Key: request})"}}},
 	{"client-resend-after-keep", "the Go client sends a request again when its reply may have ended",
-		[]edit{{"../client", "call.deadline = now + n.doubt.Left(mono.Time(now), call.deadline-now)", ""}}},
+		[]edit{{"../client", "call.deadline = now + n.doubt.Left(mono.Time(now), call.deadline-now)", "_ = mono.Never"}}},
 	{"losers-take-the-reserve", "a flood of losers leaves no room for the reply to a confirm",
 		[]edit{{"protocol/ensemble", "(tx.Urgency() == kv.Closing ||", "(true ||"}}},
 	{"flood-takes-every-share", "one client may use up the room for saved replies",

@@ -20,6 +20,7 @@ var catalog = slices.Concat(
 	leaseBugs,
 	progressBugs,
 	replyBugs,
+	admissionBugs,
 	timeBugs,
 	elapsedBugs,
 	rootBugs,

@@ -36,6 +36,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := newSeededWorld(seed, trace)
 	w.noSnapshot = seed%4 == 0
 	return w.try(func() {
+		err := RunGateway(seed, nil).Err
+		w.require(err == nil, "in its gateway, which TestTraceGateway shows: %v", err)
 		w.found()
 		w.suffer()
 		w.recoverAndAudit()

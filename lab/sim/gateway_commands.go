@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/redis/command"
+)
+
+// effects is what a command really does, which the checks go by instead of its footprint.
+type effects struct {
+	words         string
+	reads, writes []string
+	// takes and frees are pools that it changes. A take shows only that there was room, and a release shows nothing.
+	takes, frees []string
+	savedUntil   time.Duration
+}
+
+func (e *effects) isWrite() bool { return len(e.writes) > 0 }
+
+func (p *piped) String() string { return fmt.Sprintf("%q of connection %d", p.words, p.from.number) }
+
+// pipedCommands has the words of each command, and then what it reads, writes, takes from and frees. A and B stand for two hash
+// tags, K and L for two names, and N for a fresh one.
+var pipedCommands = [][5]string{
+	{"get AK", "AK"},
+	{"set AK N", "", "AK"},
+	{"once AN keep 2000 set AK N", "", "AN AK"},
+	{"exists Ar1", "Ar1"},
+	{"eval script 1 AN", "", "AK"},
+	{"eval_ro script 1 AN", "AK"},
+	{"del Aclaim", "", "Aclaim", "", "Apool"},
+	{"pool.get Apool", "Apool"},
+	{"pool.take Apool AN 1", "", "Apool AN"},
+	{"mget AK BL", "AK BL"},
+	{"mset AK N BL N", "", "AK BL"},
+	{"cas.do AN ifver AK 0 set BL N", "AK", "AN BL"},
+	{"cas.do AN take Bpool BN.claim 1", "", "AN BN.claim", "Bpool"},
+}
+
+func (g *gateway) newPiped(from *connection, arrived time.Duration) *piped {
+	p := &piped{id: len(g.commands), from: from, arrived: arrived}
+	tag, name := func() string { return pick(g.rand, "{a}", "{a}", "{b}", "{c}") }, func() string { return pick(g.rand, "x", "y") }
+	fill := strings.NewReplacer("A", tag(), "B", tag(), "K", name(), "L", name(), "N", fmt.Sprint("r", p.id)).Replace
+	kind := pick(g.rand, pipedCommands...)
+	keys := func(i int) []string { return strings.Fields(fill(kind[i])) }
+	p.effects = effects{words: fill(kind[0]), reads: keys(1), writes: keys(2), takes: keys(3), frees: keys(4)}
+	call, specs := command.Call{Args: bytes.Fields([]byte(p.words))}, slices.Concat(command.All, command.Scripts)
+	call.Spec = specs[slices.IndexFunc(specs, func(s *command.Spec) bool { return s.Name == string(call.Args[0]) })]
+	call.AddTo(&p.uses)
+	p.doubt.Keep = call.Keep()
+	g.commands = append(g.commands, p)
+	return p
+}
+
+// openConnections has some callers send pipelines, which the gateway is at times slow to read.
+func (g *gateway) openConnections() {
+	for number := range uint32(1 + g.rand.IntN(8)) {
+		from := &connection{number: 1 + number}
+		var arrived, read time.Duration
+		for range 12 {
+			if g.chance(0.4) {
+				arrived += g.upTo(4 * g.trip)
+			}
+			if read = max(read, arrived); g.chance(g.trouble / 4) {
+				read += g.upTo(3 * admission.Grace)
+			}
+			p := g.newPiped(from, arrived)
+			g.after(read, func() { g.takeIn(p) })
+		}
+	}
+}
+
+func (g *gateway) audit() {
+	calm := g.trouble == 0 && g.trip <= time.Millisecond
+	for _, p := range g.commands {
+		g.require(p.over, "%v is never answered", p)
+		g.require(p.told == admission.Answered || !calm, "%v fails, and nothing is wrong", p)
+		g.require(p.told == admission.Unknown || (p.told == admission.Answered) == (p.effectAt != 0), "%v is told %d, which is untrue", p, p.told)
+		for _, later := range g.commands {
+			if later.effectAt != 0 && later.effectAt < p.effectAt {
+				g.checkPassing(later, p)
+			}
+		}
+	}
+	var everything admission.Footprint
+	for _, p := range g.commands {
+		for _, slot := range p.uses.Slots() {
+			everything.AddSlots(slot, slot)
+		}
+	}
+	g.require(g.fence.Enter(admission.Arrival{Uses: everything}) == nil, "a write that has ended is still in the fence")
+}
+
+// checkPassing is for a command that has taken effect before another.
+func (g *gateway) checkPassing(first, second *piped) {
+	meet := func(some, others []string, prefix int) bool {
+		return slices.ContainsFunc(some, func(a string) bool {
+			return slices.ContainsFunc(others, func(b string) bool { return a == b || prefix > 0 && a[:prefix] == b[:prefix] })
+		})
+	}
+	all := func(p *piped) []string { return slices.Concat(p.reads, p.writes, p.takes) }
+	shows := meet(all(first), slices.Concat(second.writes, second.frees), 0) || meet(slices.Concat(first.reads, first.writes), second.takes, 0)
+	switch {
+	case first.from == second.from:
+		g.require(first.id < second.id || !meet(all(first), all(second), len("{a}")), "%v overtakes %v", first, second)
+	case !shows:
+	case first.enteredAt < second.enteredAt:
+		g.require(first.arrived <= second.arrived+admission.Grace, "%v passes %v, which had long lain unread", first, second)
+	default:
+		g.reach("writes go beside each other")
+		beside := first.isWrite() && slices.Contains(first.beside, second) && first.entered <= second.entered+admission.Grace+time.Microsecond
+		g.require(beside, "%v passes %v, which had been taken in", first, second)
+	}
+}

@@ -32,7 +32,9 @@ type Fence struct {
 	slots [slot.Count]struct {
 		// queues counts the slot's, and spares most reads the lock.
 		queues atomic.Int32
-		visits visits
+		// hasPool is set once a command has named a pool here. Any key may then be one, and end with its last claim.
+		hasPool atomic.Bool
+		visits  visits
 	}
 
 	mu     sync.Mutex
@@ -107,11 +109,17 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	defer f.mu.Unlock()
 	f.latest = max(f.latest+1, a.Now)
 	t := &Ticket{entered: f.latest}
+	follow := func(name uint64) {
+		if q := f.queues[name]; q != nil {
+			q.follow(t, a.Connection, writes)
+		}
+	}
 	for _, u := range a.Uses {
 		for _, c := range conflicts[u.access].follows {
-			if q := f.queues[u.name(c)]; q != nil {
-				q.follow(t, a.Connection, writes)
-			}
+			follow(u.name(c))
+		}
+		if f.slots[u.slot].hasPool.Load() {
+			follow(u.name(releasesInSlot))
 		}
 	}
 	if !writes && t.awaited == 0 {
@@ -139,6 +147,9 @@ func (f *Fence) visit(a Arrival) (busy bool) {
 	for _, u := range a.Uses {
 		s := &f.slots[u.slot]
 		s.visits.note(a.Connection, a.Now)
+		if u.access == Takes || u.access == ReadsPool {
+			s.hasPool.Store(true)
+		}
 		busy = busy || s.queues.Load() > 0
 	}
 	return busy

@@ -14,8 +14,10 @@ type Access uint8
 
 const (
 	Reads Access = iota
-	// ReadsSlot is for what depends on keys that it does not name: a script, a scan, or the sums of a pool.
+	// ReadsSlot is for what depends on keys that it does not name: a script or a scan.
 	ReadsSlot
+	// ReadsPool is ReadsSlot for the sums of a pool, which depend on its claims.
+	ReadsPool
 	// Sets is a write that cannot end a claim.
 	Sets
 	// Writes is any other write of a key.
@@ -101,6 +103,7 @@ const (
 var conflicts = [...]struct{ joins, follows []class }{
 	Reads:      {nil, changesOfKey},
 	ReadsSlot:  {nil, []class{allInSlot}},
+	ReadsPool:  {nil, []class{allInSlot}},
 	Sets:       {[]class{writesOfKey, allInSlot}, changesOfKey},
 	Writes:     {[]class{writesOfKey, releasesInSlot, allInSlot}, changesOfKey},
 	Takes:      {[]class{takesOfKey, allInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},

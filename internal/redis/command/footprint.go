@@ -30,7 +30,7 @@ func (c *Call) AddTo(uses *admission.Footprint) {
 				return
 			}
 			if uses.Add(ofKey, key); strings.HasPrefix(c.Spec.Name, "pool.") {
-				uses.Add(admission.ReadsSlot, key)
+				uses.Add(admission.ReadsPool, key)
 			}
 		}
 	}

@@ -97,6 +97,18 @@ func TestACommandWaitsForAWriteThatHasYetToBeSent(t *testing.T) {
 	}
 }
 
+func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
+	n, g := startSlowWay(t)
+	c := call(t, g)
+	c.script("POOL.TAKE pool {pool}claim 1 OF 5 => [1 4]")
+	n.holdsNext.Store(true)
+	c.send("DEL {pool}claim")
+	defer n.testNode.Submit(<-n.held)
+	if !g.fences("pool") {
+		t.Error("a read would find the pool still there")
+	}
+}
+
 // fences reports whether a read of a key would wait.
 func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint

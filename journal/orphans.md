@@ -1,5 +1,7 @@
 # A stock client's own timeout, through a gateway
 
+This design has been replaced by [the fence](admission.md), which waits for a write without asking whether its caller has left. Only the question to `sock_diag` remains.
+
 ## The problem
 
 A client times out, hangs up, and reads the key on another connection. A node knows of its own clients' hang-ups, and orders such a read behind the write. A gateway's write carries a deadline instead, so the node

@@ -43,7 +43,6 @@ type submitted struct {
 
 	// These belong to the connection's replies.
 	next      *submitted
-	place     uint64
 	following wire.Output
 	cost      int
 	done      bool

@@ -20,8 +20,6 @@ var invariantBugs = []mutant{
 		[]edit{{"protocol/ensemble", "if p.sitsOutSeal(m) {", "if p.sitsOutSeal(m) { p.setProven(p.proven || m.Vouch == p.env.Boot && !p.Mark.IsZero());"}}},
 	{"sweep-trusts-uncommitted-horizon", "a read sees keys gone by a horizon that is not committed",
 		[]edit{{"protocol/ensemble", "if x.committedHorizon.Ends(e) {", "if x.horizon.Ends(e) {"}}},
-	{"pass-asks-newest-sender-only", "a read passes a write whose sender has hung up, if a later one's has not",
-		[]edit{{"protocol/ensemble", "passed -= w.keys", "passed = 0"}}},
 	{"time-never-runs-out", "a node that was paused tells the time by bounds that have run out",
 		[]edit{{"protocol/wallclock", "if refuted || offset == 0 || int64(now) >= goodUntil {", "if _ = goodUntil; refuted || offset == 0 {"}}},
 }

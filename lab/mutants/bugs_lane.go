@@ -20,7 +20,7 @@ var laneBugs = []mutant{
 	{"leader-overwrites-lent-values", "a leader writes over values that its clients have yet to be sent",
 		[]edit{{"protocol/kv", "t.put(records[at:], hash, false)", "t.put(records[at:], hash, true)"}}},
 	{"follower-trusts-a-wrong-tag", "a follower files keys in the wrong places, under the digest that its leader has",
-		[]edit{{"protocol/kv", "tag, difference := w.note(i)", "tag, difference := w.note(i); tag++"}}},
+		[]edit{{"protocol/kv", "p, at, found := t.locate(tag, r.key())", "tag++; p, at, found := t.locate(tag, r.key())"}}},
 	{"lane-forgets-its-load", "the requests that a lane holds do not count in the next step",
 		[]edit{{"protocol/core", "g.load.Add(&s.before.load, &s.Load)", ""}}},
 }

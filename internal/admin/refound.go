@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -29,10 +30,13 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	defer s.refounding.Unlock()
 	n := s.node.Load()
 	reports := s.gather(ctx, n.Meta().Nodes())
-	members, err := assess(n.Meta(), reports).refounders()
-	switch {
+	a := assess(n.Meta(), reports)
+	members, err := a.refounders()
+	switch tooOld := a.CheckReleasesForRefounding(); {
 	case len(members) == 0:
 		return done, err
+	case tooOld != nil:
+		return done, tooOld
 	case members[0] != n.Self():
 		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 		defer cancel()
@@ -40,6 +44,17 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
 	return done, n.RefoundRoot(ctx, root.Refounding{Members: members, Held: heldIn(reports), KeepPasswords: req.KeepPasswords})
+}
+
+// CheckReleasesForRefounding refuses if a running node has a release that would go on believing the old root.
+func (s *Status) CheckReleasesForRefounding() error {
+	for _, n := range s.Nodes {
+		if n.Up && n.ClusterVersions.Newest < compat.Second {
+			return rpc.Refuse("nothing has changed, because node %s runs a release before 0.4, which cannot safely replace a lost root: "+
+				"restart every node that is left on this release first", n.Name)
+		}
+	}
+	return nil
 }
 
 // heldIn returns the views that peers hold, and their nodes' metadata does not.

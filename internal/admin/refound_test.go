@@ -122,3 +122,31 @@ func TestNodesCanBeDeclaredLostAlthoughAViewHasOutlivedItsGossip(t *testing.T) {
 		t.Errorf("it is refused: %v", err)
 	}
 }
+
+func TestNoRootIsFoundedAgainBesideAnEarlierRelease(t *testing.T) {
+	state, reports := ruins(quorum.View{}, quorum.View{})
+	for _, r := range reports {
+		r.Versions.Range = compat.Release
+	}
+	if err := assess(state, reports).CheckReleasesForRefounding(); err != nil {
+		t.Error(err)
+	}
+	reports[5].Versions = compat.FirstStanding
+	if assess(state, reports).CheckReleasesForRefounding() == nil {
+		t.Error("a node of 0.3.0 may take part")
+	}
+}
+
+// Release 0.3.0 added a thousand to the root's version each time, and left the other records at their revisions.
+func TestARootThatAnEarlierReleaseFoundedAgainBeginsNoEra(t *testing.T) {
+	before, _ := ruins(quorum.View{Version: 2, Old: quorum.List{4, 5, 6}}, quorum.View{})
+	for _, times := range []quorum.Version{1, 2, 2000} {
+		const generation = 1_800_000_000
+		at := meta.FirstRevision(generation)
+		view := quorum.View{Version: 2 + 1001*times, Old: quorum.List{4}, Generation: generation}
+		after, _ := before.Merge(meta.Delta{To: at, Records: []meta.Record{&meta.Ensemble{Revision: at, ID: quorum.Root, View: view}}})
+		if after.AwaitsCensus() || after.Excludes(4) || len(after.Since(0).Records) != len(before.Since(0).Records) {
+			t.Errorf("after %d times, it is taken for era %d", times, after.Era())
+		}
+	}
+}

@@ -57,6 +57,7 @@ Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT
 		drainCommand(),
 		removeCommand(),
 		recoverCommand(),
+		resolveCommand(),
 		preferCommand(),
 		setCommand(),
 		userCommand(),

@@ -244,6 +244,11 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if c.Verb == Open {
+		if err := (resolver{s}).beforeOpening(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if c.Verb == Finalize {
 		if err := mayFinalize(ctx, s, c.Version); err != nil {
 			return nil, err

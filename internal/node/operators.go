@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
@@ -67,6 +68,13 @@ func (n *Node) RefoundRoot(ctx context.Context, r root.Refounding) error {
 			done(err)
 		}
 	})
+}
+
+// Doubts is core.Doubts.
+func Doubts(n *Node) ([]quorum.EnsembleID, []participant.Doubt) {
+	n.lock()
+	defer n.unlock()
+	return core.Doubts(n.core)
 }
 
 // Run submits an op to an ensemble, even if it is closed, and waits for its outcome.

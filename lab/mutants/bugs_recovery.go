@@ -30,6 +30,10 @@ var recoveryBugs = []mutant{
 		[]edit{{"protocol/core", "return !c.env.Lost.Has(id)", "return false"}}},
 	{"old-losses-kept", "a node takes its list of lost nodes into a new era",
 		[]edit{{"protocol/gossip", "g.forgetUnrecordedLosses(next)", ""}}},
+	{"lost-decision-applies", "a home whose data was given up has every part applied that asks",
+		[]edit{{"protocol/participant", "case fate == kv.Lost:", "case fate == kv.Lost: if m.Kind == Ask { m.answer = Apply }"}}},
+	{"surviving-commit-counts", "a commit that one survivor has is taken to have been committed",
+		[]edit{{"protocol/kv", "return e.form() == commitForm && e.Version < FirstSeq(generation)", "return false"}}},
 	{"old-generation-seals", "a leader whose data has been given up puts its keys on the peers of the new generation",
 		[]edit{{"protocol/ensemble", " || view < p.View.Origin():", ":"}, epochsGoOn}},
 }

@@ -23,7 +23,7 @@ func RunDisaster(seed uint64, trace io.Writer) Result {
 	w.peers, w.ensembles = pick(w.rand, 3, 5, 5), 2+w.rand.IntN(3)
 	w.founders, w.valueBytes, w.wildClocks = w.peers+w.rand.IntN(4), 8, false
 	w.tasks, w.taskGap = append(slices.Clone(plannedTasks), "join", "swap a peer", "swap any peers"), w.leases(pick(w.rand, 0.5, 2))
-	d := &disaster{world: w}
+	d := &disaster{world: w, book: orderBook{w: w}}
 	return w.try(func() {
 		w.found()
 		d.stopExcluded()
@@ -41,6 +41,7 @@ func RunDisaster(seed uint64, trace io.Writer) Result {
 // disaster is the story of RunDisaster.
 type disaster struct {
 	*world
+	book orderBook
 	// away has the machines that are stopped or paused, and will return.
 	away []*node
 	// generations has that of each ensemble before the loss.
@@ -74,6 +75,7 @@ func (d *disaster) strike() {
 	}
 	d.trade(func() {
 		d.every(d.taskGap, d.operate)
+		d.every(d.leases(pick(d.rand, 0, 0.5)), d.book.place)
 		if d.chance(0.3) {
 			d.drop(func(p *packet, _ *ensemble.Message) bool { return p.class == core.GossipTraffic && spared.has(p.to) })
 		}
@@ -206,6 +208,7 @@ func (d *disaster) goOn() {
 	for len(d.nodesWhere(d.isActive))+d.chores < longest && len(d.nodes) < maxNodes {
 		d.joinAnother()
 	}
+	d.book.audit()
 	d.recoverAndAudit()
 }
 

@@ -12,6 +12,7 @@ func TestDisasters(t *testing.T) {
 	playSeeds(t, RunDisaster, "TraceDisaster", 600, []string{
 		"refound root", "accept loss", "ensemble outlives the root", "recovery is left halfway", "excluded node stops",
 		"unknown node returns during the recovery", "unknown node returns after the recovery", "lost node returns after the recovery",
+		"verdict to apply: true", "verdict to apply: false",
 	})
 }
 

@@ -96,8 +96,9 @@ func (s *salvage) attempt() (done bool) {
 	}
 	if len(atRisk) == 0 && !r.state.AwaitsCensus() {
 		// A root that has only been away may yet publish what it had decided.
-		leader := w.leader(quorum.Root)
-		return leader != nil && meta.Revision(leader.peer(quorum.Root).Mark.Seq) == r.state.Revision
+		return w.count(r.Survivors, func(n *node) bool {
+			return n.serves(quorum.Root) && meta.Revision(n.peer(quorum.Root).Mark.Seq) == r.state.Revision
+		}) > 0
 	}
 	s.listed = append(s.listed, atRisk...)
 	w.command(r.AcceptLoss(atRisk, w.second(), r.Survivors...), func(err error) {

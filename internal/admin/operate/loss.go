@@ -38,6 +38,9 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	if len(ids) == 0 {
 		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
 	}
+	if err := status.CheckReleasesForRefounding(); err != nil && slices.Contains(ids, quorum.Root) {
+		return err
+	}
 	o.printAtRisk(status, ids)
 	if !opt.Confirmed {
 		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
@@ -66,6 +69,9 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	o.printOutages(status)
 	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")
 	o.printAddress(status.Address)
+	if err := (Resolver{o}).List(ctx); err != nil {
+		o.say("%v", err)
+	}
 	o.printHowToOpen(status.Address, "These slots are")
 	return nil
 }

@@ -16,10 +16,37 @@ type settler struct{ *Core }
 
 func (s settler) chase(h *hosted) {
 	for _, e := range ensemble.TakeOverdue(&h.Peer) {
+		if e.IsDoubtfulCommit(h.View.Generation) {
+			continue
+		}
 		for _, m := range participant.Overdue(e) {
 			s.send(m, h.Members())
 		}
 	}
+}
+
+// Doubts returns the ensembles that the node serves, and what they have of attempts whose homes have since given up their data.
+// It counts as a call of the Core.
+func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Doubt) {
+	c.begin()
+	defer c.end()
+	state := c.Meta()
+	for _, h := range c.hosted {
+		h.mu.Lock()
+		_, serving := h.Inspect(c.env.Instant)
+		if entries, all := ensemble.Unsettled(&h.Peer); serving && all && h.id != quorum.Root {
+			served = append(served, h.id)
+			for _, e := range entries {
+				attempt := participant.AttemptOf(e)
+				home := state.Ensemble(quorum.EnsembleID(slot.Ensemble(attempt.Home, state.Cluster.Ensembles)))
+				if home != nil && attempt.Generation < home.View.Generation {
+					doubts = append(doubts, participant.DoubtOf(e, &h.Keys))
+				}
+			}
+		}
+		h.mu.Unlock()
+	}
+	return served, doubts
 }
 
 func (s settler) ensembleOf(m *participant.Message) quorum.EnsembleID {

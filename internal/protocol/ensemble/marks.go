@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -144,6 +145,20 @@ func TakeOverdue(p *Peer) (entries []kv.Entry) {
 		entries, p.lead.marks.overdue = p.lead.marks.overdue, nil
 	}
 	return entries
+}
+
+// Unsettled returns the parts and commits among a peer's keys. It reports false unless the peer leads, and has found them all.
+func Unsettled(p *Peer) (entries []kv.Entry, all bool) {
+	if p.lead == nil || p.lead.marks == nil {
+		return nil, p.lead != nil
+	}
+	m := p.lead.marks
+	for _, listed := range slices.Concat(m.parts.entries, m.commits.entries) {
+		if e, _ := p.Keys.Get(listed.name); e.Version == listed.seq {
+			entries = append(entries, e)
+		}
+	}
+	return entries, !m.searching
 }
 
 // unsettled lists entries of one kind: first those that were inherited, and then the others in the order of their writes.

@@ -26,7 +26,7 @@ const (
 	Committed
 	// Aborted is also the fate of a commit that has been forgotten, once its ticket has lapsed.
 	Aborted
-	// Lost means that the ensemble's data has been given up since the ticket, perhaps with a commit.
+	// Lost means that the ensemble's data has been given up since the ticket, so that only an operator can tell.
 	Lost
 )
 
@@ -41,10 +41,10 @@ func (d Decisions) Elapsed() elapsed.Time { return d.basis.Now.Elapsed }
 // Fate returns that of an attempt, and the note of its commit.
 func (d Decisions) Fate(id []byte, t Ticket) (_ Fate, note []byte) {
 	switch e, stored := d.load(hiddenName(commitForm, id)); {
+	case !stored && t.Generation < d.basis.Generation, e.IsDoubtfulCommit(d.basis.Generation):
+		return Lost, nil
 	case e.form() == commitForm:
 		return Committed, e.Value[1:]
-	case !stored && t.Generation < d.basis.Generation:
-		return Lost, nil
 	case stored || t.Epoch != d.basis.Epoch || d.ended(Entry{Expiry: t.timer()}):
 		return Aborted, nil
 	}
@@ -60,8 +60,18 @@ func (d Decisions) Commit(id, note []byte) {
 
 // Abort keeps an Open attempt from committing.
 func (d Decisions) Abort(id []byte, t Ticket) {
-	d.urgency = Settling
 	t.Until = min(t.Until, d.Ticket().Until+ticketLife) // Only a forged ticket lasts longer.
+	d.abortUntil(id, t)
+}
+
+// Dismiss makes a Lost attempt Aborted for 30 days, so that parts whose ensembles are down hear the same as the others.
+func (d Decisions) Dismiss(id []byte) {
+	const month elapsed.Time = 30 * 24 * 3600 * 1_000_000
+	d.abortUntil(id, Ticket{Until: Pools(d).present() + month})
+}
+
+func (d Decisions) abortUntil(id []byte, t Ticket) {
+	d.urgency = Settling
 	d.change(Entry{Key: hiddenName(commitForm, id), Value: []byte{byte(abortForm)}, Version: d.basis.Next, Expiry: t.timer(), Kind: Saved})
 }
 
@@ -76,6 +86,12 @@ func (d Decisions) Forget(id []byte) {
 func (e *Entry) CommitNote() ([]byte, bool) {
 	r := e.fields()
 	return r.Rest(), e.form() == commitForm
+}
+
+// IsDoubtfulCommit reports whether e is a commit from before the ensemble's generation. The survivor that had it may have been
+// the only one, and the lost peers may have gone on to abort the attempt.
+func (e *Entry) IsDoubtfulCommit(generation uint32) bool {
+	return e.form() == commitForm && e.Version < FirstSeq(generation)
 }
 
 // Urgency says which part of the budget for saved replies and marks a write may use.

@@ -157,6 +157,26 @@ func keysOfPart(e Entry) [][]byte {
 	return keys
 }
 
+// An Intent is what a part would make of one key. Either entry Deletes if clients would see none.
+type Intent struct{ Old, New Entry }
+
+// IntentsOf returns those of a part's entry, which must be in the table.
+func IntentsOf(part Entry, keys *Table) (intents []Intent) {
+	for _, key := range keysOfPart(part) {
+		seen := func(e Entry) Entry {
+			if shown, present := e.Shown(); present {
+				return shown
+			}
+			return Entry{Key: key}
+		}
+		marked, _ := keys.Get(key)
+		if m := readMark(marked); m.isWritten() {
+			intents = append(intents, Intent{seen(m.base), seen(m.intent)})
+		}
+	}
+	return intents
+}
+
 // Settle takes a part's marks away, if it has any, and makes its changes if its request is committed.
 //
 // The keys get the versions of earlier writes, so a read need not wait for this one to commit. That is safe, since the

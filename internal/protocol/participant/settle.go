@@ -82,11 +82,10 @@ func (m *Message) Run(tx *kv.Txn) {
 	r := codec.NewReader(note)
 	commit := basket.ReadCommit(&r)
 	switch listed := slices.Index(commit.Places, m.Part.Place); {
+	case fate == kv.Lost:
+		// The request may have been acknowledged, or refused. Its marks stay until there is a Verdict.
 	case m.Kind == Ask && listed >= 0:
 		m.answer, m.Part.With = Apply, commit.Numbers()
-	case m.Kind == Ask && fate == kv.Lost:
-		// The request may have been acknowledged, and the part's slot goes on selling.
-		m.answer = Apply
 	case m.Kind == Ask:
 		if m.answer = Release; fate == kv.Open {
 			decisions.Abort(id, ticket)

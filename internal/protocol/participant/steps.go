@@ -111,6 +111,9 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if fate == kv.Committed {
 		return basket.Ruling{Standing: basket.Accepted}
 	}
+	if commits && fate == kv.Lost {
+		return basket.Ruling{Standing: basket.Lost}
+	}
 	if saved, found := savedResult(tx, request, d); found {
 		if commits && fate == kv.Open {
 			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
@@ -118,9 +121,6 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 		return saved
 	}
 	if commits {
-		if fate == kv.Lost {
-			return basket.Ruling{Standing: basket.Lost}
-		}
 		if fate == kv.Aborted {
 			return basket.Ruling{Standing: basket.Aborted}
 		}

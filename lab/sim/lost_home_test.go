@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,27 +9,32 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-// appliesWithoutItsHome takes some steps of a request, destroys every disk of its home, and reports whether it then applies in its other slot.
-func appliesWithoutItsHome(t *testing.T, steps int) (applies bool) {
-	onStage(t, 6, 3, func(s *story, cast []*node) {
-		s.move(1, cast[3:]...)
-		s.settle()
-		s.coordinate("MSET b x a x", steps)
-		s.loseMost(cast[:3]...)
-		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
-		s.await("the marks are settled", s.unmarked)
-		applies = s.exchange("EXISTS a").reply == ":1\r\n"
-	})
-	return applies
-}
-
-func TestAnAcknowledgedRequestOutlivesTheDisksOfItsHome(t *testing.T) {
+// Some steps of a request are taken, and then two or all three disks of its home are destroyed.
+func TestARequestWhoseHomeIsLostWaitsForAVerdict(t *testing.T) {
 	t.Parallel()
-	if !appliesWithoutItsHome(t, stepsToDecide) {
-		t.Error("it is undone in a slot that has lost nothing")
+	for _, lost := range []int{2, 3} {
+		for steps, want := range map[int]string{stepsToPrepare: ":0\r\n", stepsToDecide: ":1\r\n"} {
+			onStage(t, 6, 3, func(s *story, cast []*node) {
+				s.move(1, cast[3:]...)
+				s.settle()
+				s.coordinate("MSET b x a x", steps)
+				s.pass(s.lease / 10)
+				s.loseMost(cast[:lost]...)
+				s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+				s.pass(s.leases(20))
+				read := s.exchange("EXISTS a")
+				s.require(read.outcome != kv.Done, "its fate is guessed: EXISTS gives %q", read.reply)
+				doubts := s.doubts()
+				s.require(len(doubts) == 1 && doubts[0].CommitSurvives == (lost == 2 && steps == stepsToDecide), "the operator is shown %+v", doubts)
+				s.require(s.rule(doubts[0], steps == stepsToDecide), "the verdict is refused")
+				s.require(!s.rule(doubts[0], steps != stepsToDecide), "the opposite verdict is taken too")
+				s.await("the marks are settled", s.unmarked)
+				read = s.exchange("EXISTS a")
+				s.require(read.reply == want, "after %d steps and the verdict, EXISTS gives %q", steps, read.reply)
+			})
+		}
 	}
 }
 
@@ -56,13 +60,4 @@ func TestAReplayIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
 			s.require(err == nil && reply.([]any)[0] == int64(1), "under a fresh key it gives %v, %v", reply, err)
 		}
 	})
-}
-
-func TestKnownW30AnUndecidedRequestAppliesIfItsHomeIsLost(t *testing.T) {
-	t.Parallel()
-	var failure error
-	if appliesWithoutItsHome(t, stepsToPrepare) {
-		failure = errors.New("a request that never committed has applied")
-	}
-	knownbug.Expect(t, "W30", failure)
 }

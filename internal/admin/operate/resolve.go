@@ -1,0 +1,71 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/wait"
+)
+
+// Resolver deals with the requests across slots that wait for a verdict.
+type Resolver struct{ Operator }
+
+// List prints them.
+func (o Resolver) List(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	u, err := o.Client.Unresolved(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range u.Requests {
+		evidence := "nothing shows whether it took effect"
+		if r.CommitSurvives {
+			evidence = "a copy of its commit survives, so it very probably took effect"
+		}
+		o.say("Request %s: %s.", r.ID, evidence)
+		for _, c := range r.Changes {
+			o.say("  %s: %s -> %s", c.Key, cmp.Or(c.Old, "(nil)"), cmp.Or(c.New, "(nil)"))
+		}
+	}
+	if len(u.Requests) > 0 {
+		o.say(`These keys serve nobody until you decide. A request may have others, which are settled or were never reached.
+If its caller was told that it succeeded, or its other keys show that: tutti resolve ID apply
+Otherwise: tutti resolve ID release`)
+	}
+	if u.Unheard > 0 {
+		return fmt.Errorf("%s did not answer, and may have requests across slots that wait for a verdict; once they have leaders: tutti resolve", count(u.Unheard, "ensemble"))
+	}
+	if len(u.Requests) == 0 {
+		o.say("No request across slots waits for a verdict.")
+	}
+	return nil
+}
+
+// Resolve gives one of them its verdict, and returns when its keys are free.
+func (o Resolver) Resolve(ctx context.Context, id string, apply bool) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for given := false; ; wait.For(ctx, pollEvery) {
+		u, err := o.Client.Unresolved(ctx)
+		if err != nil {
+			return fmt.Errorf("not every ensemble has answered, so see `tutti status`, and run this again: %w", err)
+		}
+		switch listed := slices.ContainsFunc(u.Requests, func(r admin.UnresolvedRequest) bool { return r.ID == id }); {
+		case listed && !given:
+			if err := o.Client.Resolve(ctx, id, apply); err != nil {
+				return err
+			}
+			given = true
+		case listed || u.Unheard > 0:
+		case given:
+			o.say("Request %s is settled.", id)
+			return nil
+		default:
+			return fmt.Errorf("no request %q waits for a verdict; `tutti resolve` lists those that do", id)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+const (
+	unresolvedPath  = "/v1/unresolved"
+	peerDoubtsPath  = "/member/v1/doubts"
+	peerVerdictPath = "/member/v1/verdict"
+)
+
+// Unresolved is the requests across slots whose decisions may have been among the data that was given up.
+type Unresolved struct {
+	Requests []UnresolvedRequest `json:"requests"`
+	// Unheard counts the ensembles whose leaders have not answered. They may have more.
+	Unheard int `json:"unheard"`
+}
+
+// UnresolvedRequest is a participant.Doubt whose keys wait for a verdict.
+type UnresolvedRequest struct {
+	ID             string               `json:"id"`
+	Changes        []participant.Change `json:"changes"`
+	CommitSurvives bool                 `json:"commit_survives"`
+}
+
+type resolveRequest struct {
+	ID    string `json:"id"`
+	Apply bool   `json:"apply"`
+}
+
+// resolver is the part of a Server that finds such requests, and takes verdicts to their homes.
+type resolver struct{ *Server }
+
+// ownDoubts is what one node answers. It has judged by metadata that had at least the Generation.
+type ownDoubts struct {
+	Generation uint32
+	Served     []quorum.EnsembleID
+	Doubts     []participant.Doubt
+}
+
+func (s resolver) own(*http.Request) (own ownDoubts, _ error) {
+	n := s.node.Load()
+	own.Generation = n.Meta().Generation()
+	own.Served, own.Doubts = node.Doubts(n)
+	return own, nil
+}
+
+// inquest is what all the nodes have answered.
+type inquest struct {
+	ensembles int
+	leaders   map[quorum.EnsembleID]*meta.Node
+	doubts    []participant.Doubt
+}
+
+func (s resolver) inquire(ctx context.Context) (*inquest, error) {
+	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+	if err != nil || state.Name().Generation == 0 {
+		return new(inquest), err
+	}
+	q := &inquest{ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
+	var mu sync.Mutex
+	add := func(n *meta.Node, own ownDoubts) {
+		mu.Lock()
+		defer mu.Unlock()
+		if own.Generation >= state.Generation() {
+			for _, id := range own.Served {
+				q.leaders[id] = n
+			}
+			q.doubts = append(q.doubts, own.Doubts...)
+		}
+	}
+	s.askOthers(state.Nodes(), func(n *meta.Node, timeout time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		var own ownDoubts
+		if s.peers().Call(ctx, n.PeerAddr, peerDoubtsPath, nil, &own) == nil {
+			add(n, own)
+		}
+	})
+	own, _ := s.own(nil)
+	add(s.cfg.Self, own)
+	q.doubts = participant.Gather(q.doubts)
+	return q, nil
+}
+
+func (q *inquest) unresolved() *Unresolved {
+	u := &Unresolved{Requests: []UnresolvedRequest{}, Unheard: q.ensembles - len(q.leaders)}
+	for _, d := range q.doubts {
+		if len(d.Places) > 0 {
+			u.Requests = append(u.Requests, UnresolvedRequest{hex.EncodeToString(d.ID[:]), d.Changes, d.CommitSurvives})
+		}
+	}
+	return u
+}
+
+func (s resolver) list(r *http.Request) (*Unresolved, error) {
+	q, err := s.inquire(r.Context())
+	return q.unresolved(), err
+}
+
+// resolve does nothing if no such request is left, since it may be repeated.
+func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{}, err error) {
+	q, err := s.inquire(ctx)
+	if err != nil {
+		return done, err
+	}
+	if unheard := q.unresolved().Unheard; unheard > 0 {
+		return done, fmt.Errorf("nothing has changed, because the request may have more keys in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
+	}
+	if i := slices.IndexFunc(q.doubts, func(d participant.Doubt) bool { return hex.EncodeToString(d.ID[:]) == req.ID }); i >= 0 {
+		err = s.deliver(ctx, q, participant.Verdict{Commit: q.doubts[i].Commit, Apply: req.Apply})
+	}
+	return done, err
+}
+
+// deliver needs an inquest that every ensemble has answered.
+func (s resolver) deliver(ctx context.Context, q *inquest, v participant.Verdict) error {
+	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
+	defer cancel()
+	home := q.leaders[quorum.EnsembleID(slot.Ensemble(v.Home, q.ensembles))]
+	return s.peers().Call(ctx, home.PeerAddr, peerVerdictPath, v, nil)
+}
+
+// store runs on the home's leader.
+func (s resolver) store(ctx context.Context, v participant.Verdict) (done struct{}, err error) {
+	if err = s.run(ctx, slot.Ensemble(v.Home, s.node.Load().Ensembles()), &v); err == nil && v.Contradicted {
+		err = rpc.Refuse("the request has been given the opposite verdict, which stands")
+	}
+	return done, err
+}
+
+// beforeOpening refuses while a request is known to be unresolved, and deletes the commits of which no part is left.
+func (s resolver) beforeOpening(ctx context.Context) error {
+	q, err := s.inquire(ctx)
+	switch u := q.unresolved(); {
+	case len(u.Requests) > 0:
+		return rpc.Refuse("nothing has been opened, because requests across slots have lost their decisions, and their keys wait for your verdict: tutti resolve")
+	case err != nil || u.Unheard > 0:
+		return err
+	}
+	for _, d := range q.doubts {
+		if err := s.deliver(ctx, q, participant.Verdict{Commit: d.Commit, Apply: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unresolved lists the requests that wait for a verdict. It keeps trying until ctx ends.
+func (c *Client) Unresolved(ctx context.Context) (u *Unresolved, err error) {
+	err = retry(ctx, func() error { return c.call(ctx, unresolvedPath, nil, &u) })
+	return u, err
+}
+
+// Resolve stores the verdict on one of them. It keeps trying until ctx ends.
+func (c *Client) Resolve(ctx context.Context, id string, apply bool) error {
+	return retry(ctx, func() error { return c.call(ctx, unresolvedPath, resolveRequest{id, apply}, nil) })
+}

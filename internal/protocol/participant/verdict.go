@@ -1,0 +1,106 @@
+package participant
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// A Doubt is what is left of an attempt whose home has given up its data.
+type Doubt struct {
+	// Commit has the places that are still marked.
+	basket.Commit
+	Changes []Change
+	// CommitSurvives means that every part was prepared, and that the request very probably took effect.
+	CommitSurvives bool
+}
+
+// Change is a kv.Intent for an operator to read. Its texts are quoted, and a value is empty if there is no key.
+type Change struct{ Key, Old, New string }
+
+// AttemptOf returns that of an entry which IsUnsettled.
+func AttemptOf(e kv.Entry) basket.Attempt { return commitOf(e).Attempt }
+
+// commitOf returns the attempt of such an entry, with its place if it is a part.
+func commitOf(e kv.Entry) basket.Commit {
+	if note, isPart := e.PartNote(); isPart {
+		r := codec.NewReader(note)
+		p := basket.ReadPart(&r)
+		return basket.Commit{Attempt: p.Attempt, Places: []basket.Place{p.Place}}
+	}
+	note, _ := e.CommitNote()
+	r := codec.NewReader(note)
+	return basket.Commit{Attempt: basket.ReadCommit(&r).Attempt}
+}
+
+// DoubtOf describes such an entry of a table.
+func DoubtOf(e kv.Entry, keys *kv.Table) Doubt {
+	d := Doubt{Commit: commitOf(e)}
+	if d.CommitSurvives = len(d.Places) == 0; d.CommitSurvives {
+		return d
+	}
+	for _, intent := range kv.IntentsOf(e, keys) {
+		d.Changes = append(d.Changes, Change{strconv.Quote(string(intent.Old.Key)), excerpt(intent.Old), excerpt(intent.New)})
+	}
+	return d
+}
+
+func excerpt(e kv.Entry) string {
+	const longest = 100
+	switch {
+	case e.Deletes():
+		return ""
+	case len(e.Value) > longest:
+		return strconv.Quote(string(e.Value[:longest])) + "..."
+	}
+	return strconv.Quote(string(e.Value))
+}
+
+// Gather joins the doubts that are of one attempt, and orders them by id.
+func Gather(doubts []Doubt) (joined []Doubt) {
+	slices.SortStableFunc(doubts, func(a, b Doubt) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	for _, d := range doubts {
+		if len(joined) == 0 || joined[len(joined)-1].ID != d.ID {
+			joined = append(joined, Doubt{Commit: basket.Commit{Attempt: d.Attempt}})
+		}
+		whole := &joined[len(joined)-1]
+		for _, place := range d.Places {
+			// Two parts share a slot only if they change nothing.
+			if !slices.ContainsFunc(whole.Places, func(p basket.Place) bool { return p.Slot == place.Slot }) {
+				whole.Places = append(whole.Places, place)
+			}
+		}
+		whole.Changes, whole.CommitSurvives = append(whole.Changes, d.Changes...), whole.CommitSurvives || d.CommitSurvives
+	}
+	return joined
+}
+
+// A Verdict is an operator's word on a Doubt, as a kv.Op for its home, where the parts' questions then find it. To apply, it
+// must have the places of every ensemble, since any other is released.
+type Verdict struct {
+	basket.Commit
+	Apply bool
+	// Contradicted is set by Run if the opposite has been decided.
+	Contradicted bool
+}
+
+// Run implements kv.Op.
+func (v *Verdict) Run(tx *kv.Txn) {
+	tx.Urge(kv.Settling)
+	decisions := kv.Decisions{Txn: tx}
+	fate, _ := decisions.Fate(v.ID[:], ticketOf(v.Attempt))
+	v.Contradicted = fate != kv.Lost && v.Apply != (fate == kv.Committed)
+	switch {
+	case fate != kv.Lost:
+	case !v.Apply:
+		decisions.Dismiss(v.ID[:])
+	case len(v.Places) == 0:
+		decisions.Forget(v.ID[:])
+	default:
+		decisions.Commit(v.ID[:], v.Append(nil))
+	}
+}

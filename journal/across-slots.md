@@ -51,7 +51,7 @@ A ticket now names its generation, and a home that has nothing stored for an old
 | Release | It loses a sale in a slot that is neither listed nor closed. |
 | Say nothing until `tutti open` | That only postpones the choice, and the marks would block a replay. |
 | Reply only after the applies | Every request would wait for a third write. |
-| **Apply** | The part's guards held, and its keys have not changed since. But a request that was refused, or never decided, can take effect in part. That is W30. |
+| **Apply** | The part's guards held, and its keys have not changed since. But a request that was refused, or never decided, can take effect in part. That was W30, and [the operator now decides](w30-lost-decisions.md). |
 
 The mirror of that is a saved reply that outlives its writes, so that a replay is told "applied" and writes nothing. A reply now has the generation in its sender's name for the cluster, and a sender with a later name gets an error that says what to do.
 

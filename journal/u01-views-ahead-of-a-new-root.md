@@ -21,6 +21,6 @@ which costs one small message. Answering whenever the lists differ could go on f
 
 **Rejected on paper.** Skipping a thousand versions, as the root does for itself, makes them unique. But it would go back to a list whose retired members have deleted their copies.
 
-**What remains.** A view that only destroyed nodes held cannot be known. If most of a move's new list is destroyed with the root, writes under that last view are lost, and `recover --accept-data-loss` now says so.
+**What remains.** A view that only destroyed nodes held cannot be known. If most of a move's new list is destroyed with the root, writes under that last view are lost, which [eras and the census](eras.md) have since dealt with.
 
 **Cost.** Reports have one more field, which is nearly always empty, and which earlier releases ignore.

@@ -34,9 +34,8 @@ export class BoxOffice {
     this.block = block;
     this.rows = rows;
     this.rowSeats = rowSeats;
-    // If ioredis sent a write again by itself, the second copy's NOTAPPLIED could deny a sale that the first had made.
     /** @type {Redis & { holdBest?: (...args: (string | number)[]) => Promise<number[] | null> }} */
-    this.tutti = new Redis(address, { maxRetriesPerRequest: 0, scripts: { holdBest: { lua: BEST } } });
+    this.tutti = new Redis(address, { scripts: { holdBest: { lua: BEST } } });
   }
 
   seat(row, number) {
@@ -85,7 +84,12 @@ export class BoxOffice {
    */
   async confirm(hold) {
     const sold = marked("sold", hold);
-    return (await this.#whileHeld(hold, (version) => this.#swap(hold.seats, version, sold))) || Boolean(await this.#find(hold.seats, sold));
+    try {
+      return (await this.#whileHeld(hold, (version) => this.#swap(hold.seats, version, sold))) || Boolean(await this.#find(hold.seats, sold));
+    } catch (cause) {
+      // Even NOTAPPLIED may be the answer to a read, or to a second copy that ioredis has sent.
+      throw new Error("the seats may have been sold, so repeat the step", { cause });
+    }
   }
 
   /**

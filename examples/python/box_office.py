@@ -79,7 +79,11 @@ class BoxOffice:
     def confirm(self, hold: Hold) -> bool:
         """Makes a hold permanent, or returns False if it has ended."""
         sold = _marked("sold", hold)
-        return self._while_held(hold, lambda version: self._swap(hold.seats, version, sold)) or bool(self._find(hold.seats, sold))
+        try:
+            return self._while_held(hold, lambda version: self._swap(hold.seats, version, sold)) or bool(self._find(hold.seats, sold))
+        except redis.ResponseError as error:
+            # Even NOTAPPLIED may be the answer to a read, or to a second copy that redis-py has sent.
+            raise redis.RedisError("the seats may have been sold, so repeat the step") from error
 
     def release(self, hold: Hold) -> None:
         """Frees the seats, unless the hold has ended."""

@@ -427,3 +427,41 @@ func TestABasketNeverDeniesAStepThatItHasMade(t *testing.T) {
 		})
 	}
 }
+
+// In these a confirm applies, and is answered as a second copy of it might be.
+const (
+	resentConfirmInPython = `
+import sys, redis
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from box_office import BoxOffice
+office = BoxOffice(sys.argv[1], "{python}", 1, 1)
+hold, send = office.hold_best("ann", 1), office.tutti.execute_command
+def resent(*command: object) -> None:
+    send(*command)
+    raise redis.ResponseError("NOTAPPLIED too few peers")
+office.tutti.execute_command = resent
+try:
+    office.confirm(hold)
+except redis.RedisError as error:
+    print(error)
+`
+	resentConfirmInJavaScript = `
+import { BoxOffice } from "../../examples/javascript/box-office.js";
+const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
+const [hold, send] = [await office.holdBest("ann", 1), office.tutti.call.bind(office.tutti)];
+office.tutti.call = (...command) => send(...command).then(() => Promise.reject(new Error("NOTAPPLIED too few peers")));
+console.log(await office.confirm(hold).catch((error) => error.message));
+office.tutti.disconnect();
+`
+)
+
+func TestAConfirmThatFailsDoesNotDenyTheSale(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{{python, "-c", resentConfirmInPython, gateway}, {"node", "--input-type=module", "-e", resentConfirmInJavaScript, gateway}} {
+		if out := run(t, argv...); out != "the seats may have been sold, so repeat the step\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
+	}
+}

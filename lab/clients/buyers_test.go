@@ -14,6 +14,8 @@ import (
 //	open -          makes a new client at its defaults
 //	open name NAME  makes one with its option for the name of its connections
 //	open user USER  makes one with its options for a user and any password
+//	open careful -  makes one with the settings that docs/clients.md gives for sending each write once
+//	count - KEY     adds 4242 to the key
 //	nameByHand - -  sends CLIENT SETNAME keeps-watch as a command
 //	reload - KEY    has a cluster client learn who leads the key
 //	watch FAN KEY   begins the fan's transaction
@@ -55,7 +57,8 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
 			name, user, password := optionsIn(words)
-			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: name, Username: user, Password: password, IsClusterMode: kind == "cluster"})
+			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: name, Username: user, Password: password, IsClusterMode: kind == "cluster",
+				MaxRetries: map[string]int{"careful": -1}[words[1]]})
 			opened := c
 			t.Cleanup(func() { opened.Close() })
 			return nil, nil
@@ -74,6 +77,8 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 				}, key)
 			}()
 			return nil, <-began
+		case "count":
+			return c.IncrBy(ctx, key, 4242).Result()
 		case "nameByHand":
 			return nil, c.Do(ctx, "CLIENT", "SETNAME", "keeps-watch").Err()
 		case "reload":
@@ -119,6 +124,8 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 			t.Cleanup(release)
 			dedicated[fan] = own
 			return nil, own.Do(ctx, c.B().Watch().Key(key).Build()).Error()
+		case "count":
+			return c.Do(ctx, c.B().Incrby().Key(key).Increment(4242).Build()).ToInt64()
 		case "nameByHand":
 			return nil, c.Do(ctx, c.B().ClientSetname().ConnectionName("keeps-watch").Build()).Error()
 		case "get":

@@ -12,8 +12,8 @@ func init() {
 	for _, kind := range []string{"", "cluster"} {
 		add := func(library string, argv ...string) {
 			batchers[strings.TrimSpace(library+" "+kind)] = func(t *testing.T, addr, batch string, commands ...string) {
-				if batch == "transaction" && (library == "redis-py 7" || library == "redis-py" && kind == "cluster") {
-					t.Skip("version 4's cluster client has no transactions, and nodes abort version 7's if they have no watch")
+				if batch == "transaction" && library == "redis-py" && kind == "cluster" {
+					t.Skip("version 4's cluster client has no transactions")
 				}
 				run(t, slices.Concat(argv, []string{addr, kind, batch}, commands)...)
 			}

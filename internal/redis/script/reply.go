@@ -150,7 +150,7 @@ func oneLine(text string) string {
 
 // Clients act on some errors: they send the command again, or others with it, or go elsewhere. Most
 // look at how the error starts, some after dropping "ERR" and some in either case. A few search the
-// whole text for a word in capitals.
+// whole text for a word in capitals. lab/clients checks the phrases against redis-py's own table.
 var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 	words := []string{"ASK", "BUSY", "LOADING", "MASTERDOWN", "MISCONF", "NOREPLICAS", "READONLY", "REDIRECT", "UNBLOCKED", wire.NotApplied}
 	for code := range wire.Codes {
@@ -159,7 +159,8 @@ var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 		}
 	}
 	anyWord := strings.Join(words, "|")
-	phrases := "max number of clients|invalid password|unknown command|protocol error"
+	phrases := "max number of clients|invalid password|unknown command|protocol error|connection is closed|" +
+		"client sent auth|auth <password>|wrong number of arguments for 'auth'|problem with ldap|error loading the extension|error unloading module"
 	return regexp.MustCompile(`(?i)^(\W|ERR)*(` + anyWord + "|" + phrases + ")"), regexp.MustCompile(`\b(` + anyWord + ")|NOSCRIPT")
 }()
 

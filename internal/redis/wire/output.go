@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -72,7 +73,8 @@ func (o *Output) Error(e *Error) {
 	if e.Code != Custom {
 		o.bytes = append(append(o.bytes, e.Code.String()...), ' ')
 	}
-	for _, c := range []byte(e.Text) {
+	// Some errors quote their request, and go-redis sends a whole pipeline again if it finds this anywhere in one.
+	for _, c := range []byte(strings.ReplaceAll(e.Text, "-READONLY", "-readonly")) {
 		if c == '\r' || c == '\n' {
 			c = ' '
 		}

@@ -6,13 +6,14 @@ import { createInterface } from "node:readline";
  * @typedef {object} Buyer
  * @property {(key: string) => Promise<unknown>} watch
  * @property {(key: string) => Promise<unknown>} get
+ * @property {(key: string) => Promise<unknown>} [count]
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
  * @property {(key: string, fan: string) => Promise<unknown>} [buyUnbatched]
  * @property {() => Promise<unknown>} [unwatch]
  * @property {() => Promise<unknown>} [nameByHand]
  */
 
-/** @typedef {{name?: string, login?: {username: string, password: string}}} Options */
+/** @typedef {{careful?: boolean, timeout?: number, name?: string, login?: {username: string, password: string}}} Options */
 
 const [library, address, kind] = process.argv.slice(2);
 const [host, port] = address.split(":");
@@ -20,8 +21,8 @@ const url = `redis://${address}`;
 const ignore = () => {};
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openIoredis({ name, login }) {
-  const redisOptions = { connectionName: name, ...login };
+async function openIoredis({ name, login, careful, timeout }) {
+  const redisOptions = { connectionName: name, ...login, commandTimeout: timeout, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
   /** @type {typeof import("ioredis")} */
   const { Cluster, Redis } = await import(library);
   const tutti = kind === "cluster" ? new Cluster([url], { redisOptions }) : new Redis(url, redisOptions);
@@ -35,13 +36,14 @@ async function openIoredis({ name, login }) {
       await tutti.set(key, fan);
       return tutti.exec();
     },
+    count: (key) => tutti.incrby(key, 4242),
     unwatch: () => tutti.unwatch(),
     nameByHand: () => tutti.client("SETNAME", "keeps-watch"),
   };
 }
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openNodeRedis({ name, login }) {
+async function openNodeRedis({ name, login, careful }) {
   const { createClient, createCluster } = await import("redis");
   if (kind === "cluster") {
     const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name, ...login } }).on("error", ignore).connect();
@@ -51,11 +53,12 @@ async function openNodeRedis({ name, login }) {
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
   }
-  const tutti = await createClient({ url, name, ...login }).on("error", ignore).connect();
+  const tutti = await createClient({ url, name, ...login, disableOfflineQueue: careful }).on("error", ignore).connect();
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
+    count: (key) => tutti.incrBy(key, 4242),
     nameByHand: () => tutti.clientSetName("keeps-watch"),
   };
 }
@@ -69,6 +72,7 @@ async function openGlide({ name, login }) {
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
   return {
     watch: (key) => tutti.watch([key]),
+    count: (key) => tutti.incrBy(key, 4242),
     nameByHand: () => tutti.customCommand(["CLIENT", "SETNAME", "keeps-watch"]),
     get: (key) => tutti.get(key),
     buy: (key, fan) =>
@@ -83,7 +87,7 @@ let buyer;
 /** @type {(step: string, fan: string, key: string) => Promise<unknown>} */
 async function take(step, fan, key) {
   if (step === "open") {
-    buyer = await open(fan === "user" ? { login: { username: key, password: "any" } } : { name: key });
+    buyer = await open({ user: { login: { username: key, password: "any" } }, careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 } }[fan] ?? { name: key });
     return null;
   }
   const method = /** @type {keyof Buyer} */ (step === "browse" || step === "reload" ? "get" : step);

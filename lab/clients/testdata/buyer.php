@@ -23,8 +23,14 @@ while (($line = fgets(STDIN)) !== false) {
     [$step, $fan, $key] = explode(' ', rtrim($line)) + [2 => ''];
     try {
         $result = ['reply' => match ($step) {
-            'open' => (bool) ($tutti = open($address, $kind, $key)),
+            'open' => (bool) ($tutti = open($address, $kind, $fan === 'user' ? $key : '')),
             'watch' => $tutti->watch($key),
+            'count' => $tutti->incrBy($key, 4242),
+            'set' => $tutti->set($key, $fan, ['nx']),
+            'eval' => $tutti->eval("return redis.call('set', KEYS[1], 1)", [$key], 1),
+            'rawCommand' => $tutti->rawCommand(...[...($kind === 'cluster' ? [$key] : []), 'CAS.SET', $key, 0, $fan]),
+            'exec' => $tutti->multi()->set($key, $fan)->exec(),
+            'lastError' => $tutti->getLastError(),
             'nameByHand' => $tutti->client('setname', 'keeps-watch'),
             'get', 'browse', 'reload' => $tutti->get($key) ?: null,
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],

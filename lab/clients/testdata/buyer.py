@@ -6,14 +6,23 @@ import sys
 from typing import Any
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 
 class Buyer:
     """One client, on which each fan has a pipeline of her own."""
 
-    def __init__(self, address: str, kind: str, **options: str) -> None:
+    def __init__(self, address: str, kind: str, how: str, value: str = "") -> None:
         client: Any = redis.RedisCluster if kind == "cluster" else redis.Redis
-        self.tutti = client.from_url(f"redis://{address}", decode_responses=True, **options)
+        options: dict[str, dict[str, Any]] = {
+            "-": {},
+            "name": {"client_name": value},
+            "user": {"username": value, "password": "any"},
+            "careful": {"retry": Retry(NoBackoff(), 0)},
+        }
+        host, port = address.split(":")
+        self.tutti = client(host, int(port), decode_responses=True, **options[how])
         self.pipelines: dict[str, Any] = {}
 
     def watch(self, fan: str, key: str) -> None:
@@ -28,6 +37,9 @@ class Buyer:
         return self.tutti.get(key)
 
     reload = browse
+
+    def count(self, _fan: str, key: str) -> Any:
+        return self.tutti.incrby(key, 4242)
 
     def buy(self, fan: str, key: str) -> bool:
         if fan not in self.pipelines:
@@ -46,8 +58,7 @@ def main() -> None:
         result: dict[str, Any] = {}
         try:
             if step == "open":
-                options = dict(zip(["username", "password"], [*keys, "any"]) if fan == "user" else zip(["client_name"], keys))
-                buyer = Buyer(address, kind, **options)
+                buyer = Buyer(address, kind, fan, *keys)
             elif step == "nameByHand":
                 buyer.tutti.client_setname("keeps-watch")
             else:

@@ -12,10 +12,11 @@ $stdin.each_line do |line|
   reply =
     case step
     when "open"
-      options = fan == "user" ? { username: key, password: "any" } : { id: key }
+      options = { "user" => { username: key, password: "any" }, "careful" => { reconnect_attempts: 0 } }.fetch(fan, { id: key })
       tutti = kind == "cluster" ? Redis.new(cluster: [url], **options) : Redis.new(url: url, **options)
       nil
     when "watch" then tutti.watch(key)
+    when "count" then tutti.incrby(key, 4242)
     when "nameByHand" then tutti.call("CLIENT", "SETNAME", "keeps-watch")
     when "get", "browse", "reload" then tutti.get(key)
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]

@@ -1,0 +1,66 @@
+//go:build clients
+
+package clients
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// This takes the texts from redis-py's own table, and prints those that a script can make it treat specially.
+const forgeriesInPython = `
+import sys, redis
+from redis._parsers.base import BaseParser
+tutti = redis.from_url("redis://" + sys.argv[1])
+for code, meaning in BaseParser.EXCEPTION_CLASSES.items():
+    for text in meaning if isinstance(meaning, dict) else ["1 127.0.0.1:1"]:
+        try:
+            tutti.eval("return redis.error_reply(ARGV[1])", 0, code + " " + text)
+        except redis.RedisError as error:
+            if type(error) is not redis.ResponseError:
+                print(code, text)
+`
+
+func TestAScriptCanForgeNoErrorThatRedisPyKnows(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1})
+	if forged := run(t, "env", withRedisPy7, python, "-c", forgeriesInPython, cluster.Addrs()[0]); forged != "" {
+		t.Errorf("these got through:\n%s", forged)
+	}
+}
+
+func TestKnownW43IoredisSendsAWriteAfterItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	_, late := countThroughRestarts(t, ioredis, "impatient", "-")
+	knownbug.Expect(t, "W43", late)
+}
+
+func TestKnownL22PhpredisTakesAWriteThatMayHaveAppliedForFalse(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	var misread error
+	for _, in := range settings {
+		s := newStall(t, phpredis, in)
+		for _, n := range s.nodes {
+			n.with(func() { n.fate = func(int) kv.Outcome { return kv.Unknown } })
+		}
+		for _, call := range []string{"set", "count", "eval", "rawCommand", "exec"} {
+			reply, err := s.step(call, "ann", s.open())
+			if err != nil {
+				continue
+			}
+			misread = errors.Join(misread, fmt.Errorf("%v: %s gave %v", in, call, reply))
+			if last, _ := s.step("lastError", "-", "-"); !strings.HasPrefix(fmt.Sprint(last), "TIMEOUT") {
+				t.Errorf("%v: after %s, even getLastError gives %v", in, call, last)
+			}
+		}
+	}
+	knownbug.Expect(t, "L22", misread)
+}

@@ -1,0 +1,79 @@
+package clients
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// awaitService waits until the library has a connection, and so has sent whatever it had kept back.
+func (s *stall) awaitService() {
+	devtest.Must(s.t, devcluster.Until(devtest.Context(s.t), 20*time.Millisecond, func() error {
+		_, err := s.step("browse", "-", "f")
+		return err
+	}))
+}
+
+// countThroughRestarts has a write meet a gateway that dies before its reply, and another meet one that is away.
+// It returns what went wrong with each.
+func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (twice, late error) {
+	s := newStall(t, library, plainAtGateway)
+	key := s.open(how...)
+	s.awaitService()
+	s.paths[0].fatal.Store(new(":4242\r\n"))
+	s.step("count", "-", key)
+	resume := func() {
+		s.replaceGateway()
+		if library.name == "phpredis" {
+			s.open(how...) // After an error it never connects again.
+		}
+		s.awaitService()
+	}
+	resume()
+	if count := s.atLeader("GET", key); count != `$"4242"` {
+		twice = fmt.Errorf("one INCRBY of 4242 has left %s", count)
+	}
+
+	key += "late"
+	s.paths[0].to.Store(new(""))
+	s.snap()
+	_, err := s.step("count", "-", key)
+	resume()
+	if s.atLeader("EXISTS", key) != ":0" {
+		late = fmt.Errorf("a write was first sent after its caller had been told %q", err)
+	}
+	return twice, late
+}
+
+func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, library := range buyerLibraries {
+		running.Go(func() {
+			t.Run(library.name, func(t *testing.T) { devtest.Must(t, errors.Join(countThroughRestarts(t, library, "careful", "-"))) })
+		})
+	}
+}
+
+// go-redis looks for these words anywhere in an error, and some errors quote what a fan may have typed.
+func TestAnErrorThatQuotesItsInputMakesGoRedisSendNothingAgain(t *testing.T) {
+	t.Parallel()
+	ctx, c := devtest.Context(t), redis.NewClient(&redis.Options{Addr: startStubs(t, 1)[0].addr})
+	defer c.Close()
+	c.Pipelined(ctx, func(p redis.Pipeliner) error {
+		p.Do(ctx, "PFADD", "visitors", "-READONLY You can't write against a read only replica.")
+		return p.Incr(ctx, "count").Err()
+	})
+	if count, err := c.Get(ctx, "count").Int(); count != 1 {
+		t.Errorf("one INCR has left %d: %v", count, err)
+	}
+}

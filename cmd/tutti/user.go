@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/operate"
@@ -73,7 +74,11 @@ func passwordCommand(cmd *cobra.Command, give func(o operate.Operator, ctx conte
 		}
 		o.Out = cmd.ErrOrStderr()
 		if err = give(o, ctx, args[0], password); err == nil && *file == "" {
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), password)
+			// In a file, a line end would become part of the password once a Secret is made from it.
+			if term.IsTerminal(int(os.Stdout.Fd())) {
+				password += "\n"
+			}
+			_, err = fmt.Fprint(cmd.OutOrStdout(), password)
 		}
 		return err
 	})

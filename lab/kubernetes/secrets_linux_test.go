@@ -9,10 +9,14 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	certs "github.com/cert-manager/cert-manager/pkg/apis/certmanager/v1"
+
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 // makeSecrets returns the files of each Secret. Those for TLS are as cert-manager would make them from its manifest.
@@ -35,8 +39,20 @@ func makeSecrets(t *testing.T) map[string]map[string][]byte {
 	must(t, err)
 	return map[string]map[string][]byte{
 		spec.SecretName:   {"ca.crt": asPEM("CERTIFICATE", authority.Leaf.Raw), "tls.crt": asPEM("CERTIFICATE", node.Leaf.Raw), "tls.key": asPEM("EC PRIVATE KEY", key)},
-		"tutti-passwords": {"read.password": []byte(rand.Text()), "write.password": []byte(rand.Text()), "admin.password": []byte(rand.Text())},
+		"tutti-passwords": generatedPasswords(t),
 	}
+}
+
+// generatedPasswords returns the files of `tutti certs` byte for byte, as `kubectl create secret --from-file` takes them.
+func generatedPasswords(t *testing.T) map[string][]byte {
+	dir, files := t.TempDir(), map[string][]byte{}
+	err := auth.Generate(dir, nil, time.Hour)
+	for _, name := range []string{"read.password", "write.password", "admin.password"} {
+		must(t, err)
+		files[name], err = os.ReadFile(filepath.Join(dir, name))
+	}
+	must(t, err)
+	return files
 }
 
 func selfSigned(t *testing.T, ip string) tls.Certificate {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -50,22 +52,53 @@ func ServerTLS(current func() *tls.Certificate) *tls.Config {
 }
 
 func (all files) authority(path string) (*x509.CertPool, error) {
-	text, err := all.read(path)
+	trusted, err := all.certificates(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading the certificate authority: %w", err)
+		return nil, fmt.Errorf("reading the certificate authority, such as the ca.crt that `tutti certs` made: %w", err)
 	}
 	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate: give the ca.crt that `tutti certs` made", path)
+	for _, c := range trusted {
+		pool.AddCert(c)
 	}
 	return pool, nil
 }
 
+// certificates returns all that a file has, or an error. Go's own readers pass over any that is damaged.
+func (all files) certificates(path string) (list []*x509.Certificate, err error) {
+	text, err := all.read(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		c, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("certificate %d of %s: %w", len(list)+1, path, err)
+		}
+		list = append(list, c)
+	}
+	if meant := max(strings.Count(text, "BEGIN CERTIFICATE-"), strings.Count(text, "END CERTIFICATE-")); meant > len(list) {
+		return nil, fmt.Errorf("only %d of the %d certificates in %s can be read: each must be whole, with BEGIN and END on lines of their own, not indented", len(list), meant, path)
+	}
+	if len(list) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return list, nil
+}
+
 func (all files) keyPair(certPath, keyPath string) (*tls.Certificate, error) {
-	cert, certErr := all.read(certPath)
+	_, certErr := all.certificates(certPath)
+	cert, _ := all.read(certPath)
 	key, keyErr := all.read(keyPath)
-	pair, err := tls.X509KeyPair(cert, key)
+	pair, err := tls.X509KeyPair([]byte(cert), []byte(key))
 	return &pair, cmp.Or(certErr, keyErr, err)
+}
+
+func readKeyPair(certPath, keyPath string) (tls.Certificate, error) {
+	pair, err := readFiles(certPath, keyPath).keyPair(certPath, keyPath)
+	return *pair, err
 }
 
 // certificates is a node's own, and the authorities that it trusts. They change together, and the one always passes the other.

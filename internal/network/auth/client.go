@@ -4,9 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 )
 
 // Client is what an application or an operator needs to reach a cluster. The zero Client
@@ -56,16 +54,16 @@ func ClientFiles(dir string, role Role) (caFile, passwordFile string) {
 
 func loadPassword(file, variable string) (string, error) {
 	if file == "" {
-		return os.Getenv(variable), nil
+		return readVariable(variable)
 	}
 	return ReadPassword(file)
 }
 
 // ReadPassword returns what a file holds, without the space around it.
 func ReadPassword(file string) (string, error) {
-	text, err := os.ReadFile(file)
+	text, err := readFiles(file).read(file)
 	if err != nil {
 		return "", fmt.Errorf("reading a password: %w", err)
 	}
-	return strings.TrimSpace(string(text)), nil
+	return text, nil
 }

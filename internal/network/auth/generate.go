@@ -41,7 +41,8 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 	}
 	for role := Read; role <= Admin; role++ {
 		if !inUse && !exists(role.passwordFile(dir)) {
-			if err := os.WriteFile(role.passwordFile(dir), []byte(rand.Text()+"\n"), 0o600); err != nil {
+			// A line end would become part of the password in a Secret that is made from the file.
+			if err := os.WriteFile(role.passwordFile(dir), []byte(rand.Text()), 0o600); err != nil {
 				return err
 			}
 		}
@@ -63,7 +64,7 @@ func GenerateGateway(dir string, hosts []string, life time.Duration) error {
 	if err := checkWildcards(hosts); err != nil {
 		return err
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile))
+	authority, err := readKeyPair(filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile))
 	if err != nil {
 		return fmt.Errorf("%w; run this where the cluster's %s is kept", err, authorityKeyFile)
 	}
@@ -106,11 +107,11 @@ func exists(path string) bool {
 // addHosts gives a certificate the hosts, or else those of the one that it replaces, or else this machine's loopback.
 func addHosts(certificate *x509.Certificate, hosts []string, replaced string) error {
 	if len(hosts) == 0 && exists(replaced) {
-		old, err := readCertificate(replaced)
+		old, err := readFiles(replaced).certificates(replaced)
 		if err != nil {
 			return fmt.Errorf("cannot tell which hosts %s is for, so give --hosts: %w", replaced, err)
 		}
-		certificate.DNSNames, certificate.IPAddresses = old.DNSNames, old.IPAddresses
+		certificate.DNSNames, certificate.IPAddresses = old[0].DNSNames, old[0].IPAddresses
 		return nil
 	}
 	if len(hosts) == 0 {
@@ -124,18 +125,6 @@ func addHosts(certificate *x509.Certificate, hosts []string, replaced string) er
 		}
 	}
 	return nil
-}
-
-func readCertificate(path string) (*x509.Certificate, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, errors.New("it holds no certificate")
-	}
-	return x509.ParseCertificate(block.Bytes)
 }
 
 // hideFromGit lists the credentials in dir's own .gitignore, which works in whatever repository
@@ -176,7 +165,7 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(certFile, keyFile)
+	authority, err := readKeyPair(certFile, keyFile)
 	if err != nil {
 		return authority, fmt.Errorf("%w; run this where %s is kept, or use an empty directory for a new cluster", err, authorityKeyFile)
 	}

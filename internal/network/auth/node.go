@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -43,11 +42,13 @@ type Node struct {
 // anybody could otherwise do all that the admin can.
 func LoadNode(dir string) (n Node, err error) {
 	if dir == "" {
-		if os.Getenv(Read.passwordVariable())+os.Getenv(Write.passwordVariable())+os.Getenv(Admin.passwordVariable()) != "" {
-			err = errors.New("passwords are set in the environment, but without certificates they would travel in clear and leave the peer port open to anybody: " +
-				"make credentials with `tutti certs` and give --credentials, or unset TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD and TUTTI_ADMIN_PASSWORD")
+		for role := Read; role <= Admin; role++ {
+			if password, err := readVariable(role.passwordVariable()); password != "" || err != nil {
+				return Node{}, errors.New("passwords are set in the environment, but without certificates they would travel in clear and leave the peer port open to anybody: " +
+					"make credentials with `tutti certs` and give --credentials, or unset TUTTI_READ_PASSWORD, TUTTI_WRITE_PASSWORD and TUTTI_ADMIN_PASSWORD")
+			}
 		}
-		return Node{}, err
+		return Node{}, nil
 	}
 	if n.passwords, err = watchPasswords(dir); err != nil {
 		return Node{}, err
@@ -68,6 +69,9 @@ func (n Node) Follow(ctx context.Context, host string, log *slog.Logger) {
 	}
 	n.passwords.Get().warn(log)
 	go n.passwords.follow(ctx, log, func(next *rolePasswords) error {
+		if err := next.mayReplace(n.passwords.Get()); err != nil {
+			return err
+		}
 		next.warn(log)
 		n.logins.adoptBuiltIn(next.passwords)
 		return nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +31,18 @@ type rolePasswords struct {
 	passwords
 	// short names the roles that have one which no named user could have. They are allowed, so that an upgrade locks nobody out.
 	short []string
+	// emptyFiles has the paths of the roles' own files that hold no password.
+	emptyFiles []string
+}
+
+// mayReplace refuses a file that has become empty, as it is while a slow command's output is sent to it.
+func (p *rolePasswords) mayReplace(old *rolePasswords) error {
+	for _, path := range p.emptyFiles {
+		if !slices.Contains(old.emptyFiles, path) {
+			return fmt.Errorf("%s is empty: put a password in it, or remove it to turn its role off", path)
+		}
+	}
+	return nil
 }
 
 func (p *rolePasswords) warn(log *slog.Logger) {
@@ -63,13 +74,15 @@ func watchPasswords(dir string) (*Watched[rolePasswords], error) {
 func parsePasswords(dir string, found files) (*rolePasswords, error) {
 	all, hasAdmin := rolePasswords{passwords: passwords{}}, false
 	for role := Read; role <= Admin; role++ {
-		for path, password := range map[string]string{role.passwordFile(dir): os.Getenv(role.passwordVariable()), role.nextPasswordFile(dir): ""} {
-			if !found[path].absent {
-				text, err := found.read(path)
-				if err != nil {
-					return nil, fmt.Errorf("reading a password: %w", err)
-				}
-				password = strings.TrimSpace(string(text))
+		for path, variable := range map[string]string{role.passwordFile(dir): role.passwordVariable(), role.nextPasswordFile(dir): ""} {
+			password, err := found.read(path)
+			if found[path].absent {
+				password, err = readVariable(variable)
+			} else if password == "" && path == role.passwordFile(dir) {
+				all.emptyFiles = append(all.emptyFiles, path)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("reading a password: %w", err)
 			}
 			if password == "" {
 				continue

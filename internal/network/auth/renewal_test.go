@@ -53,7 +53,7 @@ func TestARenewalKeepsTheHostsAndThePasswords(t *testing.T) {
 
 	for _, hosts := range [][]string{{"gateway.example.com"}, nil} {
 		err := GenerateGateway(dir, hosts, year)
-		if made, _ := readCertificate(filepath.Join(dir, gatewayFile)); err != nil || made.VerifyHostname("gateway.example.com") != nil {
+		if made, _ := readKeyPair(filepath.Join(dir, gatewayFile), filepath.Join(dir, gatewayKeyFile)); err != nil || made.Leaf.VerifyHostname("gateway.example.com") != nil {
 			t.Errorf("with the hosts %v, the gateway's certificate lacks its name: %v", hosts, err)
 		}
 	}

@@ -2,10 +2,8 @@ package auth
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -27,34 +25,6 @@ type Watched[T any] struct {
 	used, last files
 	// complained is set once last has been logged as unusable.
 	complained bool
-}
-
-// files is what some paths held at about one moment.
-type files map[string]file
-
-type file struct {
-	text    string
-	absent  bool
-	failure string // why it could not be read, if it could not
-}
-
-func readFiles(paths ...string) files {
-	all := files{}
-	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		all[path] = file{text: string(text)}
-		if err != nil {
-			all[path] = file{absent: errors.Is(err, os.ErrNotExist), failure: err.Error()}
-		}
-	}
-	return all
-}
-
-func (all files) read(path string) ([]byte, error) {
-	if failure := all[path].failure; failure != "" {
-		return nil, errors.New(failure)
-	}
-	return []byte(all[path].text), nil
 }
 
 func watch[T any](what string, parse func(files) (*T, error), paths ...string) (*Watched[T], error) {

@@ -125,6 +125,7 @@ func (n *Node) judgeDisk() {
 	// Peers learn of it with the next tick, and a small disk can fill before that is due.
 	signalIf(n.core.SetDiskRoom(disk.Room()), n.heartbeats.tickNow)
 	n.core.SetDiskCapacity(disk.Capacity())
+	n.core.SetDiskBrim(disk.Brim())
 	n.core.SetDiskCredit(disk.Credit(n.core.TakeWantedCredit()))
 }
 

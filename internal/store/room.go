@@ -117,11 +117,13 @@ func (s *space) urgency() room.Level {
 	return room.Plenty
 }
 
+func (s *space) brim() int64 { return s.forData() - s.needed()*3/4 }
+
 func (s *space) level() room.Level {
 	switch urgency, free := s.urgency(), s.outlook(); {
 	case urgency > room.Plenty:
 		return urgency
-	case free < s.needed()*3/4:
+	case s.expected.Load() > s.brim():
 		return room.Overfull
 	case free < s.reserve() || s.slack()-s.garbage() < s.reserve() && s.behind():
 		return room.Full
@@ -147,6 +149,9 @@ func (s *Store) Capacity() (full, cramped int64) {
 	all := s.space.forData()
 	return all - s.space.reserve(), all - s.space.needed()*9/16
 }
+
+// Brim returns how large the data can be without making the store overfull.
+func (s *Store) Brim() int64 { return s.space.brim() }
 
 // Expect says the most that a round of the snapshot would take now, and how large that may get by writes
 // that the caller does not count as growth. The room for those must be there beforehand. The store paces

@@ -142,6 +142,8 @@ var storeBugs = []mutant{
 		[]edit{{"protocol/ensemble", "said.sharers*max(", "max("}}},
 	{"cramped-repair-goes-on", "a repair keeps second copies until the node has no room to delete",
 		[]edit{{"protocol/ensemble", "cramped := env.RepairRoom < 0", "cramped := false"}}},
+	{"drafts-stop-their-own-repairs", "a node that only its drafts make overfull suspends the repairs that would end them",
+		[]edit{{"protocol/core", "return s.roomWithDrafts() == room.Overfull &&", "return false &&"}}},
 	{"awaited-repair-pauses", "cramped followers that are a few writes behind leave their ensemble stopped for good",
 		[]edit{{"protocol/ensemble", "slight := awaited &&", "slight := false && awaited &&"}}},
 	{"awaited-repair-unbounded", "a cramped follower copies any amount for an ensemble that waits",

@@ -50,6 +50,7 @@ type totals struct {
 type diskState struct {
 	room     room.Level
 	capacity capacity
+	brim     int64
 	credit   room.Credit
 	// cutAt is when the last batch was stamped, and syncing is set until that is on the disk.
 	cutAt   mono.Time
@@ -131,6 +132,7 @@ func update(v *atomic.Int64, to int64) {
 func (g *ledger) start(c *Core, now mono.Time) {
 	g.core, g.steppedAt = c, now
 	g.disk.capacity, g.memory, g.disk.credit = unlimited, unlimited, room.Unlimited
+	g.disk.brim = -1
 	if limit := c.cfg.MemoryLimit; limit != 0 {
 		g.memory = capacity{limit, limit + max(limit/2, 2*leastMargin)}
 	}
@@ -156,6 +158,13 @@ func (g *ledger) SetDiskCapacity(full, cramped int64) {
 	defer g.mu.Unlock()
 	g.disk.capacity = capacity{full, cramped}
 	g.publish()
+}
+
+// SetDiskBrim says how many bytes of keys the disk can have without being overfull.
+func (g *ledger) SetDiskBrim(bytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.disk.brim = bytes
 }
 
 // DiskHolds returns about the most that a round of the snapshot takes now.

@@ -99,18 +99,39 @@ func (s *step) measureRoom() {
 	s.Needed, s.Headroom = s.needs.memory.needed, s.needs.headroom(s.memory, s.disk.capacity)
 	s.Budget = s.needs.budget(s.memory, s.disk.capacity)
 	if s.Commons != nil {
-		// A byte that a repair copies may take two of memory.
-		s.RepairRoom = min(s.needs.memory.spare(s.memory, s.margin)/2, s.needs.disk.spare(s.disk.capacity, s.margin/2))
+		s.RepairRoom, s.OnlyDraftsOverfill = s.repairRoom(), s.onlyDraftsOverfill()
 	}
 }
 
-// room returns the level of the disk, or that of the keys against the memory limit if it is worse.
+func (s *step) repairRoom() int64 {
+	// A byte that a repair copies may take two of memory.
+	return min(s.needs.memory.spare(s.memory, s.margin)/2, s.needs.disk.spare(s.disk.capacity, s.margin/2))
+}
+
+// room returns the level of the disk, or that of the keys against the memory limit if it is worse. An overfull node
+// stops following growth, which would keep its repairs from ending. So drafts make it that only once they are beyond their own room.
 func (s *step) room() room.Level {
-	switch over := s.needs.memory.needed - s.memory.full; {
-	case over < 0:
+	if s.onlyDraftsOverfill() && s.repairRoom() >= 0 {
+		return room.Full
+	}
+	return s.roomWithDrafts()
+}
+
+func (s *step) roomWithDrafts() room.Level {
+	switch needed := s.needs.memory.needed; {
+	case needed < s.memory.full:
 		return s.disk.room
-	case over < max(s.memory.full/8, leastMargin):
+	case needed < s.memoryBrim():
 		return max(s.disk.room, room.Full)
 	}
 	return max(s.disk.room, room.Overfull)
+}
+
+// memoryBrim returns how many bytes of keys make the memory overfull.
+func (s *step) memoryBrim() int64 { return s.memory.full + max(s.memory.full/8, leastMargin) }
+
+func (s *step) onlyDraftsOverfill() bool {
+	memory := s.needs.memory
+	return s.roomWithDrafts() == room.Overfull && memory.needed-memory.drafts < s.memoryBrim() &&
+		(s.disk.room < room.Overfull || s.needs.disk.needed-s.needs.disk.drafts <= s.disk.brim)
 }

@@ -170,6 +170,8 @@ type Commons struct {
 	RepairedBytes uint64
 	// RepairRoom is how much more repairs may keep before the node is cramped. It can be negative.
 	RepairRoom int64
+	// OnlyDraftsOverfill is set if the node would not be overfull without what repairs keep.
+	OnlyDraftsOverfill bool
 	repairTurns
 	// copiedAt is when any peer last took in a sizeable step of a repair.
 	copiedAt  mono.Time

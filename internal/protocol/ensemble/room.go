@@ -351,8 +351,8 @@ func (s *sparing) sitsOutSeal(m *Message) bool {
 	if s.lacksRoomToCopy(m.Summary, m.Urgent) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
 		return true
 	}
-	// The root's few keys say where all the others are, so it is never sat out.
-	if env.Health.Room < room.Overfull || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
+	// The root's few keys say where all the others are, so it is never sat out. Drafts go only when repairs end.
+	if env.Health.Room < room.Overfull || env.OnlyDraftsOverfill || p.id == quorum.Root || m.Summary.Digest == p.Keys.Digest() {
 		return false
 	}
 	// Every election begins with urgent seals, so only an urgency that lasts shows that this peer is needed.

@@ -1,6 +1,6 @@
 # Credit: one invariant in place of margins
 
-**The problem.** Five bugs were gaps between thresholds that had each been tuned alone: [S27](s27-overwrites-wedge-a-disk.md), [S33](s33-inodes-and-quotas.md), S25, A13 and S15.
+**The problem.** Five bugs were gaps between thresholds that had each been tuned alone: [S27](s27-overwrites-wedge-a-disk.md), [S33](s33-inodes-and-quotas.md), [S25](s25-repairs-and-their-own-drafts.md), [A13](a13-no-room-for-a-second-copy.md) and [S15](s15-full-disks-and-a-power-cut.md).
 The store's levels move only after a commit, and reach other nodes by heartbeat. A save cannot be taken back, and only the snapshot frees room, which must write first. So any burst that outran the levels could leave a disk from which no step was possible, even after a restart.
 
 **The invariant.** From every state, some step that frees room or ends a repair can be taken. Each part is kept by refusing the step that would break it.
@@ -10,6 +10,7 @@ The store's levels move only after a commit, and reach other nodes by heartbeat.
 | The unused room is enough for a whole round of the snapshot. | The store gives the core a *credit* in bytes (`store/credit.go`). A leader's write, a follower's, a sweep, a withdrawal, and each change of a repair or of its reversal asks for it first (`ensemble/credit.go`). |
 | A save that is put off gets its room. | The core says how much it wanted, and the snapshot goes on until that is there, or no garbage is left. Only then is the answer `OOM`. Deletes keep a little credit even then. |
 | An ensemble can always commit what it has begun. | A leader has no more uncommitted than its followers have room for, plus the half of the margin that even a cramped one may copy. |
+| A repair whose result fits can end. | Drafts do not count against the keys' growth. A draft that does not fit even alone replaces the old state, once a later one is committed. |
 
 **What a round needs.** A segment is freed when the cursor has lapped the commit that ended it. Until then the snapshot writes its earlier slices again, which frees them piece by piece, and whatever has been added since, which may all lie just ahead of the cursor.
 So the need is the log's changes, plus its largest piece, plus one slice that goes too far, and never more than the data and that slice. A byte that is saved lowers the unused room by one, and raises the need by at most one. So the credit is half of the difference.

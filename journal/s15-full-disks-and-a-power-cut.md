@@ -14,3 +14,9 @@
 
 **What remains.** An ensemble that has no majority without a peer that has no room at all, and is further behind than that, waits for room. Letting it copy would stall its node's other ensembles, as above, and counting it without the copy could lose writes.
 `sim.TestKnownS15AnEnsembleThatNeedsAPeerWithNoRoomAtAllHasNoLeader` is expected to fail. [S16](s16-overfull-followers-cannot-elect.md) leaves the same wait after a reboot.
+
+**Why that wait stays.** Say that B and C have a write, D and E have no room for it, and A is down. Nobody can tell whether A has it, so it may have been acknowledged, and must not be dropped. Nor may it be shown: if A lacks it, the loss of B and C, a minority, would take back what a read has seen.
+It must first be on a third disk. For the same reason D may not [give up its old state](a13-no-room-for-a-second-copy.md) to make room, since that may be the third copy of the last committed write. Only keys on which all agree could be served, and a lease for part of an ensemble was not built.
+
+What has changed is how a cluster gets there. With [credit](disk-credit.md), a node's own writes no longer leave it at the last level, and a leader begins no more than its full followers can copy. A follower that has fallen behind catches up in place while the others still serve.
+So it now takes a follower whose disk cannot hold the keys, or a second failure before it has caught up.

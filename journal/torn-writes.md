@@ -37,4 +37,4 @@ through the log, a checkpoint and a compaction.
 **A trap.** A write that finds no room may still leave a whole frame, if it is the zeroes after it that did not fit. The commit is then made
 again, perhaps in the other log. The first design of recovery would have called that corruption. It now accepts frames that overlap.
 
-**What remains.** Damage to the newest frames, in the second before a power cut, cannot be told from a torn write without a second sync for each commit.
+**What remained.** Damage to the newest frames, in the second before a power cut, could not be told from a torn write without a second sync for each commit. [Each now has one.](l23-the-end-of-the-log.md)

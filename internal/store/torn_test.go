@@ -146,7 +146,7 @@ func TestDamageIsNotTakenForTheEndOfTheLog(t *testing.T) {
 			}
 			must(t, s.Close())
 			rewrite(t, disk, dir+"/"+witness.Name, func([]byte) []byte { return nil })
-			must(t, disk.Remove(s.dir.join(echoName)))
+			rewrite(t, disk, s.dir.join(echoName), func([]byte) []byte { return nil })
 			for _, segment := range append(s.log.closed, s.log.head.segment) {
 				for at := 0; at < segment.size; at += blockBytes {
 					damaged := crash(disk, 100, 0)

@@ -3,7 +3,7 @@ package main
 // Repair.
 var repairBugs = []mutant{
 	{"repair-in-place", "a marked peer's keys change part by part, before its mark does",
-		[]edit{{"protocol/ensemble", "if p.Mark.IsZero() { p.change(change)", "if true { p.change(change)"}}},
+		[]edit{{"protocol/ensemble", "if !p.Mark.NamesState() { if p.change(change)", "if true { if p.change(change)"}}},
 	{"original-not-saved", "a draft overwrites on disk what the mark names",
 		[]edit{{"protocol/ensemble", "p.env.SaveOriginal(p.id, marked)", ""}}},
 	{"originals-outlive-repair", "the originals of keys stay on disk after the mark has moved on",

@@ -117,7 +117,7 @@ func (b bulkDelete) Run(tx *kv.Txn) {
 func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
 	t.Parallel()
 	for _, valueBytes := range []int{200, 2000} {
-		p := calm(4, 1)
+		p := keepingOldStates()
 		p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
 		onStageWith(t, p, 3, func(s *story, cast []*node) {
 			a, c := cast[0], cast[2]
@@ -291,7 +291,7 @@ func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
 
 // twoRepairs starts a node that has to copy all of two ensembles, and wants it to catch up.
 func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
-	p := calm(4, 1)
+	p := keepingOldStates()
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
 		c := cast[2]
@@ -360,7 +360,7 @@ func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
 // C has room for a second copy of the small ensemble, but never for one of the large ensemble.
 func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
 	t.Parallel()
-	p := calm(4, 1)
+	p := keepingOldStates()
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
 		const large, small = 0, 1
@@ -506,4 +506,11 @@ func TestAFollowerCopiesTheConfirmsThatItMissedWhileEveryNodeIsOverfull(t *testi
 		s.mend(cut)
 		s.await("the follower has the confirm", func() bool { return late.peer(0).Keys.Digest() == leader.peer(0).Keys.Digest() })
 	})
+}
+
+// keepingOldStates is a cluster at the first version. There no peer goes hollow, as none does later if its ensemble waits for it.
+func keepingOldStates() params {
+	p := calm(4, 1)
+	p.upgrading = true
+	return p
 }

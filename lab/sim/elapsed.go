@@ -74,7 +74,7 @@ func (r *request) stamp(tx *kv.Txn) kv.Timer {
 func (w *world) checkElapsed(n *node, l *ledger) {
 	p, known := n.peer(l.id), &n.peers[l.id+1]
 	now := clockCopy{p.Mark, p.Clock, n.bootID}
-	if now == known.clock || p.Mark.IsZero() || !p.Keys.HasDurations() {
+	if now == known.clock || !p.Mark.NamesState() || !p.Keys.HasDurations() {
 		return
 	}
 	known.clock = now

@@ -60,7 +60,10 @@ func (w *world) checkStep(n *node) {
 func (w *world) checkMark(n *node, l *ledger) {
 	p, known := n.peer(l.id), &n.peers[l.id+1]
 	before := known.mark
-	if known.mark = p.Mark; p.Mark == before || p.Mark.IsZero() {
+	if before.NamesState() && !p.Mark.IsZero() && !p.Mark.NamesState() {
+		w.require(before.Less(l.highestCommitted), "%v has given up the state %v of ensemble %d, and nothing later is committed", n, before, l.id)
+	}
+	if known.mark = p.Mark; p.Mark == before || !p.Mark.NamesState() {
 		return
 	}
 	if p.Mark.Epoch == before.Epoch && p.Mark.Epoch.Boot == n.bootID && p.Mark.Seq < before.Seq {
@@ -105,7 +108,9 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 	if committed.IsZero() || committed == known.committed {
 		return
 	}
-	known.committed = committed
+	if known.committed = committed; l.highestCommitted.Less(committed) {
+		l.highestCommitted = committed
+	}
 	held := func(n *node) bool { return !n.peers[l.id+1].held.Less(committed) }
 	// One step can commit under a view, and then adopt the next.
 	durable := func(v quorum.View) bool { return w.most(v.Old, held) && w.most(newList(v), held) }

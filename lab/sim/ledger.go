@@ -13,6 +13,8 @@ type ledger struct {
 	timekeeping
 	// digests has the state that each mark has been seen to name.
 	digests map[ensemble.Mark]kv.Digest
+	// highestCommitted is the highest mark that any leader has committed.
+	highestCommitted ensemble.Mark
 
 	id quorum.EnsembleID
 	// views is those that the root has decided in the current generation, in the order seen.

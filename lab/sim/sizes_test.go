@@ -35,13 +35,14 @@ func TestANodeWithRoomForItsKeysCatchesUpWhateverItHasMissed(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 0))
-			p := calm(4, 1)
-			p.ensembles, p.repairLimits = 10+r.IntN(16), repair.Limits{Keys: 16, Bytes: 8 << 10}
+			p := calm(5, 5)
+			p.ensembles, p.repairLimits = 1+r.IntN(16), repair.Limits{Keys: 16, Bytes: 8 << 10}
 			value := make([]byte, 200+r.IntN(4000))
 			keys := (1<<20 + r.IntN(1<<20)) / p.ensembles / len(value)
 			missed, percentFull := keys*(50+r.IntN(51))/100, int64(80+r.IntN(19))
-			onStageWith(t, p, 3, func(s *story, cast []*node) {
-				c := cast[2]
+			tell(t, p, func(s *story) {
+				s.settle()
+				cast, c := s.nodes, s.nodes[2]
 				writeAll := func(op bulk) {
 					for id := range quorum.EnsembleID(p.ensembles) {
 						n := s.leader(id)

@@ -177,6 +177,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
+		InUse:        cfg.Gate.InUse,
 		Budgets:      new(ensemble.Budgets),
 	}}
 	c.ledger.start(c, now)

@@ -362,6 +362,14 @@ func (c *campaign) takeHighest() {
 		}
 	}
 	best := c.ballots[c.source]
+	if best.mark == hollow {
+		// No voter has a state, so only an operator who gives the data up can let the ensemble go on.
+		if !p.View.Founding() {
+			c.concede()
+			return
+		}
+		c.source, best = p.env.Self, ballot{}
+	}
 	if best.mark.IsZero() {
 		p.clearKeys()
 	}

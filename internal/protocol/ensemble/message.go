@@ -72,12 +72,17 @@ const (
 	Reached
 	// SitsOut answers a Seal for which an unproven peer has no room, so that the leader may vouch for it all the same.
 	SitsOut
+	// Cramped answers a Seal for which a peer has no room beside its old state. Passed then says what is committed.
+	// Both need the second cluster version.
+	Cramped
+	Passed
 	kinds
 )
 
 func (k Kind) String() string {
 	return [...]string{"poll", "willing", "unwilling", "prepare", "promise", "confirm", "confirmed", "fetch",
-		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached", "sits-out"}[k]
+		"state", "seal", "pull", "write", "ack", "gap", "refuse", "query", "release", "stand", "reach", "reached", "sits-out",
+		"cramped", "passed"}[k]
 }
 
 // Message is anything that one peer of an ensemble says to another. Which fields a kind uses
@@ -179,6 +184,7 @@ var fieldsOf = [kinds]fields{
 	Reach:     fMember,
 	Reached:   fMember,
 	SitsOut:   fSender | fRound,
+	Passed:    fMark | fSummary,
 }
 
 // clock returns a copy of the sender's elapsed clock, for a message that has just arrived.

@@ -33,7 +33,7 @@ type Durable struct {
 	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
 	Clock elapsed.Clock
 	View  quorum.View
-	// Keys is the state that Mark names. Under a zero Mark it is at most an unfinished copy.
+	// Keys is the state that Mark names. Under a zero or hollow Mark it is at most an unfinished copy.
 	Keys kv.Table
 }
 
@@ -161,6 +161,10 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 		p.onStand()
 	case Reach:
 		p.onReach(m)
+	case Cramped:
+		p.onCramped(from)
+	case Passed:
+		p.onPassed(m)
 	}
 	p.reroute()
 	return p.env.Now

@@ -14,8 +14,8 @@ import (
 // A peer with a mark may have acknowledged what it holds, and an election may yet need that. So its
 // Keys stay as they are while a repair changes a fork of them, the Draft. When the Draft has the
 // digest that the source announced, it replaces Keys in the step that sets the mark. A peer without
-// a mark has nothing to protect, and repairs Keys directly. Either way the work so far is on disk,
-// and outlasts a restart or a change of leader.
+// a mark, or with a hollow one, has nothing to protect, and repairs Keys directly. Either way the work
+// so far is on disk, and outlasts a restart or a change of leader.
 //
 // If Keys turn out to be the right state after all, the Draft must be taken off the disk again, in
 // small steps too. That is one more repair, whose source is the peer's own Keys.
@@ -216,8 +216,10 @@ func (c *copier) draftWrite(m *WriteMessage) {
 // original saved, and every saved original agrees with Keys.
 func (c *copier) draft(change kv.Entry) {
 	p := c.peer
-	if p.Mark.IsZero() {
-		p.change(change)
+	if !p.Mark.NamesState() {
+		if p.change(change); p.Mark == hollow {
+			p.env.SaveMark(p.id) // with the digest
+		}
 		return
 	}
 	if p.Draft == nil {

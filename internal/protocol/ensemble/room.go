@@ -225,7 +225,7 @@ func draftedSize(drafted, marked kv.Entry) int {
 func (s *sparing) originalSize(key []byte) int {
 	p := s.peer
 	marked, found := p.Keys.Get(key)
-	if drafted, _ := p.repaired().Get(key); !found || p.Mark.IsZero() || !drafted.Equal(marked) {
+	if drafted, _ := p.repaired().Get(key); !found || !p.Mark.NamesState() || !drafted.Equal(marked) {
 		return 0
 	}
 	return size(marked)
@@ -266,7 +266,7 @@ func (s *sparing) lacksRoomToCopy(source repair.Summary, awaited bool) bool {
 	switch rest := int64(source.Bytes + source.Keys*entryOverhead - s.drafted); {
 	case p.id == quorum.Root:
 		return false
-	case p.Mark.IsZero():
+	case !p.Mark.NamesState():
 		return cramped && source.Bytes > s.slightlyGrown()
 	case !s.hasLargeDraft() || rest <= max(env.RepairRoom, 0):
 		return false
@@ -349,6 +349,7 @@ func (s *sparing) sitsOutSeal(m *Message) bool {
 	p := s.peer
 	env := p.env
 	if s.lacksRoomToCopy(m.Summary, m.Urgent) && m.Summary.Digest != p.Keys.Digest() && m.Summary.Digest != p.repaired().Digest() {
+		s.askToHollow(m)
 		return true
 	}
 	// The root's few keys say where all the others are, so it is never sat out. Drafts go only when repairs end.
@@ -365,7 +366,8 @@ func (s *sparing) sitsOutSeal(m *Message) bool {
 	}
 	needed := urgent && env.Now >= s.urgedSince.Add(env.stall())
 	// At the last level a repair would stall the disk, and every other ensemble with it.
-	if needed && env.Health.Room < room.None {
+	// A hollow peer is no copy at all until its repair ends.
+	if needed && env.Health.Room < room.None || p.Mark == hollow && env.Health.Room == room.Overfull {
 		return false
 	}
 	affordable := max(p.Keys.Bytes(), p.repaired().Bytes())

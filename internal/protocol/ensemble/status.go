@@ -58,7 +58,7 @@ func (d Debts) Unpaid(behind quorum.List, later Debts) Debts {
 // Status describes the peer.
 func (p *Peer) Status() Status {
 	env := p.env
-	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven, Marked: !p.Mark.IsZero(),
+	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven && p.Mark != hollow, Marked: !p.Mark.IsZero(),
 		Seq: p.Mark.Seq, Keys: p.Keys.ClientKeys(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
 	switch l := p.lead; {
 	case l != nil:

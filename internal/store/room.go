@@ -111,7 +111,7 @@ func (s *space) urgency() room.Level {
 		return room.Exhausted
 	case left <= usual/4:
 		return room.None // The rest is for the snapshot, and for elections, without which there are no reads.
-	case left < usual/2:
+	case left < usual/2 || s.stuck():
 		return room.Exhausted
 	}
 	return room.Plenty

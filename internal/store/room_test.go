@@ -508,7 +508,7 @@ func sameSize(a, b extent) bool {
 // The disk fills while the keeper is held up, as on a busy machine. Commits must notice by themselves, and
 // leave the end of the log to elections.
 func TestRoomKeepsUpWithADiskThatFillsWhileTheKeeperIsBusy(t *testing.T) {
-	for _, ballast := range []int64{1, 3, 2 * reserveUnits} {
+	for _, ballast := range []int64{0, 1, 3, 2 * reserveUnits} {
 		t.Run(fmt.Sprint("with ballast of ", ballast, " units"), func(t *testing.T) {
 			disk := newSmallDisk(32 << 20)
 			n := newTenant(t, disk)

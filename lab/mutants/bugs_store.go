@@ -52,6 +52,8 @@ var storeBugs = []mutant{
 		[]edit{{"store", "if space.sliceRoom(b.expectedLen()) < 0 {", "if false {"}}},
 	{"stuck-refuses-deletes", "a store whose snapshot has no room refuses the deletes that would free it",
 		[]edit{{"store", "case s.stuck() &&", "case false &&"}}},
+	{"stuck-takes-overwrites", "a store whose snapshot has no room goes on taking overwrites",
+		[]edit{{"store", "usual/2 || s.stuck():", "usual/2:"}}},
 	{"credit-without-the-round", "the credit leaves the snapshot no room to go round",
 		[]edit{{"store", "s.unused() - s.roundNeeds() -", "s.unused() -"}}},
 	{"credit-without-copies", "the credit leaves no room to copy what it is spent on",

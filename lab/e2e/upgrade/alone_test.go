@@ -3,6 +3,7 @@ package upgrade
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -13,7 +14,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/lab/devtest"
 )
@@ -34,7 +37,16 @@ func upgradeOneNodeAlone(t *testing.T, dir string) {
 	ctx, binary, other, data := devtest.Context(t), devtest.Binary(t), identity("n1"), filepath.Join(dir, "n0")
 	listener, err := net.Listen("tcp", other.Address.Peer())
 	devtest.Must(t, err)
-	defer listener.Close()
+	defer func() {
+		listener.Close()
+		// A process that another test is starting holds the port until it has run its program.
+		devtest.Must(t, devcluster.Until(ctx, time.Millisecond, func() error {
+			if conn, err := net.Dial("tcp", other.Address.Peer()); err == nil {
+				return errors.Join(errors.New("the stand-in's port is still open"), conn.Close())
+			}
+			return nil
+		}))
+	}()
 	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"Node": {"Name": "n1"}, "Cluster": %s}`, other.Cluster)
 	}))

@@ -93,6 +93,7 @@ func (t *trial) spawnOn(cpus cpuSet, name, program string, args ...string) (err 
 	defer log.Close()
 	cmd := exec.Command(program, args...)
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+filepath.Join(t.data, "state")) // or a gateway would keep to the last trial's cluster
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := cpus.pin(cmd); err != nil {
 		return err

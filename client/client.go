@@ -42,6 +42,9 @@ type Options struct {
 	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new
 	// client uses whichever cluster that one does, and ignores Addrs.
 	SameCluster *Client
+	// AcceptName is for an address without a name. If it is set, the client uses the first cluster for whose name it
+	// returns nil, so a program can keep to one cluster across its restarts. Several calls may run at once.
+	AcceptName func(name string) error
 	// User and Password are sent on every connection if Password is set. That takes TLS, unless
 	// Dial is set, in which case its connections are trusted to be private.
 	User, Password string

@@ -20,6 +20,8 @@ type home struct {
 	given address.Cluster
 	// name is nil only if none was given, until the first node has told its own.
 	name atomic.Pointer[string]
+	// accept is Options.AcceptName.
+	accept func(name string) error
 	// expect has a member's name looked up before it is needed, unless the program dials for itself.
 	expect func(addr string)
 
@@ -36,7 +38,7 @@ func newHome(ctx context.Context, o Options) (*home, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tutti: %w", err)
 	}
-	h := &home{given: given, members: map[string]bool{}, expect: func(string) {}}
+	h := &home{given: given, accept: o.AcceptName, members: map[string]bool{}, expect: func(string) {}}
 	if o.Dial == nil {
 		h.expect = hosts.Known.Expect
 	}
@@ -54,6 +56,11 @@ func (h *home) lastLoss() uint32 {
 
 // pin takes the name to which a node has held a connection, and returns an error unless that is the client's.
 func (h *home) pin(name string) error {
+	if h.accept != nil && h.name.Load() == nil {
+		if err := h.accept(name); err != nil {
+			return err
+		}
+	}
 	h.name.CompareAndSwap(nil, &name)
 	if own := *h.name.Load(); own != name {
 		return fmt.Errorf("it belongs to cluster %s, not to %s", name, own)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/server"
@@ -34,7 +36,7 @@ func gatewayCommand() *cobra.Command {
 		Long: `Put one address in front of the cluster, for any Redis client.
 
 Run it beside the application. It never fails over, and answers every command within 1.5 s.
-It keeps no state, and may start before the cluster. Unlike one Redis server, it refuses
+It keeps no data, and may start before the cluster. Unlike one Redis server, it refuses
 keys of different slots, except in CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL and UNLINK.
 
 It has no password of its own. On a cluster with credentials, give it --ca; each caller
@@ -104,6 +106,7 @@ func (f *gatewayFlags) resolve(ctx context.Context) (err error) {
 	if f.Log, err = newLog(f.logFormat, f.logLevel); err != nil {
 		return err
 	}
+	f.keepToOneCluster()
 	if f.cert != "" {
 		certificate, err := auth.FollowCertificate(ctx, f.cert, f.key, f.Log)
 		if err != nil {
@@ -116,6 +119,15 @@ func (f *gatewayFlags) resolve(ctx context.Context) (err error) {
 		return nil
 	}
 	return trustAuthority(ctx, &f.Config, f.ca)
+}
+
+// keepToOneCluster stands in for the name, which an address on loopback may lack.
+func (f *gatewayFlags) keepToOneCluster() {
+	cluster, _ := address.ParseCluster(f.Addrs...) // The gateway reports what is wrong with it.
+	// No application can follow a gateway to a port that is chosen afresh.
+	if listen := cmp.Or(f.Socket, f.Listen); !cluster.Named() && !strings.HasSuffix(listen, ":0") {
+		f.AcceptName = (&allegiance.Gateway{Cluster: cluster, Listen: listen, Log: f.Log}).Accept
+	}
 }
 
 // trustAuthority has a gateway reach its cluster with TLS, and follow the authority's file until ctx ends.

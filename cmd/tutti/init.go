@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 func initCommand() *cobra.Command {
@@ -19,14 +20,24 @@ func initCommand() *cobra.Command {
 
 The founders are the nodes in --addr, the nodes in their --join lists, and the nodes that
 are waiting to join any of those. There must be as many as --peers.
-If init is interrupted, it is safe to run it again.
+If init is interrupted, it is safe to run it again. It refuses a node that has been in a cluster,
+even if its data directory is empty now, unless --replace names that cluster.
 
 It prints the cluster's address, NAME@HOST:PORT,HOST:PORT, which every gateway, Go client
 and command then needs. The name is drawn at random, so no other cluster ever has it.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error { return o.Init(ctx, req) })
 	addInitFlags(cmd.Flags(), &req)
+	addReplaceFlag(cmd.Flags(), &req)
 	return cmd
+}
+
+func addReplaceFlag(flags *pflag.FlagSet, req *admin.InitRequest) {
+	flags.Func("replace", "use nodes that have been in the cluster of this `name`, whose data is no longer wanted; may be repeated", func(text string) error {
+		name, err := meta.ParseName(text)
+		req.Replaces = append(req.Replaces, name.Cluster)
+		return err
+	})
 }
 
 func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {

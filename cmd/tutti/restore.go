@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/network/allegiance"
 )
 
 func restoreCommand() *cobra.Command {
@@ -30,7 +31,12 @@ Keys keep their values and expiries. They get new versions, which start from the
 and so are above all that the old cluster used, even after the backup.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operate.Operator, args []string) error {
-		return o.Restore(ctx, args[0], options)
+		if err := o.Restore(ctx, args[0], options); err != nil || options.Check {
+			return err
+		}
+		// The cluster is closed until the operator has replayed its sales. A gateway that is not freed says what to do.
+		_ = allegiance.FreeGateways(o.Client.Given())
+		return nil
 	})
 	addInitFlags(cmd.Flags(), &options.InitRequest)
 	for _, setting := range []string{"ensembles", "peers", "lease", "heal-after", "resume-after"} {

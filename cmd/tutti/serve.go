@@ -35,6 +35,9 @@ func serveCommand() *cobra.Command {
 A node has one address, HOST:PORT. Clients use PORT, other nodes PORT+1 and HTTP PORT+2.
 Wherever an address is asked for, HOST:PORT/PEERPORT/HTTPPORT names other ports.
 
+It remembers its cluster under $XDG_STATE_HOME, or ~/.local/state, so that "tutti init" cannot found
+another on it when its volume is missing. Keep that directory off the volume that has --data.
+
 SIGTERM hands the node's leaderships over before it exits. SIGHUP is ignored.
 Exit status 78 means that starting it again will not help; the message says what will.`,
 		Example: "  tutti serve --name n1 --data /var/lib/tutti --listen 10.0.0.1:7379 --join 10.0.0.2:7379 --credentials /etc/tutti/credentials",

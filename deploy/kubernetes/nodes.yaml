@@ -102,6 +102,8 @@ spec:
             - name: TUTTI_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            # The node remembers its cluster here. That lasts as long as the pod, and a later one has the name in TUTTI_JOIN.
+            - {name: XDG_STATE_HOME, value: /run/tutti/state}
             # These are for commands under kubectl exec.
             - {name: TUTTI_CA, value: /etc/tutti/ca.crt}
             - {name: TUTTI_PASSWORD_FILE, value: /etc/tutti/admin.password}

@@ -52,6 +52,8 @@ type InitRequest struct {
 	Restoring       uint64 `json:"restoring,string,omitzero"`
 	// LeastVersion is that of the cluster that a backup was taken from.
 	LeastVersion compat.Version `json:"least_version,omitzero"`
+	// Replaces lists the clusters that founders may have been in. The operator has given up their data.
+	Replaces []meta.ClusterID `json:"replaces,omitzero"`
 }
 
 // InitResult describes a new cluster.

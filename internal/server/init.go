@@ -131,7 +131,7 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 	// Nodes that started before this one have all asked to join by now.
 	wait.For(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
 	for {
-		v := &survey{s: s, restoring: req.Restoring != 0, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
+		v := &survey{s: s, restoring: req.Restoring != 0, replaces: req.Replaces, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
 		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
 		for err == nil && len(v.next) > 0 {
 			err = v.ask(ctx, v.next, false)
@@ -153,6 +153,7 @@ type survey struct {
 	s         *server
 	asked     map[address.Address]bool
 	restoring bool
+	replaces  []meta.ClusterID
 
 	mu           sync.Mutex
 	found        map[quorum.NodeID]*meta.Node
@@ -197,6 +198,10 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 			}
 			if err := v.checkInviter(ctx, g); err != nil {
 				return err
+			}
+			// A restore may go on, since it brings the data back, and keeps clients out until an operator has seen to the rest.
+			if g.Former != 0 && !v.restoring && !slices.Contains(v.replaces, g.Former) {
+				return formerMember(g.Node.Name, g.Former)
 			}
 			v.note(at, g)
 			return nil

@@ -231,8 +231,19 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 	}
 }
 
-// Nothing tells these nodes from new ones. docs/known-issues.md has this as a limit.
-func TestKnownW21InitOnEmptyNodesThatNoMemberHasReached(t *testing.T) {
+func TestInitRefusesEmptiedNodesThatNoMemberHasReached(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{})
+	devcluster.Kill(c.Nodes()...)
+	for _, n := range c.Nodes()[:3] {
+		must(t, n.Wipe())
+	}
+	must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()[:3]...))
+	wantError(t, tutti(t, initArgs(c.Addrs()[:3]...)...), "has been in cluster")
+}
+
+// Their data directories are at new paths, so like new machines they remember nothing. docs/known-issues.md has this as a limit.
+func TestKnownW21InitOnNewMachinesThatNoMemberHasReached(t *testing.T) {
 	t.Parallel()
 	c := startSeeded(t)
 	c.kill(0, 1, 2, 3, 4)

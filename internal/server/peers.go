@@ -47,7 +47,9 @@ type greeting struct {
 	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
 	Cluster, Founding meta.ClusterID
 	// Awaited is the one that its --join names.
-	Awaited        meta.ClusterID `json:",omitzero"`
+	Awaited meta.ClusterID `json:",omitzero"`
+	// Former is the one that it was in before it started on an empty directory.
+	Former         meta.ClusterID `json:",omitzero"`
 	Seeds, Waiters []address.Address
 	// Inviter is, for a node in no cluster, the last member that came looking for it.
 	Inviter address.Address `json:",omitzero"`
@@ -89,7 +91,7 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if s.ctx.Err() != nil {
 		return greeting{}, errStopping
 	}
-	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Awaited: s.Join.Name.Cluster, Time: time.Now()}
+	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Awaited: s.Join.Name.Cluster, Former: s.former, Time: time.Now()}
 	if s.Faults != nil {
 		g.Time = g.Time.Add(s.Faults.WallOffset())
 	}

@@ -112,6 +112,8 @@ type server struct {
 	admin   *admin.Server
 	arrival admin.Arrival
 	born    time.Time
+	// former is the cluster that the node was in before it started on an empty directory, or zero.
+	former meta.ClusterID
 	// ctx ends when the process should; its cause is why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -161,6 +163,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer s.dir.lock.Close()
 	defer hosts.Known.Keep(filepath.Join(cfg.Data, hostsFile), cfg.Log)()
 	if err := s.checkJoinName(); err != nil {
+		return err
+	}
+	if err := s.recallCluster(); err != nil {
 		return err
 	}
 	if cfg.RuntimeDir != "" {
@@ -283,6 +288,7 @@ func (s *server) start(given meta.Delta) error {
 	if err := s.recordMembership(n.Meta()); err != nil {
 		return errors.Join(err, n.Close())
 	}
+	s.rememberCluster(n.Meta().Cluster.ID)
 	m := &member{Node: n, front: s.newFront(n)}
 	s.member.Store(m)
 	s.admin.Attach(n, m.front)

@@ -129,6 +129,7 @@ func runAll(chosen []scenario) (results []Result) {
 		giveUp("%v", err)
 	}
 	defer os.RemoveAll(data)
+	os.Setenv("XDG_STATE_HOME", filepath.Join(data, "state"))
 	var mu sync.Mutex
 	running := map[*exec.Cmd]bool{}
 	interrupts := make(chan os.Signal, 1)

@@ -45,6 +45,10 @@ func Main(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(binDir)
+	// Nodes and gateways must not remember a test's clusters in the user's home.
+	if err := os.Setenv("XDG_STATE_HOME", filepath.Join(binDir, "state")); err != nil {
+		log.Fatal(err)
+	}
 	m.Run()
 }
 

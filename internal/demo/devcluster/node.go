@@ -142,6 +142,8 @@ func (n *Node) launch() (*process, error) {
 	argv := n.Argv()
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, childEnv()
+	// Whoever deletes the cluster's directory means to be rid of it, so its processes remember it only there.
+	cmd.Env = append(cmd.Env, "XDG_STATE_HOME="+filepath.Join(n.cluster.Dir(), "state"))
 	if os.Getenv("GOMAXPROCS") == "" {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(procs))
 	}

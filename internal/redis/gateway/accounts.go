@@ -137,6 +137,7 @@ func (a *accounts) connectAnonymous(ctx context.Context) {
 func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
 	options := client.Options{Addrs: a.cfg.Addrs, Replay: a.cfg.Replay, User: user, Password: password, TLS: a.cfg.ClusterTLS}
 	options.SameCluster, options.CurrentRootCAs = a.pinned.Load(), a.cfg.CurrentRootCAs
+	options.AcceptName = a.cfg.AcceptName
 	return client.Dial(ctx, options)
 }
 

@@ -38,9 +38,10 @@ const answerWithin = 1400 * time.Millisecond
 
 // Config describes a gateway. Addrs and one of Listen and Socket are required.
 type Config struct {
-	// Addrs and Replay are as in client.Options.
-	Addrs  []string
-	Replay bool
+	// Addrs, Replay and AcceptName are as in client.Options.
+	Addrs      []string
+	Replay     bool
+	AcceptName func(name string) error
 	// ClusterTLS is set for a cluster with credentials. Callers must then log in with its passwords.
 	ClusterTLS *tls.Config
 	// CurrentRootCAs is as in client.Options.

@@ -101,7 +101,7 @@ func (s *Server) welcome(ctx context.Context, id quorum.NodeID) (w welcome, err 
 	}
 	for _, p := range n.Status().Peers {
 		switch {
-		case !p.Leading || !p.View.Old.Has(id):
+		case !p.Leading || !p.View.Votes(id):
 		case p.Behind.Has(id):
 			w.Behind++
 		default:
@@ -191,10 +191,10 @@ type reception struct {
 	mostSince time.Time
 }
 
-// inDoubt returns those of a node's peers that do not lead, and that no leader has found in step.
+// inDoubt returns those of a node's peers that vote but do not lead, and that no leader has found in step.
 func (r *reception) inDoubt(self quorum.NodeID, peers []ensemble.Status) []ensemble.Status {
 	return slices.DeleteFunc(slices.Clone(peers), func(p ensemble.Status) bool {
-		return !p.View.Old.Has(self) || p.Leading || r.inStep[p.ID]
+		return !p.View.Votes(self) || p.Leading || r.inStep[p.ID]
 	})
 }
 
@@ -208,9 +208,9 @@ func (r *reception) toAsk(judges quorum.List, inDoubt []ensemble.Status) quorum.
 }
 
 // doubts returns nil if a node that has arrived need wait for none of these peers.
-// It does not wait for a leader that cannot be asked, since the verdict has given up on that one.
+// If a leader cannot be asked, the verdict has given up on it, and it is enough that it has checked the peer.
 func (r *reception) doubts(inDoubt []ensemble.Status) error {
-	if slices.ContainsFunc(inDoubt, func(p ensemble.Status) bool { return !r.said[p.Leader.Node].unasked }) {
+	if slices.ContainsFunc(inDoubt, func(p ensemble.Status) bool { return !r.said[p.Leader.Node].unasked || !p.Proven }) {
 		return fmt.Errorf("%d of its peers have yet to be found in step by a leader", len(inDoubt))
 	}
 	return nil

@@ -53,6 +53,8 @@ func TestAfterAFullRestartANodeIsReadyOnlyByItsLeadersWord(t *testing.T) {
 	check("it is behind", false, false, 3)
 	r.mostSince = r.mostSince.Add(-cachesExpire)
 	r.hear(3, welcome{Undialled: "no such host", unasked: true})
+	check("the leader is out of reach, and has not checked it", true, false, 3)
+	peers[0].Proven = true
 	check("the leader has long been out of reach", true, true, 3)
 	r.hear(3, welcome{InStep: []quorum.EnsembleID{0}})
 	check("it has caught up", true, true)

@@ -49,6 +49,8 @@ type report struct {
 	AsideNeighbours quorum.List `json:",omitzero"`
 	// Heard lists the nodes that it knows to be running: the neighbours whose heartbeats arrive.
 	Heard quorum.List `json:",omitzero"`
+	// Silent lists those that it has not heard for a lease.
+	Silent quorum.List `json:",omitzero"`
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
@@ -102,7 +104,7 @@ func (s *Server) report() *report {
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
 		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(),
-		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, At: n.Now(),
+		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, Silent: status.Silent, At: n.Now(),
 	}
 	for _, p := range status.Peers {
 		switch {

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 
 func (s *Server) ready(r *http.Request) (health, error) {
 	n := s.node.Load()
-	if err := s.checkup.result(time.Now(), func() error { return ailment(n.Self(), n.Meta(), n.Status()) }); err != nil {
+	if err := s.checkup.result(time.Now(), s.examineSelf); err != nil {
 		return health{}, err
 	}
 	switch {
@@ -34,6 +36,44 @@ func (s *Server) ready(r *http.Request) (health, error) {
 		return health{}, errors.New("the node is taking over the peers of the one that it replaces")
 	}
 	return s.health(r)
+}
+
+func (s *Server) examineSelf() error {
+	n := s.node.Load()
+	state, status := n.Meta(), n.Status()
+	if err := ailment(n.Self(), state, status); err != nil {
+		return err
+	}
+	// Other probes share the result, so it is not bound to one request.
+	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+	defer cancel()
+	return checkLinks(n.Self(), status, func(id quorum.NodeID) *report {
+		if witness := state.Node(id); witness != nil {
+			return s.ask(ctx, witness, reportTimeout)
+		}
+		return nil
+	})
+}
+
+// mostWitnesses bounds the reports that one look at the links asks for.
+const mostWitnesses = 4
+
+// checkLinks fails if the node hears only a bare majority of some ensemble, while a member that it misses is running.
+// That one may count as ready too, so the node that joins the two could be stopped. A dead one counts against a roll by itself.
+func checkLinks(self quorum.NodeID, status core.Status, ask func(quorum.NodeID) *report) error {
+	var witnesses, missed quorum.List
+	for _, p := range status.Peers {
+		silent, heard := only(p.View.Members(), status.Silent.Has), only(p.View.Members(), status.Heard.Has)
+		if len(silent) > 0 && toSpare(p.View, append(quorum.List{self}, heard...)) == 0 {
+			witnesses, missed = append(witnesses, heard.Without(witnesses...)...), append(missed, silent.Without(missed...)...)
+		}
+	}
+	for _, id := range witnesses[:min(len(witnesses), mostWitnesses)] {
+		if r := ask(id); r != nil && slices.ContainsFunc(missed, r.Heard.Has) {
+			return errors.New("the node cannot hear neighbours that others do; see `tutti status`")
+		}
+	}
+	return nil
 }
 
 // ailment says why a running node cannot be counted on, if so. A full node has none, since all tend to

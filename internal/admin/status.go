@@ -44,7 +44,7 @@ type Status struct {
 	ResumeUnheard []string `json:"resume_unheard,omitempty"`
 	Upgrade       Upgrade  `json:"upgrade"`
 	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
-	// besides, that every peer is caught up, no node is stuck or slow, no view is pending, and no list is short or lopsided.
+	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no view is pending, and no list is short or lopsided.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
 	// Survives is left out if no ensemble has a leader, or the views are not shown or may be old.
@@ -202,7 +202,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	a.Returned = describeReturned(returned, next)
 	a.Available = len(a.Unavailable) == 0
-	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short == 0
+	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short+a.Survives.Divided == 0
 	// Shorter names first, so that n2 comes before n10.
 	slices.SortFunc(a.Nodes, func(m, n *NodeStatus) int {
 		return cmp.Or(len(m.Name)-len(n.Name), strings.Compare(m.Name, n.Name))
@@ -317,6 +317,8 @@ func (a *assessment) addNode(n *meta.Node) {
 	arriving := r.Arriving != "" && !a.lost[n.ID]
 	warn(arriving, "not ready: "+r.Arriving)
 	a.Healthy = a.Healthy && !arriving
+	unheard := only(r.Silent, func(id quorum.NodeID) bool { return a.reports[id] != nil && !a.reports[id].DiskStalled })
+	warn(len(unheard) > 0, "cannot hear "+strings.Join(names(a.state, unheard[:min(len(unheard), listedNodes)]), ", ")+"; check the network")
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)

@@ -49,6 +49,7 @@ func stage(change func(scene)) (*meta.State, map[quorum.NodeID]*report) {
 	s.reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}}
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
 	change(s)
+	linkAll(s.reports)
 	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
 	return state, s.reports
 }

@@ -68,7 +68,7 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 		object("not every ensemble is serving in full even now")
 		return verdict, nil
 	}
-	broken, unsure, unsound := 0, 0, map[string]bool{}
+	broken, divided, unsure, unsound := 0, 0, 0, map[string]bool{}
 	for e := range c.state.Ensembles() {
 		l := c.leads[e.ID]
 		if !slices.ContainsFunc(slices.Concat(e.View.Members(), e.Target), stopping.Has) {
@@ -77,7 +77,7 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 		sound := only(e.View.Members(), func(m quorum.NodeID) bool { return c.working(m) && c.caughtUp(e.ID, l, m) })
 		// A list that is being filled will have caught up by the time that it counts.
 		outvoted := func(next quorum.List) bool {
-			return len(next) > 0 && 2*len(only(next.Without(stopping...), c.working)) <= len(next)
+			return len(next) > 0 && !links(c.mayHearEachOther).canElect(quorum.View{Old: next}, only(next.Without(stopping...), c.working))
 		}
 		switch {
 		case !majorityOfEach(e.View, sound.Without(stopping...)):
@@ -85,6 +85,8 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 			for _, m := range e.View.Members().Without(sound...).Without(stopping...) {
 				unsound[name(c.state, m)] = true
 			}
+		case !links(c.hearEachOther).canElect(e.View, sound.Without(stopping...)):
+			divided++
 		case l.View != e.View.Version || outvoted(e.View.New) || outvoted(e.Target):
 			unsure++
 		}
@@ -94,6 +96,9 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 	}
 	if len(unsound) > 0 {
 		object("they cannot count on %s, which are down, stopping, set aside, full or not caught up", strings.Join(slices.Sorted(maps.Keys(unsound)), ", "))
+	}
+	if divided > 0 {
+		object("in %d ensembles, too few of the peers that would remain hear each other", divided)
 	}
 	if unsure > 0 {
 		object("%d ensembles are changing their members, and may come to have no majority", unsure)

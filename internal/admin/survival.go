@@ -30,6 +30,8 @@ type Survival struct {
 	Lopsided bool `json:"lopsided,omitzero"`
 	// Short counts the ensembles, but for the root, that have fewer peers than the cluster's settings ask for.
 	Short int `json:"short,omitzero"`
+	// Divided counts the ensembles that have two peers which are caught up, and yet do not hear each other.
+	Divided int `json:"divided,omitzero"`
 }
 
 // VitalZone is a zone without which some ensembles have no majority.
@@ -49,7 +51,7 @@ func (c current) survival() (s *Survival) {
 			s.addClocks(c.state.Nodes(), c.lost, c.silentClocks())
 		}
 		e := c.state.Ensemble(detail.ID)
-		s.add(c.state, e.View, only(e.View.Members(), func(m quorum.NodeID) bool { return !c.lost[m] && c.caughtUp(e.ID, c.leads[e.ID], m) }))
+		s.add(c.state, e.View, c.hearEachOther, only(e.View.Members(), func(m quorum.NodeID) bool { return !c.lost[m] && c.caughtUp(e.ID, c.leads[e.ID], m) }))
 		if e.ID != quorum.Root && isShort(c.state, e.View) {
 			s.Short++
 		}
@@ -89,10 +91,13 @@ func (s *Survival) addClocks(nodes []*meta.Node, lost map[quorum.NodeID]bool, si
 }
 
 // add takes account of an ensemble, given the members that it can count on.
-func (s *Survival) add(state *meta.State, v quorum.View, sound quorum.List) {
-	s.Nodes = min(s.Nodes, beyondMajority(v.Old, sound))
-	if v.Joint() {
-		s.Nodes = min(s.Nodes, beyondMajority(v.New, sound))
+func (s *Survival) add(state *meta.State, v quorum.View, linked links, sound quorum.List) {
+	s.Nodes = min(s.Nodes, toSpare(v, sound))
+	if voters := only(sound, v.Votes); !linked.whole(voters) {
+		s.Divided++
+		for s.Nodes > 0 && !linked.outlast(v, voters, voters, s.Nodes) {
+			s.Nodes--
+		}
 	}
 	inZone := map[string]quorum.List{}
 	for _, m := range v.Members() {
@@ -101,7 +106,7 @@ func (s *Survival) add(state *meta.State, v quorum.View, sound quorum.List) {
 		}
 	}
 	for zone, members := range inZone {
-		if !majorityOfEach(v, sound.Without(members...)) {
+		if !linked.canElect(v, sound.Without(members...)) {
 			s.Vital = countAgainst(s.Vital, zone)
 		}
 		if !majorityOfEach(v, v.Members().Without(members...)) {
@@ -110,6 +115,14 @@ func (s *Survival) add(state *meta.State, v quorum.View, sound quorum.List) {
 		hasMost := 2*len(only(v.Old, members.Has)) > len(v.Old)
 		s.Lopsided = s.Lopsided || hasMost && s.Zones >= zonesToSpareOne && len(v.Old) > 1
 	}
+}
+
+// toSpare returns how many sound members every list that votes has beyond its majority.
+func toSpare(v quorum.View, sound quorum.List) int {
+	if v.Joint() {
+		return min(beyondMajority(v.Old, sound), beyondMajority(v.New, sound))
+	}
+	return beyondMajority(v.Old, sound)
 }
 
 // beyondMajority returns how many sound members a list has beyond its majority.

@@ -29,6 +29,7 @@ func layOut(zones string, peers int, silent ...quorum.NodeID) (*meta.State, map[
 			reports[id] = &report{ID: id, Confirmed: true, Clock: wallclock.Status{Known: true}}
 		}
 	}
+	linkAll(reports)
 	reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}, {ID: quorum.Root, Epoch: 1, View: 2}}
 	state, _ := new(meta.State).Merge(meta.Delta{Records: records})
 	return state, reports

@@ -75,6 +75,8 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (status *adm
 			err = errors.New("every ensemble is serving, but one zone has most of the peers of some")
 		case options.Healthy && status.Survives != nil && status.Survives.Short > 0:
 			err = errors.New("every ensemble is serving, but some have too few peers")
+		case options.Healthy && status.Survives != nil && status.Survives.Divided > 0 && status.Ensembles.Degraded == 0:
+			err = errors.New("every ensemble is serving, but some peers do not hear each other")
 		case options.Healthy && !status.Healthy:
 			err = errors.New("every ensemble is serving, but a peer is not caught up, a node is set aside or a view is pending")
 		}

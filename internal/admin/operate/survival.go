@@ -15,6 +15,8 @@ func (o Operator) printSurvival(status *admin.Status) {
 	}
 	nodes := "the loss of any " + count(s.Nodes, "node")
 	switch {
+	case s.Nodes == 0 && s.Divided > 0:
+		o.say("  survives   NO further failure: some ensemble depends on one node")
 	case s.Nodes == 0:
 		o.say("  survives   NO further failure: some ensemble needs every peer that it has left")
 	case s.Zones <= 1:
@@ -38,6 +40,9 @@ func (o Operator) printSurvival(status *admin.Status) {
 	}
 	if s.Zones > 1 && len(s.Crowded) > 0 {
 		o.say("             %s", crowding(s))
+	}
+	if s.Divided > 0 {
+		o.say("             Some peers of %s do not hear each other.", count(s.Divided, "ensemble"))
 	}
 	if s.Short > 0 {
 		o.say("             Fewer than %s in %s. Start more nodes: they are given peers as they join.", count(status.Peers, "peer"), count(s.Short, "ensemble"))

@@ -106,10 +106,16 @@ var (
 	errRestoring   = errors.New("the cluster is being restored from a backup")
 )
 
+// largestRequest bounds every body but an import's, by the role that its path needs. Decoded, one can take twelve times as much.
+// A reader's names some nodes, and an admin's may list every node and every ensemble.
+var largestRequest = map[auth.Role]int64{auth.Read: 64 << 10, auth.Admin: 1 << 20}
+
 // Handler serves the HTTP port.
 func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, role auth.Role, h http.Handler) { mux.Handle(pattern, s.require(role, h)) }
+	handle := func(pattern string, role auth.Role, h http.Handler) {
+		mux.Handle(pattern, s.require(role, http.MaxBytesHandler(h, largestRequest[role])))
+	}
 	handle("GET "+healthPath, auth.None, rpc.Get(s.health))
 	handle("GET /readyz", auth.None, s.asMember(rpc.Get(s.ready)))
 	handle("GET /metrics", auth.Read, s.metrics())
@@ -133,7 +139,7 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+cutPath, auth.Read, rpc.Within(s.cluster, rpc.Get(s.makeCut)))
 	handle("POST "+keepCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.keep)))
 	handle("POST "+dropCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.drop)))
-	handle("POST "+importPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.importEntries)))
+	mux.Handle("POST "+importPath, s.require(auth.Admin, rpc.Within(s.cluster, rpc.Post(s.importEntries))))
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())
 	handle("GET "+overviewPath, auth.Read, s.asMember(http.HandlerFunc(s.overview)))

@@ -178,7 +178,10 @@ func readAll(hostPort string, answer io.ReadCloser) ([]byte, error) {
 func Post[In, Out any](serve func(context.Context, In) (Out, error)) http.Handler {
 	return Get(func(r *http.Request) (out Out, err error) {
 		var in In
-		if err := json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(&in); err != nil {
+		err = json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(&in)
+		if long, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return out, &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("this request may have at most %d bytes", long.Limit)}
+		} else if err != nil {
 			return out, &Error{http.StatusBadRequest, "malformed request: " + err.Error()}
 		}
 		return serve(r.Context(), in)

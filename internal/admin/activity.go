@@ -89,7 +89,13 @@ func (c *chronicler) current() document {
 			c.timeline.Add(sent, n.Name, pages.Points)
 		}
 	})
-	c.latest = newDocument(c.timeline.Report(asked))
+	var members []string
+	for _, n := range nodes {
+		if n.State < meta.Lost {
+			members = append(members, n.Name)
+		}
+	}
+	c.latest = newDocument(c.timeline.Report(asked, members))
 	c.staleAt = time.Now().Add(refreshEvery(len(nodes)))
 	return c.latest
 }

@@ -73,8 +73,10 @@ type Totals struct {
 	// Moving ensembles are changing their views, and Queued ones are waiting to.
 	Moving int `json:"moving"`
 	Queued int `json:"queued"`
-	Keys   int `json:"keys"`
-	Bytes  int `json:"bytes"`
+	// Keys and Bytes leave out the Uncounted ensembles, which are those that are not serving.
+	Uncounted int `json:"uncounted,omitzero"`
+	Keys      int `json:"keys"`
+	Bytes     int `json:"bytes"`
 }
 
 // NodeStatus describes a node that has not been removed.
@@ -201,6 +203,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 		a.Outdated = outdated.Error()
 	}
 	a.Returned = describeReturned(returned, next)
+	a.Ensembles.Uncounted = a.Ensembles.Total - a.Ensembles.Serving
 	a.Available = len(a.Unavailable) == 0
 	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short+a.Survives.Divided == 0
 	// Shorter names first, so that n2 comes before n10.

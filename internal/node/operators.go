@@ -117,5 +117,5 @@ func locked[T any](n *Node, f func() T) T {
 // Holdings counts what the node stores.
 func (n *Node) Holdings() kv.Holdings {
 	s := n.Stats()
-	return kv.Holdings{Keys: s.ServedKeys, Timers: s.ServedTimers, Bytes: s.KeyBytes, Limit: n.cfg.MemoryLimit}
+	return kv.Holdings{Keys: s.ServedKeys, Timers: s.ServedTimers, Ensembles: s.Served, Bytes: s.KeyBytes, Limit: n.cfg.MemoryLimit}
 }

@@ -169,6 +169,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	p.shows("#verdict", "degraded")
 	p.shows("#alerts", "n4 not answering.*Wait a moment.*resume or start it.*recover --lost")
 	p.shows("#elections", "elected, epoch [2-9]")
+	p.shows("#when", "Partial: 1 of 9 nodes")
 	p.picture("frozen")
 	c.Node("n4").Thaw()
 
@@ -196,11 +197,13 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	if alerts := evaluate[string](p, "document.querySelector('#alerts').innerText"); strings.Contains(alerts, "tutti recover") {
 		t.Errorf("the console suggests giving up nodes that are only paused: %s", alerts)
 	}
+	p.shows("#figures", `at least \S+ keys.*not counted`)
 	p.click("#alerts button")
 	p.shows("#inspector", "Not serving.*no majority")
 	p.picture("no-quorum")
 
 	c.Node("n0").Freeze()
+	p.shows("#verdict", "Waiting for news")
 	p.shows("#silence", "n0 is not answering.*Every node has a console")
 	p.picture("silent")
 	for _, n := range c.Nodes() {

@@ -33,7 +33,7 @@ func look(t *Timeline, step int, diaries ...*Diary) *Report {
 		name := fmt.Sprint("n", i)
 		t.Add(now, name, d.After(now, t.Last(name)))
 	}
-	return t.Report(now)
+	return t.Report(now, []string{"n0", "n1"})
 }
 
 func TestEachStepCountsOnceThroughSilenceAndRestarts(t *testing.T) {
@@ -46,14 +46,14 @@ func TestEachStepCountsOnceThroughSilenceAndRestarts(t *testing.T) {
 			t.Fatalf("%d moments, of %d that are kept; findings: %v", len(r.Moments), len(timeline.moments), r.Findings)
 		}
 		for _, m := range r.Moments {
-			if m.Reads.PerSecond != 200 || m.Reads.P50 != 0.024 {
+			if m.Reads.PerSecond != 200 || m.Reads.P50 != 0.024 || m.Missing != 0 {
 				t.Fatalf("at %v the reads are %+v", m.At, m.Reads)
 			}
 		}
 	}
 	check(look(&timeline, 500, a, b))
 	check(look(&timeline, 500, a, b))
-	if r := look(&timeline, 510, quiet(a, 501, 510)); len(r.Nodes) != 1 || r.Latest().Reads.PerSecond != 100 {
+	if r := look(&timeline, 510, quiet(a, 501, 510)); len(r.Nodes) != 1 || r.Latest().Reads.PerSecond != 100 || r.Latest().Missing != 1 {
 		t.Errorf("with one node silent: %+v", r.Nodes)
 	}
 	check(look(&timeline, 510, a, quiet(b, 501, 510)))
@@ -64,7 +64,7 @@ func TestNodesAndChartsShowTheSameStep(t *testing.T) {
 	d := work(work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{}), 2, 2, time.Second, resp.Hottest{})
 	var timeline Timeline
 	timeline.Add(at(2), "n0", d.After(at(2), 0))
-	if r := timeline.Report(at(2)); r.Nodes[0].Syncs != r.Latest().Syncs {
+	if r := timeline.Report(at(2), nil); r.Nodes[0].Syncs != r.Latest().Syncs {
 		t.Errorf("the only node has %+v, and the cluster %+v", r.Nodes[0].Syncs, r.Latest().Syncs)
 	}
 }

@@ -12,6 +12,8 @@ import (
 type Report struct {
 	Until       time.Time `json:"until"`
 	StepSeconds float64   `json:"step_seconds"`
+	// Members is how many nodes the cluster has now, but for the lost.
+	Members int `json:"members"`
 	// Moments has the oldest first, and lacks the steps that no node remembers.
 	Moments []Moment `json:"moments"`
 	// Nodes and Findings are of the last step. Nodes has those that answered, the slowest disk first.
@@ -22,6 +24,8 @@ type Report struct {
 // Moment is the step that ended At. The loads in Hottest are for the whole step, and not for a second.
 type Moment struct {
 	At time.Time `json:"at"`
+	// Missing counts the Members whose part is not in its sums, since they are silent, or have started since.
+	Missing int `json:"missing"`
 	Figures
 	resp.Hottest
 	// SlowestDisk goes by each node's mean sync, and SlowestTrip by its median round trip.

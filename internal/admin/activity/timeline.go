@@ -23,6 +23,8 @@ type moment struct {
 	Counts
 	hottest    resp.Hottest
 	disk, trip Worst
+	// from has the nodes that it is the sum of.
+	from map[string]bool
 }
 
 // mergedItems bounds a moment's lists, however many nodes add to them.
@@ -52,9 +54,10 @@ func (t *Timeline) Add(now time.Time, node string, points []Point) {
 		t.latest[node] = p
 		m := t.moments[stepAt(p.ended)]
 		if m == nil {
-			m = new(moment)
+			m = &moment{from: map[string]bool{}}
 			t.moments[stepAt(p.ended)] = m
 		}
+		m.from[node] = true
 		m.add(&p.Counts)
 		m.hottest.Total.Add(p.Hottest.Total)
 		m.hottest.Tags = merge(m.hottest.Tags, p.Hottest.Tags)
@@ -74,18 +77,18 @@ func merge[K comparable](list, more []hot.Item[K]) []hot.Item[K] {
 // settling is how long after a step's end all running nodes are taken to have recorded it.
 const settling = 500 * time.Millisecond
 
-// Report describes the steps that were over when the nodes were last asked.
-func (t *Timeline) Report(asked time.Time) *Report {
+// Report describes the steps that were over when the nodes were last asked. Members names those that should have told of them.
+func (t *Timeline) Report(asked time.Time, members []string) *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := stepAt(asked.Add(-settling))
 	first := last - int64(steps) + 1
 	maps.DeleteFunc(t.moments, func(step int64, _ *moment) bool { return step < first })
 	maps.DeleteFunc(t.latest, func(_ string, p Point) bool { return stepAt(p.ended) < first })
-	r := &Report{Until: time.Unix(0, last*int64(Step)).UTC(), StepSeconds: Step.Seconds(), Moments: []Moment{}, Nodes: []Node{}}
+	r := &Report{Until: time.Unix(0, last*int64(Step)).UTC(), StepSeconds: Step.Seconds(), Members: len(members), Moments: []Moment{}, Nodes: []Node{}}
 	for step := first; step <= last; step++ {
 		if m := t.moments[step]; m != nil {
-			r.Moments = append(r.Moments, m.describe(step, step == last))
+			r.Moments = append(r.Moments, m.describe(step, step == last, members))
 		}
 	}
 	for name, p := range t.latest {
@@ -97,10 +100,16 @@ func (t *Timeline) Report(asked time.Time) *Report {
 	return r
 }
 
-func (m *moment) describe(step int64, latest bool) Moment {
+func (m *moment) describe(step int64, latest bool, members []string) Moment {
 	items := oldItems
 	if latest {
 		items = freshItems / 2
 	}
-	return Moment{time.Unix(0, step*int64(Step)).UTC(), figuresOf(&m.Counts), m.hottest.Top(items), m.disk, m.trip}
+	missing := 0
+	for _, name := range members {
+		if !m.from[name] {
+			missing++
+		}
+	}
+	return Moment{time.Unix(0, step*int64(Step)).UTC(), missing, figuresOf(&m.Counts), m.hottest.Top(items), m.disk, m.trip}
 }

@@ -136,7 +136,7 @@ func (o Operator) printSummary(s *admin.Status) {
 	if s.Upgrade.Unfinished() {
 		o.say("  upgrade    unfinished; see tutti upgrade status")
 	}
-	o.say("  keys       %s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
+	o.say("  keys       %s", keysIn(e))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
 	if s.HealingHeldBack {
 		o.say("             healing is HELD BACK, since at least three nodes and a fifth of all are down; start them again")
@@ -145,6 +145,26 @@ func (o Operator) printSummary(s *admin.Status) {
 	if s.ResumeAfter == admin.TurningOff {
 		o.say("             %s", notOffYet(s.ResumeUnheard))
 	}
+}
+
+// keysIn goes by Serving, which nodes of every release give. Only an ensemble that serves has counted its keys.
+func keysIn(e admin.Totals) string {
+	counted := fmt.Sprintf("%s in %s", humanize.Comma(int64(e.Keys)), humanize.IBytes(uint64(e.Bytes)))
+	switch e.Serving {
+	case e.Total:
+		return counted
+	case 0:
+		return "unknown, since no ensemble is serving"
+	}
+	return fmt.Sprintf("at least %s; those of %s are not counted", counted, count(e.Total-e.Serving, "ensemble"))
+}
+
+// ifKnown keeps a table from showing zero for a number that nobody has reported.
+func ifKnown(known bool, n int) any {
+	if !known {
+		return "?"
+	}
+	return n
 }
 
 func (o Operator) printNodes(s *admin.Status, all bool) {
@@ -161,7 +181,7 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 			notes = append(notes, count(n.Behind, "peer")+" catching up")
 		}
 		if all || len(s.Nodes) <= screenful || len(notes) > 0 || n.State != meta.Active.String() {
-			rows = append(rows, row(n.Name, n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Peers, n.Leads, n.Keys, strings.Join(notes, "; ")))
+			rows = append(rows, row(n.Name, n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Peers, ifKnown(n.Up, n.Leads), ifKnown(n.Up, n.Keys), strings.Join(notes, "; ")))
 		}
 	}
 	o.table(row("NODE", "ADDRESS", "ZONE", "STATE", "PEERS", "LEADS", "KEYS", ""), rows)
@@ -185,7 +205,7 @@ func (o Operator) printEnsembles(s *admin.Status) {
 			version, peers = "?", "?"
 		}
 		rows = append(rows, row(ensembleName(e.ID), slots(e.View), version, peers,
-			cmp.Or(e.Leader, "-"), e.Epoch, e.Keys, strings.Join(e.Behind, ",")))
+			cmp.Or(e.Leader, "-"), e.Epoch, ifKnown(e.Leader != "", e.Keys), strings.Join(e.Behind, ",")))
 	}
 	o.table(row("ENSEMBLE", "SLOTS", "VIEW", "PEERS", "LEADER", "EPOCH", "KEYS", "BEHIND"), rows)
 }

@@ -32,6 +32,9 @@ func (o Operator) Top(ctx context.Context, asJSON bool) error {
 		return json.NewEncoder(o.Out).Encode(r)
 	}
 	o.say("The %v until %s, from %s.", activity.Step, m.At.Local().Format(time.TimeOnly), count(len(r.Nodes), "node"))
+	if m.Missing > 0 {
+		o.say("These figures are PARTIAL: %d of %s did not report.", m.Missing, count(r.Members, "node"))
+	}
 	for _, f := range r.Findings {
 		o.say("\n%s: %s\n  %s", f.Title, f.What, f.Advice)
 	}
@@ -54,6 +57,7 @@ func (o Operator) printFlows(m *activity.Moment) {
 		flows = append(flows, flow(code+" errors", activity.Flow{PerSecond: m.Errors[code]}))
 	}
 	o.table(row("REQUESTS", "PER SECOND", "P50", "P99"), flows)
+	o.say("Times are measured inside the nodes, and leave out any wait for one that is paused.")
 	if s := m.Stages; len(s) > 0 {
 		o.say("\nThe mean write waits %s to start, %s for its leader's sync, %s more for a majority, and %s to be answered.",
 			ms(s["start"]), ms(s["sync"]), ms(s["majority"]), ms(s["reply"]))

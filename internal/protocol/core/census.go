@@ -6,8 +6,8 @@ import "github.com/brightgate/tutti/internal/protocol/quorum"
 type Census struct {
 	// Hosted counts the ensembles that it is a member of, and Leading those that it leads.
 	Hosted, Leading int
-	// Keys is those of all its peers. ServedKeys and ServedTimers are those of the ensembles that it leads, apart from the root.
-	Keys, ServedKeys, ServedTimers int
+	// Keys is those of all its peers. ServedKeys and ServedTimers are those of the Served ensembles: all that it leads but the root.
+	Keys, Served, ServedKeys, ServedTimers int
 }
 
 // CensusOf may be called on any goroutine. It takes milliseconds, so it locks one peer at a time, and no lane.
@@ -32,6 +32,7 @@ func (sum *Census) add(h *hosted) {
 		return
 	}
 	if sum.Leading++; h.id != quorum.Root {
+		sum.Served++
 		sum.ServedKeys, sum.ServedTimers = sum.ServedKeys+keys, sum.ServedTimers+h.Keys.Timers()
 	}
 }

@@ -110,7 +110,7 @@ func (n *fakeNode) basis(ensemble int) kv.Basis {
 }
 
 func (n *fakeNode) Holdings() kv.Holdings {
-	return kv.Holdings{Keys: 7, Timers: 2, Bytes: 3 << 20, Limit: 1 << 30}
+	return kv.Holdings{Keys: 7, Timers: 2, Ensembles: 3, Bytes: 3 << 20, Limit: 1 << 30}
 }
 
 func (n *fakeNode) Prefetch([]kv.Hint) {}

@@ -35,13 +35,14 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 		{"Replication", "role", "master", "connected_slaves", 0, "master_repl_offset", 0},
 		{"Cluster", "cluster_enabled", 1},
 	}
-	// These two tell of all users' keys, as DBSIZE does. A gateway holds none.
-	if s.isNode() && !c.identity.confined() && (wanted("Memory") || wanted("Keyspace")) {
+	// These tell of all users' keys, as DBSIZE does. A gateway holds none.
+	if s.isNode() && !c.identity.confined() && (wanted("Memory") || wanted("Keyspace") || wanted("Coverage")) {
 		h := s.holdings.get(s.Backend.Holdings)
 		sections = append(sections,
 			[]any{"Memory", "used_memory", h.Bytes, "used_memory_human", fmt.Sprintf("%.2fM", float64(h.Bytes)/(1<<20)), "used_memory_dataset", h.Bytes,
 				"maxmemory", h.Limit, "maxmemory_policy", "noeviction", "mem_clients_normal", stats.BufferBytes},
-			[]any{"Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", h.Keys, h.Timers)})
+			[]any{"Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", h.Keys, h.Timers)},
+			[]any{"Coverage", "keyspace_ensembles", h.Ensembles, "cluster_ensembles", s.Backend.Meta().Cluster.Ensembles})
 	}
 	var texts []string
 	for _, section := range sections {

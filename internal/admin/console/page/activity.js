@@ -1,6 +1,6 @@
 // What clients have asked and felt, and why. It draws activity.Report.
 
-import {$, h, fill, refill, bar, short, latency, bytes} from './dom.js';
+import {$, h, fill, refill, bar, short, count, latency, bytes} from './dom.js';
 import {chart, linear, logarithmic} from './chart.js';
 
 /** @typedef {{per_second: number, mean_ms: number, p50_ms: number, p99_ms: number}} Flow */
@@ -9,9 +9,9 @@ import {chart, linear, logarithmic} from './chart.js';
 /** @typedef {{user: string, address: string, name?: string, library?: string}} Client */
 /** @typedef {{of: string | Client, requests: number, writes: number, bytes: number, example: string}} Item */
 /** @typedef {{node: string, ms: number}} Worst */
-/** @typedef {Figures & {at: string, total: Item, tags?: Item[], clients?: Item[], slowest_disk: Worst, slowest_trip: Worst}} Moment */
+/** @typedef {Figures & {at: string, missing: number, total: Item, tags?: Item[], clients?: Item[], slowest_disk: Worst, slowest_trip: Worst}} Moment */
 /** @typedef {{title: string, what: string, advice: string}} Finding */
-/** @typedef {{until: string, step_seconds: number, moments: Moment[], nodes: (Figures & {name: string})[], findings: Finding[]}} Report */
+/** @typedef {{until: string, step_seconds: number, members: number, moments: Moment[], nodes: (Figures & {name: string})[], findings: Finding[]}} Report */
 
 const listedNodes = 10;
 
@@ -56,7 +56,7 @@ function hottest(items, moment, seconds) {
       [h('b', of.name ?? of.library ?? 'unnamed'), ` ${of.user}@${of.address}`, of.name && of.library && ` (${of.library})`];
     return [[h('p', name), h('small.dim', `e.g. ${item.example}`)], [`${Math.round(100 * share)}%`, h('span.cool', bar(share))],
       rate(item.requests / seconds), rate(item.writes / seconds), `${bytes(Math.ceil(item.bytes / seconds))}/s`];
-  }), 'No requests.');
+  }), !moment || moment.missing ? 'None reported.' : 'No requests.');
 }
 
 /** @param {Report} report */
@@ -72,14 +72,16 @@ function slowestNodes({nodes}) {
 export function drawActivity(report) {
   const until = Date.parse(report.until), step = 1000 * report.step_seconds, times = report.moments.map(m => Date.parse(m.at));
   const at = chosen ?? until, shown = times.indexOf(at), moment = report.moments[shown];
+  const missing = moment?.missing ?? report.members;
   const choose = (/** @type {number} */ time) => {
     chosen = time > until - step ? undefined : Math.round(time / step) * step;
     drawActivity(report);
   };
   refill($('findings'), report.findings.map(f => h('div.alert.warn', h('span', f.title), h('span', f.what), h('span.dim', f.advice))));
-  fill($('when'), `Figures are of the ${report.step_seconds} s until ${new Date(at).toTimeString().slice(0, 8)}. `,
+  fill($('when'), `Figures are of the ${report.step_seconds} s until ${new Date(at).toTimeString().slice(0, 8)}, as measured inside the nodes. `,
+    missing && h('b.warn.toned', `Partial: ${missing} of ${count(report.members, 'node')} did not report. `),
     chosen ? Object.assign(h('button.chip.warn', 'Back to now'), {id: 'now', onclick: () => choose(until)}) : 'Click a chart to see another moment.');
-  fill($('charts'), charts(report, {times, until, step, shown}, choose));
+  fill($('charts'), charts(report, {times, until, step, shown, partial: times.filter((_, i) => report.moments[i].missing)}, choose));
   refill($('tags'), hottest(moment?.tags, moment, report.step_seconds));
   refill($('clients'), hottest(moment?.clients, moment, report.step_seconds));
   refill($('disks'), slowestNodes(report));

@@ -3,7 +3,7 @@
 import {h, fill} from './dom.js';
 
 /** @typedef {{name: string, tone: string, values: (number | undefined)[], note?: string}} Line */
-/** @typedef {{times: number[], until: number, step: number, shown: number}} Axis Times are in ms, and shown is an index into them. */
+/** @typedef {{times: number[], until: number, step: number, shown: number, partial: number[]}} Axis Times are in ms, shown is an index into them, and partial has those of which some node has not told. */
 
 const minute = 60_000, span = 15 * minute;
 const height = 128, left = 52, right = 8, top = 8, bottom = 18;
@@ -35,7 +35,7 @@ export function logarithmic(values) {
  * @param {string} title @param {Measure} measure @param {Line[]} lines
  * @param {Axis} axis @param {number} width @param {(time: number) => void} choose
  */
-export function chart(title, {unit, scale}, lines, {times, until, step, shown}, width, choose) {
+export function chart(title, {unit, scale}, lines, {times, until, step, shown, partial}, width, choose) {
   const {marks, share} = scale(lines.flatMap(line => line.values.flatMap(value => value || [])));
   const across = width - left - right;
   const x = (/** @type {number} */ time) => left + across * (1 - (until - time) / span);
@@ -45,6 +45,7 @@ export function chart(title, {unit, scale}, lines, {times, until, step, shown}, 
     `${values[i - 1] !== undefined && times[i] - times[i - 1] <= step ? 'L' : 'M'}${x(times[i])},${y(value)}h0`).join('');
   const ticks = [0, 1, 2].map(i => (Math.floor(until / minute / 5) - i) * 5 * minute);
   const plot = svg('svg', {viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': `${title}, over the last 15 minutes`},
+    partial.map(time => svg('rect', {class: 'partial', x: x(time - step / 2), y: top, width: across * step / span, height: y(0) - top}, svg('title', {}, 'Not every node reported'))),
     marks.flatMap(value => [
       svg('line', {x1: left, x2: width - right, y1: y(value), y2: y(value)}),
       svg('text', {x: left - 6, y: y(value) + 4, 'text-anchor': 'end'}, value ? unit(value) : '0')]),

@@ -60,8 +60,15 @@ function showSilence(error) {
     others.length && h('span', 'Every node has a console:', others.map(link))));
 }
 
+function withdrawVerdict(why) {
+  showVerdict('calm', why);
+  document.body.classList.add('silent');
+}
+
 async function refresh() {
+  const late = setTimeout(() => withdrawVerdict('Waiting for news'), patience() / 3);
   const fresh = await get('v1/overview').catch(showSilence);
+  clearTimeout(late);
   if (document.hidden) return;
   document.body.classList.toggle('silent', !fresh);
   if (!fresh) return;
@@ -87,9 +94,7 @@ async function refreshActivity() {
 
 // A page that nobody can see asks for nothing, so its title must not vouch for the cluster.
 function noteHidden() {
-  if (!document.hidden) return;
-  showVerdict('calm', 'Not watching');
-  document.body.classList.add('silent');
+  if (document.hidden) withdrawVerdict('Not watching');
 }
 
 async function repeat(ask, every) {

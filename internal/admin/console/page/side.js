@@ -6,11 +6,13 @@ const listed = 6;
 
 const row = (id, ...cells) => pointing(h('button.row', h('b', ensembleName(id)), cells), {ensemble: id});
 
-function hottest({map, nodes}) {
+function hottest({map, nodes, ensembles: {serving, uncounted}}) {
+  if (!serving) return h('p.dim', 'Unknown, since no ensemble is serving.');
+  const partial = uncounted && h('p.dim', `${count(uncounted, 'ensemble')} not counted.`);
   const ids = [...map.load.keys()].filter(id => map.load[id] > 0).sort((a, b) => map.load[b] - map.load[a]).slice(0, listed);
-  if (!ids.length) return h('p.dim', map.measured ? 'No requests.' : 'Measuring…');
-  return ids.map(id => row(id, h('span.dim', nodes[map.leaders[id]].name),
-    h('span.cool', bar(map.load[id] / map.load[ids[0]])), h('span', `${short(map.load[id])}/s`)));
+  if (!ids.length) return partial || h('p.dim', map.measured ? 'No requests.' : 'Measuring…');
+  return [...ids.map(id => row(id, h('span.dim', nodes[map.leaders[id]].name),
+    h('span.cool', bar(map.load[id] / map.load[ids[0]])), h('span', `${short(map.load[id])}/s`))), partial];
 }
 
 // The plan does not record how large it was, so progress counts from the most that this page saw.

@@ -47,6 +47,8 @@ function alerts(o) {
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'Clients are served, since the other peers carry on.'),
       h('ol', steps.map(step => h('li', advice(step))))));
   }
+  const behind = o.nodes.filter(n => n.up && n.behind).map(n => n.name);
+  if (behind.length && !o.ensembles.moving) all.push(h('div.alert.warn', h('span', some(behind)), `Catching up, so ${count(o.ensembles.degraded, 'ensemble')} cannot count on every peer.`));
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   const warned = new Map();
@@ -55,11 +57,17 @@ function alerts(o) {
   return all;
 }
 
+// Only an ensemble that serves has counted its keys.
+function holdings({serving, uncounted, keys, bytes: size}) {
+  const counted = `${count(keys, 'key')} · ${bytes(size)}`;
+  return !uncounted ? counted : serving ? `at least ${counted} (${count(uncounted, 'ensemble')} not counted)` : 'keys unknown';
+}
+
 function figures(o) {
-  const {total, serving, keys, bytes: size} = o.ensembles, up = o.nodes.filter(n => n.up).length;
+  const {total, serving} = o.ensembles, up = o.nodes.filter(n => n.up).length;
   const part = (n, all, what, tone) => h('span', h(n < all ? `b.toned.${tone}` : 'b', `${whole(n)} of ${whole(all)}`), ` ${what}`);
   return [part(serving, total, 'ensembles serving', 'bad'), part(up, o.nodes.length, 'nodes up', 'warn'),
-    h('span.dim', `${count(keys, 'key')} · ${bytes(size)} · ${count(o.peers, 'peer')} · lease ${o.lease}`)];
+    h('span.dim', `${holdings(o.ensembles)} · ${count(o.peers, 'peer')} · lease ${o.lease}`)];
 }
 
 export function drawSummary(o) {

@@ -63,6 +63,6 @@ func (c *Client) checkUnbroken(present meta.Name) error {
 }
 
 func refuseRenamed(was meta.Name) error {
-	return rpc.Refuse("the cluster has given up data since it was named %s, so it may lack writes that its backups have. "+
+	return rpc.Refuse("data has been given up since the cluster was named %s, so it may lack writes that its backups have. "+
 		"Keep those backups; `tutti status` shows the address under which to make more", was)
 }

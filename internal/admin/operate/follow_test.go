@@ -287,7 +287,7 @@ func TestAFollowerStopsWhenTheClusterGivesUpData(t *testing.T) {
 	err = waiting.Step(devtest.Context(t), 0, 3, func(s backup.Step) error {
 		return s.Export(t.Context(), func(io.Reader) error { return nil })
 	})
-	if !strings.Contains(fmt.Sprint(err), "has given up data") {
+	if !strings.Contains(fmt.Sprint(err), "has been given up") {
 		t.Errorf("a step from before the loss gave %v", err)
 	}
 }

@@ -37,7 +37,7 @@ func TestABackupThatBeganBeforeALossGetsNoCutFromAfterIt(t *testing.T) {
 	}
 	errFollowing := begun.Step(devtest.Context(t), 0, 0, func(backup.Step) error { return nil })
 	for kind, err := range map[string]error{"plain": errPlain, "following": errFollowing} {
-		if !rpc.Refused(err) || !strings.Contains(fmt.Sprint(err), "has given up data") {
+		if !rpc.Refused(err) || !strings.Contains(fmt.Sprint(err), "has been given up") {
 			t.Errorf("a %s backup gets %v", kind, err)
 		}
 	}

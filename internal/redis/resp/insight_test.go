@@ -32,12 +32,16 @@ func startWithOperator(t *testing.T) (f *fixture, root, bob, ann *testClient) {
 	return f, login("root"), login("bob"), login("ann")
 }
 
+func TestInfoSaysOfHowManyEnsemblesItsKeysAre(t *testing.T) {
+	_, _, bob, _ := startWithOperator(t)
+	bob.matches("INFO coverage", "keyspace_ensembles:3\r\ncluster_ensembles:[1-9]")
+}
+
 func TestWhoMaySeeAndEndOtherClients(t *testing.T) {
 	_, root, bob, ann := startWithOperator(t)
 	ann.script("CLIENT LIST => NOPERM...\nCLIENT KILL ID 1 => NOPERM...\nSLOWLOG GET => NOPERM...")
 	ann.matches("INFO memory keyspace", "^$")
 	bob.matches("INFO", "used_memory:3145728\r.*maxmemory:1073741824\r.*# Keyspace\r\ndb0:keys=7,expires=2,")
-	bob.matches("INFO coverage", "keyspace_ensembles:3\r\ncluster_ensembles:[1-9]")
 	bob.script("CLIENT SETNAME till => OK\nCLIENT KILL ID 1 => NOPERM...\nSLOWLOG RESET => NOPERM...")
 	bob.Write(encode("CLIENT", "SETINFO", "LIB-NAME", "a b\nid=9\x1b"))
 	bob.expect("OK")

@@ -12,7 +12,7 @@
 |---|---|
 | Keys, in `status` and the console | They are "unknown", or "at least" so many, with the number of ensembles that are not counted. A table has `?` for a silent node. |
 | Rates, in `top` and the console | Each step counts the members that have not told of it. The text says so, and the charts shade such steps. |
-| The console's verdict | It is withdrawn when an answer is two seconds late. While it is "degraded" for peers that are catching up, an alert names their nodes. |
+| The console's verdict | It is withdrawn when an answer is two seconds late. While it is "degraded" for peers that are catching up, it says so. |
 | `INFO` | A node's count of keys was always its own. The section Coverage says of how many ensembles it is, and how many there are. |
 | Metrics | Each is one node's own. The dashboard's first panel counts the members that are missing from its sums. |
 

@@ -66,7 +66,7 @@ function withdrawVerdict(why) {
 }
 
 async function refresh() {
-  const late = setTimeout(() => withdrawVerdict('Waiting for news'), patience() / 3);
+  const late = setTimeout(() => $('silence').hasChildNodes() || withdrawVerdict('Waiting for news'), patience() / 3);
   const fresh = await get('v1/overview').catch(showSilence);
   clearTimeout(late);
   if (document.hidden) return;

@@ -16,6 +16,8 @@ function verdict(o) {
   if (!o.root_leader) return ['warn', 'Serving, without a root'];
   if (o.ensembles.full) return ['warn', 'Serving, but full'];
   if (moving + queued) return ['move', 'Serving, while peers move'];
+  const behind = o.nodes.filter(n => n.up && n.behind).map(n => n.name);
+  if (behind.length) return ['warn', `Serving, degraded: ${behind.length > 1 ? count(behind.length, 'node') : behind[0]} catching up`];
   if (degraded || !o.healthy) return ['warn', 'Serving, degraded'];
   if (o.nodes.some(n => !n.up || n.warnings)) return ['warn', 'Serving, with warnings'];
   return ['good', 'Healthy'];
@@ -47,8 +49,6 @@ function alerts(o) {
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'Clients are served, since the other peers carry on.'),
       h('ol', steps.map(step => h('li', advice(step))))));
   }
-  const behind = o.nodes.filter(n => n.up && n.behind).map(n => n.name);
-  if (behind.length && !o.ensembles.moving) all.push(h('div.alert.warn', h('span', some(behind)), `Catching up, so ${count(o.ensembles.degraded, 'ensemble')} cannot count on every peer.`));
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   const warned = new Map();

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // awaitService waits until the library has a connection, and so has sent whatever it had kept back.
@@ -62,6 +64,26 @@ func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
 			t.Run(library.name, func(t *testing.T) { devtest.Must(t, errors.Join(countThroughRestarts(t, library, "careful", "-"))) })
 		})
 	}
+}
+
+// The reply to a bare extension is lost. The hold is confirmed while the library connects again.
+func TestKnownL7ALateCopyOfAnExtensionPutsATimerOnASale(t *testing.T) {
+	t.Parallel()
+	node := startStubs(t, 1)[0]
+	ctx, path, other := devtest.Context(t), newBrittlePath(t, node.addr), dialRaw(t, node.addr)
+	c := redis.NewClient(&redis.Options{Addr: path.addr, OnConnect: func(context.Context, *redis.Conn) error {
+		other.do(t, "SET", "seat", "sold", "XX")
+		return nil
+	}})
+	defer c.Close()
+	devtest.Must(t, c.Set(ctx, "seat", "held", time.Minute).Err())
+	path.fatal.Store(new(":1\r\n"))
+	devtest.Must(t, c.PExpire(ctx, "seat", time.Hour).Err())
+	var wrong error
+	if left := c.PTTL(ctx, "seat").Val(); c.Get(ctx, "seat").Val() == "sold" && left > 0 {
+		wrong = fmt.Errorf("the sale ends in %v", left)
+	}
+	knownbug.Expect(t, "L7", wrong)
 }
 
 // go-redis looks for these words anywhere in an error, and some errors quote what a fan may have typed.

@@ -7,6 +7,8 @@ const (
 	shortWait = 5
 	// leap is so many generations that no ensemble makes writes enough to cross them: 2^37.
 	leap = 1 << 16
+	// Generations that have leapt are multiples of stride, and those that the clock gave are not.
+	stride = 1 << 6
 )
 
 // GenerationAfter returns a generation whose versions are above all of the last one's, or false if that takes a short wait.
@@ -16,7 +18,24 @@ const (
 // present adds a little, so that two restores of one backup differ.
 func GenerationAfter(last, now uint32) (generation uint32, ready bool) {
 	if now > last || last-now < shortWait {
-		return now, now > last
+		return now, now > last && now%stride != 0
 	}
-	return uint32(min(uint64(last)+leap+uint64(now%leap), math.MaxUint32)), last < math.MaxUint32
+	return leapOver(last, now)
+}
+
+// generationAfterLoss is GenerationAfter for a last that is known to be a generation. If that had leapt, its versions have had a head
+// start, and the clock does not pass them as soon as it passes the generation.
+func generationAfterLoss(last, now uint32) (generation uint32, ready bool) {
+	if last != 0 && last%stride == 0 && uint64(now) < uint64(last)+leap {
+		return leapOver(last, now)
+	}
+	if now%stride == 0 {
+		now++ // Unlike a restore, the next loss will know of this one.
+	}
+	return GenerationAfter(last, now)
+}
+
+func leapOver(last, now uint32) (generation uint32, ready bool) {
+	next := uint64(last/stride+1+now%leap)*stride + leap
+	return uint32(min(next, math.MaxUint32)), last < math.MaxUint32
 }

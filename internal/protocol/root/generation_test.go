@@ -1,6 +1,10 @@
 package root
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
 
 func TestAGenerationIsAlwaysAboveTheLast(t *testing.T) {
 	const last = 1_800_000_000
@@ -12,5 +16,18 @@ func TestAGenerationIsAlwaysAboveTheLast(t *testing.T) {
 	}
 	if generation, ready := GenerationAfter(last, last-3600); !ready || generation < last+leap {
 		t.Errorf("with the last in the future it is %d, %v", generation, ready)
+	}
+}
+
+func TestNoVersionRepeatsAsTheClockPassesAGenerationThatLeapt(t *testing.T) {
+	const restoredAt, writes = 1_800_000_001, 1_000_000_000
+	leapt, _ := GenerationAfter(restoredAt+3600, restoredAt)
+	for now := leapt - 10; now < leapt+1000; now++ {
+		if generation, ready := generationAfterLoss(leapt, now); ready && kv.FirstSeq(generation) <= kv.FirstSeq(leapt)+writes {
+			t.Fatalf("a loss %d s after it begins among its versions", now-leapt)
+		}
+	}
+	if generation, _ := generationAfterLoss(restoredAt, restoredAt+1); generation != restoredAt+1 {
+		t.Errorf("with right clocks, it leaps to %d", generation)
 	}
 }

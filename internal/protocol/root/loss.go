@@ -37,7 +37,7 @@ func AcceptLoss(ids []quorum.EnsembleID, now uint32, spared ...quorum.NodeID) Co
 func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uint32, spared quorum.List) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	return func(s *meta.State) ([]meta.Record, error) {
-		generation, ready := GenerationAfter(s.Generation(), now)
+		generation, ready := generationAfterLoss(s.Generation(), now)
 		var lost []*meta.Ensemble
 		var lists []quorum.List
 		fix := newFixer(s, new(health))

@@ -68,7 +68,7 @@ drained although it was the only spare for a lost one, which then stayed in its 
 
 ## A gap that remains in release 0.3.0
 
-- **A root founded while a founder was away does not notice a disk that is as old as `init`.** For as long as its founders are members,
+- **A root founded while a founder was away does not notice a disk that is as old as `init`.** Until [all its members have been sealed](l14-founders-that-were-sealed.md),
   one that is restored to a copy from before its first seal is taken for one that was never sealed. That is an old disk: with most of the root's disks bad,
   which is beyond what is assumed, it may go on from a peer that lacks decisions. With most of them empty it stops, like any ensemble, since a wiped machine comes back as a new node
   (`sim.TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty`).

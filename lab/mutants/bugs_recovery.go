@@ -34,6 +34,8 @@ var recoveryBugs = []mutant{
 		[]edit{{"protocol/participant", "case fate == kv.Lost:", "case fate == kv.Lost: if m.Kind == Ask { m.answer = Apply }"}}},
 	{"surviving-commit-counts", "a commit that one survivor has is taken to have been committed",
 		[]edit{{"protocol/kv", "return e.form() == commitForm && e.Version < FirstSeq(generation)", "return false"}}},
+	{"founders-stay-unsealed", "a founder of the root passes for one that was never sealed, long after it has been",
+		[]edit{{"protocol/core", "v.Unsealed != 0 && !v.Changing()", "false"}}},
 	{"old-generation-seals", "a leader whose data has been given up puts its keys on the peers of the new generation",
 		[]edit{{"protocol/ensemble", " || view < p.View.Origin():", ":"}, epochsGoOn}},
 }

@@ -87,7 +87,7 @@ func TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty(t *testing.T) {
 			late := s.node(list[peers-1])
 			s.foundWithout(late)
 			late.boot()
-			s.settle()
+			s.await("it is sealed", func() bool { return !late.peer(quorum.Root).Mark.IsZero() })
 			s.require(s.latest.Ensemble(quorum.Root).View.Unsealed != 0, "the story needs founders that may be unsealed")
 			for _, l := range s.ledgers {
 				l.forgiven = true
@@ -108,4 +108,28 @@ func TestRootFoundedWithoutAMemberStopsWithMostDisksEmpty(t *testing.T) {
 			s.never(100, "the root serves with most disks empty", func() bool { return s.leader(quorum.Root) != nil })
 		})
 	}
+}
+
+func TestFoundersWhoseDisksAreAsOldAsInitAreNotTakenForNew(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(4, 3), func(s *story) {
+		list := s.latest.Ensemble(quorum.Root).View.New
+		late := s.node(list[2])
+		s.foundWithout(late)
+		late.boot()
+		s.settle()
+		missed := s.drop(all(to(late), not(heartbeats)))
+		s.order(root.SetHealAfter(time.Hour))
+		for _, l := range s.ledgers {
+			l.forgiven = true
+		}
+		for _, id := range list[:2] {
+			n := s.node(id)
+			n.crash()
+			n.disk = n.disk.asOf(1)
+			n.boot()
+		}
+		s.mend(missed)
+		s.never(30, "the root goes on from a peer that lacks a decision", func() bool { return s.leader(quorum.Root) != nil })
+	})
 }

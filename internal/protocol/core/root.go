@@ -39,6 +39,8 @@ type term struct {
 	writing, refused bool
 	watching         quorum.List
 	toConfirm        []booted
+	// sealedUnder is the last view of the root in which its founders were all seen to be sealed.
+	sealedUnder quorum.Version
 	inquiry
 }
 
@@ -134,6 +136,10 @@ func (c *Core) confirm(revision meta.Revision) {
 
 func (c *Core) decide(h *hosted) {
 	t, now, state := c.term, c.env.Now, c.Meta()
+	if v := h.View; v.Unsealed != 0 && !v.Changing() && t.sealedUnder != v.Version && len(h.Status().Behind) == 0 {
+		t.sealedUnder = v.Version
+		t.Submit(root.NoteAllSealed(v.Version), func(error) {})
+	}
 	if now >= max(t.Due(), t.decideAt) {
 		records := t.Decide(now, state, c.rootHears)
 		if len(records) > 0 {

@@ -29,7 +29,7 @@ func generationAfterLoss(last, now uint32) (generation uint32, ready bool) {
 	if last != 0 && last%stride == 0 && uint64(now) < uint64(last)+leap {
 		return leapOver(last, now)
 	}
-	if now%stride == 0 {
+	if now > last && now%stride == 0 {
 		now++ // Unlike a restore, the next loss will know of this one.
 	}
 	return GenerationAfter(last, now)

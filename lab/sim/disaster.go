@@ -162,8 +162,11 @@ func (d *disaster) attend() {
 	if !asked.meta.AwaitsCensus() {
 		return
 	}
+	for _, n := range d.nodes {
+		n.lost = n.lost || len(n.disk.synced) > 0 && asked.meta.Excludes(n.id)
+	}
 	for _, n := range slices.Clone(d.away) {
-		if !n.lost && d.chance(0.2) {
+		if asked.meta.Excludes(n.id) && d.chance(0.2) {
 			d.note(n, "unknown node returns during the recovery")
 			d.bringBack(n)
 		}

@@ -49,6 +49,7 @@ So being several moves behind is no special case. Either some survivor took part
 
 - [An earlier page](u01-views-ahead-of-a-new-root.md) rejected skipping versions, because that goes back to a retired list. That is true only without the peers' views.
 - An excluded node first kept asking for the records that it would not merge, and the simulator ran out of events.
+- One of its first 9,000 seeds showed an older bug. A list that has kept the copies of both sides of a move is longer than usual, and the planner found no successor for the last node to leave it, so a drain never ended. It does now (`sim.TestAListThatKeptEveryCopyCanStillBeLeft`). Such a list still never gets shorter.
 - The simulator also showed that [a surviving key may have a lost write's version](w62-salvaged-versions.md).
 
 ## Tests

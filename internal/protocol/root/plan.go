@@ -115,8 +115,20 @@ func (r *Root) plan(d *draft) {
 	case fix.repairable:
 		lists = f.Repair(lists)
 	}
+	refillLongLists(d.State, f, lists)
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+// refillLongLists finds successors for those that leave a list which is longer than usual, because it has kept every copy
+// after a loss. No move makes a list shorter, so they could otherwise never leave.
+func refillLongLists(s *meta.State, f placement.Fleet, lists []quorum.List) {
+	for i, planned := range lists {
+		v := s.Ensemble(quorum.EnsembleID(i)).View
+		if f.Peers = len(v.Old); v.Generation != s.Cluster.Generation && f.Peers > max(s.Cluster.Peers, len(planned)) {
+			lists[i] = f.Repair([]quorum.List{planned})[0]
+		}
+	}
 }
 
 // resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start

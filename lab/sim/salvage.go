@@ -60,10 +60,11 @@ func (w *world) callRoll(asked *node) *rollCall {
 	return r
 }
 
-// bestInformed returns the running node with the latest metadata, or nil.
+// bestInformed returns the running node with the latest metadata, or nil. An operator who has begun a recovery keeps to its nodes,
+// since a second one among nodes that it excludes would split the cluster.
 func (w *world) bestInformed() (best *node) {
 	for _, n := range w.nodesWhere((*node).awake) {
-		if best == nil || n.meta.Revision > best.meta.Revision {
+		if n.meta.Era() == w.latest.Era() && (best == nil || n.meta.Revision > best.meta.Revision) {
 			best = n
 		}
 	}

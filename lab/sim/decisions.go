@@ -96,7 +96,7 @@ func (w *world) checkGranted(n *node, basis meta.Revision, wanted []meta.Record)
 // what a command that ran after that one did.
 func (w *world) checkNotUndone(n *node, rec meta.Record) {
 	all := w.wishes[string(rec.Key())]
-	if all == nil || all.since == 0 || meta.RevisionOf(rec) < all.since {
+	if all == nil || all.since == 0 || meta.RevisionOf(rec) < max(all.since, meta.FirstRevision(w.latest.Era())) {
 		return
 	}
 	if !slices.ContainsFunc(all.records[all.granted:], func(wish meta.Record) bool { return fulfils(rec, wish) }) {

@@ -28,7 +28,10 @@ The snapshot lowers both alike.
 - That a round never needs more than the data. The last slice can go a whole value too far, and the store learns of large values only after it has given credit for them. Five seeds of twelve stuck. It now always allows for one.
 - That all garbage beyond two segments can be removed. A piece that is partly lapped always remains, so a store that was asked for the impossible went round for ever. 400 seeds pass since.
 
-**What it does not cover.** Another program can take free space after the credit has been given, and a quota shows only when it is first met. A burst that is larger than the ballast at that moment stalls the disk until there is room, or until a restart drops the batch.
+A third showed only on real nodes, with values of 1 MiB on disks of 40 MiB, in three runs of four. Credit was itself a new threshold, and ran out before the node was cramped, so no draft gave way and none could grow.
+The store now derives the point at which it is cramped from the credit too (`store.TestRepairsAreCrampedBeforeTheyRunOutOfCredit`). All of 22 runs on disks of 32 to 100 MiB then passed.
+
+**What it does not cover.** Disks of under 32 MiB have not been tried with the largest values. Another program can take free space after the credit has been given, and a quota shows only when it is first met. A burst that is larger than the ballast at that moment stalls the disk until there is room, or until a restart drops the batch.
 Elections, metadata and the root's keys do not ask. They draw on a margin of two segments, and on half of the three that the snapshot leaves alone.
 
 **The cost.** One call for each write on each peer, and nothing else on a disk with room. On a full disk, writes wait for the snapshot and get `NOTAPPLIED` meanwhile. On a full disk of under 256 MiB, one overwrite of more than a 32nd of the disk gets `OOM`.

@@ -41,6 +41,14 @@ func (s *space) credit() int64 {
 	return (s.unused() - s.roundNeeds() - (keptGrains+marginGrains)*s.grain()) / 2
 }
 
+// mostForRepairs returns the size of the data up to which there will be credit for half a backlog, and then for one more step of
+// a repair. Drafts are given up only on a cramped node, so it must be that before they find themselves without credit.
+func (s *space) mostForRepairs() int64 {
+	grain, slice := s.grain(), s.slice.Load()
+	garbage, round := 2*(grain+s.roundPadding()), 3*grain+2*slice+s.roundPadding()
+	return s.all.Load() - garbage - round - (keptGrains+marginGrains)*grain - backlogUnits*s.unit/2 - 2*slice
+}
+
 // removable returns the garbage, less what no round would remove: the segments at the log's ends, and a piece that is partly lapped.
 func (s *space) removable() int64 {
 	log, held := s.log.Load(), s.held.Load()

@@ -109,3 +109,15 @@ func TestAQuotaRefusesGrowthBeforeAnyCommitLacksRoom(t *testing.T) {
 	disk.unfill()
 	n.awaitPlenty()
 }
+
+// Each value stands for one of the largest with its original, which a repair saves together.
+func TestRepairsAreCrampedBeforeTheyRunOutOfCredit(t *testing.T) {
+	skipIfShort(t)
+	const total, pairBytes = 48 << 20, 2 << 20
+	n := newTenant(t, newSmallDisk(total))
+	for n.withinCredit(pairBytes, false, func(b *Batch) { n.save(b, fmt.Sprint(len(n.want)), string(make([]byte, pairBytes))) }) {
+	}
+	if _, cramped := n.Capacity(); n.bytes <= cramped {
+		t.Errorf("the credit has run out at %d bytes, and repairs may go on to %d", n.bytes, cramped)
+	}
+}

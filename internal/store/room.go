@@ -143,11 +143,11 @@ func (s *space) segmentBytes(waiting int) int {
 // Room says which writes the store has room for. It does no I/O, and is at most a second old.
 func (s *Store) Room() room.Level { return s.space.level() }
 
-// Capacity returns how large the data can be before there is no room to grow, and before little more
-// than half of the room that the store needs is left. That is still enough for the snapshot to go round.
+// Capacity returns how large the data can be before there is no room to grow, and before repairs must give
+// way to each other. By then little more than half of the room that the store needs is left, or the credit is about to run out.
 func (s *Store) Capacity() (full, cramped int64) {
-	all := s.space.forData()
-	return all - s.space.reserve(), all - s.space.needed()*9/16
+	all, needed := s.space.forData(), s.space.needed()
+	return all - s.space.reserve(), max(all-needed, min(all-needed*9/16, s.space.mostForRepairs()))
 }
 
 // Brim returns how large the data can be without making the store overfull.

@@ -31,7 +31,7 @@ func generateBurst(seed uint64) burst {
 }
 
 func TestOverwritesOfAnySizeLeaveRoomToDelete(t *testing.T) {
-	bursts := []burst{{100, kv.MaxValueBytes, 1, 30, 5}}
+	bursts := []burst{{100, kv.MaxValueBytes, 1, 30, 5}, {40, kv.MaxValueBytes, 1, 30, 5}}
 	for seed := range *sizes {
 		bursts = append(bursts, generateBurst(*firstSize+seed))
 	}

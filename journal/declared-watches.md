@@ -37,6 +37,7 @@ would have no rights at all. Neither is stored or sent between nodes, so both wo
 
 ## Wrong guesses
 
+- Each overlap at first cost two transactions. An independent test left 500 watches behind on one connection, and the next 997 right transactions were aborted. Leftovers now cost two between them (`resp.TestAnyNumberOfLeftoverWatchesCostTwoTransactions`). A leftover looks just like a slow caller, so more than two callers on one connection are part of W14.
 - We meant to keep accepting a lone `CLIENT SETNAME`, since 0.3.0 advised it. But no rule can accept redis-py 4's option and refuse the same bytes sent by hand.
 - We meant to let a new name end the declaration, as our own test clients relied on. A program that did so between `WATCH` and `MULTI` would write unguarded after a reconnection.
 

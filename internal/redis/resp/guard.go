@@ -49,7 +49,7 @@ type guard struct {
 	declared bool
 	// refused is set for good by a WATCH without the declaration. Any later transaction may be that of a caller who has overlooked the error.
 	refused bool
-	// overlapped counts the WATCH commands that have overlapped, less the MULTI and UNWATCH commands since. Each may be
+	// overlapped counts the two WATCH commands that last overlapped, less the MULTI and UNWATCH commands since. Each may be
 	// that of another caller, whose transaction would pass under the next watch.
 	overlapped int
 }
@@ -71,7 +71,7 @@ func (s *session) admitWatch() *wire.Error {
 	case s.multi.guarded:
 		// The first may be a leftover, so it goes too.
 		s.endTransaction()
-		s.guard.overlapped += 2
+		s.guard.overlapped = 2 // Nobody ends a leftover, so earlier overlaps must not add up.
 		return errSecondWatch
 	}
 	return nil

@@ -121,6 +121,15 @@ func TestADeclaredConnectionTakesNoSecondWatch(t *testing.T) {
 	c.script("WATCH a {a}b => OK\n" + sale)
 }
 
+func TestAnyNumberOfLeftoverWatchesCostTwoTransactions(t *testing.T) {
+	c := start(t, Config{}).dial().watcher()
+	c.script("WATCH a => OK")
+	for range 20 {
+		c.script("WATCH a => NOWATCH...\nWATCH a => OK")
+	}
+	c.script(strings.Repeat(abortedSale+"\nWATCH a => OK\n", 2) + sale)
+}
+
 func TestAWatchOnANodeEndsWithItsLeadership(t *testing.T) {
 	f := start(t, Config{})
 	f.dial().script("SET a free => OK")

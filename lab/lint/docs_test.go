@@ -21,14 +21,16 @@ var (
 )
 
 // pages returns the text of every Markdown file, by its path from the root.
-func pages(t *testing.T) map[string]string {
+func pages(t *testing.T) map[string]string { return filesEndingIn(t, ".md") }
+
+func filesEndingIn(t *testing.T, suffix string) map[string]string {
 	t.Helper()
 	all := map[string]string{}
 	err := fs.WalkDir(os.DirFS(root), ".", func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.IsDir() && slices.Contains([]string{".git", "node_modules", "out", "testdata"}, d.Name()) {
 			return fs.SkipDir
 		}
-		if err != nil || !strings.HasSuffix(path, ".md") {
+		if err != nil || !strings.HasSuffix(path, suffix) {
 			return err
 		}
 		text, err := os.ReadFile(filepath.Join(root, path))

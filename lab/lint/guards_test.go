@@ -1,0 +1,26 @@
+package lint
+
+import (
+	"regexp"
+	"testing"
+)
+
+// testNames returns those of the tests in all modules, whatever their tags.
+func testNames(t *testing.T) map[string]bool {
+	names, declared := map[string]bool{}, regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	for _, text := range filesEndingIn(t, "_test.go") {
+		for _, found := range declared.FindAllStringSubmatch(text, -1) {
+			names[found[1]] = true
+		}
+	}
+	return names
+}
+
+func TestEveryGuardOfAPromiseExists(t *testing.T) {
+	exists := testNames(t)
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(pages(t)["lab/audit/guards.md"], -1) {
+		if !exists[name] {
+			t.Errorf("lab/audit/guards.md names %s, which is gone", name)
+		}
+	}
+}

@@ -15,7 +15,7 @@ The two new messages, and so the hollow mark, need cluster version 2.
 
 **The tests** are in `lab/sim/hollow_test.go`, with the planted bugs `never-hollow`, `hollow-before-the-commit`, `hollow-state-chosen` and `hollow-digest-unsaved`. Every simulated run checks that no peer goes hollow before a later mark is committed.
 With `-sizes 400`, peers were hollow in 61 storms, and all passed. `sim.TestANodeWithRoomForItsKeysCatchesUpWhateverItHasMissed` now includes a single ensemble that fills the disk.
-Three older stories need a repair that stays paused, and so now run at version 1.
+The older stories of repairs that must pause, or must share their room, now run at version 1.
 
 **The cost.** If every other copy is destroyed during the repair and the operator gives the data up, the ensemble restarts empty, where it would have restarted from this peer's old state.
 

@@ -226,7 +226,7 @@ func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
 // Both ensembles wait for the cramped follower, and each needs more than the little that it may copy.
 func TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn(t *testing.T) {
 	t.Parallel()
-	p := calm(4, 1)
+	p := keepingOldStates()
 	p.ensembles = 2
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
 		cramped := cast[1]
@@ -319,7 +319,7 @@ func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
 // The holds were confirmed while C was away, so the room that it has reserved for them is free for the repair.
 func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, cast []*node) {
+	onStageWith(t, keepingOldStates(), 3, func(s *story, cast []*node) {
 		c := cast[2]
 		seats := bulk{count: 40_000, value: make([]byte, 220), ttl: time.Hour}
 		writeAll := func() {

@@ -1,6 +1,7 @@
 package lint
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,5 +29,12 @@ func TestTheBinaryNamesTheChangelogsNewestRelease(t *testing.T) {
 	binary, changelog := first("cmd/tutti/version.go", `const release = "(.*)"`), first("CHANGELOG.md", `(?m)^## (\S+)`)
 	if binary != changelog {
 		t.Errorf("cmd/tutti/version.go names release %s, and CHANGELOG.md begins with %s", binary, changelog)
+	}
+}
+
+// After a site's power cut every peer is needed, and the time servers may be out of reach.
+func TestTheUnitDoesNotWaitForTheTime(t *testing.T) {
+	if unit, err := os.ReadFile(filepath.Join(root, "deploy/tutti.service")); err != nil || bytes.Contains(unit, []byte("time-sync.target")) {
+		t.Errorf("with systemd-time-wait-sync, a node would not start without NTP (%v)", err)
 	}
 }

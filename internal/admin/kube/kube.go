@@ -54,10 +54,11 @@ func (c *ConfigMaps) Get(ctx context.Context, name string) (map[string]string, e
 	return c.call(ctx, http.MethodGet, c.url+"/"+url.PathEscape(name), nil)
 }
 
-// Create makes a ConfigMap that cannot be changed. It fails if there is one of that name.
+// Create makes a ConfigMap, and fails if there is one of that name. It is not immutable, since a kubelet
+// would then go on giving its data to new pods after it had been deleted and made again.
 func (c *ConfigMaps) Create(ctx context.Context, name string, data map[string]string) error {
 	body, err := json.Marshal(map[string]any{
-		"apiVersion": "v1", "kind": "ConfigMap", "metadata": map[string]string{"name": name}, "immutable": true, "data": data,
+		"apiVersion": "v1", "kind": "ConfigMap", "metadata": map[string]string{"name": name}, "data": data,
 	})
 	if err == nil {
 		_, err = c.call(ctx, http.MethodPost, c.url, body)

@@ -25,6 +25,7 @@ var (
 // identify serves TUTTI.CLUSTER [address [name]], and replies with the id, name and generation to which the connection is now held.
 // The address is the one that the client has dialled. With a name it comes before the login, so that no other cluster
 // judges the password. A refusal ends the connection, so nothing that was sent behind it runs.
+// A client that gives no address compares whole replies, so that one never changes in a cluster's life.
 func (l *local) identify(args command.Args) *wire.Error {
 	c := l.conn
 	state := c.server.Backend.Meta()
@@ -37,10 +38,15 @@ func (l *local) identify(args command.Args) *wire.Error {
 		return err
 	}
 	l.holdTo(state, name)
+	id := name.Cluster.String()
+	called, generation := name.String(), max(name.Generation, state.Cluster.Generation)
+	if len(args) == 1 {
+		called, generation = id[:8], state.Cluster.Generation
+	}
 	c.out.Array(3)
-	c.out.Text(name.Cluster.String())
-	c.out.Text(name.String())
-	c.out.Int(int64(max(name.Generation, state.Cluster.Generation)))
+	c.out.Text(id)
+	c.out.Text(called)
+	c.out.Int(int64(generation))
 	return nil
 }
 

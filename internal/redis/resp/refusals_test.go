@@ -102,3 +102,10 @@ func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
 	}
 	f.dial().script("SET a get => NOTAPPLIED ...")
 }
+
+// Clients of release 0.2 compare the whole reply with the one that they first got, and take any other for another cluster's.
+func TestABareQuestionForTheClusterIsAnsweredAsItFirstWas(t *testing.T) {
+	f := start(t, Config{})
+	id := f.node.Meta().Cluster.ID.String()
+	f.dial().script("TUTTI.CLUSTER => [" + id + " " + id[:8] + " 0]\nTUTTI.CLUSTER anywhere:1 => [" + id + " " + id + " 0]")
+}

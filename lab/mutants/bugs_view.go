@@ -8,6 +8,15 @@ var viewBugs = []mutant{
 		[]edit{{"protocol/quorum", "majority(r.old, proven) && majority(r.new, proven)", "(r.new != 0 || majority(r.old, proven)) && majority(r.new, proven)"}}},
 	{"old-view-acks", "acknowledgements from under an earlier view still count (F3)",
 		[]edit{{"protocol/ensemble", "if m.Round < l.viewRound", "if false"}}},
+	{"commit-by-the-view-before", "a leader adopts the view in an acknowledgement, and then commits by the old lists",
+		[]edit{{"protocol/ensemble", "p.adopt(m.View)", `l, enough := p.lead, false
+			if m.Kind == Ack && m.Proven && l.answering(from, m.ack()) != nil && l.established && m.Seq > l.committed {
+				enough = p.rule.Met(l.where(func(f *follower) bool { return f.id == from || f.counted.seq >= m.Seq }))
+			}
+			if p.adopt(m.View); enough && p.lead == l {
+				l.committed = m.Seq
+				l.undo.forget(m.Seq); l.forgetTail(m.Seq); l.expiry.noteCommit(m.Seq); l.publish(); l.finishCommitted()
+			}`}}},
 	{"ignore-views-in-messages", "a peer acts on a message without adopting its view (F4)",
 		[]edit{{"protocol/ensemble", "if m.View.Version > p.View.Version", "if p.View.Version == 0"},
 			{"protocol/ensemble", "if m.View > p.View.Version", "if p.View.Version == 0"}}},

@@ -97,26 +97,41 @@ func (w *world) checkLease(holder *node, l *ledger) {
 	w.checkSupporters(holder, l)
 }
 
-// checkCommit checks that whatever a leader has newly committed has been on the disks of a
-// majority of each of its lists.
+// checkAdoptions runs within a step, at each save. A peer saves a view as it adopts it, so what it has
+// committed by then is all that it has committed under the view before.
+func (w *world) checkAdoptions(n *node) {
+	for _, l := range w.ledgers {
+		if p, known := n.peer(l.id), &n.peers[l.id+1]; p != nil && p.View.Version != known.active.Version {
+			w.checkDurable(n, l, known.active)
+			known.active = p.View
+		}
+	}
+}
+
+// checkDurable checks that whatever a leader has newly committed has been on the disks of a
+// majority of each list of the view under which it did so.
+func (w *world) checkDurable(leader *node, l *ledger, v quorum.View) {
+	committed, known := leader.peer(l.id).Committed(), &leader.peers[l.id+1]
+	if committed.IsZero() || committed == known.durable {
+		return
+	}
+	known.durable = committed
+	held := func(n *node) bool { return !n.peers[l.id+1].held.Less(committed) }
+	if !w.most(v.Old, held) || !w.most(newList(v), held) {
+		w.fail("not durable: %v commits %v of ensemble %d without a majority of each list of %d", leader, committed, l.id, v)
+	}
+}
+
+// checkCommit checks what a leader has newly committed, at the end of a step.
 func (w *world) checkCommit(leader *node, l *ledger) {
 	p, known := leader.peer(l.id), &leader.peers[l.id+1]
-	committed, before := p.Committed(), known.leadsUnder
-	if known.leadsUnder = p.View; committed.Epoch != known.committed.Epoch {
-		before = p.View
-	}
+	known.active = p.View
+	committed := p.Committed()
 	if committed.IsZero() || committed == known.committed {
 		return
 	}
-	if known.committed = committed; l.highestCommitted.Less(committed) {
-		l.highestCommitted = committed
-	}
-	held := func(n *node) bool { return !n.peers[l.id+1].held.Less(committed) }
-	// One step can commit under a view, and then adopt the next.
-	durable := func(v quorum.View) bool { return w.most(v.Old, held) && w.most(newList(v), held) }
-	if !durable(p.View) && !durable(before) {
-		w.fail("not durable: %v commits %v of ensemble %d without a majority of each list of %d", leader, committed, l.id, p.View)
-	}
+	known.committed = committed
+	w.checkDurable(leader, l, p.View)
 	if p.View.Joint() && !p.View.Founding() {
 		w.reach("commit under a joint view")
 	}

@@ -16,7 +16,10 @@ type lane struct {
 	timer timer
 }
 
-func (l *lane) Save(partition int, record []byte) { l.open.Save(partition, record) }
+func (l *lane) Save(partition int, record []byte) {
+	l.w.checkAdoptions(l.node)
+	l.open.Save(partition, record)
+}
 
 // newLanes gives each boot from one to four lanes.
 func (n *node) newLanes() (outlets []core.Outlet) {

@@ -37,10 +37,10 @@ type peerLedger struct {
 	// promised and held are the highest that have ever been on its disk.
 	promised quorum.Epoch
 	held     ensemble.Mark
-	// committed is the last commit of its own that was checked.
-	committed ensemble.Mark
-	// leadsUnder is its view as of the last step.
-	leadsUnder quorum.View
+	// committed is the last commit of its own that was checked after a step, and durable the last that was found on enough disks.
+	committed, durable ensemble.Mark
+	// active is its view as of its last save or step.
+	active quorum.View
 	// view is the version of the last view of its own that was checked.
 	view quorum.Version
 	// rolledBack is set from the time that it is given an old disk until it is proven.

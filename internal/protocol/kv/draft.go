@@ -9,6 +9,8 @@ import "github.com/brightgate/tutti/internal/protocol/elapsed"
 type Draft struct {
 	// Txn has no Stamp, Scan, Census or Restore.
 	Txn
+	// Borrow may be set after Start. Spend then gives it all the bytes so far, and refuses unless it finds memory for them.
+	Borrow func(bytes int) bool
 
 	peek func(Op)
 	// reads holds what was fetched, in order. An absent key has only its name.
@@ -36,7 +38,7 @@ func (d *Draft) Start(peek func(Op)) bool {
 }
 
 // Detach lets go of the peek, once the draft is complete.
-func (d *Draft) Detach() { d.peek, d.overwritten = nil, nil }
+func (d *Draft) Detach() { d.peek, d.Borrow, d.overwritten = nil, nil, nil }
 
 type draftStart Draft
 

@@ -84,6 +84,10 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 		if ps.join(&marks[i], key); marks[i].isWritten() && Closes(&marks[i].base, &marks[i].intent) {
 			ps.Urge(Closing)
 		}
+		if !ps.SpendOnRecord(len(marks[i].base.Value) + len(marks[i].intent.Value)) {
+			ps.refuse(ErrOverspent)
+			return 0
+		}
 		if timer := marks[i].base.Expiry; timer != 0 {
 			left := max(timer.left(ps.basis.Now), 1)
 			lasts = min(cmp.Or(lasts, left), left)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -101,6 +102,8 @@ type findings struct {
 	bytesSet    int
 	work        int
 	forgone     int
+	// prepaid is the part of work that is for records which have not been set yet.
+	prepaid int
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
 	// draft is nil unless this is the Txn of a Draft.
@@ -259,7 +262,25 @@ func (tx *Txn) Delete(key []byte) bool {
 // still within its limit, which is at most MaxWorkBytes.
 func (tx *Txn) Spend(bytes int) bool {
 	tx.work += bytes
+	if d := tx.draft; d != nil && d.Borrow != nil && !tx.Overspent() && !d.Borrow(tx.work) {
+		tx.LimitWork(0)
+	}
 	return !tx.Overspent()
+}
+
+// ErrOverspent is the reason to give when Spend has refused.
+var ErrOverspent = fmt.Errorf("one request may copy or search at most %d bytes of values; nothing was changed", MaxWorkBytes)
+
+// SpendOnRecord is Spend for bytes that are about to be copied into a mark or a saved reply. They do not count again when it is set.
+func (tx *Txn) SpendOnRecord(bytes int) bool {
+	tx.prepaid += costOfRecord(bytes)
+	return tx.Spend(costOfRecord(bytes))
+}
+
+// costOfRecord charges a client nothing for the small records that its request leads to.
+func costOfRecord(bytes int) int {
+	const smallRecord = 512
+	return max(bytes-smallRecord, 0)
 }
 
 // LimitWork lowers the limit of Spend until the next Begin.
@@ -330,9 +351,8 @@ func (tx *Txn) change(e Entry) {
 	if e.Kind == Plain {
 		tx.bytesSet += len(e.Value)
 	} else {
-		// A client is not charged for the small records that its request leads to.
-		const smallRecord = 512
-		tx.bytesSet, tx.madeRecords = tx.bytesSet+max(len(e.Value)-smallRecord, 0), true
+		owed := costOfRecord(len(e.Value)) - tx.prepaid
+		tx.bytesSet, tx.prepaid, tx.madeRecords = tx.bytesSet+max(owed, 0), max(-owed, 0), true
 	}
 	if i := tx.find(e.Key); i >= 0 {
 		tx.overwritten = append(tx.overwritten, overwrite{i, tx.changes[i]})

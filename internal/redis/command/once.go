@@ -98,9 +98,13 @@ func Once(tx *kv.Txn, args Args, out *wire.Output, run func(*Call, *wire.Output)
 	if refusal := tx.TakeRefusal(); refusal != nil {
 		return errorOf(refusal)
 	}
+	// A repeat costs no more than the first run, so it is never refused where that was not.
+	if found && !tx.SpendOnRecord(len(saved)) {
+		return ErrWork
+	}
 	if !found {
 		before := tx.Save()
-		if saved, err = replyToSave(&inner, run); err == nil {
+		if saved, err = replyToSave(tx, &inner, run); err == nil {
 			replies.Keep(name.Key, fingerprint, saved, name.Keep)
 			err = errorOf(tx.TakeRefusal())
 		}
@@ -114,7 +118,7 @@ func Once(tx *kv.Txn, args Args, out *wire.Output, run func(*Call, *wire.Output)
 }
 
 // replyToSave runs a call. It returns an error only if that is no answer to the request, and it may run when sent again.
-func replyToSave(call *Call, run func(*Call, *wire.Output) *wire.Error) ([]byte, *wire.Error) {
+func replyToSave(tx *kv.Txn, call *Call, run func(*Call, *wire.Output) *wire.Error) ([]byte, *wire.Error) {
 	// The request may come again in the other protocol, and only RESP3 can be turned into both.
 	reply := wire.Output{RESP3: true}
 	switch err := run(call, &reply); {
@@ -126,6 +130,9 @@ func replyToSave(call *Call, run func(*Call, *wire.Output) *wire.Error) ([]byte,
 	}
 	if reply.Len() > maxSavedReply {
 		return nil, errLongSavedReply
+	}
+	if !tx.SpendOnRecord(reply.Len()) {
+		return nil, ErrWork
 	}
 	return reply.Bytes(), nil
 }
@@ -139,9 +146,10 @@ func (c *Call) isMalformed() bool {
 	var draft kv.Draft
 	empty.Begin(kv.Basis{Keys: new(kv.Table), Settled: true, Next: 1})
 	draft.Start(func(op kv.Op) { op.Run(&empty) })
+	draft.LimitWork(0) // Nobody pays for this run.
 	err := c.Exec(&draft.Txn, new(wire.Output))
 	keys, _ := draft.Size()
-	return err != nil && keys == 0
+	return err != nil && err != ErrWork && keys == 0
 }
 
 // fingerprint is the same for EVAL and EVALSHA of one script, since libraries and gateways turn one into the other.

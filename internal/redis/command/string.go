@@ -11,7 +11,7 @@ import (
 // request can cause much work. Each such command first pays for the bytes that it will go through.
 
 // ErrWork fails a whole request, also if that is a transaction.
-var ErrWork = wire.Errorf(wire.Err, "one request may copy or search at most %d bytes of values; nothing was changed", kv.MaxWorkBytes)
+var ErrWork = errorOf(kv.ErrOverspent)
 
 var (
 	errOffset  = wire.Errorf(wire.Err, "offset is out of range")

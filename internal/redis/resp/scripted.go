@@ -76,6 +76,7 @@ type scripted struct {
 	// loan covers compiledBytes, and the run under way.
 	loan          fair.Loan
 	compiledBytes int
+	copies        copyLoan
 	// garbage is how much of what the run has allocated has been paid for.
 	garbage int
 	// paidToStore carries over from one run to the next.
@@ -180,6 +181,7 @@ func (s *scripted) end() {
 	s.endTurn()
 	s.meter.settle()
 	s.conn.budget.cover(&s.loan, 0)
+	s.conn.budget.cover(&s.copies.loan, 0)
 	s.leavePlace()
 }
 
@@ -498,6 +500,7 @@ func (s *scripted) run() *wire.Error {
 			// Submitting the attempt finds out where the leader is, or waits until it is here.
 			return nil
 		}
+		a.draft.Borrow = func(bytes int) bool { return s.copies.cover(&c.budget, bytes) }
 	}
 	usedBefore := s.meter.used()
 	s.meter.resume()
@@ -510,6 +513,9 @@ func (s *scripted) run() *wire.Error {
 	s.meter.suspend()
 	s.leavePlace()
 	s.lastRun = s.meter.used() - usedBefore
+	if s.copies.refused {
+		return errNoBuffer
+	}
 	if deniesRun(a.err) {
 		return a.err
 	}
@@ -530,6 +536,17 @@ func (s *scripted) run() *wire.Error {
 	err := s.pay(c.budget.store, price-s.paidToStore)
 	s.paidToStore = max(s.paidToStore, price)
 	return err
+}
+
+// copyLoan covers what the commands of a run copy.
+type copyLoan struct {
+	loan    fair.Loan
+	refused bool
+}
+
+func (l *copyLoan) cover(b *budget, bytes int) bool {
+	l.refused = l.refused || !b.cover(&l.loan, bytes)
+	return !l.refused
 }
 
 // peek is how a draft reads.

@@ -66,6 +66,9 @@ type Coordinator struct {
 	decision Decision
 	// openedAt is Ruling.Now of the attempt's ticket.
 	openedAt int64
+	// homeReserves is set if its Ruling said TakesReservations.
+	homeReserves bool
+	refusing     refusing
 	// numbered is the Number of the last prepare.
 	numbered uint64
 
@@ -182,8 +185,11 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		vote := readVote(&r)
 		c.checked(s.part, fate(), vote)
 	case PrepareCommand:
-		vote := readVote(&r)
-		c.prepared(s.part, s.After > 0, fate(), vote)
+		if vote := readVote(&r); c.refusing.pending {
+			c.afterReserving(fate(), vote)
+		} else {
+			c.prepared(s.part, s.After > 0, fate(), vote)
+		}
 	case DecideCommand:
 		ruling := readRuling(&r)
 		c.decided(fate(), ruling)
@@ -234,7 +240,7 @@ func (c *Coordinator) sendPart(s Step) {
 	}
 	words := 0
 	if !s.Tidies {
-		if p.sent = p.clauses; s.command == CheckCommand && p.verbs == 1<<IfVersion|1<<Set {
+		if p.sent = p.clauses; s.command == CheckCommand && !c.refusing.pending && p.verbs == 1<<IfVersion|1<<Set {
 			// A SET fails only by a caller's mistake, which the prepare will find.
 			p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
 		}
@@ -273,7 +279,7 @@ func (c *Coordinator) open() {
 	for i := range c.parts {
 		p := &c.parts[i]
 		likely := p.clauses[0] == len(c.request.Clauses)-1 && c.lastTake().ExpectsSuccess()
-		if p.tried = c.request.Keep > 0 && !c.closes && !likely; p.tried {
+		if p.tried = c.request.Keep > 0 && !c.closes && !likely && !c.refusing.pending; p.tried {
 			c.awaited++
 			c.sendPart(Step{command: CheckCommand, part: i})
 		}
@@ -287,7 +293,7 @@ func (c *Coordinator) opened(fate Fate, ruling Ruling) {
 		c.endAs(ruling)
 	}
 	c.decision.Generation, c.decision.Epoch, c.decision.Until = ruling.Generation, ruling.Epoch, ruling.Until
-	c.openedAt = ruling.Now
+	c.openedAt, c.homeReserves = ruling.Now, ruling.Result.Failed == TakesReservations
 	c.afterReading(fate)
 }
 
@@ -310,7 +316,13 @@ func (c *Coordinator) afterReading(fate Fate) {
 	case c.stopped:
 		c.giveUp()
 	case !refusal.Applied():
-		c.decide(refusal)
+		c.refuse(refusal, false)
+	case c.refusing.reserved && busy >= 0:
+		c.checkAgain(c.pause())
+	case c.refusing.reserved:
+		c.startOver()
+	case c.refusing.pending:
+		c.reserve(0)
 	case busy >= 0 && c.looks < patientChecks:
 		c.awaited, c.looks = 1, c.looks+1
 		c.sendPart(Step{command: CheckCommand, part: busy, After: c.pause()})
@@ -367,8 +379,8 @@ func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 	busy := slices.IndexFunc(c.parts, func(p part) bool { return p.tried && !p.marked })
 	switch refusal := c.refusal(); {
 	case !refusal.Applied():
-		c.releaseFrom(0)
-		c.decide(refusal)
+		c.releaseAll()
+		c.refuse(refusal, true)
 	case c.Needs() > c.request.Room:
 		c.endCramped()
 	case c.stopped:
@@ -440,10 +452,13 @@ func (c *Coordinator) release(i int, queues bool) {
 // many busy slots one after another would take too long.
 func (c *Coordinator) insists() bool { return c.awaitedSlots >= 2 }
 
-// releaseFrom may be called only for parts that no commit lists, or ever will.
-func (c *Coordinator) releaseFrom(first int) { c.letGo(first, false) }
+// releaseAll may be called only for parts that no commit lists, or ever will.
+func (c *Coordinator) releaseAll() {
+	c.letGo(0, false)
+	c.dropRefusal()
+}
 
-// letGo is releaseFrom, for a request that may want to keep its place at the keys.
+// letGo releases such parts from one on, for a request that may want to keep its place at the keys.
 func (c *Coordinator) letGo(first int, queues bool) {
 	for i := first; i < len(c.parts); i++ {
 		if c.parts[i].marked {
@@ -453,7 +468,7 @@ func (c *Coordinator) letGo(first int, queues bool) {
 }
 
 func (c *Coordinator) giveUp() {
-	c.releaseFrom(0)
+	c.releaseAll()
 	if c.OnlyReads() && c.now < c.timeout {
 		// Its sender may have no right to write, or the cluster no room.
 		c.cannotMark, c.looks = true, 0
@@ -464,7 +479,7 @@ func (c *Coordinator) giveUp() {
 }
 
 func (c *Coordinator) endCramped() {
-	c.releaseFrom(0)
+	c.releaseAll()
 	if c.end(Cramped, Result{}); c.Needs() > MaxRoom {
 		c.end(Answered, Result{Error: errLongValues.Error()})
 	}
@@ -512,13 +527,13 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 			c.sendPart(Step{command: ApplyCommand, part: i, Writes: true, Tidies: true})
 		}
 	case mayBeForgotten:
-		c.releaseFrom(0)
+		c.releaseAll()
 		c.end(Unknown, Result{})
 	case ruling.supersedes():
-		c.releaseFrom(0)
+		c.releaseAll()
 		c.endAs(ruling)
 	default:
-		c.releaseFrom(0)
+		c.releaseAll()
 		c.doubted = false
 		c.open()
 	}

@@ -18,7 +18,8 @@ func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	}
 	decisions := kv.Decisions{Txn: tx}
 	t := decisions.Ticket()
-	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed())}
+	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed()),
+		Result: basket.Result{Failed: basket.TakesReservations}}
 }
 
 func ticketOf(a basket.Attempt) kv.Ticket {
@@ -34,12 +35,15 @@ func rehearse(tx *kv.Txn, clauses []basket.Clause) basket.Result {
 }
 
 // Check votes as Prepare would, as far as that can be told without marking anything.
-func Check(tx *kv.Txn, _ basket.Part, clauses []basket.Clause) basket.Vote {
-	before := tx.Save()
+func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
+	before, turns := tx.Save(), turnsOf(tx, p)
 	result := rehearse(tx, clauses)
 	if tx.RollBack(before); tx.Blocked() {
 		tx.Unblock()
-		return basket.Vote{Busy: true}
+		return basket.Vote{Busy: true, Next: p.Turn > 0 && queueAt(tx.Obstacle(), turns, p, clauses)}
+	}
+	for i := 0; i < len(clauses) && p.Turn > 0; i++ {
+		turns.Leave(clauses[i].Key)
 	}
 	return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error}}
 }
@@ -51,7 +55,11 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	for i := range clauses {
 		turns.GiveWay(clauses[i].Key, clauses[i].Verb.Writes())
 	}
-	vote := fitted(basket.Vote{Result: rehearse(tx, clauses)}, p.Room)
+	try := rehearse
+	if p.Number == basket.Reservation {
+		try = reserve
+	}
+	vote := fitted(basket.Vote{Result: try(tx, clauses)}, p.Room)
 	if vote.Applied() && !vote.Busy && !tx.Blocked() {
 		keys := make([][]byte, 0, 16)
 		for i := range clauses {
@@ -73,6 +81,20 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	}
 	vote.Closes = tx.Urgency() == kv.Closing
 	return vote
+}
+
+// reserve is rehearse for a reservation, which is one DEL of a key that must be absent.
+func reserve(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
+		return basket.Result{Failed: 1}
+	}
+	kv.Parts{Txn: tx}.Reserve(clauses[0].Key)
+	return basket.Result{}
+}
+
+// redeem takes an attempt's reservation away, and reports whether it had one.
+func redeem(tx *kv.Txn, a basket.Attempt) bool {
+	return kv.Parts{Txn: tx}.Redeem(basket.Part{Attempt: a, Place: basket.Place{Number: basket.Reservation}}.Name())
 }
 
 func turnsOf(tx *kv.Txn, p basket.Part) kv.Turns {
@@ -114,16 +136,17 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if commits && fate == kv.Lost {
 		return basket.Ruling{Standing: basket.Lost}
 	}
+	reserved := !commits && redeem(tx, d.Attempt)
 	if saved, found := savedResult(tx, request, d); found {
 		if commits && fate == kv.Open {
 			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
 		}
 		return saved
 	}
+	if fate == kv.Aborted && !reserved {
+		return basket.Ruling{Standing: basket.Aborted}
+	}
 	if commits {
-		if fate == kv.Aborted {
-			return basket.Ruling{Standing: basket.Aborted}
-		}
 		if int64(decisions.Elapsed()) >= d.By {
 			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
 			return basket.Ruling{Standing: basket.Aborted}

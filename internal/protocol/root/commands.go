@@ -314,4 +314,3 @@ func checkResumeAfter(d time.Duration, peers int) error {
 	}
 	return nil
 }
-

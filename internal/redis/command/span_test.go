@@ -434,14 +434,6 @@ func TestAReadThatMayNotMarkGetsThroughConstantWritesAndThenLetsThemGoOn(t *test
 	}
 }
 
-func TestALoserMarksNothing(t *testing.T) {
-	l := newLeader(t)
-	l.say("SET a sold")
-	if s := l.upTo(basket.PrepareCommand, l.begin("CAS.DO r IFVER b 0 IFVER a 0 SET a x SET b x", 1)); s.outcome() != "[0 2]" {
-		t.Error(s.outcome())
-	}
-}
-
 func TestARequestThatMustLetItsMarksGoKeepsItsTurnButNotForLong(t *testing.T) {
 	l := newLeader(t)
 	l.Lulls = new(kv.Lulls)

@@ -14,6 +14,8 @@
 **Fix.** Every file and variable goes through `auth.textOf`, which honours a byte order mark, and refuses what is not text. A file of certificates is used only if all of them can be read.
 A running node ignores a role's file that has become empty, as it is during `slow-command > write.password`. Passwords are written without a line end, except to a terminal.
 
+An independent test of this fix found that it locked out an application which sends the line feed, where the nodes had the same one in a variable. So a login may now end in one line end. Accepting any space would have let a caller take all of a gateway's accounts with one password.
+
 We did not try to repair PEM that is indented or run together, since OpenSSL refuses it too. The error names the cause.
 
 **Tests.** Those in `auth/text_test.go`. `lab/kubernetes` now makes its Secret from the files of `tutti certs`.

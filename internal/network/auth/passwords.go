@@ -166,7 +166,15 @@ func (n Node) RefreshUsers() {
 // that role's name, Redis's "default", or empty. The node must have passwords.
 func (n Node) Authenticate(user, password string) *Grant {
 	n.RefreshUsers()
-	l := n.logins
+	grant := n.logins.find(user, password)
+	// An application may have been given the whole of a password's file.
+	if line := strings.TrimSuffix(strings.TrimSuffix(password, "\n"), "\r"); grant == nil && line != password {
+		grant = n.logins.find(user, line)
+	}
+	return grant
+}
+
+func (l *logins) find(user, password string) *Grant {
 	l.mu.Lock()
 	cluster := l.cluster
 	l.mu.Unlock()

@@ -119,3 +119,14 @@ func TestAPasswordFileThatIsBeingWrittenRevokesNothing(t *testing.T) {
 		}
 	})
 }
+
+// A Secret keeps the line end of the file from which it was made, and an application sends what it is given.
+func TestAPasswordMayBePresentedWithItsLineEnd(t *testing.T) {
+	dir := t.TempDir()
+	n := generate(t, dir)
+	for end, want := range map[string]Role{"\n": Write, "\r\n": Write, "\r": Write, "\n\n": None, "x\n": None} {
+		if got := n.roleOf("", contents(t, dir, "write.password")+end); got != want {
+			t.Errorf("followed by %q, it gives the role %v", end, got)
+		}
+	}
+}

@@ -79,6 +79,13 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
 }
 
+func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
+	_, g, _ := setUp(t)
+	c := watcher(t, g)
+	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "MULTI", "SET k 1", "MGET k k k", "EXEC", "GET k")
+	c.expect("OK", "OK", "QUEUED", "ERR the transaction is too large", "EXECABORT...", "nil")
+}
+
 func TestASecondWatchStopsItsTransaction(t *testing.T) {
 	_, g, _ := setUp(t)
 	c := watcher(t, g)

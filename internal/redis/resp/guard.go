@@ -26,7 +26,7 @@ const watchGrace = time.Second
 var (
 	errWatchRefused = wire.Errorf(wire.NoWatch, "WATCH is refused, because this client could lose the watch unseen, and then write unguarded. "+
 		"Use CAS.SET or a script. Or make a separate client for watched transactions, and set its library's option for the connection's name to "+
-		keepsWatch+", or for the user to default"+watcherSuffix+", as older libraries must. A name sent by hand does not count. "+
+		keepsWatch+", or for the user to default"+watcherSuffix+", as older libraries must. Never send either by hand, since the library would not repeat it. "+
 		"Without a library, begin every connection with HELLO 2 SETNAME "+keepsWatch)
 	errSecondWatch = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection takes one WATCH for each transaction, because a second would hide "+
 		"the loss of the first; start again, with all the keys in one WATCH")

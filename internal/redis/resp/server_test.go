@@ -93,7 +93,8 @@ func TestRoles(t *testing.T) {
 
 func TestOutcomes(t *testing.T) {
 	f := start(t, Config{})
-	c := f.dial().smart()
+	c, watcher := f.dial().smart(), f.dial().watcher()
+	forStock := strings.NewReplacer("MOVED 15495 10.0.0.2:7379", "NOTAPPLIED ...", "TRYAGAIN", "NOTAPPLIED", "CLUSTERDOWN", "NOTAPPLIED")
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
@@ -101,6 +102,7 @@ func TestOutcomes(t *testing.T) {
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET a 1 => " + want + "\nDBSIZE => TRYAGAIN ...")
+		watcher.script("WATCH a => " + forStock.Replace(want) + "\nUNWATCH => OK")
 	}
 }
 

@@ -84,8 +84,13 @@ func (a *assessment) survivors(least meta.Revision) (left quorum.List, err error
 			return nil, fmt.Errorf("node %s is running, but cut off from this one: mend the network first", n.Name)
 		case a.lost[n.ID] && r == nil:
 		case r == nil:
-			return nil, rpc.Refuse("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
+			err = fmt.Errorf("node %s does not answer, and may hold views or writes that no other does: start it, or mend the network. "+
 				"Only if its machine is off and its disk is gone for good: tutti recover --lost %[1]s", n.Name)
+			if a.state.AwaitsCensus() {
+				// The new root admits the nodes that have been waiting to join, and they answer only once they have started.
+				return nil, err
+			}
+			return nil, asRefusal(err)
 		case r.Revision < least || r.Revision > a.state.Revision:
 			return nil, fmt.Errorf("gossip has not yet settled between this node and %s", n.Name)
 		case !a.knowsEveryLoss(r):

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -148,5 +149,17 @@ func TestARootThatAnEarlierReleaseFoundedAgainBeginsNoEra(t *testing.T) {
 		if after.AwaitsCensus() || after.Excludes(4) || len(after.Since(0).Records) != len(before.Since(0).Records) {
 			t.Errorf("after %d times, it is taken for era %d", times, after.Era())
 		}
+	}
+}
+
+func TestACensusWaitsForANodeThatTheNewRootHasJustAdmitted(t *testing.T) {
+	state, reports := ruins(quorum.View{}, quorum.View{})
+	state, _ = state.Merge(root.Refounding{Members: quorum.List{4, 5}}.Begin(state, quorum.List{1, 2, 3}, 100))
+	state, _ = state.Merge(meta.Delta{Records: []meta.Record{&meta.Node{Revision: state.Revision + 1, ID: 7, Name: "n1"}}})
+	for _, r := range reports {
+		r.Revision = state.Revision
+	}
+	if _, err := assess(state, reports).survivors(state.Revision); err == nil || rpc.Refused(err) {
+		t.Errorf("the census ends with: %v", err)
 	}
 }

@@ -194,6 +194,10 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 			remedy += " Some peers run a release that is too old for this cluster: \"tutti upgrade status\" names them."
 		}
 	}
+	if e := a.state.Ensemble(id); e != nil && id != quorum.Root && reason == Creating && len(nodes) == 0 &&
+		slices.ContainsFunc(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil }) {
+		remedy = "A founder is lost. Unless a node is spare, start a new one to take its place."
+	}
 	o := a.outages[why+remedy]
 	if o == nil {
 		o = &Outage{Reason: reason, WaitingFor: waitingFor, Why: why, Remedy: remedy, needed: needed}

@@ -3,7 +3,7 @@ package main
 // The root and gossip.
 var rootBugs = []mutant{
 	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",
-		[]edit{{"protocol/root", "return slices.Concat(holders, planned.Without(holders...))[:length]", "return planned[:min(length, len(planned))]"}}},
+		[]edit{{"protocol/root", "list := fillUp(holders, planned)", "list := planned"}}},
 	{"salvage-elects-early", "such an ensemble chooses its state before every member has voted",
 		[]edit{{"protocol/ensemble", "p.id != quorum.Root && p.rule.Absent(votes.Given) > 0", "false"}}},
 	{"gossip-skips-a-gap", "a node takes on a delta's revision although it missed the one before",
@@ -35,6 +35,8 @@ var rootBugs = []mutant{
 		[]edit{{"protocol/ensemble", "u.heldUp.campaigns >= maxHeldUp", "false"}}},
 	{"silent-founder-unreported", "only a leader reports that a founding view is held up",
 		[]edit{{"protocol/ensemble", "return lead, lead.Founder != 0", "return lead, false"}}},
+	{"founded-short-of-peers", "a founder that is down is left out although no node takes its place",
+		[]edit{{"protocol/root", "fix.keepFoundingListsWhole(r.now, lists)", ""}}},
 	{"all-founders-shunned", "the root blames every member for a founding view that is held up",
 		[]edit{{"protocol/root", "if !e.View.Founding() || id == founder {", "if true {"}}},
 	{"root-awaits-shunned-founder", "the root's own founding view waits for a member that holds it up",

@@ -133,3 +133,33 @@ func TestFoundersWhoseDisksAreAsOldAsInitAreNotTakenForNew(t *testing.T) {
 		s.never(30, "the root goes on from a peer that lacks a decision", func() bool { return s.leader(quorum.Root) != nil })
 	})
 }
+
+func TestNoEnsembleIsFoundedShortOfAFounderThatStops(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{5, 6} {
+		// After the longer wait the others report the two for holding them up, and go on doing so as they return.
+		for _, away := range []time.Duration{15 * time.Second, 90 * time.Second} {
+			tell(t, fleetOf(nodes, 5, 4), func(s *story) {
+				list := s.latest.Ensemble(quorum.Root).View.New
+				stopped := []*node{s.node(list[3]), s.node(list[4])}
+				unfounded := s.drop(all(messages, not(ofRoot)))
+				s.await("the ensembles are planned", func() bool { return s.latest.Ensemble(0) != nil })
+				for _, n := range stopped {
+					n.crash()
+				}
+				s.mend(unfounded)
+				whole := func() {
+					for e := range s.latest.Ensembles() {
+						s.require(len(e.View.Members()) >= 5, "with two of %d founders away for %v, ensemble %d has %d", nodes, away, e.ID, e.View)
+					}
+				}
+				s.within(away, func() bool { whole(); return false })
+				for _, n := range stopped {
+					n.boot()
+				}
+				s.require(s.within(time.Minute, func() bool { whole(); return s.allFounded() }), "the founding does not go on")
+				s.recoverAndAudit()
+			})
+		}
+	}
+}

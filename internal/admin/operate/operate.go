@@ -74,9 +74,9 @@ func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 	return nil
 }
 
-// awaitFounding returns when every ensemble of a new cluster has a leader, and says what the cluster is good for.
+// awaitFounding returns when every ensemble of a new cluster has a leader and all its peers, and says what the cluster is good for.
 func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
-	status, err := o.awaitOpenable(ctx, foundingTimeout)
+	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout, orClosed: true, whole: true})
 	if err != nil {
 		if status != nil {
 			o.printOutages(status)

@@ -27,6 +27,8 @@ type StatusOptions struct {
 	Wait                   time.Duration
 	// orClosed is content with ensembles that wait only to be opened, but not with views that are withheld.
 	orClosed bool
+	// whole is not content with ensembles that are short of peers.
+	whole bool
 }
 
 // Status prints the state of the cluster, and fails unless that is good enough.
@@ -66,6 +68,9 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (status *adm
 			err = errors.New("the root has not confirmed the metadata of the node that answers")
 		case status.Outdated != "" && (options.orClosed && openable(status) || options.Healthy && status.Available):
 			err = errors.New(status.Outdated)
+		case options.whole && openable(status) && status.Survives != nil && status.Survives.Short > 0:
+			err = fmt.Errorf("%s got fewer than %s, because a founder held them up. Sell nothing yet: check the network and MTU "+
+				"of the node that the logs name, until `tutti status --healthy` passes", count(status.Survives.Short, "ensemble"), count(status.Peers, "peer"))
 		case options.orClosed && openable(status):
 		case lacksOnlyTime(status):
 			err = errors.New("every ensemble is serving, but some refuse dates, since the time of day is unknown")

@@ -26,6 +26,8 @@ const (
 	// shunFounderFor is the same for a founder. Founders are named one at a time, 96 leases apart,
 	// and the first must not be back in the list before the last has left it.
 	shunFounderFor = 4 * 96
+	// founderReturn is how long a founder that has been down is given to catch up, before it can be blamed for a delay.
+	founderReturn = 96
 )
 
 // verdict is how far the root has gone in doing without a node.
@@ -57,6 +59,8 @@ type health struct {
 	// stalled has the ensembles whose moves the next plan must call off for that reason.
 	shunned map[quorum.NodeID]mono.Time
 	stalled map[quorum.EnsembleID]bool
+	// blameFrom is when a founding view that is held up can no longer be put down to a founder's having been down.
+	blameFrom mono.Time
 }
 
 // suspect starts to watch a node, and reports whether that is new.
@@ -73,6 +77,7 @@ func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdic
 // resume starts again the waits that the last leader may have been in the middle of.
 func (h *health) resume(now mono.Time, s *meta.State) {
 	h.resumed = true
+	h.blameFrom = now.Add(leases(s, replanAfter)) // A founder may only just have returned.
 	shun := leases(s, shunFor)
 	for e := range s.Ensembles() {
 		if e.View.Founding() {
@@ -194,6 +199,9 @@ func (r *Root) recordAside(d *draft) {
 // judge updates the watch on a node, and reports whether the node is down.
 func (r *Root) judge(s *meta.State, n *meta.Node, heard bool) bool {
 	if heard {
+		if n.Down {
+			r.health.blameFrom = r.now.Add(leases(s, founderReturn))
+		}
 		delete(r.health.watches, n.ID)
 		return false
 	}

@@ -116,6 +116,7 @@ func (r *Root) plan(d *draft) {
 		lists = f.Repair(lists)
 	}
 	refillLongLists(d.State, f, lists)
+	fix.keepFoundingListsWhole(r.now, lists)
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
 }
@@ -129,6 +130,27 @@ func refillLongLists(s *meta.State, f placement.Fleet, lists []quorum.List) {
 			lists[i] = f.Repair([]quorum.List{planned})[0]
 		}
 	}
+}
+
+// keepFoundingListsWhole gives missing founders back the places that no other node has taken. Their ensembles then
+// wait, since a shorter list would confirm writes on fewer disks than the operator has asked for.
+func (fix *fixer) keepFoundingListsWhole(now mono.Time, lists []quorum.List) {
+	for i, planned := range lists {
+		e := fix.s.Ensemble(quorum.EnsembleID(i))
+		if !e.View.Founding() || Salvaging(fix.s, e) {
+			continue
+		}
+		awaited := e.View.New
+		if now >= fix.health.blameFrom {
+			awaited = awaited.Without(fix.obstructing[e.ID]...)
+		}
+		lists[i] = fillUp(planned, awaited)
+	}
+}
+
+// fillUp returns a list that has been made as long as another, with members of that.
+func fillUp(list, from quorum.List) quorum.List {
+	return slices.Concat(list, from.Without(list...))[:max(len(list), len(from))]
 }
 
 // resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start
@@ -185,8 +207,9 @@ func mayReturn(n *meta.Node, h *health) bool {
 
 func found(d *draft, f placement.Fleet) {
 	lists := f.Found(d.Cluster.Ensembles)
-	if len(lists[0]) == 0 {
-		return
+	for i := range lists {
+		// Too few nodes may be open by now. The root's list was whole at init, and never gets shorter.
+		lists[i] = fillUp(lists[i], destination(d.Ensemble(quorum.Root)))
 	}
 	records := make([]meta.Record, len(lists))
 	for i, preferred := range f.Leaders(lists, nil) {
@@ -225,8 +248,8 @@ func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.R
 // After a loss any of them may have the last copy of a write, which it would delete if it were left
 // out. So only AcceptLoss leaves one out, and those that are to move do so once the ensemble serves.
 func keepCopies(holders, planned quorum.List) quorum.List {
-	length := min(max(len(holders), len(planned)), quorum.MaxPeers)
-	return slices.Concat(holders, planned.Without(holders...))[:length]
+	list := fillUp(holders, planned)
+	return list[:min(len(list), quorum.MaxPeers)]
 }
 
 // replaceBeforeGrowing gives lost members' places to the nodes that would have lengthened a
@@ -262,10 +285,13 @@ type fixer struct {
 	repairable, unbalanced, leaderLeaving bool
 	// missed has the nodes that were to get peers by a rebalance, and may yet take them.
 	missed quorum.List
+	// obstructing has the founders that have been taken out of each list for holding it up, although they run.
+	obstructing map[quorum.EnsembleID]quorum.List
 }
 
 func newFixer(s *meta.State, h *health) *fixer {
-	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{}}
+	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{},
+		obstructing: map[quorum.EnsembleID]quorum.List{}}
 	for _, n := range s.Nodes() {
 		fix.active += rank(n.State == meta.Active)
 		if open(n) && h.shunned[n.ID] == 0 {
@@ -306,12 +332,14 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 		fix.leaderLeaving = fix.leaderLeaving || n.State != meta.Active && e.Preferred == id
 		switch {
 		case e.View.Founding():
-			// A founding view cannot be aborted and needs all its members, so it goes on
-			// without the missing. After a loss, though, a down member may hold the last copy.
+			// A founding view cannot be aborted and needs all its members, so others take the places
+			// of the missing. After a loss, though, a down member may hold the last copy.
 			// One that only holds the view up is left out while most of a whole list remains.
 			holdsUp := fix.health.stalled[e.ID] && fix.health.shunned[id] != 0 && 2*(len(list)-1) > min(fix.s.Cluster.Peers, fix.active)
 			if n.State == meta.Lost || (v >= absent || holdsUp) && e.View.Generation == fix.s.Cluster.Generation {
-				list = list.Without(id)
+				if list = list.Without(id); alive(n) {
+					fix.obstructing[e.ID] = append(fix.obstructing[e.ID], id)
+				}
 			}
 		case open(n) && e.View.Has(id) && !fix.health.stalled[e.ID]:
 			// The node is only shunned, and this copy may well get through.

@@ -357,17 +357,42 @@ func TestListsGrowWithASmallCluster(t *testing.T) {
 	}
 }
 
-func TestFoundsWithoutAMissingMember(t *testing.T) {
-	for _, end := range []func(*model, ...int){(*model).lose, (*model).kill} {
+func TestFoundsWithoutAMissingMemberOnlyOnceAnotherTakesItsPlace(t *testing.T) {
+	for how, end := range map[string]func(*model){
+		"lost":                 func(m *model) { m.decide(); m.lose(0) },
+		"down":                 func(m *model) { m.decide(); m.kill(0) },
+		"lost before the plan": func(m *model) { m.lose(0) },
+	} {
 		m := newModel(t, 5, 1, 5, 20)
-		m.decide()
-		end(m, 0)
-		m.settle()
-		clear(m.dead)
-		m.join(5, 6)
-		if m.settle(); len(m.s.Ensemble(0).View.Old) != 5 {
-			t.Errorf("the list never grew back: %+v", m.s.Ensemble(0))
+		end(m)
+		m.run(time.Minute)
+		if v := m.s.Ensemble(0).View; len(v.Members()) != 5 {
+			t.Errorf("with a founder %s, the view is %v", how, v)
 		}
+		m.join(5, 6)
+		if m.settle(); len(m.up(m.s.Ensemble(0).View.Old)) != 5 {
+			t.Errorf("the founder that is %s is never replaced: %+v", how, m.s.Ensemble(0))
+		}
+	}
+}
+
+func TestAFounderIsNotLeftOutForTheTimeThatItWasDown(t *testing.T) {
+	for _, meanwhile := range []func(*model){func(*model) {}, (*model).failOver} {
+		m := newModel(t, 5, 1, 5, 1)
+		m.decide()
+		m.kill(0)
+		m.run(time.Minute)
+		blame := func(when string) {
+			m.root.Report(m.now, 0, meta.Report{Leads: []meta.Lead{{Stalled: m.s.Ensemble(0).View.Version, Founder: m.node(0).ID}}})
+			if m.decide(); len(m.s.Ensemble(0).View.New) != 5 {
+				t.Fatalf("it is left out %s", when)
+			}
+		}
+		blame("while it is down")
+		clear(m.dead)
+		blame("as it returns")
+		meanwhile(m)
+		blame("just after it has returned")
 	}
 }
 

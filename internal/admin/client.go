@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -85,7 +86,11 @@ func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error 
 		if err != nil {
 			return err
 		}
+		req := lostRequest{Nodes: nodes, Sure: sure}
 		for _, n := range c.bestSide(ctx, status, false).Nodes {
+			if slices.Contains(nodes, n.Name) {
+				req.IDs = append(req.IDs, n.ID)
+			}
 			switch {
 			case !slices.Contains(nodes, n.Name) || n.State == meta.Lost.String():
 			case n.Up || n.CutOff && len(c.callRoll(ctx, status.Cluster, []address.Address{n.Addr})) > 0:
@@ -94,7 +99,7 @@ func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error 
 				return errStillHeard(n.Name)
 			}
 		}
-		return c.call(ctx, lostPath, lostRequest{Nodes: nodes, Sure: sure}, nil)
+		return c.call(ctx, lostPath, req, nil)
 	})
 }
 
@@ -109,11 +114,19 @@ func (c *Client) Plan(ctx context.Context) (*Plan, error) { return c.plan(ctx, p
 // Do returns once the root has committed a command, with the plan that results. It keeps
 // trying until ctx ends.
 func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
-	// This learns the other nodes' addresses, in case the command removes the only known one.
-	if _, err := c.Plan(ctx); err != nil {
-		return nil, err
+	for {
+		// This also learns the other nodes' addresses, in case the command removes the only known one.
+		before, err := c.Plan(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if command.Verb.isFenced() {
+			command.Seen = before.Revision
+		}
+		if after, err := c.plan(ctx, commandPath, command); !isOvertaken(err) || !wait.For(ctx, rand.N(retryEvery)) {
+			return after, err
+		}
 	}
-	return c.plan(ctx, commandPath, command)
 }
 
 func (c *Client) plan(ctx context.Context, path string, in any) (plan *Plan, err error) {

@@ -101,7 +101,7 @@ const (
 	catchUp Verb = "catch-up"
 )
 
-// Command is an operator's request to the root. Every one is safe to repeat.
+// Command is an operator's request to the root. Every one is safe to repeat, and Seen shuts out late copies: see fence.
 type Command struct {
 	Verb Verb   `json:"verb"`
 	Node string `json:"node,omitzero"`
@@ -200,7 +200,7 @@ func (p petition) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return p.User.forRoot()
 	}
 	if p.Join == nil {
-		return p.Command.forRoot(unixSecond)
+		return p.Command.fence(p.Command.forRoot(unixSecond))
 	}
 	return func(s *meta.State) ([]meta.Record, error) {
 		if owner := Owner(s, p.Join.Name); owner != nil && owner.ID != p.Join.ID && owner.ID != p.Ousts {
@@ -327,7 +327,7 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 
 // asRefusal marks a command's own error as a refusal, unless it asks to be repeated.
 func asRefusal(err error) error {
-	if err == nil || errors.Is(err, root.ErrBusy) {
+	if err == nil || errors.Is(err, root.ErrBusy) || isOvertaken(err) {
 		return err
 	}
 	return rpc.Refuse("%v", err)

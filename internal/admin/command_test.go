@@ -35,3 +35,12 @@ func TestAcceptingALossCanBeRepeatedAfterTheEnsembleIsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRequestDeclaresNoLaterHolderOfTheNameLost(t *testing.T) {
+	a := assess(stage(func(s scene) { s.silence(5) }))
+	for meant, want := range map[quorum.NodeID]int{5: 1, 9: 0} {
+		if owners, err := a.judgeLoss(lostRequest{Nodes: []string{"n5"}, IDs: []string{meant.String()}, Sure: true}); len(owners) != want {
+			t.Errorf("a request about %v marks %d nodes: %v", meant, len(owners), err)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type lostRequest struct {
 	Nodes []string `json:"nodes"`
 	// Node is how earlier versions of the command name one.
 	Node string `json:"node,omitzero"`
+	// IDs, unless it is empty, has every holder of those names that the operator has seen. A late copy of the request marks no other.
+	IDs []string `json:"ids,omitzero"`
 	// Sure says that the operator has made sure of what errUnsure asks.
 	Sure bool `json:"sure,omitzero"`
 }
@@ -100,6 +102,8 @@ func (a *assessment) judgeLoss(req lostRequest) (owners []*meta.Node, err error)
 			return nil, refuseRunning(name)
 		case a.cutOff(owner.ID):
 			return nil, errStillHeard(name)
+		case len(req.IDs) > 0 && !slices.Contains(req.IDs, owner.ID.String()):
+			return nil, rpc.Refuse("nothing has changed, because another node has taken the name %s; see `tutti status`", name)
 		default:
 			if owners = append(owners, owner); !a.dispensable[owner.ID] {
 				unsure = append(unsure, name)

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// A copy of a command can wait for any time in a paused node, or behind a cut, while the operator repeats it elsewhere and
+// goes on to others. So each says which revision its sender had seen, and each shuts out all that were sent before it.
+
+// errOvertaken is final for that copy. A sender that is still waiting reads the revision again, and sends another.
+var errOvertaken = &rpc.Error{Code: http.StatusPreconditionFailed, Message: "the cluster has changed since the command was sent; run it again"}
+
+func isOvertaken(err error) bool {
+	refusal, ok := errors.AsType[*rpc.Error](err)
+	return ok && refusal.Code == errOvertaken.Code
+}
+
+// isFenced is false of the verbs that name what they apply to, such as a generation or a backup, and that nothing undoes.
+func (v Verb) isFenced() bool {
+	return !slices.Contains([]Verb{AcceptLoss, ConfirmResumeOff, FinishRestore, Open, Finalize, catchUp}, v)
+}
+
+// fence has a decision write the root's own record again, even if it changes nothing. Little else writes that
+// record, so its revision dates the last command. A sender that gives no revision is never refused.
+func (c Command) fence(decide root.Command) root.Command {
+	if !c.Verb.isFenced() {
+		return decide
+	}
+	return func(s *meta.State) ([]meta.Record, error) {
+		own, owner := s.Ensemble(quorum.Root), Owner(s, c.Node)
+		// The name may have passed to another machine.
+		if c.Seen != 0 && (own.Revision > c.Seen || owner != nil && owner.Revision > c.Seen) {
+			return nil, errOvertaken
+		}
+		records, err := decide(s)
+		isOwn := func(rec meta.Record) bool { return slices.Equal(rec.Key(), own.Key()) }
+		if err == nil && !slices.ContainsFunc(records, isOwn) {
+			records = append(records, new(*own))
+		}
+		return records, err
+	}
+}

@@ -103,7 +103,7 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 		by = &s.adminsCutter
 	}
 	if n.Meta().Cluster.Restoring != 0 {
-		return nil, rpc.Refuse("%v", errRestoring)
+		return nil, errRestoring // It is no refusal, since another node may have heard that the restore is over.
 	}
 	base, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("base"), "0"), 10, 64)
 	series, errSeries := strconv.ParseUint(cmp.Or(r.URL.Query().Get("series"), "0"), 10, 64)
@@ -119,11 +119,7 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 	var id [8]byte
 	rand.Read(id[:])
 	c := &cutting{cutClaim: cutClaim{binary.BigEndian.Uint64(id[:]), auth.Source(r.RemoteAddr), isAdmin, base, series, compat.Version(knows)}, node: n, kept: s.peers(), peers: s.peers().Apart()}
-	for _, member := range n.Meta().Nodes() {
-		if member.State != meta.Removed {
-			c.parts = append(c.parts, &cutPart{Node: member})
-		}
-	}
+	c.parts = partsOf(n.Meta().Nodes())
 	made, err := c.attempt(r.Context(), by.lateness)
 	if err == nil {
 		made.Version = n.Gate.Standing().Stamp
@@ -142,6 +138,23 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 		c.release(err == nil)
 	}()
 	return made, err
+}
+
+// partsOf returns one part for each process. A lost node leaves its address to its heir, and
+// a second part there would fail, and then drop what the first has pinned.
+func partsOf(nodes []*meta.Node) (parts []*cutPart) {
+	at := map[string]*meta.Node{}
+	for _, n := range nodes {
+		if other := at[n.PeerAddr]; other == nil || n.State < other.State {
+			at[n.PeerAddr] = n
+		}
+	}
+	for _, n := range nodes {
+		if n == at[n.PeerAddr] && n.State != meta.Removed {
+			parts = append(parts, &cutPart{Node: n})
+		}
+	}
+	return parts
 }
 
 func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {

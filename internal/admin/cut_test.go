@@ -31,3 +31,13 @@ func TestACutThatIsRefusedTroublesOnlyOneNode(t *testing.T) {
 		t.Errorf("it made %d calls, and ended with %v", calls.Load(), err)
 	}
 }
+
+func TestALostNodeAndItsHeirHaveOnePartInACut(t *testing.T) {
+	lost, heir := &meta.Node{State: meta.Lost, PeerAddr: "a:1"}, &meta.Node{PeerAddr: "a:1"}
+	mayRun := &meta.Node{State: meta.Lost, PeerAddr: "b:1"}
+	for _, nodes := range [][]*meta.Node{{lost, heir, mayRun}, {heir, lost, mayRun}} {
+		if parts := partsOf(nodes); len(parts) != 2 || parts[0].Node != heir || parts[1].Node != mayRun {
+			t.Errorf("there are %d parts, and the first is that of %+v", len(parts), parts[0].Node)
+		}
+	}
+}

@@ -91,3 +91,19 @@ func TestReachingNobodySuggestsAnAddress(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestARestoreIsOverOnceAnyNodeSaysSo(t *testing.T) {
+	node := func(says Leaders) address.Address {
+		return serving(t, rpc.Get(func(r *http.Request) (any, error) {
+			if r.URL.Path == healthPath {
+				return health{Member: true}, nil
+			}
+			return says, nil
+		}).ServeHTTP)
+	}
+	stale := Leaders{Cluster: 1, Restoring: 7, Nodes: []address.Address{node(Leaders{Cluster: 1})}}
+	c := clientOf(t, node(stale))
+	if transfer, err := c.Transfer(t.Context()); err != nil || transfer.Restoring != 0 || c.addrs[0] != stale.Nodes[0] {
+		t.Errorf("it goes by the node that has not heard: %+v, %v", transfer, err)
+	}
+}

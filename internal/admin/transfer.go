@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
@@ -46,6 +47,15 @@ func (c *Client) Transfer(ctx context.Context) (*Transfer, error) {
 	t := &Transfer{Leaders: new(Leaders), client: c, caller: c.caller}
 	if err := c.call(ctx, leadersPath, nil, t.Leaders); err != nil {
 		return nil, err
+	}
+	if t.Restoring != 0 {
+		// A cluster is restored only once, so any node that has heard of the end knows better.
+		askAll(ctx, c.caller, t.Nodes, leadersPath, func(at address.Address, l Leaders) {
+			if l.Cluster == t.Cluster && l.Restoring == 0 && t.Restoring != 0 {
+				t.Leaders = &l
+				c.use(at)
+			}
+		})
 	}
 	if err := c.checkUnbroken(meta.Name{Cluster: t.Cluster, Generation: t.Generation}); err != nil {
 		return nil, err

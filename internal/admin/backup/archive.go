@@ -185,8 +185,8 @@ func (a *Archive) Add(ctx context.Context, cluster string, m Manifest, step Step
 			return err
 		})
 	})
-	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && a.base != 0 {
-		a.makeRoom(at)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		a.makeRoom(ctx, at)
 	}
 	if local, ok := errors.AsType[*os.PathError](err); ok {
 		// Each try has a file of another name, and one fault should read as one.

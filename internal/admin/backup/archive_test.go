@@ -401,3 +401,21 @@ func TestAStepOfTheClocksDeletesNoHistoryAndMisleadsNoRestore(t *testing.T) {
 		wantError(t, errors.Join(f.warnings...), "gone back")
 	}
 }
+
+func TestAWholeCopyThatDoesNotFitMakesRoomAndSparesTheLastSoundCut(t *testing.T) {
+	f := follow(t, time.Hour)
+	for range 11 {
+		f.step(2000)
+	}
+	want, files := f.plain(), f.files()
+	must(t, os.Truncate(files[lastWhole(files)].path(f.dir), 50))
+	f.keep = time.Second
+	f.restart()
+	for range 2 {
+		wantError(t, f.cut(func() error { return syscall.ENOSPC }), "no space")
+	}
+	if left := f.files(); len(left) == len(files) {
+		t.Errorf("these files are left: %v", left)
+	}
+	wantCut(t, f.dir, time.Time{}, 11, want)
+}

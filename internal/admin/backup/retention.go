@@ -67,7 +67,7 @@ func (a *Archive) tidy(ctx context.Context) {
 		a.beginAfresh(errors.New("one of its files has been deleted"))
 		return
 	} else if err == nil {
-		err = a.prune(files, 0)
+		err = a.prune(ctx, files, 0)
 	}
 	if err != nil {
 		a.warn(fmt.Errorf("cannot delete old cuts: %w", err))
@@ -102,11 +102,11 @@ func endsInChain(files []cutFile) bool {
 }
 
 // makeRoom deletes what a cut that did not fit would have outdated. A full disk would otherwise stay full.
-func (a *Archive) makeRoom(at time.Time) {
+func (a *Archive) makeRoom(ctx context.Context, at time.Time) {
 	a.unsaved, a.tried = a.unsaved+between(cmp.Or(a.tried, a.last.at), at), at
 	files, err := listCuts(a.dir)
 	if err == nil {
-		err = a.prune(files, a.unsaved)
+		err = a.prune(ctx, files, a.unsaved)
 	}
 	if err != nil {
 		a.warn(fmt.Errorf("cannot make room: %w", err))
@@ -120,9 +120,17 @@ func between(earlier, later time.Time) time.Duration {
 
 // prune keeps what a restore needs for any cut that is at most keep old, given the age of the last. Only later cuts make one
 // older, so neither the loss of the cluster, nor a long outage, nor a step of its clocks deletes the history.
-func (a *Archive) prune(files []cutFile, age time.Duration) error {
+func (a *Archive) prune(ctx context.Context, files []cutFile, age time.Duration) error {
+	// While some file is known to be damaged, a whole one replaces those before it only if it passes a check.
+	replacesEarlier := func(f cutFile) bool {
+		if !f.whole || a.base != 0 {
+			return f.whole
+		}
+		_, err := check(ctx, a.dir, []cutFile{f})
+		return err == nil
+	}
 	needed := max(len(files)-1, 0)
-	for ; needed > 0 && (age < a.keep || !files[needed].whole); needed-- {
+	for ; needed > 0 && (age < a.keep || !replacesEarlier(files[needed])); needed-- {
 		age += between(files[needed-1].at, files[needed].at)
 	}
 	for _, f := range files[:needed] {

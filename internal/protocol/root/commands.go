@@ -177,7 +177,14 @@ func Undrain(name string) Command {
 // calls for are planned again.
 func CancelMoves() Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		return dropTargets(s, func(*meta.Ensemble) bool { return true }), nil
+		records := dropTargets(s, func(*meta.Ensemble) bool { return true })
+		for _, n := range s.Nodes() {
+			if n.Awaited {
+				n = clone(n)
+				n.Awaited, records = false, append(records, n)
+			}
+		}
+		return records, nil
 	}
 }
 

@@ -161,13 +161,11 @@ const resumeWithin = 10 * time.Minute
 type interruption struct {
 	missed quorum.List
 	until  mono.Time
-	// settings is the cluster's record at the time. An operator's cancel writes it again.
-	settings *meta.Cluster
 }
 
 // recordedInterruption returns what the last term was waiting for, with the wait started again.
 func recordedInterruption(now mono.Time, s *meta.State) interruption {
-	i := interruption{until: now.Add(resumeWithin), settings: s.Cluster}
+	i := interruption{until: now.Add(resumeWithin)}
 	for _, n := range s.Nodes() {
 		if n.Awaited {
 			i.missed = append(i.missed, n.ID)
@@ -180,12 +178,14 @@ func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && 
 
 // update takes the nodes for which moves have just been called off, and reports whether one is back.
 func (i *interruption) update(now mono.Time, s *meta.State, h *health, missed quorum.List) (resumes bool) {
-	if i.lapsed(now) || s.Cluster != i.settings {
+	if i.lapsed(now) {
 		i.missed = nil
 	}
+	// CancelMoves takes the notes off their records.
+	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool { return !s.Node(id).Awaited })
 	if len(missed) > 0 {
 		i.missed = append(i.missed, missed.Without(i.missed...)...)
-		i.until, i.settings = now.Add(resumeWithin), s.Cluster
+		i.until = now.Add(resumeWithin)
 	}
 	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
 		// A machine that comes back with an empty disk has a new id.
@@ -285,6 +285,8 @@ type fixer struct {
 	repairable, unbalanced, leaderLeaving bool
 	// missed has the nodes that were to get peers by a rebalance, and may yet take them.
 	missed quorum.List
+	// rezoned has the lost nodes whose names have passed to nodes in other zones, where their peers may not fit.
+	rezoned quorum.List
 	// obstructing has the founders that have been taken out of each list for holding it up, although they run.
 	obstructing map[quorum.EnsembleID]quorum.List
 }
@@ -302,8 +304,12 @@ func newFixer(s *meta.State, h *health) *fixer {
 		if n.State != meta.Lost {
 			continue
 		}
-		if heir := named(s, n.Name); open(heir) && h.shunned[heir.ID] == 0 && heir.Zone == n.Zone {
+		switch heir := named(s, n.Name); {
+		case !open(heir) || h.shunned[heir.ID] != 0:
+		case heir.Zone == n.Zone:
 			fix.heirs[n.ID] = heir.ID
+		case h.bequests[n.ID] == 0:
+			fix.rezoned = append(fix.rezoned, n.ID)
 		}
 	}
 	return fix
@@ -329,6 +335,7 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 		}
 		n := fix.s.Node(id)
 		fix.repairable = fix.repairable || n.State != meta.Active || v == healed
+		fix.unbalanced = fix.unbalanced || fix.rezoned.Has(id)
 		fix.leaderLeaving = fix.leaderLeaving || n.State != meta.Active && e.Preferred == id
 		switch {
 		case e.View.Founding():

@@ -3,8 +3,6 @@ package root
 import (
 	"testing"
 	"time"
-
-	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // pausedRebalance returns how many of its 500 peers a new node gets, if it pauses as a rebalance begins.
@@ -25,9 +23,7 @@ func TestARebalanceThatNobodyFollowsGoesOnAfterAPause(t *testing.T) {
 	if peers := pausedRebalance(t, func(*model) {}); peers < 450 {
 		t.Errorf("the node that paused has %d of its 500 peers", peers)
 	}
-	cancel := func(m *model) {
-		m.must(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{clone(s.Cluster)}, nil })
-	}
+	cancel := func(m *model) { m.must(CancelMoves()) }
 	for why, meanwhile := range map[string]func(*model){
 		"it was cancelled":                           cancel,
 		"it was cancelled before a change of leader": func(m *model) { cancel(m); m.failOver() },
@@ -59,5 +55,23 @@ func TestARebalanceGoesOnWhenTheNodeIsBackWithAnEmptyDisk(t *testing.T) {
 func TestANewRootLeaderResumesARebalance(t *testing.T) {
 	if peers := pausedRebalance(t, (*model).failOver); peers < 450 {
 		t.Errorf("the node that paused has %d of its 500 peers", peers)
+	}
+}
+
+func TestAChangeOfSettingsCallsOffNoRebalance(t *testing.T) {
+	if peers := pausedRebalance(t, func(m *model) { m.must(SetHealAfter(time.Hour)) }); peers < 450 {
+		t.Errorf("the node that paused has %d of its 500 peers", peers)
+	}
+}
+
+func TestAReplacementInAnotherZoneGetsItsShare(t *testing.T) {
+	m := settledModel(t, 9, 3, 128)
+	heir := m.newNode(8)
+	heir.Zone = m.node(0).Zone
+	m.lose(8)
+	m.must(Join(heir))
+	m.settle()
+	if got, neighbours := m.load(8).Peers, m.load(0).Peers; 10*got < 8*neighbours {
+		t.Errorf("it has %d peers, and another in its zone %d", got, neighbours)
 	}
 }

@@ -86,6 +86,8 @@ func (r rules) claim(s state, c *cell, a *Access) bool {
 	t := a.Taking
 	if pool := &s[r.index[t.Pool]]; !pool.present && t.Of != 0 {
 		*pool = cell{present: true, transient: true, value: strconv.FormatInt(t.Of, 10), version: pool.version + 1}
+	} else if pool.exact {
+		pool.version, pool.exact = pool.version+1, false
 	}
 	c.value, c.pool = a.Value, t.Pool
 	return r.left(s, t.Pool) >= 0 && r.leaves(s, a)

@@ -29,7 +29,7 @@ var replyBugs = []mutant{
 	{"horizon-shown-uncommitted", "a key is shown as ended before the horizon that ends it is committed",
 		[]edit{{"protocol/kv", "tx.depends = max(tx.depends, b.Horizon.Seq)", ""}}},
 	{"horizon-goes-back", "a new leader's first advance forgets what the last leader ended",
-		[]edit{{"protocol/kv", "latest(b.Now, older.until) != b.Now", "false"}}},
+		[]edit{{"protocol/kv", "latest(now, older.until) != now", "false"}}},
 	{"campaigns-unpaced", "a node stands in all its ensembles at once, however slowly they answer",
 		[]edit{{"protocol/succession", "p.fullAt.Sub(now) >= limit", "p.fullAt.Sub(now) >= 1000*limit"}}},
 	{"campaigns-never-refunded", "a node that wins its elections is paced like one that loses them",

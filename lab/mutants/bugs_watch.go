@@ -23,7 +23,11 @@ var watchBugs = []mutant{
 	{"watched-short-hold-waits", "a watched hold is not looked at before the leader's next ordinary tick",
 		[]edit{{"protocol/ensemble", "func (p *Peer) nextWatchedSweep() mono.Time { if p.lead == nil ||", "func (p *Peer) nextWatchedSweep() mono.Time { if true ||"}}},
 	{"watch-position-stands-still", "a position leaves out the writes of keys that are not watched",
-		[]edit{{"protocol/watch", "r.feed.delivered = r.seq for changes", "for changes"}}},
+		[]edit{{"protocol/watch", "changes, f.delivered = h.release(f, changes), r.seq", "changes = h.release(f, changes)"}}},
+	{"watch-passes-a-mark", "subscribers are sent writes without a request across slots that may have come before them",
+		[]edit{{"protocol/watch", "if r.markedAt != 0 {", "if false {"}}},
+	{"watch-starves-among-marks", "subscribers hear nothing while requests across slots overlap",
+		[]edit{{"protocol/kv", "l == nil || l.admitted == nil", "true"}}},
 	{"wait-misses-earlier-change", "a wait sleeps although its key changed before it arrived",
 		[]edit{{"protocol/watch", "if r.differs || !q.current() {", "if !q.current() {"}}},
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -62,6 +63,16 @@ type subscriber struct {
 	seq         kv.Seq
 	// instants is what it had after each snapshot and change, in the form of reads.
 	instants []*request
+
+	// readings has its node's clock when the token was set, and at each mark since. Withheld is set if writes were
+	// being withheld at the last of those.
+	readings []clockReading
+	withheld bool
+}
+
+type clockReading struct {
+	shows mono.Time
+	at    time.Duration
 }
 
 func (s *subscriber) String() string {
@@ -119,7 +130,15 @@ func (s *subscriber) carryOn() {
 		if w.chance(0.3) {
 			end.AskPositions()
 		}
-		n.hub.Mark(n.clock.Now(), n.core.Current)
+		s.readings = append(s.readings, clockReading{n.clock.Now(), w.now})
+		n.hub.Mark(n.clock.Now(), func(f *watch.Feed) mono.Time {
+			for _, other := range w.subscribers {
+				if other.hub == n.hub && other.ensemble == f.Ensemble {
+					other.withheld = f.Withholds()
+				}
+			}
+			return n.core.Current(f)
+		})
 		n.drainSubscribers()
 	})
 }
@@ -142,6 +161,9 @@ func (s *subscriber) connect() {
 	s.end = end
 	n.later(0, func() {
 		end.SetToken(1, n.clock.Now())
+		if s.end == end {
+			s.readings = []clockReading{{n.clock.Now(), s.w.now}}
+		}
 		q := end.Watch(s.ensemble, s.prefix)
 		q.Pass = replaying
 		if !n.core.Join(q) {
@@ -180,7 +202,7 @@ func (s *subscriber) receive(f frame.Frame) {
 		w.reach("watch lost")
 		s.live = false
 	case frame.Mark:
-		s.checkMark()
+		s.checkMark(time.Duration(f.Number))
 	case frame.Position:
 		w.require(s.live, "%v gets a position without a snapshot", s)
 		s.checkPosition(kv.Seq(f.Number))
@@ -269,14 +291,21 @@ func (s *subscriber) checkPosition(seq kv.Seq) {
 	}
 }
 
-// checkMark checks that the subscriber has every write that has been acknowledged, by any leader.
-func (s *subscriber) checkMark() {
+// checkMark checks that the subscriber has every write that has been acknowledged, by any leader. While writes are
+// withheld, that is only those up to the time that the mark names.
+func (s *subscriber) checkMark(sinceToken time.Duration) {
 	if !s.live {
 		return
 	}
 	s.w.reach("mark sent")
+	named, asOf := s.readings[0].shows.Add(sinceToken), s.w.now
+	for _, reading := range s.readings {
+		if s.withheld && reading.shows <= named {
+			asOf = reading.at
+		}
+	}
 	for _, r := range s.w.ledger(s.ensemble).requests {
-		if !r.done() || !r.wrote || r.version <= s.seq {
+		if !r.done() || !r.wrote || r.version <= s.seq || r.endedAt > asOf {
 			continue
 		}
 		for i, key := range r.keys {

@@ -259,7 +259,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)
 	if watched {
-		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon)
+		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon, env.Now)
 	}
 	env.recipients = env.recipients[:0]
 	for i := range l.followers {

@@ -13,6 +13,7 @@ import (
 type marks struct {
 	lead  *leadership
 	lulls kv.Lulls
+	drain drain
 	waitingRoom
 
 	parts, commits unsettled
@@ -58,14 +59,16 @@ func (l *leadership) needMarks() *marks {
 
 // noteMarks follows a request's write, if the keys have Marked entries before it or after.
 func (l *leadership) noteMarks(changes []kv.Entry) {
-	m, p := l.needMarks(), l.peer
+	m := l.needMarks()
 	for i := range changes {
 		if change := &changes[i]; change.IsUnsettled() {
 			list := m.listOf(change)
-			list.entries = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version, since: p.env.Now})
+			list.entries = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version})
 		}
 	}
 	m.noteChanges(changes)
+	m.startQueries()
+	m.steerDrain()
 }
 
 func (m *marks) listOf(e *kv.Entry) *unsettled {
@@ -85,20 +88,6 @@ func (m *marks) hidesBy(seq kv.Seq) bool {
 	return m.searching || m.parts.gone < len(m.parts.entries) && m.parts.entries[m.parts.gone].seq <= seq
 }
 
-// publishedBy returns a time, no later than now, such that every request that was answered before it has been committed here.
-func (m *marks) publishedBy(now mono.Time) mono.Time {
-	if m == nil {
-		return now
-	}
-	switch m.parts.prune(m.lead); {
-	case m.searching:
-		return 0
-	case len(m.parts.entries) > 0:
-		return min(now, m.parts.entries[0].since)
-	}
-	return now
-}
-
 func (m *marks) tick() mono.Time {
 	if m == nil {
 		return mono.Never
@@ -115,6 +104,7 @@ func (m *marks) tick() mono.Time {
 			p.env.Notify(p.id, Overdue)
 		}
 	}
+	m.steerDrain()
 	m.resumeAll()
 	switch {
 	case m.searching || !m.isEmpty():
@@ -171,9 +161,8 @@ type unsettled struct {
 
 type unsettledEntry struct {
 	name []byte
-	// seq made it, at the time since, which is zero if it was inherited. GoneBy, unless zero, is a seq by which it was no longer there.
+	// seq made it. GoneBy, unless zero, is a seq by which it was no longer there.
 	seq, goneBy kv.Seq
-	since       mono.Time
 	// due is when it is next overdue, or zero until it is known to be committed.
 	due   mono.Time
 	asked int

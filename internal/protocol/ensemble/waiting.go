@@ -15,8 +15,9 @@ type waitingRoom struct {
 	lines        []*line
 	byConnection map[uint32]*line
 	// woken is set if any line is.
-	woken   bool
-	queries []heldQuery
+	woken bool
+	// queries wait until no key is marked.
+	queries []*watch.Query
 }
 
 // A line is one connection's requests, of which the first has met a mark.
@@ -25,11 +26,6 @@ type line struct {
 	// obstacle is the key that has the mark, or nil if the request waits for all that were there when it came.
 	obstacle []byte
 	woken    bool
-}
-
-type heldQuery struct {
-	*watch.Query
-	cameAt kv.Seq
 }
 
 func (r *waitingRoom) isEmpty() bool { return len(r.lines)+len(r.queries) == 0 }
@@ -105,13 +101,20 @@ func (m *marks) resumeAll() {
 	m.resume()
 }
 
-// resume starts whatever may no longer have to wait.
-func (m *marks) resume() {
-	l, p := m.lead, m.lead.peer
-	for len(m.queries) > 0 && !m.hidesBy(m.queries[0].cameAt) {
-		l.startQuery(m.queries[0].Query)
-		m.queries = m.queries[1:]
+// startQueries follows every request's write, since the next may mark keys again.
+func (m *marks) startQueries() {
+	if m.lead.peer.Keys.HasParts() {
+		return
 	}
+	for _, q := range m.queries {
+		m.lead.startQuery(q)
+	}
+	m.queries = nil
+}
+
+// resume starts the requests that may no longer have to wait.
+func (m *marks) resume() {
+	p := m.lead.peer
 	if !m.woken {
 		return
 	}

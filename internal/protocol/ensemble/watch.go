@@ -18,8 +18,9 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 		q.Refuse()
 		return mono.Never
 	}
-	if m := p.lead.marks; !q.IsWait() && m.hidesBy(p.Mark.Seq) {
-		m.queries = append(m.queries, heldQuery{q, p.Mark.Seq})
+	if !q.IsWait() && p.Keys.HasParts() {
+		m := p.lead.needMarks()
+		m.queries = append(m.queries, q)
 		return p.env.Now
 	}
 	p.lead.startQuery(q)
@@ -37,7 +38,7 @@ func (l *leadership) startQuery(q *watch.Query) {
 // Join starts a query if the ensemble is served and watched already, and reports whether it did. That
 // changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
 func (p *Peer) Join(at Instant, q *watch.Query) bool {
-	joins := p.serving(at.Now) && p.lead.feed.Wanted() && (q.IsWait() || !p.lead.marks.hidesBy(p.Mark.Seq))
+	joins := p.serving(at.Now) && p.lead.feed.Wanted() && (q.IsWait() || !p.Keys.HasParts())
 	if joins {
 		p.lead.admitQuery(at, q)
 	}
@@ -62,7 +63,7 @@ func (l *leadership) shownTimes(at Instant) kv.Times {
 // its leader has a lease. The same rule for times holds as for Read.
 func (p *Peer) Current(now mono.Time, feed *watch.Feed) mono.Time {
 	if p.serving(now) && p.lead.feed == feed {
-		return p.lead.marks.publishedBy(now)
+		return now
 	}
 	return 0
 }

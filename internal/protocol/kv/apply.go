@@ -125,5 +125,6 @@ func (t *Table) count(sign, keyBytes int, value []byte, expiry Timer, kind Kind)
 	t.reserved += sign * (expiry.confirmAllowance() + shortAllowance(len(value)))
 	if kind != Plain {
 		t.records.count(sign, keyBytes, value, kind)
+		t.undecided.count(sign, Entry{Value: value, Kind: kind})
 	}
 }

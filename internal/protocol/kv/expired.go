@@ -13,8 +13,8 @@ func (t *Table) NextExpiry() Times {
 	return next
 }
 
-// HasDurations reports whether any stored key's timer is on the elapsed clock.
-func (t *Table) HasDurations() bool { return t.durations > 0 }
+// HasDurations reports whether any stored key's timer is on the elapsed clock, or will be if its mark is applied.
+func (t *Table) HasDurations() bool { return t.durations > 0 || t.undecided.durations > 0 }
 
 // One call of Expired stops after reading this many entries, or passing this many pages.
 const (

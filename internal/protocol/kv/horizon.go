@@ -88,10 +88,11 @@ const (
 // It keeps the earlier cutoffs that went further on either clock. So there is more than one only
 // while the time of day is unknown, or for as long as a clock takes to make up for a step back.
 func (b *Basis) Advance() Entry {
-	value := codec.AppendUint(codec.AppendInt(make([]byte, 0, 32), b.Now.Wall), b.Next)
+	now := b.Keys.EndsUpTo(b.Now)
+	value := codec.AppendUint(codec.AppendInt(make([]byte, 0, 32), now.Wall), b.Next)
 	value = codec.AppendUint(append(value, forBothClocks), uint64(b.Now.Elapsed))
 	for _, older := range b.Horizon.allCutoffs() {
-		if latest(b.Now, older.until) != b.Now {
+		if latest(now, older.until) != now {
 			value = append(value, older.encoded...)
 		}
 	}

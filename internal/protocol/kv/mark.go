@@ -61,9 +61,13 @@ var (
 // usualKeys is how many keys a part can have before its lists must grow.
 const usualKeys = 6
 
+// timeToCommit is how many microseconds a request has even if it sets a shorter timer. Each attempt starts that
+// afresh, so one that is shorter than two commits would otherwise fail every time.
+const timeToCommit = 100_000
+
 // Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
 // intent, and each other one gets a guard. The note is for whoever must find out the request's fate. Mark sorts the keys.
-// It returns how many microseconds the first of their timers has left, or zero if they have none.
+// It returns for how many microseconds the request may take effect, or zero if no timer limits that.
 func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int64) {
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
@@ -88,15 +92,17 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 			ps.refuse(ErrOverspent)
 			return 0
 		}
-		if timer := marks[i].base.Expiry; timer != 0 {
-			left := max(timer.left(ps.basis.Now), 1)
+	}
+	Pools(ps).countMarks(marks)
+	limit := func(timer Timer, least int64) {
+		if left := max(timer.left(ps.basis.Now), least); timer != 0 {
 			lasts = min(cmp.Or(lasts, left), left)
 		}
 	}
 	for i := range marks {
-		if m := &marks[i]; m.guards <= 1 && (m.base.Kind == Pooled || m.intent.Kind == Pooled) {
-			Pools(ps).recount(m.base, m.entry(ps.basis.Next))
-		}
+		limit(marks[i].base.Expiry, 1)
+		limit(Pools(ps).reliedOn(marks[i]), 1)
+		limit(marks[i].intent.Expiry, timeToCommit)
 	}
 	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(partForm)), note)
 	for i, key := range keys {
@@ -211,6 +217,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		}
 		if applies {
 			e = m.intent
+			Pools(ps).noteTake(m)
 		}
 		if ps.endedWhileMarked(e) {
 			e = Entry{Key: e.Key}

@@ -96,6 +96,7 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 		return p.left() - amount, true
 	}
 	p.count(e, amount, firmStake)
+	p.version = ps.Version()
 	p.save()
 	return p.left(), true
 }
@@ -124,7 +125,7 @@ func (p *pool) expect(capacity int64) {
 	}
 }
 
-// stamp is Txn.Stamp for a pool or a claim that is present. A pool's version ignores its sums, but a watch must not.
+// stamp is Txn.Stamp for a pool or a claim that is present. A pool's version ignores releases, confirms and ends, but a watch must not.
 func (ps Pools) stamp(shown Entry) Seq {
 	stored, _ := ps.load(shown.Key)
 	if stored.isMark() {
@@ -177,7 +178,10 @@ func (ps Pools) claimTimer(t Timer) Timer {
 func (ps Pools) replace(old, e Entry) {
 	e.Expiry = ps.claimTimer(e.Expiry)
 	if !ps.skipsSums {
-		ps.recount(old, e)
+		relied := ps.mayStrand(old, e)
+		if ps.recount(old, e); relied {
+			ps.outlast(old)
+		}
 	}
 	ps.change(e)
 }
@@ -216,8 +220,12 @@ func (ps Pools) recount(old, e Entry) {
 			return
 		}
 		m := readMark(e)
-		count(m.base, sign, markedStake)
-		if m.isWritten() && (m.base.Kind != m.intent.Kind || !bytes.Equal(m.base.Value, m.intent.Value)) {
+		soonest := m.base
+		if due := m.due().Elapsed; due != neverDue {
+			soonest.Expiry = dueAt(due)
+		}
+		count(soonest, sign, markedStake)
+		if m.changesValue() {
 			count(m.base, sign, freeingStake)
 			count(m.intent, sign, takingStake)
 		}
@@ -235,7 +243,7 @@ type pool struct {
 	stored bool
 
 	capacity int64
-	// version is the one that clients see, which takes do not change. It is zero if only undecided takes have made the pool.
+	// version is the one that clients see, which changes with each take and each SetCapacity. It is zero if only undecided takes have made the pool.
 	version Seq
 	// lasting is false if OF has made the pool.
 	lasting bool
@@ -326,6 +334,14 @@ func (p *pool) count(e Entry, amount int64, as stake) {
 func (p *pool) firm() int64       { return p.sold + p.held.sum }
 func (p *pool) isUndecided() bool { return p.marked+p.taking > 0 }
 
+// lastsUntil returns a time before which the pool does not end, however the undecided requests do.
+func (p *pool) lastsUntil() elapsed.Time {
+	if p.lasting || p.sold > 0 {
+		return neverDue
+	}
+	return p.held.last()
+}
+
 // mayBeAbsent reports whether it is undecided if the pool exists.
 func (p *pool) mayBeAbsent() bool { return !p.lasting && p.firm() == 0 && p.isUndecided() }
 
@@ -335,6 +351,9 @@ func (p *pool) left() int64 { return p.capacity - p.firm() - p.marked - p.taking
 func (p *pool) mayReturn() int64 {
 	if p.markedDue != 0 && p.markedDue <= p.held.present {
 		return p.taking + p.marked
+	}
+	if p.markedDue != 0 {
+		p.tx.noteClaimDue(p.markedDue)
 	}
 	return p.taking + p.freeing
 }

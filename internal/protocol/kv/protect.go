@@ -47,7 +47,7 @@ func (tx *Txn) block(key []byte, lull lullLength) {
 // Blocked reports whether the run has met an undecided request. Its result and its changes must then be thrown away.
 func (tx *Txn) Blocked() bool { return tx.blocked }
 
-// Obstacle returns the key that must change before a Blocked run can get further.
+// Obstacle returns the key that must change before a Blocked run can get further, or nil if it is not known.
 func (tx *Txn) Obstacle() []byte { return tx.obstacle }
 
 // Unblock discards a Blocked run, for an op whose result is then that it was blocked.
@@ -70,6 +70,10 @@ func (tx *Txn) show(e Entry) (Entry, bool) {
 		var p pool
 		if p.read(tx, e); p.mayBeAbsent() {
 			tx.block(e.Key, shortLull)
+		} else if p.taking > 0 {
+			tx.block(e.Key, longLull) // A take that has committed has changed the pool's version.
+		} else if !p.isUndecided() {
+			tx.basis.Lulls.served(e.Key, tx.basis.Now.Elapsed)
 		}
 	}
 	return e.Shown()

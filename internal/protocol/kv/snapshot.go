@@ -14,7 +14,7 @@ type Snapshot struct {
 	horizon *Horizon
 	// now is zero unless a leader took the snapshot, with Basis.Snapshot.
 	now Times
-	// timed is set if an entry may have a duration. A mark has its timers inside.
+	// timed is set if an entry may have a duration.
 	timed bool
 }
 
@@ -27,7 +27,7 @@ func (t *Table) Snapshot() Snapshot {
 // Snapshot returns the leader's keys together with its clocks. It writes nothing, so keys whose time is up may be Present.
 func (b Basis) Snapshot() Snapshot {
 	s := b.Keys.Snapshot()
-	s.now, s.timed = b.Now, b.Keys.durations > 0 || b.Keys.records.Marked > 0
+	s.now, s.timed = b.Now, b.Keys.HasDurations()
 	return s
 }
 

@@ -18,6 +18,7 @@ type Table struct {
 	bytes     int
 	digest    Digest
 	records   Records
+	undecided undecided
 	// reserved is the sum of the entries' allowances.
 	reserved int
 	// durations and dates count the timers on each clock.

@@ -170,6 +170,9 @@ func (tx *Txn) ended(e Entry) bool {
 	case b.CommittedHorizon.Ends(e):
 	case b.Horizon.Ends(e):
 		tx.depends = max(tx.depends, b.Horizon.Seq)
+	case b.Now.Reaches(e.Expiry.Due()) && !b.Keys.EndsUpTo(b.Now).Reaches(e.Expiry.Due()):
+		tx.block(nil, noLull)
+		return false
 	case b.Now.Reaches(e.Expiry.Due()):
 		tx.advance()
 	default:

@@ -51,6 +51,9 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 // Prepare marks the keys of some clauses, if they would all apply. It never waits for other marks: replies come in
 // order, so that could hold up the very step that would take those away.
 func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
+	if !(kv.Parts{Txn: tx}).Admits(p.ID[:]) {
+		return basket.Vote{Busy: true, Next: true}
+	}
 	before, turns := tx.Save(), turnsOf(tx, p)
 	for i := range clauses {
 		turns.GiveWay(clauses[i].Key, clauses[i].Verb.Writes())

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -28,6 +29,8 @@ type Feed struct {
 	hub      *Hub
 	// queries counts those that Admit has taken and the hub has not dropped. Only Admit raises it.
 	queries atomic.Int32
+	// withholds is set by the hub, for Withholds.
+	withholds atomic.Bool
 	// uncommitted is in the order of seqs.
 	uncommitted []record
 
@@ -46,6 +49,8 @@ type record struct {
 	ending  *kv.Ending
 	// retires is about how much memory the write leaves to the snapshots that were taken before it.
 	retires int
+	// markedAt is when the write was made, if it left any key marked, and otherwise zero.
+	markedAt mono.Time
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
@@ -78,7 +83,7 @@ func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, h
 func (f *Feed) Wanted() bool { return f != nil && f.queries.Load() > 0 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
-// not be committed yet, so the query waits in line with the writes. Now is as for dated.
+// not be committed yet, so the query waits in line with the writes. For a watch, no key may be marked. Now is as for dated.
 func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, now kv.Times) {
 	f.queries.Add(1)
 	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
@@ -141,10 +146,14 @@ func seenVersion(key []byte, keys *kv.Table, horizon *kv.Horizon) kv.Seq {
 }
 
 // Applied follows Write, once keys has the write. The horizons are those before and after it.
-func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon) {
-	f.uncommitted[len(f.uncommitted)-1].retires -= keys.Bytes()
+func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon, now mono.Time) {
+	r := &f.uncommitted[len(f.uncommitted)-1]
+	r.retires -= keys.Bytes()
 	if before != after {
-		f.uncommitted[len(f.uncommitted)-1].ending = keys.Ending(before, after)
+		r.ending = keys.Ending(before, after)
+	}
+	if keys.HasParts() {
+		r.markedAt = now
 	}
 }
 

@@ -33,6 +33,8 @@ type Hub struct {
 	withRecent []*topic
 	// touched is the topics that the write in hand has changed.
 	touched []*topic
+	// withheldBytes is the sum over all feeds.
+	withheldBytes int
 }
 
 // audience is who listens to a feed.
@@ -44,8 +46,9 @@ type audience struct {
 	searched kv.Searched
 	// pinning is the watches whose snapshots may not have been sent yet.
 	pinning []*Query
-	// delivered is the last write that the hub has seen.
+	// delivered is the last write that the topics have been sent.
 	delivered kv.Seq
+	withheld  withheld
 	// vouchedAt is up to when the feed was complete at the last mark, or zero.
 	vouchedAt mono.Time
 }
@@ -132,8 +135,8 @@ func (h *Hub) Deliver() {
 
 // Mark tells subscribers that they have been sent every write that was acknowledged before now.
 // That is so if each of their feeds still had its lease at some later instant, and if all that was posted by that
-// instant goes first. Current returns that instant, or zero. It returns an earlier one while a request across slots
-// may have been answered and not yet applied, and the mark then names that.
+// instant goes first. Current returns that instant, or zero. While a feed has marked keys, the mark names
+// the time when that began.
 func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 	h.Deliver()
 	for f := range h.watched {
@@ -148,6 +151,9 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 
 	behind := make(map[*Subscriber]time.Duration)
 	for f := range h.watched {
+		if since := f.withheld.since; since != 0 {
+			f.vouchedAt = min(f.vouchedAt, since)
+		}
 		if f.vouchedAt == now {
 			continue
 		}
@@ -166,7 +172,6 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 }
 
 func (h *Hub) deliverWrite(r *record) {
-	r.feed.delivered = r.seq
 	for changes := codec.NewReader(r.changes); changes.More(); {
 		r.feed.endWaits(h, kv.ReadEntry(&changes).Key)
 	}
@@ -178,6 +183,11 @@ func (h *Hub) deliverWrite(r *record) {
 		}
 	})
 	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
+	if r.markedAt != 0 {
+		h.withhold(f, changes, r.markedAt)
+		return
+	}
+	changes, f.delivered = h.release(f, changes), r.seq
 	// A change is copied for each prefix that it has, and subscribers choose how many those are.
 	if len(changes)*len(f.lengths) > chunkBytes {
 		h.makeRoom(f, changes)
@@ -259,7 +269,6 @@ func (a *audience) endWaits(h *Hub, key []byte) {
 
 func (h *Hub) start(r *record) {
 	q, f := r.query, r.feed
-	f.delivered = r.seq
 	if r.differs || !q.current() {
 		f.queries.Add(-1)
 		q.Refuse()
@@ -270,6 +279,7 @@ func (h *Hub) start(r *record) {
 		f.addWait(q)
 		return
 	}
+	f.delivered = r.seq
 	t := f.addWatch(q)
 	h.watched[f] = struct{}{}
 	if t.recent == nil {
@@ -303,6 +313,7 @@ func (h *Hub) drop(q *Query) {
 		f.pinning = slices.DeleteFunc(f.pinning, func(other *Query) bool { return other == q })
 	}
 	if len(f.topics) == 0 {
+		h.release(f, nil)
 		delete(h.watched, f)
 	}
 	f.queries.Add(-1)
@@ -320,6 +331,7 @@ func (h *Hub) endFeed(f *Feed) {
 		q.feed = nil
 		q.end()
 	}
+	h.release(f, nil)
 	f.audience = audience{}
 	delete(h.watched, f)
 }

@@ -34,7 +34,7 @@ func (l *leader) write(key string, size int) (taken bool) {
 	change := kv.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
 	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil, kv.Times{})
 	l.keys.Apply(change)
-	l.feed.Applied(&l.keys, nil, nil)
+	l.feed.Applied(&l.keys, nil, nil, 1)
 	return l.feed.Commit(l.seq)
 }
 

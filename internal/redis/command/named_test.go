@@ -132,7 +132,7 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			POOL.TAKE p c 2 => _
 			CAS.DO r1 TAKE p c 1 TAKE p d 1 => :0 :2
 			CAS.DO r2 TAKE p a 2 => :0 :1
-			CAS.GET p a => 5 :1 2 :2
+			CAS.GET p a => 5 :3 2 :2
 			PERSIST b => :1
 			POOL.GET p => :5 :2 :2
 			wait 100.05ms

@@ -80,7 +80,7 @@ func (n *watchedNode) put(name any, value []byte) {
 	}
 	n.feed.Write(n.seq, []kv.Entry{change}, n.table, nil, kv.Times{})
 	n.table.Apply(change)
-	n.feed.Applied(n.table, nil, nil)
+	n.feed.Applied(n.table, nil, nil, 1)
 	n.feed.Commit(n.seq)
 }
 

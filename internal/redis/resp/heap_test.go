@@ -45,7 +45,7 @@ func (n *watchedNode) put(key string, value []byte) {
 		table, change := &n.tables[watchedEnsemble], kv.Entry{Key: []byte(key), Value: value, Version: n.seq}
 		n.feed.Write(n.seq, []kv.Entry{change}, table, nil, kv.Times{})
 		table.Apply(change)
-		n.feed.Applied(table, nil, nil)
+		n.feed.Applied(table, nil, nil, 1)
 		n.feed.Commit(n.seq)
 		n.hub.Mark(fakeNow, func(*watch.Feed) mono.Time { return 0 })
 	})

@@ -1,0 +1,63 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A mark's entry has no timer, and shows its key as it was. This file is how everything that works on many keys at once
+// learns what the marks hide: pools ask the mark, and expiry and the feed ask the table.
+
+// due returns the first time at which the key may end, whichever way its requests are decided.
+func (m mark) due() Times { return Earliest(m.base.Expiry.Due(), m.intent.Expiry.Due()) }
+
+// changesValue reports whether the intent does more than change the key's timer.
+func (m mark) changesValue() bool {
+	return m.isWritten() && (m.base.Kind != m.intent.Kind || !bytes.Equal(m.base.Value, m.intent.Value))
+}
+
+// takes reports whether the intent is a new claim.
+func (m mark) takes() bool { return m.intent.form() == claimForm && m.changesValue() }
+
+// undecided sums up a table's parts and marks. It follows from the entries, so every peer has it.
+type undecided struct {
+	parts int32
+	// durations counts the marks that are due on the elapsed clock.
+	durations int32
+	// dates has, in order, when each mark is due by the time of day. Copies of a table share it, so it is never changed in place.
+	dates []Wall
+}
+
+// count adds an entry, or takes it off.
+func (u *undecided) count(sign int, e Entry) {
+	if e.form() == partForm {
+		u.parts += int32(sign)
+	}
+	if !e.isMark() {
+		return
+	}
+	due := readMark(e).due()
+	if due.Elapsed != NoExpiry.Elapsed {
+		u.durations += int32(sign)
+	}
+	switch at, _ := slices.BinarySearch(u.dates, due.Wall); {
+	case due.Wall == NoExpiry.Wall:
+	case sign > 0:
+		u.dates = slices.Concat(u.dates[:at], []Wall{due.Wall}, u.dates[at:])
+	default:
+		u.dates = slices.Concat(u.dates[:at], u.dates[at+1:])
+	}
+}
+
+// HasParts reports whether any key is marked. The keys as they are Shown may then be a state that never held, since the
+// request may have taken effect before the latest writes, and a marked key does not end with the others of its timer.
+func (t *Table) HasParts() bool { return t.undecided.parts > 0 }
+
+// EndsUpTo returns how far the horizon may advance, when the clocks show now. It stays before the date of every marked
+// key. A request must take effect before its keys end, but its home can measure only a duration, and the time of day may jump.
+func (t *Table) EndsUpTo(now Times) Times {
+	if t != nil && len(t.undecided.dates) > 0 { // A draft has no table.
+		now.Wall = min(now.Wall, t.undecided.dates[0]-1)
+	}
+	return now
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
+)
+
+// rowWatcher watches the keys that begin with {b}.
+type rowWatcher struct {
+	*watch.Subscriber
+	s    *story
+	keys map[string]bool
+	// copies lists the rest of their names, after each message.
+	copies []string
+	woken  bool
+}
+
+func (s *story) watchRow() *rowWatcher {
+	n := s.leader(0)
+	w := &rowWatcher{Subscriber: n.hub.NewSubscriber(func() {}, func(int) bool { return true }), s: s, keys: map[string]bool{}}
+	n.step(func() { n.core.Watch(w.Watch(0, "{b}")) })
+	return w
+}
+
+func (w *rowWatcher) history() string {
+	w.s.leader(0).hub.Deliver()
+	w.Drain(new([]byte), func(chunk []byte) error {
+		for r := codec.NewReader(chunk); r.More(); {
+			f := frame.Read(&r)
+			for e := range f.All() {
+				name := strings.TrimPrefix(string(e.Key), "{b}")
+				if w.keys[name] = true; e.Version == 0 {
+					delete(w.keys, name)
+				}
+			}
+			if w.woken = w.woken || f.Kind == frame.Woken; f.Kind == frame.Changes || f.Kind == frame.SnapshotEnd {
+				w.copies = append(w.copies, fmt.Sprint(slices.Sorted(maps.Keys(w.keys))))
+			}
+		}
+		return nil
+	})
+	return strings.Join(w.copies, "")
+}
+
+func TestAWatcherGetsNoWriteWithoutTheRequestThatWasAnsweredBeforeIt(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.exchange("SET {b}1 ann")
+		early := s.watchRow()
+		_, finishOlder := s.coordinate("MSET d x c x", stepsToDecide)
+		late := s.watchRow()
+		_, finish := s.coordinate("DEL a {b}1", stepsToDecide)
+		early.SetToken(1, cast[0].clock.Now())
+		cast[0].step(func() { cast[0].core.Watch(early.Wait(0, 1, []watch.Seen{{Key: "{b}2"}})) })
+		s.exchange("SET {b}2 ann")
+		finishOlder(stepsInAll)
+		s.require(early.history() == "[1]" && early.woken, "meanwhile a watcher has had %s, and a wait is over: %t", early.history(), early.woken)
+		finish(stepsInAll)
+		s.require(early.history() == "[1][2]" && late.history() == "[2]", "the watchers have had %s and %s", early.history(), late.history())
+	})
+}
+
+func TestAWatcherSeesAHoldEndWholeAlthoughOneOfItsKeysIsMarked(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.exchange("CAS.SET {b}1 0 ann {b}2 0 ann PX 200")
+		w := s.watchRow()
+		s.coordinate("CAS.DO d IFEQ {b}1 ann DEL a", stepsToPrepare)
+		s.require(s.leader(0).peer(0).Keys.HasParts(), "the story needs a mark")
+		s.pass(time.Second)
+		s.require(w.history() == "[1 2][]", "the watcher has had %s", w.history())
+	})
+}
+
+func TestAWatcherKeepsUpWithRequestsThatAlwaysOverlap(t *testing.T) {
+	t.Parallel()
+	for _, joinsAt := range []int{0, 5} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			var w *rowWatcher
+			finishLast := func(int) {}
+			for i, began := 0, s.now; s.now-began < time.Second; i++ {
+				if i == joinsAt {
+					w = s.watchRow()
+				}
+				_, finish := s.coordinate(fmt.Sprintf("MSET {a}%d x {b}%[1]d x", i), stepsToPrepare)
+				finishLast(9 * stepsInAll)
+				finishLast = finish
+			}
+			w.history()
+			s.require(len(w.copies) >= 5, "in a second the watcher gets %d messages", len(w.copies))
+			finishLast(9 * stepsInAll)
+		})
+	}
+}
+
+func TestAJumpOfTheClocksEndsNoHalfOfAHoldThatARequestHasFoundHeld(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 1)
+	p.lease = 5 * time.Second // Marks are left alone for so long.
+	onStageWith(t, p, 2, func(s *story, _ []*node) {
+		s.pass(censusTime)
+		s.exchange(fmt.Sprint("SET {b}1 ann PXAT ", s.timeOfDay()/1000+600_000))
+		s.exchange("COPY {b}1 {b}2")
+		s.anyTime = true
+		setClocks(time.Hour, s.nodes...)
+		s.pass(4 * time.Second)
+		c, finish := s.coordinate("CAS.DO d IFEQ {b}1 ann DEL a", stepsToPrepare)
+		s.require(s.leader(0).peer(0).Keys.HasParts(), "the story needs a mark")
+		s.await("the time jumps", func() bool { return microseconds(s.leader(0).core.TimeOfDay()-s.timeOfDay()) > time.Minute })
+		s.pass(1600 * time.Millisecond) // A sweep would be due.
+		read := s.exchange("EXISTS {b}2")
+		finish(stepsInAll)
+		result, _, known := c.Outcome()
+		s.require(known && result.Applied(), "the story needs the request to commit")
+		s.require(read.outcome == kv.Undecided, "before the request finds one key of the hold, the other gives %q", read.reply)
+		s.require(s.exchange("EXISTS {b}1 {b}2").reply == ":0\r\n", "the hold does not end afterwards")
+		setClocks(0, s.nodes...)
+		s.pass(2 * censusTime)
+	})
+}

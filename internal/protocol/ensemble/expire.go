@@ -44,6 +44,8 @@ type expiring struct {
 	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
 	nextExpiry kv.Times
 	debt       int
+	// deletes lets scripts notice the keys that have been swept since they began.
+	deletes kv.Deletes
 	*sweeping
 }
 

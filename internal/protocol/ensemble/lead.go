@@ -251,6 +251,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 		if change := &changes[i]; change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
 			l.lastErasure = m.Seq
+			l.expiry.deletes.Note(change.Key)
 		} else {
 			l.expiry.noteChange(change)
 		}

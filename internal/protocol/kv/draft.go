@@ -1,11 +1,16 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/protocol/elapsed"
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
 
 // Draft is a transaction that is worked out ahead, outside every lock, because that may take long.
 // It fetches each key as it needs it, so what it sees may be a mixture of instants, and nothing of
 // it may be shown. ApplyTo then reads the same keys again in one step. If none differs, the draft
 // is exactly what a run within that step would have made, but for a clock that was read earlier.
+// If it has shown that clock, its keys must also be as they were then.
 type Draft struct {
 	// Txn has no Stamp, Scan, Census or Restore.
 	Txn
@@ -25,6 +30,9 @@ type Draft struct {
 	led bool
 	// showedVersion is set if the version that the write would get may have been seen.
 	showedVersion bool
+	// deletesAt is the position of the leader's Deletes at the start. SawLater is set if a key had changed between then and its fetch.
+	deletesAt int
+	sawLater  bool
 }
 
 // Start begins a draft, and reports whether there is a leader to read from. Peek must either run its
@@ -45,6 +53,7 @@ type draftStart Draft
 func (d *draftStart) Run(tx *Txn) {
 	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now, Horizon: tx.basis.Horizon, CommittedHorizon: tx.basis.CommittedHorizon}
 	d.noRecords = !tx.mayMeetRecords()
+	d.deletesAt = tx.basis.Deletes.begin()
 	d.led = true
 }
 
@@ -80,7 +89,18 @@ func (d *draftFetch) Run(tx *Txn) {
 	if e, present := tx.load(wanted.Key); present {
 		*wanted = e
 	}
+	d.sawLater = d.sawLater || (*Draft)(d).changedSinceStart(&tx.basis, wanted.Key)
 	d.led = true
+}
+
+// changedSinceStart reports whether a key may have been written, or have ended, since the draft read its clock.
+func (d *Draft) changedSinceStart(now *Basis, key []byte) bool {
+	e, stored := now.get(key, 0)
+	if !stored {
+		return now.Next != d.basis.Next && *now.Erasures.Of(key) >= d.basis.Next && now.Deletes.mayInclude(key, d.deletesAt)
+	}
+	ended := func(b *Basis) bool { return b.Horizon.Ends(e) || b.Now.Reaches(e.Expiry.Due()) }
+	return e.Version >= d.basis.Next || ended(now) && !ended(&d.basis)
 }
 
 // Size returns how many keys ApplyTo reads and writes, and the bytes of their names and new values.
@@ -124,6 +144,9 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 		return false
 	}
 	if d.showedVersion && d.basis.Next != tx.basis.Next {
+		return false
+	}
+	if d.showedClock && (d.sawLater || slices.ContainsFunc(d.blind, func(key []byte) bool { return d.changedSinceStart(&tx.basis, key) })) {
 		return false
 	}
 	// While the time of day is unknown, asking for it makes tx wait, as any transaction does.

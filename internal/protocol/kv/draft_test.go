@@ -71,3 +71,51 @@ func TestADraftThatIsRolledBackKeepsWhatItRead(t *testing.T) {
 		t.Errorf("the result depends on %d, and writes %v", tx.Depends(), tx.Changes())
 	}
 }
+
+func TestADraftThatShowsItsClockHasTheKeysOfThatInstant(t *testing.T) {
+	key := []byte("key")
+	erase := func(b *Basis, name []byte) {
+		b.Keys.Apply(Entry{Key: name})
+		b.Deletes.Note(name)
+		*b.Erasures.Of(key) = b.Next
+		b.Next++
+	}
+	write := func(b *Basis) { b.Keys.Apply(Entry{Key: key, Version: b.Next}); b.Next++ }
+	read := func(d *Draft) { d.Get(key) }
+	for _, c := range []struct {
+		name   string
+		change func(*Basis)
+		use    func(*Draft)
+		holds  bool
+	}{
+		{"is written and then read", write, read, false},
+		{"is written and then replaced", write, func(d *Draft) { d.Set(key, nil, 0) }, false},
+		{"ends", func(b *Basis) { b.Now.Wall = 2000 }, read, false},
+		{"is swept", func(b *Basis) { erase(b, key) }, read, false},
+		{"stays", func(b *Basis) { b.Now.Wall = 500 }, read, true},
+		{"was absent, and another of its class goes", func(b *Basis) { erase(b, []byte("other")); b.Keys.Apply(Entry{Key: key}) }, read, true},
+	} {
+		for i, show := range []func(*Draft){
+			func(*Draft) {},
+			func(d *Draft) { d.Now() },
+			func(d *Draft) { d.Left(d.After(1)) },
+			func(d *Draft) { d.Compare(d.After(1), d.After(2)) },
+		} {
+			basis := newBasis(Entry{Key: key, Version: 90, Expiry: Date(1000)})
+			basis.Deletes = new(Deletes)
+			var tx Txn
+			var draft Draft
+			draft.Start(func(op Op) {
+				tx.Begin(basis)
+				op.Run(&tx)
+			})
+			c.change(&basis)
+			c.use(&draft)
+			show(&draft)
+			tx.Begin(basis)
+			if holds := draft.ApplyTo(&tx); holds != (c.holds || i == 0) {
+				t.Errorf("the key %s, with use %d of the clock: the draft holds is %v", c.name, i, holds)
+			}
+		}
+	}
+}

@@ -106,6 +106,7 @@ func (t Timer) left(now Times) int64 {
 
 // Left returns how many microseconds a timer has to go. It may be negative for a key that is still present.
 func (tx *Txn) Left(t Timer) int64 {
+	tx.showedClock = true
 	tx.needsWall = tx.needsWall || !t.IsDuration()
 	return t.left(tx.basis.Now)
 }
@@ -118,6 +119,7 @@ func (tx *Txn) EndsAt(t Timer) Wall {
 
 // Compare orders two timers by when they end. It needs the time of day only if they are on different clocks.
 func (tx *Txn) Compare(a, b Timer) int {
+	tx.showedClock = true
 	if a.IsDuration() == b.IsDuration() {
 		return cmp.Compare(a.end(), b.end())
 	}

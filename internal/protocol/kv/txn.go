@@ -15,6 +15,7 @@ type Basis struct {
 	Keys *Table
 	// Erasures dates the absence of keys.
 	Erasures *Erasures
+	Deletes  *Deletes
 	// Epoch is the number of the leader's epoch.
 	Epoch uint64
 	// Generation is the ensemble's. A write of an earlier one may be missing.
@@ -88,6 +89,8 @@ type findings struct {
 	needsWall       bool
 	advances        bool
 	readsEverything bool
+	// showedClock is set if the result may tell when the transaction began.
+	showedClock bool
 	// madeRecords is set once a change has been of another kind than Plain.
 	madeRecords bool
 	urgency     Urgency
@@ -316,7 +319,7 @@ func (tx *Txn) Version() Seq {
 // Now returns the time of day. Call it only when the result matters: on a node that does not
 // know the time it returns zero, and the run is thrown away.
 func (tx *Txn) Now() Wall {
-	tx.needsWall = true
+	tx.needsWall, tx.showedClock = true, true
 	return tx.basis.Now.Wall
 }
 

@@ -17,7 +17,8 @@ import (
 // An address says nothing of who answers there, since it may have passed to another cluster. So every connection
 // begins by giving the cluster's name, and a node of another refuses it. A client never changes its name.
 type home struct {
-	given address.Cluster
+	appeal appeal
+	given  address.Cluster
 	// name is nil only if none was given, until the first node has told its own.
 	name atomic.Pointer[string]
 	// accept is Options.AcceptName.

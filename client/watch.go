@@ -243,7 +243,7 @@ func (w *watcher) run() error {
 	for {
 		select {
 		case a := <-w.arrivals:
-			if incurable(a.err) || errors.Is(a.err, ErrRenamed) {
+			if a.err != nil && c.home.appeal.isFinal(c, a.source.node, a.err) || errors.Is(a.err, ErrRenamed) {
 				w.doubtRoutesTo(a.source)
 				return failure(ErrNotApplied, a.err)
 			}

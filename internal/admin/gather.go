@@ -40,6 +40,8 @@ type report struct {
 	Revision                              meta.Revision
 	Confirmed, Leaving, DiskStalled, Full bool
 	Clock                                 wallclock.Status
+	// UsersCompared says that other nodes have shown its users to be current, before the root could.
+	UsersCompared bool `json:",omitzero"`
 	// Arriving says what the node is waiting for, until its Arrival has ended.
 	Arriving string `json:",omitzero"`
 	// Aside says why the node is set aside, if it is.
@@ -97,13 +99,14 @@ type election struct {
 func (s *Server) report() *report {
 	n := s.node.Load()
 	status := n.Status()
+	compared := s.userCheck.passed.Load() // before the metadata for which it speaks
 	state, confirmed := s.metadata()
 	s.cfg.Credentials.RefreshUsers()
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Versions: n.Gate.Standing(), Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
-		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(),
+		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(), UsersCompared: compared,
 		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, Silent: status.Silent, At: n.Now(),
 	}
 	for _, p := range status.Peers {

@@ -83,6 +83,7 @@ type Server struct {
 	// importEpochs has, for an ensemble, an epoch of this node's in which it has caught up with the root.
 	importEpochs sync.Map
 	checkup      checkup
+	userCheck    userCheck
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
@@ -258,6 +259,11 @@ func (s *Server) authenticate(r *http.Request) (*auth.Grant, error) {
 	// A browser's first request has no password, and is not a guess.
 	if password == "" {
 		return nil, nil
+	}
+	if !auth.IsBuiltIn(user) {
+		if err := s.AwaitUsers(r.Context()); err != nil {
+			return nil, err
+		}
 	}
 	return s.cfg.Guesses.Attempt(r.Context(), r.RemoteAddr, func() *auth.Grant { return s.cfg.Credentials.Authenticate(user, password) })
 }

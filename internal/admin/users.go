@@ -32,6 +32,8 @@ type Users struct {
 	Users    []User         `json:"users"`
 	// Unheard names, after a change, the nodes that are not known to have it.
 	Unheard []string `json:"unheard,omitempty"`
+	// Stopped names those of them that will have it before they next let a named user in.
+	Stopped []string `json:"stopped,omitempty"`
 }
 
 // User describes a named user.
@@ -129,28 +131,37 @@ func (s *Server) changeUser(ctx context.Context, c UserChange) (*Users, error) {
 		return nil, err
 	}
 	list := usersOf(state)
-	list.Unheard = s.awaitHeard(ctx, state.Nodes(), list.Revision)
+	unheard, reports := s.awaitHeard(ctx, state.Nodes(), list.Revision)
+	for _, n := range unheard {
+		list.Unheard = append(list.Unheard, n.Name)
+	}
+	slices.Sort(list.Unheard)
+	if c.Verb.Revokes() {
+		list.Stopped = findStopped(ctx, s, state.Nodes(), unheard, func(n *meta.Node) bool { return seenRunning(n, reports) })
+	}
 	return list, nil
 }
 
-// awaitHeard waits until every node that answers has a revision, and names those that may lack it. A node that reports
-// a revision has acted on the users in it.
-func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision meta.Revision) (unheard []string) {
-	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+// Revokes reports whether the verb takes passwords away.
+func (v Verb) Revokes() bool { return v == RevokeUser || v == RevokePasswords }
+
+// awaitHeard waits until every node that is seen to run has a revision. It returns those that may lack it, and the last reports
+// about them. A node that reports a revision has acted on the users in it.
+func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision meta.Revision) (unheard []*meta.Node, reports map[quorum.NodeID]*report) {
+	spreading, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
-	nodes = slices.Clone(nodes)
+	unheard, nodes = slices.Clone(nodes), slices.Clone(nodes)
 	for {
-		reports := s.gather(ctx, nodes)
-		nodes = slices.DeleteFunc(nodes, func(n *meta.Node) bool { return !mayLack(n, revision, reports) })
-		if !slices.ContainsFunc(nodes, func(n *meta.Node) bool { return reports[n.ID] != nil }) || !wait.For(ctx, lookAgainAfter) {
-			break
+		reports = s.gather(ctx, nodes)
+		unheard = slices.DeleteFunc(unheard, func(n *meta.Node) bool { return !mayLack(n, revision, reports) })
+		if !slices.ContainsFunc(unheard, func(n *meta.Node) bool { return seenRunning(n, reports) }) || !wait.For(spreading, lookAgainAfter) {
+			return unheard, reports
 		}
+		nodes = slices.DeleteFunc(nodes, func(asked *meta.Node) bool {
+			r := reports[asked.ID]
+			return !slices.ContainsFunc(unheard, func(n *meta.Node) bool { return n == asked || r != nil && r.Heard.Has(n.ID) })
+		})
 	}
-	for _, n := range nodes {
-		unheard = append(unheard, n.Name)
-	}
-	slices.Sort(unheard)
-	return unheard
 }
 
 // mayLack reports whether a node may be letting users in by what it knew before a revision. A lost one does so for as long as it runs.
@@ -158,12 +169,16 @@ func mayLack(n *meta.Node, revision meta.Revision, reports map[quorum.NodeID]*re
 	if r := reports[n.ID]; r != nil {
 		return r.Revision < revision
 	}
+	return n.State < meta.Lost || seenRunning(n, reports)
+}
+
+func seenRunning(n *meta.Node, reports map[quorum.NodeID]*report) bool {
 	for _, r := range reports {
-		if r.Heard.Has(n.ID) {
+		if r.ID == n.ID || r.Heard.Has(n.ID) {
 			return true
 		}
 	}
-	return n.State < meta.Lost
+	return false
 }
 
 // Users returns the users as the best informed node knows them or, with latest, as the root does. It keeps trying until ctx ends.

@@ -316,7 +316,7 @@ func (s *server) newFront(n *node.Node) *resp.Server {
 	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses, Flushable: s.Flushable}
 	cfg.FellowTLS = s.Credentials.PeerTLS()
 	if s.Credentials.HasPasswords() {
-		cfg.Authenticate = s.Credentials.Authenticate
+		cfg.Authenticate, cfg.AwaitUsers = s.Credentials.Authenticate, s.admin.AwaitUsers
 	}
 	return resp.NewServer(cfg)
 }

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
@@ -33,21 +35,22 @@ func TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard(t *testing.T) {
 	s := startSecured(t, devcluster.Config{Nodes: 3, Ensembles: 1, Credentials: newCredentials(t)})
 	stale, others := s.Nodes()[0], s.Nodes()[1:]
 	password := s.run("user add olga --role admin")
-	stale.Kill()
-	s.run("user revoke olga")
+	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
+		_, err := s.Admin(s.ctx, "status", "--healthy")
+		return err
+	}))
+	stale.Freeze()
+	// Until the others have given up its connections, it would find the revocation in one when it wakes.
+	devcluster.Kill(others...)
+	devtest.Must(t, devcluster.StartAll(s.ctx, others...))
+	_, err := s.Admin(s.ctx, "user", "revoke", "olga")
+	wantError(t, err, "back in touch: "+stale.Name)
 	for _, n := range others {
 		n.Freeze()
 	}
-	devtest.Must(t, stale.Start(s.ctx))
+	stale.Thaw()
 	lost := map[string]any{"nodes": []string{others[0].Name}, "sure": true}
-	var err error
-	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
-		if err = <-s.post(stale, "olga", password, "/v1/lost", lost); err != nil && strings.Contains(err.Error(), "admin.password") {
-			return nil
-		}
-		return err // It may still be reading its disk.
-	}))
-	wantError(t, err, "admin.password")
+	wantError(t, <-s.post(stale, "olga", password, "/v1/lost", lost), "the root cannot confirm that olga is still an admin: give the nodes' own admin.password")
 
 	outcome := s.post(stale, "olga", password, "/v1/command", admin.Command{Verb: admin.SetHealAfter})
 	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
@@ -60,4 +63,47 @@ func TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard(t *testing.T) {
 		n.Thaw()
 	}
 	wantError(t, <-outcome, "has been revoked")
+}
+
+// awaitLogin returns the first answer to a login, over HTTP and from the Go client, once the node has read its disk.
+func (s secured) awaitLogin(n *devcluster.Node, user, password string) (overHTTP, byClient error) {
+	trust, err := auth.ClientTLS(filepath.Join(s.credentials, "ca.crt"))
+	devtest.Must(s.t, err)
+	devtest.Must(s.t, devcluster.Until(s.ctx, time.Millisecond, func() error {
+		overHTTP = <-s.post(n, user, password, "/v1/users", nil)
+		if _, answered := errors.AsType[*rpc.Error](overHTTP); answered {
+			return nil
+		}
+		return overHTTP
+	}))
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	cl, byClient := client.Dial(ctx, client.Options{Addrs: []string{n.Addr}, TLS: trust, User: user, Password: password})
+	if byClient == nil {
+		cl.Close()
+	}
+	return overHTTP, byClient
+}
+
+func TestANodeThatWasStoppedNeverTakesARevokedPassword(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, devcluster.Config{Nodes: 5, Ensembles: 1, Credentials: newCredentials(t)})
+	stale, informed := s.Nodes()[0], s.Nodes()[1]
+	leaked, good := s.run("user add olga --role write"), s.run("user add shop --role write")
+	stale.Kill()
+	s.run("user revoke olga")
+	devcluster.Kill(s.Nodes()[2:]...)
+	informed.Freeze()
+	devtest.Must(t, stale.Start(s.ctx))
+	overHTTP, byClient := s.awaitLogin(stale, "olga", leaked)
+	wantError(t, overHTTP, "may have missed a revocation")
+	if byClient == nil {
+		t.Error("the client port has taken the revoked password")
+	}
+
+	informed.Thaw() // Two nodes of five have no root.
+	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error { return errors.Join(s.awaitLogin(stale, "shop", good)) }))
+	overHTTP, byClient = s.awaitLogin(stale, "olga", leaked)
+	wantError(t, overHTTP, "missing or wrong")
+	wantError(t, byClient, "WRONGPASS")
 }

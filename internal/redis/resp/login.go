@@ -42,6 +42,18 @@ func AsMiss(refusal *wire.Error) auth.Miss {
 	return auth.Unjudged
 }
 
+// FitsLogin reports whether a node would read an AUTH with these credentials from a stranger.
+func FitsLogin(user, password string) bool {
+	if len(user)+len(password) > strangerLimits.Bytes {
+		return false
+	}
+	request := wire.AppendBulk(wire.AppendBulk([]byte("*3\r\n"), "AUTH"), password)
+	if user != "" {
+		request = wire.AppendBulk(request, user)
+	}
+	return len(request) <= strangerLimits.Bytes
+}
+
 // refusalOf returns a node's answer to a user whose password it does not know.
 func refusalOf(node Backend, user string) *wire.Error {
 	switch {
@@ -119,6 +131,11 @@ func (c *conn) login(user, password string) *wire.Error {
 	defer cancel()
 	// This is mostly waiting, for other logins or for the cluster.
 	c.budget.member.Stop()
+	if s.AwaitUsers != nil && !auth.IsBuiltIn(user) {
+		if err := s.AwaitUsers(wait); err != nil {
+			check = func() (*auth.Grant, *wire.Error) { return nil, wire.Errorf(wire.TryAgain, "%v", err) }
+		}
+	}
 	grant, err := s.Guesses.AttemptRemotely(wait, c.socket.RemoteAddr().String(), authenticate)
 	c.budget.member.Start()
 	c.budget.member.Charge(perWaking)

@@ -62,6 +62,8 @@ type Config struct {
 	Gateway Gateway
 	// Authenticate checks credentials on a node, and returns nil for wrong ones. Without it, every client is an administrator.
 	Authenticate func(user, password string) *auth.Grant
+	// AwaitUsers, unless nil, comes before Authenticate for a named user, and returns why the node cannot judge one yet.
+	AwaitUsers func(context.Context) error
 	// Guesses paces the calls of Authenticate. A node's ports should share one.
 	Guesses *auth.GuessLimiter
 	Log     *slog.Logger

@@ -27,6 +27,9 @@ const (
 	maxAccounts = 256
 	// guesserPatience is short, because other sources may be queued behind a guesser in auth.GuessLimiter.
 	guesserPatience = 100 * time.Millisecond
+	// longestTurn is how long a login keeps others from asking the cluster. Silent nodes can make its answer take much longer.
+	// A node checks a wrong password in less, so the gateway's queue there does not grow.
+	longestTurn = 50 * time.Millisecond
 	// leastTimeToAsk is what a login must have left, for the cluster to be asked. A question that is given up stays in
 	// the node's queue for this address, and a stream of those would leave no later one time for its answer.
 	leastTimeToAsk = 250 * time.Millisecond
@@ -35,6 +38,7 @@ const (
 var (
 	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
 	errWrongCluster = wire.Errorf(wire.ClusterDown, "wrong cluster: the password was not checked, since the nodes do not belong to the cluster that the gateway's --addr names; see its log")
+	errUsersLag     = wire.Errorf(wire.TryAgain, "the nodes that can be reached know no such user and password, but their list of users is out of date")
 	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
 )
 
@@ -53,6 +57,8 @@ type account struct {
 	lastUsed time.Time
 	// witness is the verdict.from of the last node to accept the credentials. Asking it again takes no new connection.
 	witness int
+	// acceptedAt is the revision of the users by which it was opened.
+	acceptedAt meta.Revision
 }
 
 func (a *account) lastTrouble() error {
@@ -80,12 +86,15 @@ type accounts struct {
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
+	// revoked has credentials that were once good, and the revision by which they were not. No node with older users can bring them back.
+	revoked map[[sha256.Size]byte]meta.Revision
 }
 
 func newAccounts(cfg Config) *accounts {
 	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
 	a.guessing, a.arriving = make(chan struct{}, 1), make(chan struct{}, 1)
 	a.refusals.byKey = make(map[[sha256.Size]byte]refused)
+	a.revoked = make(map[[sha256.Size]byte]meta.Revision)
 	a.scout.place.Store(uint64(rand.Int32())) // or all gateways would ask the same node
 	if cfg.ClusterTLS == nil {
 		a.anonymous = new(account)
@@ -159,7 +168,7 @@ func (a *accounts) clients() []*client.Client {
 
 // login returns the account for credentials that the cluster accepts. The caller must release it.
 func (a *accounts) login(deadline time.Time, from netip.Addr, user, password string) (*account, *wire.Error) {
-	if password == "" {
+	if password == "" || !resp.FitsLogin(user, password) {
 		return nil, errWrongPass
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -177,10 +186,17 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		defer cancel()
 		kind, patience = a.guessing, brief.Done()
 	}
+	var held []chan struct{}
+	endTurn := sync.OnceFunc(func() {
+		for _, turn := range held {
+			<-turn
+		}
+	})
+	defer endTurn()
 	for _, turn := range [...]chan struct{}{kind, a.asking} {
 		select {
 		case turn <- struct{}{}:
-			defer func() { <-turn }()
+			held = append(held, turn)
 		case <-patience:
 			return nil, errBusy
 		}
@@ -195,7 +211,8 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 	if a.full() {
 		return nil, errManyAccounts
 	}
-	created, refusal := a.open(ctx, user, password)
+	defer time.AfterFunc(longestTurn, endTurn).Stop()
+	created, refusal := a.open(ctx, key, user, password)
 	if refusal != nil {
 		if refusal.Code == wire.WrongPass {
 			a.refusals.add(key)
@@ -203,14 +220,28 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		return nil, refusal
 	}
 	a.guessers.remove(from)
+	return a.add(key, created)
+}
+
+// add keeps a new account, unless logins that were under way beside it have opened the same one, or taken the last place.
+func (a *accounts) add(key [sha256.Size]byte, created *account) (*account, *wire.Error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.known[key] = created
-	return created, nil
+	known := a.known[key]
+	if known == nil && len(a.known) < maxAccounts {
+		a.known[key] = created
+		return created, nil
+	}
+	if created.client.Load().Close(); known == nil {
+		return nil, errManyAccounts
+	}
+	known.callers++
+	return known, nil
 }
 
 // open asks the cluster about credentials, and returns an account with one caller.
-func (a *accounts) open(ctx context.Context, user, password string) (*account, *wire.Error) {
+func (a *accounts) open(ctx context.Context, key [sha256.Size]byte, user, password string) (*account, *wire.Error) {
+	first := a.pinned.Load() == nil
 	cluster, err := a.dial(ctx, user, password)
 	if err != nil {
 		if lasting := lastingError(err); lasting != nil {
@@ -223,25 +254,51 @@ func (a *accounts) open(ctx context.Context, user, password string) (*account, *
 		}
 		return nil, errNoReply
 	}
-	var newest meta.Revision
-	if !auth.IsBuiltIn(user) {
-		newest = a.scout.look(ctx, cluster)
+	v, refusal := a.judge(ctx, key, user, cluster)
+	if refusal != nil {
+		cluster.Close()
+		return nil, refusal
 	}
-	// This is not the node that the scout has just asked.
-	v := askRights(ctx, cluster, int(a.scout.place.Load()+1), newest)
-	if v.role == auth.None {
-		if cluster.Close(); v.wrong {
-			return nil, errWrongPass
-		}
-		return nil, errNoReply
+	if first && !a.pinned.CompareAndSwap(nil, cluster) {
+		// Another login has come first after all, and may have found another cluster.
+		cluster.Close()
+		return a.open(ctx, key, user, password)
 	}
 	if auth.IsBuiltIn(user) {
 		user = v.role.String()
 	}
-	a.pinned.CompareAndSwap(nil, cluster)
-	created := &account{callers: 1, witness: v.from, grant: auth.NewGrant(auth.Rights{User: user, Role: v.role, Prefixes: v.prefixes})}
+	created := &account{callers: 1, witness: v.from, acceptedAt: v.revision, grant: auth.NewGrant(auth.Rights{User: user, Role: v.role, Prefixes: v.prefixes})}
 	created.client.Store(cluster)
 	return created, nil
+}
+
+// judge returns the rights of credentials that one node has accepted, unless others know better.
+func (a *accounts) judge(ctx context.Context, key [sha256.Size]byte, user string, cluster *client.Client) (verdict, *wire.Error) {
+	var newest meta.Revision
+	switch {
+	case auth.IsBuiltIn(user):
+	case a.firstNamed() == nil:
+		newest = unknownRevision // The scout has had nobody to ask through.
+	default:
+		newest = a.scout.look(ctx, cluster)
+	}
+	// This is not the node that the scout has just asked.
+	v := askRights(ctx, cluster, int(a.scout.place.Load()+1), newest)
+	a.scout.note(v.revision)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case !v.given():
+		return v, errNoReply
+	case v.outdated && v.revision < a.revoked[key]:
+		return v, errWrongPass
+	case !v.wrong:
+		return v, nil
+	}
+	if a.revoked[key] = v.revision; v.outdated && uint64(v.revision) < a.scout.newest.Load() {
+		return v, errUsersLag
+	}
+	return v, errWrongPass
 }
 
 func (a *accounts) acquire(key [sha256.Size]byte) *account {
@@ -285,7 +342,9 @@ func (a *accounts) recheck(ctx context.Context) {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			known.witness = v.from
-			if v.withdraws(known.grant.Rights) && a.known[key] == known {
+			a.scout.note(v.revision)
+			if v.withdraws(known.grant.Rights) && (!v.outdated || v.revision > known.acceptedAt) && a.known[key] == known {
+				a.revoked[key] = v.revision
 				delete(a.known, key)
 				known.grant.Revoke()
 				known.closeIfOver()

@@ -343,19 +343,25 @@ func TestKnownA16GuessesFromEverNewAddressesKeepAFirstLoginOut(t *testing.T) {
 	t.Parallel()
 	n, trust := startSecureNode(t)
 	accounts := startGateway(t, Config{Addrs: []string{n.addr}, ClusterTLS: trust}).accounts
-	login := func(from int, password string) *wire.Error {
-		_, err := accounts.login(time.Now().Add(answerWithin), netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "default", password)
+	login := func(from int, password string, patience time.Duration) *wire.Error {
+		_, err := accounts.login(time.Now().Add(patience), netip.AddrFrom4([4]byte{10, 0, byte(from >> 8), byte(from)}), "default", password)
 		return err
 	}
 	var guessing sync.WaitGroup
 	defer guessing.Wait()
-	for from := range 400 {
-		guessing.Go(func() { login(1+from, "wrong") })
-		time.Sleep(time.Millisecond)
+	// The node checks 50 a second, so these would take it 40 s.
+	const guesses = 2000
+	for from := range guesses {
+		guessing.Go(func() { login(1+from, fmt.Sprint("wrong", from), 3*answerWithin) })
 	}
+	await(t, "the guesses are in line", func() bool {
+		accounts.guessers.mu.Lock()
+		defer accounts.guessers.mu.Unlock()
+		return len(accounts.guessers.sources) == guesses
+	})
 	var failure error
-	if refusal := login(0, "right"); refusal != nil {
+	if refusal := login(0, "right", answerWithin); refusal != nil {
 		failure = errors.New(refusal.String())
 	}
-	knownbug.Allow(t, "A16", failure)
+	knownbug.Expect(t, "A16", failure)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,14 @@ import (
 // The nodes check every command that reaches them. A gateway learns its callers' rights for what it serves by itself,
 // such as its cache of scripts, and to close the connections of a user who has been revoked.
 
-// askNextAfter is how long a node has to tell of an account's rights before another is asked too.
-const askNextAfter = 100 * time.Millisecond
+const (
+	// askNextAfter is how long a node has to tell of an account's rights before another is asked too.
+	askNextAfter = 100 * time.Millisecond
+	// unreachableAfter is how long all the nodes have, before one with older users is believed.
+	unreachableAfter = 700 * time.Millisecond
+	// unknownRevision is newer than any, so that all the nodes are asked.
+	unknownRevision = meta.Revision(math.MaxUint64)
+)
 
 // verdict is what nodes have said of an account's credentials. It is zero if none has answered.
 type verdict struct {
@@ -26,6 +33,8 @@ type verdict struct {
 	wrong bool
 	// revision is that of the list of users that has judged them. It is zero for a role's own password.
 	revision meta.Revision
+	// outdated is set if a node that has not answered may have a newer list.
+	outdated bool
 	// from is the place of the node among the client's addresses.
 	from int
 }
@@ -39,7 +48,7 @@ func (v verdict) withdraws(rights auth.Rights) bool {
 
 // askRights goes through the nodes, from a place among the client's addresses, until one accepts the credentials or two refuse
 // them. One refusal is believed only if no other node answers, since a node may not have heard of a new password yet.
-// A node is passed over if its users are older than another's, or than newest. If that is so of all, the best of them counts.
+// A node is passed over if its users are older than another's, or than newest. If that is so of all that can be reached, the best of them counts.
 func askRights(ctx context.Context, cluster *client.Client, first int, newest meta.Revision) verdict {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -47,15 +56,18 @@ func askRights(ctx context.Context, cluster *client.Client, first int, newest me
 	answers := make(chan verdict, len(addrs))
 	var best verdict
 	judged, refused := 0, 0
-	for asked, answered := 0, 0; answered < len(addrs) && ctx.Err() == nil; {
-		if asked < len(addrs) {
+	var unreachable <-chan time.Time
+	for asked, answered, wanted := 0, 0, 1; answered < len(addrs) && ctx.Err() == nil; wanted++ {
+		for ; asked < min(wanted, len(addrs)); asked++ {
 			at := (first + asked) % len(addrs)
 			go func() {
 				v := readVerdict(cluster.DoAt(ctx, addrs[at], "TUTTI.ROLE"))
 				v.from = at
 				answers <- v
 			}()
-			asked++
+		}
+		if asked == len(addrs) && best.given() && unreachable == nil {
+			unreachable = time.After(unreachableAfter)
 		}
 		select {
 		case v := <-answers:
@@ -72,11 +84,19 @@ func askRights(ctx context.Context, cluster *client.Client, first int, newest me
 			if best.revision >= newest && (!best.wrong || refused > 1) || judged == len(addrs) {
 				return best
 			}
+			if v.revision < newest {
+				wanted++ // Many may be cut off together.
+			}
 		case <-time.After(askNextAfter):
+			if best.given() && best.revision < newest {
+				wanted = len(addrs)
+			}
+		case <-unreachable:
+			answered = len(addrs)
 		case <-ctx.Done():
 		}
 	}
-	if best.revision < newest {
+	if best.outdated = best.revision < newest; best.outdated && ctx.Err() != nil {
 		return verdict{}
 	}
 	return best
@@ -91,10 +111,17 @@ func (s *scout) look(ctx context.Context, cluster *client.Client) meta.Revision 
 	ctx, cancel := context.WithTimeout(ctx, 3*askNextAfter)
 	defer cancel()
 	known := s.newest.Load()
-	if v := askRights(ctx, cluster, int(s.place.Add(1)), meta.Revision(known)); v.given() {
+	if v := askRights(ctx, cluster, int(s.place.Add(1)), meta.Revision(known)); v.given() && !v.outdated {
 		s.newest.CompareAndSwap(known, uint64(v.revision))
 	}
 	return meta.Revision(s.newest.Load())
+}
+
+// note takes in a revision that a node has shown to somebody else.
+func (s *scout) note(revision meta.Revision) {
+	for known := s.newest.Load(); known < uint64(revision) && !s.newest.CompareAndSwap(known, uint64(revision)); {
+		known = s.newest.Load()
+	}
 }
 
 func readVerdict(reply any, err error) (v verdict) {

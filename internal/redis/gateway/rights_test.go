@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,7 +24,9 @@ type judge struct {
 	*testNode
 	id       quorum.NodeID
 	revision atomic.Uint64
-	grant    *auth.Grant
+	// silent keeps named users waiting, and waiting is set once it has.
+	silent, waiting atomic.Bool
+	grant           *auth.Grant
 }
 
 func (j *judge) Self() quorum.NodeID { return j.id }
@@ -44,6 +47,12 @@ func startJudges(t *testing.T) (judges []*judge, _ *accounts) {
 		j.revision.Store(2)
 		front := resp.NewServer(resp.Config{Backend: j, Authenticate: func(_, _ string) *auth.Grant {
 			return map[uint64]*auth.Grant{2: j.grant}[j.revision.Load()]
+		}, AwaitUsers: func(ctx context.Context) error {
+			if j.silent.Load() {
+				j.waiting.Store(true)
+				<-ctx.Done()
+			}
+			return ctx.Err()
 		}})
 		defer func() { go front.Serve(l) }()
 		t.Cleanup(func() { front.Shutdown(context.Background()) })
@@ -98,6 +107,72 @@ func TestARevokedUserIsPutOutThoughOneNodeHasNotHeard(t *testing.T) {
 			t.Fatalf("a new login gave %v", err)
 		}
 	}
+}
+
+func TestANewGatewayRefusesWhatOnlyOneNodeKnowsToBeRevoked(t *testing.T) {
+	t.Parallel()
+	judges, first := startJudges(t)
+	judges[2].revision.Store(3)
+	for place := range uint64(6) {
+		a := newAccounts(first.cfg)
+		t.Cleanup(a.close)
+		a.scout.place.Store(place)
+		if _, err := logIn(a, 0); err == nil || err.Code != wire.WrongPass {
+			t.Errorf("a gateway that begins at node %d gave %v", place, err)
+		}
+	}
+}
+
+func TestNodesThatLagLetInAllButThoseKnownToBeRevoked(t *testing.T) {
+	t.Parallel()
+	judges, a := startJudges(t)
+	if _, err := logIn(a, 0); err != nil {
+		t.Fatal(err)
+	}
+	judges[2].revision.Store(3)
+	judges[2].grant.Revoke()
+	await(t, "the account is closed", func() bool {
+		a.recheck(t.Context())
+		return a.count() == 0
+	})
+	judges[2].silent.Store(true)
+	if _, err := logIn(a, 1); err != nil {
+		t.Errorf("a password that no node has refused gave %v", err)
+	}
+	if _, err := logIn(a, 0); err == nil || err.Code != wire.WrongPass {
+		t.Errorf("the revoked password gave %v", err)
+	}
+}
+
+func TestAPasswordThatNoNodeWouldReadIsWrong(t *testing.T) {
+	t.Parallel()
+	_, a := startJudges(t)
+	for length, want := range map[int]*wire.Error{993: nil, 994: errWrongPass, 1 << 20: errWrongPass} {
+		if _, err := a.login(time.Now().Add(testPatience), netip.Addr{}, "ann", strings.Repeat("x", length)); err != want {
+			t.Errorf("%d bytes gave %v", length, err)
+		}
+	}
+}
+
+func TestALoginThatGetsNoAnswerKeepsNoOtherOut(t *testing.T) {
+	t.Parallel()
+	judges, a := startJudges(t)
+	for _, j := range judges {
+		j.silent.Store(true)
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		logIn(a, 0)
+	}()
+	await(t, "the first login has reached a node", func() bool { return judges[0].waiting.Load() || judges[1].waiting.Load() || judges[2].waiting.Load() })
+	if _, err := a.login(time.Now().Add(testPatience/2), netip.IPv6Loopback(), "", "right"); err != nil {
+		t.Error(err)
+	}
+	for _, j := range judges {
+		j.silent.Store(false)
+	}
+	<-ended
 }
 
 func TestARevokedUsersRetriesHardlyDelayOthers(t *testing.T) {

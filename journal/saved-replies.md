@@ -25,5 +25,5 @@ The first design had one count and two thresholds, and judged a request by its w
 Now ordinary replies, the reserve and marks are counted apart, and a reply says which it is in. A request may use the reserve only if it did delete a key or take a timer away. Heartbeats say how full a node's budget is, and a leader goes by its fullest member.
 
 What a client holds is not known: followers store the replies too, and leaders change. Storing a client's id in each reply, and counting by it in each of thousands of tables, would cost more than it protects.
-So a node counts who has *lately* taken from the budget, and takes each client to hold that share of what is used. A client may hold four times what is free. Alone it gets four fifths, and a newcomer always finds room.
+So a node counts [what each client has taken through it](s26-others-replies.md). A client may hold four times what is free. Alone it gets four fifths, and a newcomer always finds room.
 The same rule holds again among a client's connections, and among a gateway's callers, for which the gateway sends a number with each write.

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -27,20 +28,27 @@ func (b *Budgets) NoteFill(id quorum.NodeID, fill room.Fill) {
 	}
 }
 
+// marksLast is how long marks count against their client. Most go much sooner, but not those that are abandoned.
+const marksLast = 3 * time.Second
+
 // admitRecords returns why a write may not add its saved replies and marks, or Done.
 func (l *leadership) admitRecords(pass *kv.Pass, tx *kv.Txn) kv.Outcome {
 	p, env, changes := l.peer, l.peer.env, tx.Changes()
 	var saved, marked int64
+	var keep time.Duration
 	for i := range changes {
 		if change := &changes[i]; change.Kind == kv.Saved {
-			saved += change.Charge()
+			saved, keep = saved+change.Charge(), max(keep, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
 		} else {
 			marked += change.Charge()
 		}
 	}
 	take := func(purpose room.Purpose, elsewhere room.Fill, bytes int64) bool {
-		caller := cmp.Or(tx.Caller(), pass.Caller, pass.Connection)
-		return bytes == 0 || env.Budgets.shares[purpose].Take(&env.Budget, purpose, elsewhere, pass.Client, caller, bytes)
+		need := room.Need{Client: pass.Client, Caller: cmp.Or(tx.Caller(), pass.Caller, pass.Connection), Bytes: bytes, Copies: len(p.members), Lasts: keep, Elsewhere: elsewhere}
+		if purpose == room.Marks {
+			need.Lasts = marksLast
+		}
+		return bytes == 0 || env.Budgets.shares[purpose].Take(env.Now, &env.Budget, purpose, need)
 	}
 	var fullest room.Fill
 	for _, id := range p.members {

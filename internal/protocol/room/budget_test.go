@@ -1,13 +1,18 @@
 package room
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
 
 func TestAFloodLeavesRoomForOtherClientsAndCallers(t *testing.T) {
 	var shares Shares
 	b := Budget{Room: 8 << 20}
 	limit := b.Limit(Replies)
 	flood := func(client, caller uint32, elsewhere Fill) (taken int64) {
-		for ; taken <= limit && shares.Take(&b, Replies, elsewhere, client, caller, 100); taken += 100 {
+		for ; taken <= limit && shares.Take(0, &b, Replies, Need{client, caller, 100, 3, time.Hour, elsewhere}); taken += 100 {
 			b.Used[Replies] += 100
 		}
 		return taken
@@ -29,5 +34,27 @@ func TestAFloodLeavesRoomForOtherClientsAndCallers(t *testing.T) {
 	}
 	if b.Used[Replies] > limit {
 		t.Errorf("%d of %d bytes are used", b.Used[Replies], limit)
+	}
+}
+
+// Another client has used four fifths of the budget, through other leaders or before a restart.
+func TestAClientAnswersOnlyForWhatItHasTakenAndStillHolds(t *testing.T) {
+	var shares Shares
+	b := Budget{Room: 8 << 20}
+	b.Used[Replies] = b.Limit(Replies) * 81 / 100
+	need, now := Need{Client: 1, Caller: 1, Bytes: 100, Copies: 5, Lasts: time.Minute}, mono.Time(0)
+	for i := range 100_000 {
+		if now = now.Add(time.Second); !shares.Take(now, &b, Replies, need) {
+			t.Fatalf("reply %d is refused, though the client holds 60 at most", i)
+		}
+	}
+	if len(shares.ending) > 20 {
+		t.Errorf("%d times are kept", len(shares.ending))
+	}
+	for shares.Take(now, &b, Replies, need) {
+		b.Used[Replies] += need.Bytes * int64(need.Copies) // It floods all leaders alike.
+	}
+	if free := b.Limit(Replies) - b.Used[Replies]; free < b.Limit(Replies)/40 {
+		t.Errorf("its flood has left only %d bytes", free)
 	}
 }

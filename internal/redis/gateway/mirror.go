@@ -68,6 +68,8 @@ type mirror struct {
 	total       int
 	ensembles   map[int]*mirrored
 	subscribers map[*subscription]struct{}
+	// latest is the sheaf that takes the next change, or nil.
+	latest *sheaf
 	// sharing is the subscribers that are being sent a snapshot which refers to the items.
 	sharing map[*subscription]struct{}
 	// bytes is what its subscribers are charged together, for the copy and for all that is on its way there.
@@ -203,6 +205,7 @@ func (m *mirror) remove(s *subscription) {
 	defer m.mu.Unlock()
 	delete(m.subscribers, s)
 	s.endSharing()
+	s.backlog.drop(len(s.backlog.runs))
 	s.borrow(0)
 	m.all.memory.Cover(s.charged, &s.share, 0)
 	if len(m.subscribers) == 0 {
@@ -251,9 +254,7 @@ func (m *mirror) apply(event client.Event) bool {
 		if message.Pieces == nil {
 			length = 0
 		}
-		for s := range m.subscribers {
-			s.noteChanges(event.Ensemble, message, length)
-		}
+		m.publish(event.Ensemble, message, length+len(message.Pieces)*pieceBytes)
 	case client.Progress:
 		if !m.shareOut() {
 			return false
@@ -263,6 +264,32 @@ func (m *mirror) apply(event client.Event) bool {
 		}
 	}
 	return true
+}
+
+// publish gives a message to the subscribers that follow an ensemble.
+func (m *mirror) publish(ensemble int, message resp.Message, piecesBytes int) {
+	follows := func(s *subscription) bool { return !s.over && s.stages[ensemble] == following }
+	followers := 0
+	for s := range m.subscribers {
+		if follows(s) {
+			followers++
+		}
+	}
+	if followers == 0 {
+		return
+	}
+	if m.latest == nil {
+		m.latest = new(sheaf)
+	}
+	r := m.latest.add(message, piecesBytes)
+	if r.cost = partOf(r.cost, followers); m.latest.isFull() {
+		m.latest = nil
+	}
+	for s := range m.subscribers {
+		if follows(s) {
+			s.enqueueRun(r)
+		}
+	}
 }
 
 // shareOut charges the subscribers equal parts, and reports whether any is left. Parts shrink before any grows,

@@ -13,8 +13,6 @@ import (
 const (
 	// maxBehind is how many bytes of changes a subscriber may have waiting, if it can borrow them.
 	maxBehind = 32 << 20
-	// messageOverhead is what a message's place in a queue takes.
-	messageOverhead = 96
 	// snapshotBatch is about how many bytes of snapshots are made at a time.
 	snapshotBatch = 64 << 10
 	// sendGap is the least time between two packets of changes to one subscriber.
@@ -48,12 +46,10 @@ type subscription struct {
 		loan           fair.Loan
 	}
 
-	queue       []resp.Message
-	queuedBytes int // including what is being sent
-	excused     int // the part of that which does not count towards maxBehind
-	greeted     bool
-	asOf        time.Time // in the last progress message
-	progressAt  time.Time
+	backlog    backlog // including what is being sent
+	greeted    bool
+	asOf       time.Time // in the last progress message
+	progressAt time.Time
 	// over is set when nothing more will be queued, and behind if that is the caller's fault.
 	over, behind bool
 }
@@ -90,25 +86,25 @@ func (s *subscription) wake() {
 	}
 }
 
-func (s *subscription) enqueue(message []byte) { s.enqueuePieces(resp.Message{Head: message}, 0) }
+func (s *subscription) enqueue(message []byte) {
+	s.enqueueRun(new(sheaf).add(resp.Message{Head: message}, 0))
+}
 
-// enqueuePieces is told what to charge for the message's pieces.
-func (s *subscription) enqueuePieces(message resp.Message, bytes int) {
+func (s *subscription) enqueueRun(r run) {
 	if s.over {
 		return
 	}
-	bytes += len(message.Head) + messageOverhead
-	s.queuedBytes += bytes
-	// No message counts for more than half, or the largest write could never be sent.
-	s.excused += max(bytes-maxBehind/2, 0)
-	if s.queuedBytes-s.excused > maxBehind || !s.borrow(s.queuedBytes) {
-		s.over = true
-		s.behind = true
-		s.queue = nil
-	} else {
-		s.queue = append(s.queue, message)
+	if len(s.backlog.runs) == s.backlog.fixed {
+		s.wake()
 	}
-	if len(s.queue) <= 1 {
+	s.backlog.add(r)
+	s.payForBacklog()
+}
+
+func (s *subscription) payForBacklog() {
+	if s.backlog.lag > maxBehind || !s.borrow(s.backlog.memory()) {
+		s.over, s.behind = true, true
+		s.backlog.drop(len(s.backlog.runs))
 		s.wake()
 	}
 }
@@ -143,12 +139,6 @@ func (s *subscription) noteSnapshot(ensemble int) {
 	}
 }
 
-func (s *subscription) noteChanges(ensemble int, message resp.Message, piecesBytes int) {
-	if s.stages[ensemble] == following {
-		s.enqueuePieces(message, piecesBytes+len(message.Pieces)*pieceBytes)
-	}
-}
-
 // noteReplaced follows the mirror's letting go of some items, which a shared snapshot may keep alive.
 func (s *subscription) noteReplaced(ensemble, bytes int) {
 	if shared := &s.shared; shared.ensemble == ensemble {
@@ -162,6 +152,10 @@ func (s *subscription) endSharing() {
 }
 
 func (s *subscription) noteProgress(event client.Event) {
+	if !s.behind {
+		s.backlog.recount()
+		s.payForBacklog()
+	}
 	if s.over {
 		return
 	}
@@ -210,28 +204,37 @@ func (s *subscription) Run(ctx context.Context, send func(messages []resp.Messag
 		m := s.mirror
 		m.mu.Lock()
 		s.makeSnapshots()
-		messages, taken, excused := s.queue, s.queuedBytes, s.excused
-		over, behind, moreSnapshots := s.over, s.behind, len(s.due) > 0
-		s.queue = nil
-		m.mu.Unlock()
-		if behind {
-			return false
-		}
-		if !send(messages) || over {
-			return true
-		}
-		m.mu.Lock()
-		s.queuedBytes -= taken
-		s.excused -= excused
+		s.backlog.fixed = len(s.backlog.runs)
+		over, moreSnapshots := s.over, len(s.due) > 0
+		sent := s.sendFixed(send)
 		s.endSharing()
-		s.borrow(s.queuedBytes)
+		behind := s.behind
 		m.mu.Unlock()
+		if behind || !sent || over {
+			return !behind
+		}
 		if moreSnapshots {
 			s.wake()
 		} else {
 			wait.For(ctx, sendGap)
 		}
 	}
+}
+
+// sendFixed is called under the mirror's lock, and lets go of that while it sends.
+func (s *subscription) sendFixed(send func(messages []resp.Message) bool) bool {
+	for s.backlog.fixed > 0 {
+		messages, runs := s.backlog.packet()
+		s.mirror.mu.Unlock()
+		sent := send(messages)
+		s.mirror.mu.Lock()
+		if !sent || s.behind {
+			return false
+		}
+		s.backlog.drop(runs)
+		s.borrow(s.backlog.memory())
+	}
+	return true
 }
 
 func (s *subscription) makeSnapshots() {
@@ -249,7 +252,7 @@ func (s *subscription) makeSnapshots() {
 			m.sharing[s] = struct{}{}
 		}
 		message := m.snapshotMessage(ensemble)
-		s.enqueuePieces(message, 0)
+		s.enqueueRun(new(sheaf).add(message, 0))
 		s.stages[ensemble] = following
 		made += max(len(message.Head), e.length)
 	}

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/redis/resp"
+)
+
+// A mirror's subscribers share the messages that they are waiting for, and each pays for its part. So when many are
+// behind together, as they are whenever the gateway is slow, they take no more memory than one would, and none is cut off for it.
+// All of this is under the mirror's lock.
+
+const (
+	// A sheaf is full at either of these. A packet has no more messages, so a connection need not borrow for one.
+	sheafMessages, sheafBytes = 128, 64 << 10
+	// messageOverhead is what a message's place in a sheaf takes, and runOverhead a run's place in a backlog.
+	messageOverhead, runOverhead = 96, 96
+)
+
+// A sheaf is some messages in a row. All of them stay in memory while any run refers to it.
+type sheaf struct {
+	messages    []resp.Message
+	bytes, runs int
+}
+
+// add returns a run of just the new message. It is told what to charge for the message's pieces.
+func (s *sheaf) add(message resp.Message, piecesBytes int) run {
+	bytes := piecesBytes + len(message.Head) + messageOverhead
+	s.messages, s.bytes = append(s.messages, message), s.bytes+bytes
+	// No message counts for more than half, or the largest write could never be sent.
+	return run{sheaf: s, from: len(s.messages) - 1, to: len(s.messages), lag: min(bytes, maxBehind/2), cost: bytes}
+}
+
+func (s *sheaf) isFull() bool { return len(s.messages) >= sheafMessages || s.bytes >= sheafBytes }
+
+// A run is a stretch of a sheaf. Its lag counts towards maxBehind, and its cost is its part of the sheaf's bytes.
+type run struct {
+	sheaf               *sheaf
+	from, to, lag, cost int
+}
+
+// A backlog is the messages that one subscriber has yet to be sent, with the sums of their runs.
+type backlog struct {
+	runs      []run
+	lag, cost int
+	// fixed counts the first runs, which are about to be sent, and so may not grow.
+	fixed int
+}
+
+func (b *backlog) add(r run) {
+	b.lag, b.cost = b.lag+r.lag, b.cost+r.cost
+	if len(b.runs) > b.fixed {
+		if last := &b.runs[len(b.runs)-1]; last.sheaf == r.sheaf && last.to == r.from {
+			last.to, last.lag, last.cost = r.to, last.lag+r.lag, last.cost+r.cost
+			return
+		}
+	}
+	r.sheaf.runs++
+	b.runs = append(b.runs, r)
+}
+
+func (b *backlog) memory() int { return b.cost + len(b.runs)*runOverhead }
+
+// recount takes over the parts of subscribers that have since gone ahead.
+func (b *backlog) recount() {
+	b.cost = 0
+	for i := range b.runs {
+		r := &b.runs[i]
+		r.cost = partOf(r.sheaf.bytes, r.sheaf.runs)
+		b.cost += r.cost
+	}
+}
+
+func partOf(bytes, payers int) int { return (bytes + payers - 1) / payers }
+
+// packet returns the messages of the first few fixed runs, and how many runs those are.
+func (b *backlog) packet() (messages []resp.Message, runs int) {
+	for _, r := range b.runs[:b.fixed] {
+		more := slices.Clip(r.sheaf.messages[r.from:r.to])
+		switch {
+		case runs == 0:
+			messages = more
+		case len(messages)+len(more) <= sheafMessages:
+			messages = append(messages, more...)
+		default:
+			return messages, runs
+		}
+		runs++
+	}
+	return messages, runs
+}
+
+// drop lets go of the first runs.
+func (b *backlog) drop(runs int) {
+	for _, r := range b.runs[:runs] {
+		r.sheaf.runs--
+		b.lag, b.cost = b.lag-r.lag, b.cost-r.cost
+	}
+	clear(b.runs[:runs])
+	b.runs, b.fixed = b.runs[runs:], max(b.fixed-runs, 0)
+}

@@ -23,9 +23,14 @@ func (t Timer) confirmAllowance() int {
 	return ConfirmBytes
 }
 
-// ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it.
+// ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it. A mark's timer is that of its intent.
 func (e *Entry) ForgoConfirmAllowance() {
-	if e.ConfirmAllowance() > 0 {
+	if e.isMark() {
+		if m := readMark(*e); m.intent.ConfirmAllowance() > 0 {
+			m.intent.ForgoConfirmAllowance()
+			*e = m.entry(e.Version)
+		}
+	} else if e.ConfirmAllowance() > 0 {
 		e.Expiry ^= unreservedBit
 	}
 }

@@ -30,7 +30,7 @@ func TestTheNodeWithTheNewestUsersJudgesAPassword(t *testing.T) {
 							if args[0] == "AUTH" && n == f.nodes[0] {
 								return "-" + refusedAtFive
 							}
-							return map[string]string{"AUTH": "+OK", "TUTTI.ROLE": "*2\r\n$5\r\nwrite\r\n:" + othersRevision}[args[0]]
+							return map[string]string{"AUTH": "+OK", "TUTTI.STREAM": "-TRYAGAIN later", "TUTTI.ROLE": "*2\r\n$5\r\nwrite\r\n:" + othersRevision}[args[0]]
 						}
 					}
 					c := f.dial(Options{User: "ann", Password: "secret"})

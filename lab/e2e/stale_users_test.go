@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -35,15 +36,19 @@ func TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard(t *testing.T) {
 	s := startSecured(t, devcluster.Config{Nodes: 3, Ensembles: 1, Credentials: newCredentials(t)})
 	stale, others := s.Nodes()[0], s.Nodes()[1:]
 	password := s.run("user add olga --role admin")
-	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
-		_, err := s.Admin(s.ctx, "status", "--healthy")
-		return err
-	}))
+	devtest.Must(t, s.WaitHealthy(s.ctx))
+	cl, err := s.dial("olga", password)
+	devtest.Must(t, err)
 	stale.Freeze()
-	// Until the others have given up its connections, it would find the revocation in one when it wakes.
-	devcluster.Kill(others...)
-	devtest.Must(t, devcluster.StartAll(s.ctx, others...))
-	_, err := s.Admin(s.ctx, "user", "revoke", "olga")
+	// Until then, the revocation would be pushed into its sockets.
+	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
+		if nodes, _ := cl.DoAt(s.ctx, others[0].Addr, "CLUSTER", "NODES"); !strings.Contains(fmt.Sprint(nodes), "fail") {
+			return errors.New("it is not recorded as down")
+		}
+		return nil
+	}))
+	cl.Close()
+	_, err = s.Admin(s.ctx, "user", "revoke", "olga")
 	wantError(t, err, "back in touch: "+stale.Name)
 	for _, n := range others {
 		n.Freeze()
@@ -105,5 +110,5 @@ func TestANodeThatWasStoppedNeverTakesARevokedPassword(t *testing.T) {
 	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error { return errors.Join(s.awaitLogin(stale, "shop", good)) }))
 	overHTTP, byClient = s.awaitLogin(stale, "olga", leaked)
 	wantError(t, overHTTP, "missing or wrong")
-	wantError(t, byClient, "WRONGPASS")
+	wantError(t, byClient, "knows no such user")
 }

@@ -147,12 +147,18 @@ func TestAUsersLifeFromAddToRestore(t *testing.T) {
 		t.Errorf("the logs lack the caller, or have a secret:\n%s", logs)
 	}
 
-	// One node of three is no root, and has only its disk to go by.
-	devcluster.Kill(s.Nodes()...)
-	devtest.Must(t, s.Nodes()[0].Start(ctx))
-	if list := s.run("user list --json" + as("otto")); list != `[{"name":"otto","role":"admin","passwords":[1]}]` {
+	// One node of three is no root. Once it has restarted, it cannot tell whether otto has been revoked meanwhile.
+	const left = `[{"name":"otto","role":"admin","passwords":[1]}]`
+	devcluster.Kill(s.Nodes()[1:]...)
+	if list := s.run("user list --json" + as("otto")); list != left {
 		t.Errorf("without a root, the users are %s", list)
 	}
+	s.Nodes()[0].Kill()
+	devtest.Must(t, s.Nodes()[0].Start(ctx))
+	if list := s.run("user list --json"); list != left {
+		t.Errorf("by its disk, the users are %s", list)
+	}
+	wantError(t, <-s.post(s.Nodes()[0], "otto", "any", "/v1/users", nil), "may have missed a revocation")
 
 	restored := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 4, Credentials: s.credentials, Backup: saved})
 	_, err = restored.dial("shop", password)

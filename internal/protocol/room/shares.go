@@ -55,11 +55,13 @@ func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 	used := max(b.Used[p], limit/256*int64(need.Elsewhere))
 	free := float64(limit - used - need.Bytes)
 	weight := min(float64(used)/float64(max(s.total, 1)), float64(need.Copies))
-	caller, mayHold := holder{client: need.Client, caller: need.Caller}, heldPerFree*free
-	if weight*float64(s.held[caller]) < free {
+	held := func(by holder) float64 { return weight * float64(s.held[by]) }
+	ofCaller := holder{client: need.Client, caller: need.Caller}
+	ofClient, mayHold := ofCaller.wholeClient(), heldPerFree*free
+	if held(ofCaller) < free {
 		mayHold *= 2
 	}
-	if weight*float64(s.held[caller.wholeClient()]) > mayHold {
+	if held(ofClient) > mayHold {
 		return false
 	}
 	if s.held == nil {
@@ -70,8 +72,8 @@ func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 	if s.ending[end] == nil {
 		s.ending[end], s.soonest = map[holder]int64{}, min(s.soonest, end)
 	}
-	s.ending[end][caller] += need.Bytes
-	s.count(caller, need.Bytes)
+	s.ending[end][ofCaller] += need.Bytes
+	s.count(ofCaller, need.Bytes)
 	return true
 }
 

@@ -20,6 +20,15 @@ groups:
           summary: No node of the cluster can be scraped.
           action: Run "tutti status". If it passes, the fault is between Prometheus and the nodes. Otherwise start them.
 
+      # Only its own peers report an ensemble without a leader. With --peers below three, put that number here.
+      - alert: TuttiSeveralNodesDown
+        expr: count(up{job="tutti"} == 0 or tutti_member{job="tutti"} == 0) >= 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes are down, which may be all the peers of some ensembles."
+          action: Run "tutti status". It says whether every ensemble serves.
+
       - alert: TuttiRequestsFailing
         expr: sum(rate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[1m])) > 1
         for: 1m

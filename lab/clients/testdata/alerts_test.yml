@@ -32,6 +32,22 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: something pages when all the peers of an ensemble may be down, though the other nodes see nothing wrong
+    interval: 1m
+    input_series:
+      - {series: 'tutti_member{job="tutti", instance="n1"}', values: 1x4}
+      - {series: 'tutti_ensembles_leaderless{job="tutti", instance="n1"}', values: 0x4}
+      - {series: 'up{job="tutti", instance="n2"}', values: 0x4}
+      - {series: 'up{job="tutti", instance="n3"}', values: 0x4}
+      - {series: 'tutti_member{job="tutti", instance="emptied"}', values: 1 1 1 0 0}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 2m
+      - expr: *pages
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: an upgrade warns while it is half done, and when it is left without its last step
     interval: 1m
     input_series:

@@ -23,7 +23,7 @@ func (s *Server) collect(m metric.Sink) {
 	m.Gauge("disk_reserve_bytes", "Free space below which growth is refused.", float64(s.cfg.Store.ReserveBytes()))
 	m.Histogram("sync_duration_seconds", "Time to write and sync one batch.", s.cfg.Store.Commits())
 	m.Gauge("memory_limit_bytes", "Memory taken by keys above which growth is refused; 0 is no limit.", float64(s.cfg.MemoryLimit))
-	if free, err := s.cfg.Store.FreeBytes(); err == nil {
+	if free, known := s.cfg.Store.FreeBytes(); known {
 		m.Gauge("disk_free_bytes", "Free space on the store's disk.", float64(free))
 	}
 	if s.cfg.Credentials.HasTLS() {

@@ -13,6 +13,9 @@ import (
 // firstPause is how long the ballast is left alone after some was given up in vain.
 const firstPause = 100 * time.Millisecond
 
+// unlimited is the room on a disk that cannot be measured.
+const unlimited = math.MaxInt64 / 8
+
 var errNoSegment = errors.New("cannot add a file to the log")
 
 // ballast is the segments that hold nothing. The log grows into them without asking the filesystem
@@ -248,7 +251,6 @@ func (b *ballast) measure(wait bool) error {
 
 // free returns the room that the filesystem shows for more segments.
 func (b *ballast) free() (int64, error) {
-	const unlimited = math.MaxInt64 / 8
 	usage, err := b.dir.fs.GetDiskUsage(b.dir.path)
 	if err != nil {
 		return unlimited, err // A disk that cannot say is taken to have room until it refuses.

@@ -164,10 +164,10 @@ func (s *Store) Expect(held, mayGrowTo int64) {
 	s.keeper.start()
 }
 
-// FreeBytes returns the room left for the store, which includes its ballast.
-func (s *Store) FreeBytes() (uint64, error) {
-	err := s.ballast.measure(true)
-	return uint64(max(s.space.all.Load()-s.space.log.Load().bytes, 0)), err
+// FreeBytes returns the room left for the store, which includes its ballast. Like Room, it does no I/O.
+func (s *Store) FreeBytes() (free uint64, known bool) {
+	all := s.space.all.Load()
+	return uint64(max(all-s.space.log.Load().bytes, 0)), all < unlimited
 }
 
 // DiskBytes returns the size of the log.

@@ -390,8 +390,8 @@ func TestOnARealDisk(t *testing.T) {
 	}
 	before := s.DiskBytes()
 	must(t, s.put("key", strings.Repeat("v", 5000)))
-	if free, err := s.FreeBytes(); err != nil || free == 0 || s.DiskBytes() < before+5000 {
-		t.Errorf("free %d, %v; used %d, then %d", free, err, before, s.DiskBytes())
+	if free, known := s.FreeBytes(); !known || free == 0 || s.DiskBytes() < before+5000 {
+		t.Errorf("free %d, %v; used %d, then %d", free, known, before, s.DiskBytes())
 	}
 	must(t, s.Close())
 	if s.Close() == nil {

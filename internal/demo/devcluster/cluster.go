@@ -399,7 +399,7 @@ func (c *Cluster) procs() int {
 func childEnv() []string {
 	env := slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
-		return slices.Contains([]string{"TUTTI_CA", "TUTTI_PASSWORD", "TUTTI_PASSWORD_FILE", "TUTTI_JOIN", "TUTTI_ADVERTISE"}, name)
+		return slices.Contains([]string{"TUTTI_CA", "TUTTI_USER", "TUTTI_PASSWORD", "TUTTI_PASSWORD_FILE", "TUTTI_JOIN", "TUTTI_ADVERTISE"}, name)
 	})
 	return append(env, "GORACE=atexit_sleep_ms=0")
 }

@@ -90,17 +90,28 @@ func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 			return err
 		}
 	}
-	return cmp.Or(s.pins.checkFollowers(v), reserveStamps(ctx, s, members))
+	return cmp.Or(s.pins.checkFollowers(v), reserveStamps(ctx, s, members, v))
 }
 
-// reserveStamps finds a disk that is full or stalled while there is still a way back.
-func reserveStamps(ctx context.Context, s *Server, members []*meta.Node) error {
+// finalizing has the version that is about to be finalized. Release 0.3 sends none.
+type finalizing struct{ Version compat.Version }
+
+// prepareToFinalize is another member's part in reserveStamps.
+func (s *Server) prepareToFinalize(_ context.Context, f finalizing) (struct{}, error) {
+	return struct{}{}, cmp.Or(s.pins.checkFollowers(f.Version), s.cfg.ReserveStamp())
+}
+
+// reserveStamps finds a disk that is full or stalled while there is still a way back. It also asks every
+// member about backups that follow, since a node that has just restarted knows of none.
+func reserveStamps(ctx context.Context, s *Server, members []*meta.Node, v compat.Version) error {
 	var first sync.Once
 	var refusal error
 	s.askOthers(members, func(n *meta.Node, timeout time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, 2*timeout)
 		defer cancel()
-		if err := s.peers().Call(ctx, n.PeerAddr, peerReserveStampPath, struct{}{}, nil); err != nil {
+		if err := s.peers().Call(ctx, n.PeerAddr, peerReserveStampPath, finalizing{v}, nil); rpc.Refused(err) {
+			first.Do(func() { refusal = err })
+		} else if err != nil {
 			first.Do(func() { refusal = refuseDisk(n, err) })
 		}
 	})

@@ -55,6 +55,20 @@ func TestFinalizeWaitsForRecordsThatAreOnlyLate(t *testing.T) {
 	}
 }
 
+func TestFinalizeHeedsAFollowerThatOnlyAnotherNodeKnows(t *testing.T) {
+	self, reserve := &meta.Node{ID: 1}, func() error { return nil }
+	restarted := &Server{cfg: Config{Self: self, Peers: rpc.NewCaller(nil), ReserveStamp: reserve}}
+	other := &Server{cfg: Config{ReserveStamp: reserve}}
+	other.pins.cuts = map[uint64]*keptCut{1: {cutClaim: cutClaim{Series: 1, Knows: 2}}}
+	members := []*meta.Node{self, {ID: 2, PeerAddr: serving(t, rpc.Post(other.prepareToFinalize).ServeHTTP).HTTP()}}
+	if err := reserveStamps(t.Context(), restarted, members, 2); err != nil {
+		t.Errorf("a version that the follower knows gives %v", err)
+	}
+	if err := reserveStamps(t.Context(), restarted, members, 3); !rpc.Refused(err) || !strings.HasPrefix(err.Error(), "nothing has changed, because the `tutti backup") {
+		t.Errorf("a version that would end the follower gives %v", err)
+	}
+}
+
 func TestABackupTakesNoCutOfALaterVersionThanItRecords(t *testing.T) {
 	client := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: health{Member: true}, cutPath: madeCut{Version: 2, Time: 1}}[r.URL.Path])

@@ -1,0 +1,13 @@
+# R29: finalizing ended an old `backup --follow` (partly open)
+
+**Found by** an independent test of upgrades. `upgrade finalize` came just after the last restart, and succeeded. The old release's follower, which should have held it up, then stopped for good.
+
+**Cause.** Only the node that took the command looked for followers. It keeps them in memory, so after a restart it knows of none until the next cut.
+
+**Fix.** The call that already goes to every member now carries the version, and each looks. Release 0.3.0 ignores that field, and sends none.
+
+**Test.** `admin.TestFinalizeHeedsAFollowerThatOnlyAnotherNodeKnows`.
+
+**Cost.** None known.
+
+**What remains.** Every node forgets a follower that has been out of reach for 15 s.

@@ -75,26 +75,28 @@ func TestALeaderWhoseDataWasGivenUpSealsNobody(t *testing.T) {
 	})
 }
 
-// Three peers and an incoming one all have copies, since those that are recorded as lost are running.
 func TestAListThatKeptEveryCopyCanStillBeLeft(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(9, 3), func(s *story) {
-		s.settle()
-		cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
-		s.move(0, cast[:3]...)
-		s.move(1, cast[3:]...)
-		unheard := s.drop(messages)
-		s.order(moveTo(0, ids(cast[1:4]...)))
-		for _, n := range cast[:2] {
-			n.lost = true
-			n.crash()
-		}
-		s.pass(s.leases(10))
-		declareLost(s.leader(quorum.Root), cast[:2]...)
-		s.pass(s.leases(10))
-		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second(), ids(cast...)...))
-		s.require(len(s.view().New) == 4, "the story needs a list of four, and has %d", s.view())
-		s.mend(unheard)
-		s.recoverAndAudit()
-	})
+	tell(t, calm(9, 3), (*story).keepEveryCopy)
+}
+
+// keepEveryCopy gives up data while three peers and an incoming one all have copies, since those that are recorded as lost are running.
+func (s *story) keepEveryCopy() {
+	s.settle()
+	cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
+	s.move(0, cast[:3]...)
+	s.move(1, cast[3:]...)
+	unheard := s.drop(messages)
+	s.order(moveTo(0, ids(cast[1:4]...)))
+	for _, n := range cast[:2] {
+		n.lost = true
+		n.crash()
+	}
+	s.pass(s.leases(10))
+	declareLost(s.leader(quorum.Root), cast[:2]...)
+	s.pass(s.leases(10))
+	s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second(), ids(cast...)...))
+	s.require(len(s.view().New) == 4, "the story needs a list of four, and has %d", s.view())
+	s.mend(unheard)
+	s.recoverAndAudit()
 }

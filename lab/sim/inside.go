@@ -130,7 +130,9 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 	if committed.IsZero() || committed == known.committed {
 		return
 	}
-	known.committed = committed
+	if known.committed = committed; l.highestCommitted.Less(committed) {
+		l.highestCommitted = committed
+	}
 	w.checkDurable(leader, l, p.View)
 	if p.View.Joint() && !p.View.Founding() {
 		w.reach("commit under a joint view")

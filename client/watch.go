@@ -122,6 +122,7 @@ func (c *Client) WatchWithin(ctx context.Context, prefix string, room func(more 
 		}
 		life, cancel := context.WithCancel(ctx)
 		defer cancel()
+		defer context.AfterFunc(c.life, cancel)()
 		w := newWatcher(life, c, prefix)
 		w.room = room
 		w.yield = func(e Event) bool {
@@ -183,9 +184,11 @@ const (
 // source is a watcher's stream from one node.
 type source struct {
 	*stream
-	marks    int
-	lastMark instant
-	late     time.Duration // as of the last review
+	// requested has the ensembles that it has been asked for, and has not lost since.
+	requested map[int]bool
+	marks     int
+	lastMark  instant
+	late      time.Duration // as of the last review
 	// positioned is the ensembles whose positions have come since the last mark.
 	positioned     []*watched
 	positionsAsked bool // since the last mark
@@ -262,9 +265,10 @@ func (w *watcher) run() error {
 				return nil
 			}
 		case <-w.life.Done():
+			if c.closed() {
+				return errClosed
+			}
 			return failure(ErrCancelled, w.life.Err())
-		case <-c.life.Done():
-			return errClosed
 		}
 	}
 }
@@ -293,6 +297,9 @@ func (w *watcher) take(a arrival) bool {
 		if f.Kind == frame.Mark {
 			s.noteMark(instant(f.ID) + f.SinceToken())
 			continue
+		}
+		if f.Kind == frame.Lost {
+			delete(s.requested, int(f.ID))
 		}
 		e := w.ensemble(f.ID)
 		if e == nil || e.source != s {
@@ -432,8 +439,16 @@ func (w *watcher) review(now instant) time.Duration {
 // never get as far as the last ensembles.
 func (s *source) ask(ensembles []*watched) {
 	slices.SortStableFunc(ensembles, func(a, b *watched) int { return cmp.Compare(a.snapshotAt, b.snapshotAt) })
+	if s.requested == nil {
+		s.requested = map[int]bool{}
+	}
 	args := []string{"TUTTI.WATCH"}
 	for _, e := range ensembles {
+		if s.requested[e.id] {
+			s.end() // The end of the earlier request could not be told from that of this one.
+			return
+		}
+		s.requested[e.id] = true
 		args = append(args, strconv.Itoa(e.id))
 	}
 	s.send(args...)

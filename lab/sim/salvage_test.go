@@ -69,7 +69,7 @@ func (s *story) keepAllOnThree() (left, away []*node) {
 	return left, away
 }
 
-// The wrong clocks were a minority until the others were lost. What is left of the fleet goes by them.
+// The wrong clocks were a minority until the others were lost. After a restart, what is left of the fleet goes by them.
 func TestWrongClocksThatOutliveTheOthersEndNoHold(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
@@ -85,7 +85,7 @@ func TestWrongClocksThatOutliveTheOthersEndNoHold(t *testing.T) {
 				reboot(left...)
 			}
 			s.pass(2 * censusTime)
-			s.require(microseconds(left[2].core.TimeOfDay()-s.timeOfDay()) > 59*time.Minute, "the wrong clocks are not followed")
+			s.require(microseconds(left[2].core.TimeOfDay()-s.timeOfDay()) > 59*time.Minute == restart, "the wrong clocks are followed: %t", !restart)
 			s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
 			s.require(s.sees(s.leader(0), byName, 0), "the hold is gone")
 		})

@@ -84,6 +84,7 @@ type census struct {
 	// own is this node's sample, if watching is set.
 	own      sample
 	watching bool
+	outvoted outvoted
 	// recount is set if a census might find something new.
 	recount bool
 }
@@ -91,6 +92,7 @@ type census struct {
 // watch extends this node's own sample or, if its system clock has moved, starts another.
 func (c *Clock) watch(r Reading) {
 	offset := r.system() - r.Steady
+	c.judgeOwnClock(offset, r.Steady)
 	extended := interval{min(c.own.earliest, offset), max(c.own.latest, offset)}
 	if c.watching && extended.useful() && extended.width() <= wobble {
 		c.own.interval = extended
@@ -99,7 +101,7 @@ func (c *Clock) watch(r Reading) {
 		c.own = sample{interval: interval{offset, offset}, from: r.Steady, to: r.Steady}
 		c.watching = true
 	}
-	if i, member := slices.BinarySearch(c.roster.members, c.cfg.Self); member {
+	if i, member := slices.BinarySearch(c.roster.members, c.cfg.Self); member && !c.outvoted.abstains {
 		c.samples[i] = c.own
 	}
 }

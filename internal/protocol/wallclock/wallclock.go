@@ -19,6 +19,7 @@ package wallclock
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -129,6 +130,9 @@ func (c *Clock) Due() mono.Time { return c.due }
 // been a small part of the real fleet, so nothing that was learned under it is kept.
 func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	sameMembers := c.samples != nil && roster.digest == c.roster.digest
+	if !sameMembers && slices.ContainsFunc(c.roster.members, func(id quorum.NodeID) bool { return !roster.members.Has(id) }) {
+		c.outvoted.fleetShrank = true
+	}
 	c.roster = roster
 	c.rosterVersion.Store(roster.version)
 	if sameMembers {

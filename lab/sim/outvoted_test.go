@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// loseTheRightClocks makes a hold with a date, and leaves three nodes, of which two are an hour ahead.
+func (s *story) loseTheRightClocks() (left []*node) {
+	left, away := s.keepAllOnThree()
+	setClocks(time.Hour, left[:2]...)
+	s.require(s.holdUntil(50*time.Minute), "the hold is refused")
+	s.giveUpOn(away...)
+	declareLost(s.leader(quorum.Root), away...)
+	return left
+}
+
+func TestOutvotedClocksGetNoSayFromALossUntilTheyAreRight(t *testing.T) {
+	t.Parallel()
+	p := calm(7, 3)
+	p.lease = 5 * time.Second
+	tell(t, p, func(s *story) {
+		left := s.loseTheRightClocks()
+		s.pass(25 * time.Minute) // That is longer than the time can be carried.
+		s.require(!left[2].knowsTime() && !s.holdFor(time.Minute), "the time is known, or a second fan wins the seat")
+		setClocks(0, left[0])
+		s.await("the time comes back", left[2].knowsTime)
+		s.pass(censusTime)
+		s.require(s.sees(s.leader(0), byName, 0), "the hold is gone")
+	})
+}
+
+func TestKnownL10OutvotedClocksPrevailAfterALossAndARestart(t *testing.T) {
+	t.Parallel()
+	var failure error
+	tell(t, calm(7, 3), func(s *story) {
+		left := s.loseTheRightClocks()
+		s.anyTime = true
+		s.pass(s.lease)
+		reboot(left...)
+		s.pass(2 * censusTime)
+		if s.holdFor(time.Minute) {
+			failure = errors.New("a second fan wins the seat")
+		}
+	})
+	knownbug.Expect(t, "L10", failure)
+}

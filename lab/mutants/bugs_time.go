@@ -2,6 +2,8 @@ package main
 
 // The time of day.
 var timeBugs = []mutant{
+	{"outvoted-clocks-prevail", "wrong clocks are followed as soon as those that had outvoted them are lost",
+		[]edit{{"protocol/wallclock", "|| !c.precedent.allows(news.interval)", ""}}},
 	{"trust-own-clock", "a node that knows the fleet's time tells its own system clock's",
 		[]edit{{"protocol/wallclock", "if truth.holds(system) && nearlyAsSafe {", "if nearlyAsSafe || true {"}, {"protocol/wallclock", "if !c.knows || !goodEnough && slack(told, truth) < 2*leastSlack {", "if !c.knows {"}, {"protocol/wallclock", "lasts := slack(told, truth) *", "lasts := leastSlack *"}}},
 	{"time-from-those-heard", "most of the clocks that a node can hear are taken for most of the fleet",

@@ -25,12 +25,16 @@ func TestOutvotedClocksGetNoSayFromALossUntilTheyAreRight(t *testing.T) {
 	p.lease = 5 * time.Second
 	tell(t, p, func(s *story) {
 		left := s.loseTheRightClocks()
-		s.pass(25 * time.Minute) // That is longer than the time can be carried.
-		s.require(!left[2].knowsTime() && !s.holdFor(time.Minute), "the time is known, or a second fan wins the seat")
+		s.pass(45 * time.Minute)
+		s.require(!s.holdFor(time.Minute), "a second fan wins the seat")
 		setClocks(0, left[0])
-		s.await("the time comes back", left[2].knowsTime)
-		s.pass(censusTime)
+		s.pass(2 * censusTime)
 		s.require(s.sees(s.leader(0), byName, 0), "the hold is gone")
+
+		s.anyTime = true
+		setClocks(time.Hour, left[0])
+		s.pass(2 * censusTime)
+		s.require(microseconds(left[2].core.TimeOfDay()-s.timeOfDay()) > 59*time.Minute, "a later correction of most clocks is not followed")
 	})
 }
 

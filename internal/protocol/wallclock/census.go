@@ -84,7 +84,6 @@ type census struct {
 	// own is this node's sample, if watching is set.
 	own      sample
 	watching bool
-	outvoted outvoted
 	// recount is set if a census might find something new.
 	recount bool
 }
@@ -92,7 +91,6 @@ type census struct {
 // watch extends this node's own sample or, if its system clock has moved, starts another.
 func (c *Clock) watch(r Reading) {
 	offset := r.system() - r.Steady
-	c.judgeOwnClock(offset, r.Steady)
 	extended := interval{min(c.own.earliest, offset), max(c.own.latest, offset)}
 	if c.watching && extended.useful() && extended.width() <= wobble {
 		c.own.interval = extended
@@ -101,7 +99,7 @@ func (c *Clock) watch(r Reading) {
 		c.own = sample{interval: interval{offset, offset}, from: r.Steady, to: r.Steady}
 		c.watching = true
 	}
-	if i, member := slices.BinarySearch(c.roster.members, c.cfg.Self); member && !c.outvoted.abstains {
+	if i, member := slices.BinarySearch(c.roster.members, c.cfg.Self); member {
 		c.samples[i] = c.own
 	}
 }
@@ -110,7 +108,8 @@ func (c *Clock) watch(r Reading) {
 // back, so it never follows a mistake that the fleet's clocks make for less than that.
 func (c *Clock) takeCensus(steady time.Duration) {
 	for age := c.roster.window(); age >= ageUnit/2; age /= 2 {
-		if truth, enough := count(c.samples, steady, age); enough {
+		if truth, enough := count(c.samples, steady, age); enough && truth.useful() {
+			c.precedent.review(truth, c.samples, steady, age)
 			c.learn(knowledge{interval: truth, asOf: steady, countedAt: steady - age})
 		}
 		if !c.hurried() {

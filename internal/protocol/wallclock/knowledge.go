@@ -44,7 +44,7 @@ func (k *knowledge) advance(steady time.Duration) {
 
 // learn takes in bounds that hold as of the last observe.
 func (c *Clock) learn(news knowledge) {
-	if !news.useful() {
+	if !news.useful() || !c.precedent.allows(news.interval) {
 		return
 	}
 	both := interval{max(c.known.earliest, news.earliest), min(c.known.latest, news.latest)}

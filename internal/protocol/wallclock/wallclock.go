@@ -71,8 +71,9 @@ type Clock struct {
 	partners
 
 	// known holds the true time, if knows is set. It is never wider than twice MaxError.
-	known knowledge
-	knows bool
+	known     knowledge
+	knows     bool
+	precedent precedent
 
 	// rosterVersion is the roster's.
 	rosterVersion atomic.Uint64
@@ -130,8 +131,8 @@ func (c *Clock) Due() mono.Time { return c.due }
 // been a small part of the real fleet, so nothing that was learned under it is kept.
 func (c *Clock) SetRoster(roster Roster, confirmed bool) {
 	sameMembers := c.samples != nil && roster.digest == c.roster.digest
-	if !sameMembers && slices.ContainsFunc(c.roster.members, func(id quorum.NodeID) bool { return !roster.members.Has(id) }) {
-		c.outvoted.fleetShrank = true
+	if !sameMembers && confirmed && c.knows && slices.ContainsFunc(c.roster.members, func(id quorum.NodeID) bool { return !roster.members.Has(id) }) {
+		c.precedent = precedent{c.known, true}
 	}
 	c.roster = roster
 	c.rosterVersion.Store(roster.version)
@@ -202,6 +203,7 @@ func (c *Clock) observe(r Reading) {
 	}
 	c.watch(r)
 	c.known.advance(r.Steady)
+	c.precedent.advance(r.Steady)
 	if c.known.width() > 2*MaxError {
 		c.forget()
 	}

@@ -12,3 +12,5 @@ The stored form stays, and `kv/undecided.go` has the questions that the others a
 Two more mistakes of the kind came from reading the code. `HasDurations` ignored marked timers, so a peer whose only holds were marked did not save its elapsed clock, and they could end late after a restart. `Vote.Lasts` ignored the timers that a request sets, so it could commit a hold that was over already. `TestARequestDoesNotTakeEffectAfterATimerThatItSetsIsDue` shows both.
 
 The first version held a request to its own timers however short they were. Then `PX 1` across slots could never commit, and marked its keys again and again until its timeout. So such a timer counts as at least 100 ms for this purpose. A shorter one may still be over when its request takes effect. Nobody ever sees that key, and its caller cannot tell this from a slow reply.
+
+The budgets missed marked timers too: a hold lost the room for its confirm while it was marked (`TestAMarkedHoldKeepsTheRoomForItsConfirm`).

@@ -41,4 +41,4 @@ func (e *Entry) ShortAllowance() int { return shortAllowance(len(e.Value)) }
 func shortAllowance(valueBytes int) int { return max(ShortValueBytes-valueBytes, 0) }
 
 // Reserved returns how many bytes the values may gain even on a full cluster.
-func (t *Table) Reserved() int { return t.reserved }
+func (t *Table) Reserved() int { return t.reserved + t.undecided.reserved }

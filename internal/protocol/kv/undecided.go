@@ -6,7 +6,7 @@ import (
 )
 
 // A mark's entry has no timer, and shows its key as it was. This file is how everything that works on many keys at once
-// learns what the marks hide: pools ask the mark, and expiry and the feed ask the table.
+// learns what the marks hide: pools ask the mark, and expiry, the feed and the budgets ask the table.
 
 // due returns the first time at which the key may end, whichever way its requests are decided.
 func (m mark) due() Times { return Earliest(m.base.Expiry.Due(), m.intent.Expiry.Due()) }
@@ -24,6 +24,8 @@ type undecided struct {
 	parts int32
 	// durations counts the marks that are due on the elapsed clock.
 	durations int32
+	// reserved is the room for the confirms of marked keys.
+	reserved int
 	// dates has, in order, when each mark is due by the time of day. Copies of a table share it, so it is never changed in place.
 	dates []Wall
 }
@@ -36,7 +38,9 @@ func (u *undecided) count(sign int, e Entry) {
 	if !e.isMark() {
 		return
 	}
-	due := readMark(e).due()
+	m := readMark(e)
+	u.reserved += sign * max(m.base.ConfirmAllowance(), m.intent.ConfirmAllowance())
+	due := m.due()
 	if due.Elapsed != NoExpiry.Elapsed {
 		u.durations += int32(sign)
 	}

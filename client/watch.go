@@ -27,7 +27,7 @@ const (
 	// Snapshot has all the watched keys of one ensemble. It replaces whatever was known of that
 	// ensemble: a key that it leaves out is absent.
 	Snapshot EventKind = iota + 1
-	// Changes is all that one write did to the watched keys, or one expiry.
+	// Changes is all that one or more writes or expiries did to the watched keys. Apply its items in order.
 	Changes
 	// Progress says how fresh the events so far are. It comes about 20 times a second.
 	Progress

@@ -73,13 +73,13 @@ func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 		s.ending[end], s.soonest = map[holder]int64{}, min(s.soonest, end)
 	}
 	s.ending[end][ofCaller] += need.Bytes
-	s.count(ofCaller, need.Bytes)
+	s.count(need.Bytes, ofCaller, ofClient)
 	return true
 }
 
-func (s *Shares) count(caller holder, bytes int64) {
+func (s *Shares) count(bytes int64, caller, client holder) {
 	s.total += bytes
-	for _, h := range [...]holder{caller, caller.wholeClient()} {
+	for _, h := range [...]holder{caller, client} {
 		if s.held[h] += bytes; s.held[h] == 0 {
 			delete(s.held, h)
 		}
@@ -97,7 +97,7 @@ func (s *Shares) forgetEnded(now mono.Time) {
 			continue
 		}
 		for caller, bytes := range callers {
-			s.count(caller, -bytes)
+			s.count(-bytes, caller, caller.wholeClient())
 		}
 		delete(s.ending, end)
 	}

@@ -37,6 +37,8 @@ var rootBugs = []mutant{
 		[]edit{{"protocol/ensemble", "return lead, lead.Founder != 0", "return lead, false"}}},
 	{"founded-short-of-peers", "a founder that is down is left out although no node takes its place",
 		[]edit{{"protocol/root", "fix.keepFoundingListsWhole(r.now, lists)", ""}}},
+	{"leaders-known-only-by-the-root", "a leader that the root does not record is told to nobody else",
+		[]edit{{"protocol/core", "c.hearsay.tick(c)", ""}}},
 	{"all-founders-shunned", "the root blames every member for a founding view that is held up",
 		[]edit{{"protocol/root", "if !e.View.Founding() || id == founder {", "if true {"}}},
 	{"root-awaits-shunned-founder", "the root's own founding view waits for a member that holds it up",

@@ -229,6 +229,7 @@ func (c *Core) Tick() {
 	c.settle()
 	c.tickRoot()
 	c.tickReports()
+	c.hearsay.tick(c)
 	c.gossip.Tick(env.Now)
 	c.end()
 }

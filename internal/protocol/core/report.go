@@ -27,12 +27,15 @@ type reporter struct {
 	confirmed atomic.Bool
 	// askedRootAt is when the root's leader was last asked to check its links.
 	askedRootAt mono.Time
+	hearsay     hearsay
 }
 
 // reporting is one peer's part in that.
 type reporting struct {
 	listed   bool // in reporter.unreported
 	reported meta.Lead
+	// heedBy is when the root should have recorded its epoch.
+	heedBy mono.Time
 }
 
 func (r *reporter) reportSoon(h *hosted) {
@@ -105,6 +108,11 @@ func (r *reporter) leadsToReport(repeat bool) (leads []meta.Lead) {
 			c.cfg.Log.Warn("a move stands still, and will be called off; check the network and MTU of the node that it adds",
 				"ensemble", h.id, "node", c.nameOf(h.View.New.Without(h.View.Old...)[0]))
 		}
+		if news && lead.Epoch != h.reported.Epoch {
+			h.heedBy = c.env.Now.Add(heededWithin * c.env.Leases.Period())
+		} else if news && c.env.Now >= h.heedBy {
+			c.hearsay.hear(c, lead)
+		}
 		if news && (repeat || lead != h.reported) {
 			leads, h.reported = append(leads, lead), lead
 		}
@@ -160,6 +168,14 @@ func (r *reporter) relayReport(report meta.Report) {
 		r.askedRootAt = now
 		c.buf = c.start(tagCheckRoot)
 		c.transmit(leader, LeaseTraffic, c.buf)
+	}
+}
+
+// onRelayedReport does not relay it again, or two peers that each take the other for the leader would loop.
+func (r *reporter) onRelayedReport(from quorum.NodeID, report meta.Report) {
+	c := r.core
+	if c.hearsay.hear(c, report.Leads...); c.term != nil {
+		c.onReport(from, report, 0)
 	}
 }
 

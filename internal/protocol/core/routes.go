@@ -27,7 +27,7 @@ func (c *Core) Routes() *meta.Routes {
 // RootLeader returns the node that is thought to lead the root.
 func (c *Core) RootLeader() quorum.NodeID { return c.route(quorum.Root).Node }
 
-// route goes by what this node knows first-hand as a peer, then by the metadata.
+// route goes by what this node knows first-hand as a peer, then by the metadata and by hearsay.
 func (c *Core) route(id quorum.EnsembleID) meta.Route {
 	rec := c.Meta().Ensemble(id)
 	if h := c.peer(id); h != nil && h.Route().Node != 0 {
@@ -38,7 +38,8 @@ func (c *Core) route(id quorum.EnsembleID) meta.Route {
 	if rec == nil {
 		return meta.Route{}
 	}
-	route := meta.Route{Node: rec.Leader.Node, Epoch: rec.Leader.Number}
+	leader := c.hearsay.leaderOf(rec)
+	route := meta.Route{Node: leader.Node, Epoch: leader.Number}
 	if rec.View.Has(route.Node) && !c.believedUnable(route.Node) {
 		return route
 	}

@@ -26,7 +26,7 @@ const (
 	tagCheckRoot // asks the root's leader to check its links
 	tagTimeQuestion
 	tagTimeAnswer
-	tagRelayedReport // the part of a report that a peer of the root passes on to its leader
+	tagRelayedReport // the part of a report that a peer of the root passes on to its leader, or hearsay
 	tagPing          // a health.Stamp
 	tagListen        // the nodes that the root's leader watches, and does not hear
 	tagHeard         // those of them that a member of the root hears
@@ -111,9 +111,8 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 				c.monitor.onObjection(from, stall)
 			}
 		case tagRelayedReport:
-			// It goes no further, or two peers that each take the other for the leader would loop.
-			if report := meta.ReadReport(&r); r.Err() == nil && c.term != nil {
-				c.onReport(from, report, 0)
+			if report := meta.ReadReport(&r); r.Err() == nil {
+				c.onRelayedReport(from, report)
 			}
 		case tagPing:
 			if stamp := health.ReadStamp(&r); r.Err() == nil {

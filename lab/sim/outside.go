@@ -49,12 +49,13 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 	for _, r := range l.requests {
 		version, applied := receipts[r.id]
 		acknowledged := r.outcome == kv.Done && r.wrote
-		// A survivor may have had a write that never committed, under the number of one that did and has been given up.
-		numbered := acknowledged || applied && r.version > firstSeq
+		numbered := acknowledged || applied && version == r.version
 		switch {
 		case applied && r.outcome != kv.Done && r.outcome != kv.Unknown:
 			w.fail("refused write was applied: %v was answered %q", r, outcomeNames[r.outcome])
-		case applied && (version != r.version || !r.wrote):
+		case applied && version < firstSeq:
+			w.fail("a version outlives a loss: %v still has %d", r, version)
+		case applied && (version != a.versionOf(r) || !r.wrote):
 			w.fail("write was applied twice: %v ran as version %d and has version %d", r, r.version, version)
 		case acknowledged && !applied && r.version > firstSeq:
 			w.fail("acknowledged write is lost: %v, version %d", r, r.version)
@@ -81,6 +82,11 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 			fitted = append(fitted, r)
 		}
 	}
+}
+
+// versionOf returns the version that a write's keys have now, which is a new one if they have survived a loss.
+func (a *audit) versionOf(write *request) kv.Seq {
+	return max(write.version, kv.FirstSeq(a.w.ledger(write.ensemble).views[0].Generation))
 }
 
 func (a *audit) replay() {
@@ -164,7 +170,7 @@ func (a *audit) matches(r *request, state []*request) bool {
 			if write != nil && a.timerOf(write, key) == nil {
 				return false
 			}
-		case write == nil || r.seen[i] != write.version || r.seenValues[i] != write.id:
+		case write == nil || r.seen[i] != a.versionOf(write) || r.seenValues[i] != write.id:
 			return false
 		}
 	}
@@ -209,7 +215,7 @@ func (a *audit) diagnose(r *request, first int) string {
 	}
 	for i, key := range r.keys {
 		switch write := a.states[first][key]; {
-		case write == nil || write.version == r.seen[i]:
+		case write == nil || a.versionOf(write) == r.seen[i]:
 		case write.outcome == kv.Unknown:
 			return "timeout was not final"
 		}

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	replies history.Verdict
+	// renewed is the version that a loss has given to the keys that survived it, or zero.
+	renewed uint64
 	// beforeDial lets a test hold up Connect.
 	beforeDial func(network, addr string, c syscall.RawConn) error
 }
@@ -59,6 +62,27 @@ func (r *Recorder) Redial(ctx context.Context, addrs []string) error {
 		r.client = fresh.client
 	}
 	return err
+}
+
+// Renewed says that data has been given up, and which version the surviving keys have got. The audit takes that for the
+// version that each was last seen with, so every key must have been read since it was last written.
+func (r *Recorder) Renewed(version uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.renewed = version
+}
+
+func (r *Recorder) undoRenewal(ops []*history.Op) {
+	last := map[string]uint64{}
+	for _, op := range slices.SortedFunc(slices.Values(ops), func(a, b *history.Op) int { return cmp.Compare(a.Start, b.Start) }) {
+		for i, a := range op.Keys {
+			if a.Saw.Version < r.renewed {
+				last[a.Key] = max(last[a.Key], a.Saw.Version)
+			} else if a.Saw.Version == r.renewed && last[a.Key] != 0 {
+				op.Keys[i].Saw.Version = last[a.Key]
+			}
+		}
+	}
 }
 
 // Close ends the Recorder's connections.
@@ -147,6 +171,9 @@ func (r *Recorder) audit(ctx context.Context, since time.Duration) history.Verdi
 	ops := r.Ops()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.renewed != 0 {
+		r.undoRenewal(ops)
+	}
 	return append(history.Check(append(r.watched.Ops(), ops...), r.rules), r.replies, history.CheckRecovery(ops, since))
 }
 

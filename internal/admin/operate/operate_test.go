@@ -201,7 +201,7 @@ func TestPowerCutWithOneMachineGone(t *testing.T) {
 
 func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	c := start(t, devcluster.Config{})
-	sold := c.sell("seat")
+	c.sell("seat")
 	c.load()
 	devcluster.Kill(c.Nodes()...)
 	for _, n := range c.Nodes()[:3] {
@@ -215,10 +215,11 @@ func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	c.succeeds("recover --accept-data-loss --yes", "Restarted 32 ensembles")
 	c.succeeds("open", "open to clients")
 	c.wantPeers(32, 32, 32, 32, 32)
-	c.wantSold("seat", sold)
-	if next := c.sell("{seat}2"); next < 1<<50 {
+	next := c.sell("{seat}2")
+	if next < 1<<50 {
 		t.Errorf("version %d may have been handed out before", next)
 	}
+	c.wantSold("seat", next>>21<<21) // That is the first seq of its generation.
 }
 
 func wantFull(err error) error {

@@ -126,15 +126,19 @@ func (x *expiring) tick() mono.Time {
 	if due := x.nextSweep(); due > env.Now {
 		return due
 	}
-	if env.sweptAt != env.Now {
-		env.sweptAt = env.Now
-		env.sweptWork = 0
-	}
 	congested := x.lastSweeps[0] > l.committed || p.Mark.Seq-l.committed >= maxUncommitted/2
-	if allowed := tickWork - env.sweptWork; !congested && allowed > 0 {
+	if allowed := sweepAllowance(env); !congested && allowed > 0 {
 		env.sweptWork += x.sweep(allowed)
 	}
 	return env.Now
+}
+
+// sweepAllowance returns what is left of tickWork in this step.
+func sweepAllowance(env *Env) int {
+	if env.sweptAt != env.Now {
+		env.sweptAt, env.sweptWork = env.Now, 0
+	}
+	return tickWork - env.sweptWork
 }
 
 // payDebt follows a client's write.

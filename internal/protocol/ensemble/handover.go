@@ -220,7 +220,7 @@ func (p *Peer) Lead() (meta.Lead, bool) {
 	}
 	lead.Epoch = l.epoch
 	if l.installed {
-		if heir, _ := l.handover.chooseHeir(); heir == 0 || !p.outgoing() {
+		if heir, _ := l.handover.chooseHeir(); (heir == 0 || !p.outgoing()) && !l.renewal.holdsBack(l) {
 			lead.Installed = p.View.Version
 		}
 	} else if l.moveStandsStill() {

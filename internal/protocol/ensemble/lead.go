@@ -60,7 +60,7 @@ type leadership struct {
 
 const usualMembers = 5
 
-// tenure is what a leader needs only for seals and handovers.
+// tenure is what a leader needs only for foundings, seals and handovers.
 type tenure struct {
 	inherited, outbid bool
 	viewSince         mono.Time
@@ -69,6 +69,7 @@ type tenure struct {
 	keepUntil mono.Time
 	// standInSince is when it began, if it was handed the lead although its node was not fit (stranded.go).
 	standInSince mono.Time
+	renewal      renewal
 }
 
 // follower is what the leader knows of one member. One that is in step needs nothing behind its pointers.
@@ -513,7 +514,7 @@ func (l *leadership) tick() mono.Time {
 			return env.Now
 		}
 		if !l.holdsStill() {
-			due = min(due, l.expiry.tick())
+			due = min(due, l.expiry.tick(), l.renewal.tick(l))
 		}
 	} else {
 		// A lease often comes back: after a change of view, or a hiccup that nobody acted on.

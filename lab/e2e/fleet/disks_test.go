@@ -166,6 +166,8 @@ func TestTooManyLostDisksNeedAnOperator(t *testing.T) {
 func (f *fleet) loseTooMany(key string, wiped []*node) {
 	// The survivors must have every write, or giving up the rest would rightly fail the audit.
 	f.Load.Stop()
+	f.must(f.Audit(f.ctx()).Err())
+	before := f.sold[key]
 	f.must(f.WaitHealthy(f.ctx()))
 	devcluster.Kill(wiped...)
 	killed := time.Now()
@@ -186,8 +188,8 @@ func (f *fleet) loseTooMany(key string, wiped []*node) {
 	f.play(func() {
 		f.awaitMembers(f.Nodes()...)
 		// A lost peer may have handed out any version near the survivors' last.
-		if version := f.write("{"+key+"}next", "after"); version < f.sold[key]+1<<32 {
-			f.t.Errorf("version %d is in the same generation as %d", version, f.sold[key])
+		if version := f.write("{"+key+"}next", "after"); version < before+1<<32 {
+			f.t.Errorf("version %d is in the same generation as %d", version, before)
 		}
 	})
 }

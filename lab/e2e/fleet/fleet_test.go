@@ -15,9 +15,12 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
 	"github.com/brightgate/tutti/lab/workload"
@@ -171,8 +174,26 @@ func (f *fleet) tutti(args ...string) {
 // reopen lets clients use what has been given up, and gives the stopped load the cluster's new address.
 func (f *fleet) reopen() {
 	f.t.Helper()
+	f.until(f.noteNewVersions)
 	f.until(func() error { _, err := f.Admin(f.ctx(), "open"); return err })
 	f.must(f.Redial(f.ctx(), []string{f.status().Address.String()}))
+}
+
+// noteNewVersions expects the first seq of the new generation of each key that was sold in a closed ensemble, and of no other.
+func (f *fleet) noteNewVersions() error {
+	status := f.status()
+	if len(status.Unavailable) != 1 || status.Unavailable[0].Reason != admin.Closed {
+		return fmt.Errorf("the ensembles have not all restarted: there are %d outages", len(status.Unavailable))
+	}
+	closed := status.Unavailable[0]
+	first := uint64(kv.FirstSeq(closed.Generation))
+	f.Renewed(first)
+	for key := range f.sold {
+		if slices.Contains(closed.Ensembles, quorum.EnsembleID(slot.Ensemble(slot.Of(key), status.Ensembles.Total))) {
+			f.sold[key] = first
+		}
+	}
+	return nil
 }
 
 // background starts an operator's command, and returns where its outcome will be.

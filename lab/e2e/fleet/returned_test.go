@@ -163,7 +163,7 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 		f.must(err)
 		peers = home.Peers()
 	}
-	version := f.write(key, key)
+	f.sold[key] = f.write(key, key)
 	f.must(f.WaitHealthy(f.ctx()))
 	devcluster.Kill(peers...)
 	destroyed, survivors := peers[:3], peers[3:]
@@ -173,5 +173,5 @@ func TestSurvivorsThatStartWithoutTheirVolumesAreStillAwaited(t *testing.T) {
 	f.awaitOutage(admin.DataLost, survivors...)
 	mount()
 	f.reopen()
-	f.expect(key, key, version)
+	f.expect(key, key, f.sold[key])
 }

@@ -1,0 +1,56 @@
+package kv
+
+import "testing"
+
+func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
+	b := Basis{Keys: new(Table), Next: 1, Settled: true, Now: Times{Elapsed: 1}}
+	run := func(op func(*Txn)) {
+		var tx Txn
+		tx.Begin(b)
+		op(&tx)
+		for _, change := range tx.Changes() {
+			b.Keys.Apply(change)
+		}
+		b.Next++
+	}
+	value, pool, part := []byte("ann"), []byte("pool"), []byte("part")
+	run(func(tx *Txn) {
+		tx.Set([]byte("ended"), value, tx.After(1000))
+		tx.Set([]byte("held"), value, tx.After(1e9))
+		tx.Set([]byte("guarded"), value, 0)
+		Pools{tx}.SetCapacity(pool, 10)
+		Pools{tx}.Take(pool, []byte("claim"), 3, NoCapacity, tx.After(1e9))
+		Decisions{tx}.Commit([]byte("attempt"), nil)
+	})
+	run(func(tx *Txn) {
+		since := tx.Save()
+		tx.Set([]byte("undecided"), value, 0)
+		Parts{tx}.Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")})
+	})
+	b.Now.Elapsed += 1e6
+	b.Keys.Apply(b.Advance())
+	b.Horizon = b.Keys.Horizon()
+	b.CommittedHorizon, b.Generation, b.Next = b.Horizon, 7, FirstSeq(7)+1
+
+	for e := range b.Snapshot().All() {
+		e, _ = b.Horizon.Renewed(e, FirstSeq(7))
+		b.Keys.Apply(e)
+	}
+	run(func(tx *Txn) { Parts{tx}.Settle(part, true) })
+	run(func(tx *Txn) {
+		for _, key := range []string{"held", "guarded", "undecided", "pool", "claim"} {
+			if e, _ := tx.Get([]byte(key)); e.Version != FirstSeq(7) {
+				t.Errorf("%s has version %d", key, e.Version)
+			}
+		}
+		if _, present := tx.Get([]byte("ended")); present {
+			t.Error("a key that had ended is back")
+		}
+		if sums, _ := (Pools{tx}).Sums(pool); sums != (Sums{Capacity: 10, Held: 3}) {
+			t.Errorf("the pool has %+v", sums)
+		}
+		if fate, _ := (Decisions{tx}).Fate([]byte("attempt"), Ticket{}); fate != Lost {
+			t.Errorf("a commit from before the loss has the fate %d", fate)
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
@@ -89,7 +88,7 @@ func TestARebalanceWhoseMovesStoodStillIsTriedAgainUnlessCancelled(t *testing.T)
 			s.require(s.within(time.Minute, done), "the moves are not called off again")
 			want := 10
 			if cancelled {
-				s.order(func(s *meta.State) ([]meta.Record, error) { return []meta.Record{new(*s.Cluster)}, nil })
+				s.order(root.CancelMoves())
 				want = s.peersOn(joiner)
 			}
 			s.mend(cut)

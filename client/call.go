@@ -55,6 +55,7 @@ type Call struct {
 	kind      kind
 	write     bool
 	cancelled atomic.Bool
+	metOutage atomic.Bool
 	attempt
 
 	slot    int

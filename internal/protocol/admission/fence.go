@@ -52,6 +52,7 @@ type Ticket struct {
 	awaited int
 	entries *entry
 	wake    func()
+	stuck   func() bool
 }
 
 // Stage is how far a Ticket has got.
@@ -95,6 +96,8 @@ type Arrival struct {
 	Connection uint32
 	// Since is when the command may have reached the process. That is long before Now after a pause, or a wait to be read.
 	Since, Now mono.Time
+	// Stuck, unless nil, reports whether the write is known not to be getting on. It runs under the lock of the Fence.
+	Stuck func() bool
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave. A write that has lain unread for longer than Grace
@@ -108,7 +111,7 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.latest = max(f.latest+1, a.Now)
-	t := &Ticket{entered: f.latest}
+	t := &Ticket{entered: f.latest, stuck: a.Stuck}
 	follow := func(name uint64) {
 		if q := f.queues[name]; q != nil {
 			q.follow(t, a.Connection, writes)
@@ -216,11 +219,11 @@ func (f *Fence) remove(t *Ticket, wakes []func()) []func() {
 	return wakes
 }
 
-// Insist is for a command that cannot wait much longer. The writes in its way are Passed if they have used up their
-// Patience and are not Launched, as when their client takes no replies, or another of their slots is down.
+// Insist is for a command that is kept waiting. The writes in its way that are not Launched are Passed if they have used
+// up their Patience, or are Stuck, as when their client takes no replies, or another of their slots is down.
 func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
 	// However many insist, a queue is gone through only this often.
-	const every = Patience / 50
+	const every = 2 * time.Millisecond
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var passed []*Ticket
@@ -230,7 +233,10 @@ func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
 			continue
 		}
 		q.insistedAt = now
-		for w := q.writes.first; w != nil && now.Sub(w.at) >= Patience; w = w.next {
+		for w := q.writes.first; w != nil; w = w.next {
+			if stuck := w.ticket.stuck; now.Sub(w.at) < Patience && (stuck == nil || !stuck()) {
+				continue
+			}
 			if w.ticket.move(Clear, Passed) {
 				passed = append(passed, w.ticket)
 			}

@@ -76,7 +76,7 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false
 	}
-	if waits := c.enter(read.Uses, s.began, s.began); waits != nil {
+	if waits := c.enter(read.Uses, s.began, s.began, nil); waits != nil {
 		wakeAll(c.gateway.fence.Leave(waits))
 		return false
 	}

@@ -43,7 +43,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	cluster, now := c.account.client.Load(), time.Now()
 	g, writes := c.gateway, 0
 	for _, f := range commands {
-		if c.admit(f, now); f.Writes {
+		if c.admit(f, now, f.Deaf); f.Writes {
 			writes++
 		}
 	}

@@ -31,18 +31,18 @@ func (c *caller) endTurn(t *turn, answered time.Time) {
 }
 
 // enter takes in a command that may have reached the gateway at since.
-func (c *caller) enter(uses admission.Footprint, since, now time.Time) *admission.Ticket {
+func (c *caller) enter(uses admission.Footprint, since, now time.Time, stuck func() bool) *admission.Ticket {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, Connection: c.number, Since: g.pauses.instant(since), Now: g.pauses.instant(now)})
+	return g.fence.Enter(admission.Arrival{Uses: uses, Connection: c.number, Since: g.pauses.instant(since), Now: g.pauses.instant(now), Stuck: stuck})
 }
 
 // admit takes in a command, which must then be ended by reply or fail.
-func (c *caller) admit(f *resp.Forwarded, now time.Time) {
+func (c *caller) admit(f *resp.Forwarded, now time.Time, stuck func() bool) {
 	since := f.Arrived
 	if f.Writes {
 		since = c.gateway.pauses.unreadSince(f.Arrived, now)
 	}
-	f.Ticket = c.enter(f.Uses, since, now)
+	f.Ticket = c.enter(f.Uses, since, now, stuck)
 }
 
 func (g *Gateway) reply(f *resp.Forwarded, reply []byte) {
@@ -61,8 +61,8 @@ func wakeAll(wakes []func()) {
 	}
 }
 
-// insistEvery is how often a command that has waited at the fence for admission.Patience tries to clear its way.
-const insistEvery = 100 * time.Millisecond
+// A command at the fence tries to clear its way after half as long again as it has waited, within these bounds.
+const soonestInsist, latestInsist = 5 * time.Millisecond, 100 * time.Millisecond
 
 // awaitFence calls again once, when a waiting ticket is worth another look. That is by the deadline at the latest.
 func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, again func()) {
@@ -73,7 +73,7 @@ func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, again func
 		}
 	}
 	left := time.Until(deadline)
-	timer := time.AfterFunc(max(left-(answerWithin-admission.Patience), min(left, insistEvery)), func() {
+	timer := time.AfterFunc(min(max((answerWithin-left)/2, soonestInsist), latestInsist, left), func() {
 		wakeAll(g.fence.Insist(t, g.pauses.instant(time.Now())))
 		once()
 	})
@@ -89,7 +89,7 @@ func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, again func
 // passFence is for a read that has its connection to itself. It reports whether the way was clear by the deadline.
 func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
 	g, now := c.gateway, time.Now()
-	t := c.enter(uses, now, now)
+	t := c.enter(uses, now, now, nil)
 	defer func() { wakeAll(g.fence.Leave(t)) }()
 	for t.Stage() == admission.Waiting && time.Now().Before(deadline) {
 		woken := make(chan struct{})

@@ -36,7 +36,7 @@ const valueCopies = 4
 func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 	s := &span{caller: c, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
 	s.call.Done = func(*client.Call) { s.ended() }
-	c.admit(f, time.Now())
+	c.admit(f, time.Now(), func() bool { return f.Deaf() || s.call.MetOutage() })
 	slots := f.Uses.Slots()
 	s.turns, s.awaited = make([]turn, len(slots)), 1
 	c.mu.Lock()

@@ -161,7 +161,7 @@ func (s *Server) PeerHandler() http.Handler {
 	mux.Handle("GET "+peerIdentityPath, rpc.Get(s.identity))
 	mux.Handle("POST "+peerDiaryPath, rpc.Post(s.chronicler.read))
 	mux.Handle("POST "+peerWelcomePath, rpc.Post(s.welcome))
-	mux.Handle("POST "+peerReserveStampPath, rpc.Post(s.prepareToFinalize))
+	mux.Handle("POST "+peerReserveStampPath, prepareToFinalize(s))
 	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
 	mux.Handle("POST "+peerRefoundPath, rpc.Post(s.refoundRoot))
 	mux.Handle("GET "+peerDoubtsPath, rpc.Get(resolver{s}.own))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -97,8 +98,10 @@ func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 type finalizing struct{ Version compat.Version }
 
 // prepareToFinalize is another member's part in reserveStamps.
-func (s *Server) prepareToFinalize(_ context.Context, f finalizing) (struct{}, error) {
-	return struct{}{}, cmp.Or(s.pins.checkFollowers(f.Version), s.cfg.ReserveStamp())
+func prepareToFinalize(s *Server) http.Handler {
+	return rpc.Post(func(_ context.Context, f finalizing) (struct{}, error) {
+		return struct{}{}, cmp.Or(s.pins.checkFollowers(f.Version), s.cfg.ReserveStamp())
+	})
 }
 
 // reserveStamps finds a disk that is full or stalled while there is still a way back. It also asks every

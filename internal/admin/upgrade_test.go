@@ -60,7 +60,7 @@ func TestFinalizeHeedsAFollowerThatOnlyAnotherNodeKnows(t *testing.T) {
 	restarted := &Server{cfg: Config{Self: self, Peers: rpc.NewCaller(nil), ReserveStamp: reserve}}
 	other := &Server{cfg: Config{ReserveStamp: reserve}}
 	other.pins.cuts = map[uint64]*keptCut{1: {cutClaim: cutClaim{Series: 1, Knows: 2}}}
-	members := []*meta.Node{self, {ID: 2, PeerAddr: serving(t, rpc.Post(other.prepareToFinalize).ServeHTTP).HTTP()}}
+	members := []*meta.Node{self, {ID: 2, PeerAddr: serving(t, prepareToFinalize(other).ServeHTTP).HTTP()}}
 	if err := reserveStamps(t.Context(), restarted, members, 2); err != nil {
 		t.Errorf("a version that the follower knows gives %v", err)
 	}

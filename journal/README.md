@@ -23,6 +23,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [learners](learners.md) | why an incoming peer is proven before the joint view; five smaller stalls |
 | [saved-replies](saved-replies.md), [pools](pools.md) | requests that can be sent again, and their budget; a quantity whose holds come back by themselves |
 | [across-slots](across-slots.md) | one request on many slots: the protocol, why it is safe, and what it costs |
+| [seeing-through-marks](seeing-through-marks.md) | one view of undecided keys for expiry, pools, votes and subscribers |
+| [eras](eras.md) | replacing a lost root: first shut the old one out, then ask what it did |
 | [old-views](old-views.md) | what a node may show while its disk could be an old one |
 
 | A node | |
@@ -34,6 +36,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [elapsed-clock](elapsed-clock.md) | why a duration is measured and never dated; how late that makes it; leases on the oscillator |
 | [time-of-day](time-of-day.md) | why no node goes by its own clock, or by its neighbours' |
 | [torn-writes](torn-writes.md), [full-disk](full-disk.md), [memory-limit](memory-limit.md) | a log that survives garbled blocks; going on with no room; what keys cost |
+| [disk-credit](disk-credit.md) | one invariant for the room on a disk, in place of margins |
 | [lookups](lookups.md) | a short path for reads; why reads still take a lock, and connections still have goroutines |
 | [stock-clients](stock-clients.md) | what a request costs through rueidis; syncs that give up their processor; the cost of metrics |
 | [open-pages](open-pages.md) | two designs for a faster table; one hash for a key; huge pages |
@@ -50,6 +53,10 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [gateway](gateway.md), [gateway-speed](gateway-speed.md) | order, watches and large replies through a proxy; what it costs, and packets that grow with the load |
 | [kept-watches](kept-watches.md), [loud-outages](loud-outages.md) | ten libraries and their `WATCH`; an error that phpredis took for an absent key |
 | [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
+| [admission](admission.md) | one way through a gateway: the fence, order and doubt, and what they cost; it replaces the orphans |
+| [declared-watches](declared-watches.md) | `WATCH` only after a declaration that is sure to be repeated; it replaces the kept watches |
+| [current-evidence](current-evidence.md) | what it takes to give leave to stop, empty or give up a node |
+| [remembering-the-cluster](remembering-the-cluster.md) | a guard against a second `init` that arms itself |
 | [client-paths](client-paths.md) | tunnels round a cut; finding new leaders; the backlog of an outage |
 | [storms-of-dials](storms-of-dials.md), [crowds-of-handshakes](crowds-of-handshakes.md), [refusing-early](refusing-early.md) | tunnels without races, and budgets for logins and searches; 10,000 TLS clients at once; a limit on reads |
 | [the-wait](the-wait.md) | checkpoints that were not paced, a heap collected too often, and a gap between frames that follows the queues |
@@ -81,9 +88,100 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [bugs](bugs.md) | every bug that a fault test found |
 | [simulator](simulator.md), [chaos](chaos.md), [fleet-tests](fleet-tests.md), [onsale-checker](onsale-checker.md), [checking-baskets](checking-baskets.md) | how each looks for them, and what it cannot see |
 | [ci](ci.md), [long-runs](long-runs.md) | lanes on cores of their own, and what failed by chance; the soaks up to 0.2.0 |
+| [one-list](one-list.md) | why the known issues are in the README, and how they are held to their tests |
 | [invariants](invariants.md) | checking what each peer owes, so that a planted bug needs no script |
 | [audit](audit.md), [review](review.md) | independent audits of the promises, and a review of the code |
 | [scripts and gateways reviewed](second-review-of-scripts-and-gateways.md) | what an independent review found in the sandbox, the gateway and the bounds on strangers |
+
+## The bugs of 0.3.0
+
+Independent tests and reviews of that release found these. W is for lost data and wrong answers, S for stops and holes in security, and R for other broken promises.
+L is for faults that this journal or the history had admitted, and X for wrong assumptions about other software. The README lists [all that is still open](../README.md#known-issues), much of which has no entry yet.
+
+| | |
+|---|---|
+| [W14 and L12](w14-shared-connections.md) | the other ways to lose a watch (partly open) |
+| [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (partly open) |
+| [W31](w31-moves-that-had-finished.md) | a new root called off moves that the old one had finished |
+| [W32](w32-asyncio-loses-its-watch.md) | redis.asyncio lost its watch when a read was cancelled |
+| [W33](w33-health-checks-lose-a-watch.md) | redis-py with health checks lost its watch |
+| [W34](w34-commands-to-old-nodes.md) | a restore onto nodes of 0.2 dropped every hold |
+| [W35](w35-backup-across-a-loss.md) | a backup outlasted a loss of data, and said "Saved" |
+| [W36](w36-power-cut-at-the-box-office.md) | a power cut lost a paid order from the box office's database |
+| [W37](w37-resend-out-of-order.md) | a gateway's resend turned a sold seat back into a held one |
+| [W38 and L8](w38-resend-after-keep.md) | a copy that comes after its KEEP (partly open) |
+| [W39](w39-refusal-of-a-copy.md) | NOPERM for a write that had applied |
+| [W40](w40-unix-socket.md) | a timeout on a Unix socket was not final |
+| [W41](w41-tls-close.md) | TLS's close was not taken for a hang-up (partly open) |
+| [W42](w42-request-key.md) | a basket applied after a read of its request's key |
+| [W43, W7, L7 and X3](w43-writes-that-libraries-send-late.md) | writes that a library sends twice or late (open) |
+| [W44 and L2](w44-order-across-slots.md) | pipelined requests across slots changed places |
+| [W45](w45-feed-passes-a-basket.md) | a subscriber got a later write before a basket |
+| [W46](w46-half-a-hold-ends.md) | a subscriber saw half of a hold end |
+| [W47](w47-shortened-claim.md) | a pool refused the room of a claim that had ended |
+| [W48](w48-late-refusal.md) | a refusal was saved after its cause had gone |
+| [W49](w49-errors-that-invite-a-resend.md) | an error's text made a library send a pipeline again |
+| [W50](w50-ok-to-stop-on-old-metadata.md) | `ok-to-stop` said yes on old metadata |
+| [W51](w51-cut-between-followers.md) | `ok-to-stop` let the hub of a cut network stop (partly open) |
+| [W52](w52-double-click-in-the-go-example.md) | the Go example denied a sale that it had made |
+| [W53](w53-examples-forget-their-doubt.md) | the basket examples said NOTAPPLIED of a sale |
+| [W54](w54-paid-order-shown-as-unpaid.md) | the box office showed a paid order as unpaid |
+| [W55](w55-partial-sums.md) | partial sums were shown as the cluster's |
+| [W56](w56-unknown-survivors.md) | nodes that a new root had never heard of wiped the recovered cluster |
+| [W57](w57-lost-on-old-metadata.md) | `recover --lost` gave up most copies without `--yes` |
+| [W58](w58-removal-called-off.md) | `remove` reported nodes that had been kept |
+| [W59](w59-emptying-on-old-metadata.md) | `status` had the last copies emptied |
+| [W60](w60-redirected-watch.md) | go-redis reported success for a transaction that never ran |
+| [W61](w61-close-and-cancel.md) | a Go call returned while its write could still apply |
+| [W62](w62-salvaged-versions.md) | a key that survives a loss may have a lost write's version |
+| [W63](w63-late-commands.md) | a node that woke from a pause had an old command carried out again (partly open) |
+| [W64](w64-take-from-an-ended-pool.md) | a take committed after its pool had ended |
+| [W65](w65-script-mixes-two-instants.md) | a script had the clock of its start and the keys of its end |
+| [W66](w66-short-foundings.md) | `init` founded ensembles short of peers |
+| [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
+| [S26](s26-others-replies.md) | one user's saved replies were held against the others |
+| [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
+| [S28](s28-copies-paid-too-late.md) | a small transaction made a node copy gigabytes |
+| [S29](s29-long-http-bodies.md) | sixteen HTTP requests took gigabytes (partly open) |
+| [S30](s30-one-slow-login-held-up-all.md) | one long password kept first logins out of a gateway |
+| [S31, S38, R33 and R32](s31-credentials-as-saved.md) | credentials as editors and Secrets save them |
+| [S33](s33-inodes-and-quotas.md) | a disk without inodes stalled a node that had almost no data |
+| [S34](s34-damage-while-running.md) | a running node never noticed that its log was gone |
+| [S35](s35-old-gateways.md) | gateways of 0.2.0 refused their upgraded cluster |
+| [S36 and X13](s36-late-deadlines.md) | Go calls that ignored their deadlines |
+| [S37](s37-syncs-timed-together.md) | a commit of several syncs was timed as one |
+| [S39 and L15](s39-revived-passwords.md) | a new root revived a revoked password |
+| [S40](s40-gateways-beside-nodes-that-lag.md) | a gateway refused good passwords beside nodes that lagged |
+| [S41](s41-one-nodes-wrongpass.md) | one node's WRONGPASS ended a Go watch |
+| [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
+| [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
+| [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
+| [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
+| [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
+| [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
+| [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |
+| [R31](r31-metrics-hung-with-the-disk.md) | `/metrics` hung with the disk |
+| [R35](r35-cuts-during-a-refill.md) | no cut was saved while a replaced node was refilled |
+| [R36](r36-stale-belief-in-a-restore.md) | one node that still believed in a restore stopped all backups |
+| [R37](r37-no-room-for-a-whole-cut.md) | a whole copy that did not fit made no room |
+| [R38](r38-set-cancelled-a-rebalance.md) | `tutti set` called off a rebalance that waited for a node |
+| [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
+| [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
+| [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
+| [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
+| [L9](l09-generations-that-leapt.md) | versions could repeat as the clock passed a generation that had leapt (partly open) |
+| [L10](l10-outvoted-clocks.md) | outvoted clocks prevailed after a loss (partly open) |
+| [L11, X5 and X6](l11-stuck-hang-up.md) | what a gateway could not see |
+| [L13](l13-damaged-writes.md) | a write that was damaged on its way passed a follower's seals (partly open) |
+| [L14](l14-founders-that-were-sealed.md) | a founder's early disk passed for one that had never had data (partly open) |
+| [L16](l16-revocations-that-a-node-missed.md) | a revoked password worked at nodes that had not heard (partly open) |
+| [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
+| [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
+| [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
+| [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
+| [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
+| [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
+| [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
 
 ## The bugs of 47501fc
 
@@ -98,7 +196,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W4](w04-watch-after-restore.md) | a watch kept the old number of ensembles |
 | [W5](w05-lost-nodes-clocks.md) | nodes that were lost by mistake had no say in the time |
 | [W6](w06-late-large-requests.md) | large requests waited unread, outside their timeout |
-| [W7](w07-pipelines-sent-again.md) | a refusal made stock clients send a whole pipeline again |
+| [W7](w07-pipelines-sent-again.md) | a refusal made stock clients send a whole pipeline again (a broken connection is open) |
 | [W8](w08-restore-keeps-damage.md) | "Restored." covered a damaged key |
 | [W9](w09-two-backups.md) | two backups into one directory both said "Saved" |
 | [W10](w10-versions-in-scripts.md) | scripts rounded the versions of a restored cluster |
@@ -108,11 +206,11 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W14](w14-ioredis-loses-its-watch.md) | ioredis sent a transaction without its WATCH |
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
-| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first (partly open) |
+| [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first (open only on loopback, where a name is optional) |
 | [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers (a change of leader is open) |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
-| [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open if no member has reached them) |
+| [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open for new machines that no member has reached) |
 | [W24](w24-restore-ignored-its-flags.md) | a restore that was run again ignored its flags, even `--rehearsal` |
 | [S1](s01-aside-candidates.md) | peers that were all set aside elected nobody |
 | [S2](s02-elections-on-slow-disks.md) | no election ended on disks with syncs of 400 ms |
@@ -177,7 +275,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [U4](u04-a-guard-without-a-test.md) | a guard had no test, and a test had an exemption |
 | [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes |
 | [A8](a08-overload-sets-nodes-aside.md) | overload sets sound nodes aside (open) |
-| [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never catches up (open) |
+| [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never caught up |
 | [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open for a rebalance) |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
 | [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail. Such a test runs its real check, and names the bug
-// that it shows, which docs/known-issues.md describes. Its name begins with TestKnown, so that
+// that it shows, which the README's known issues describe. Its name begins with TestKnown, so that
 //
 //	go test -v -tags clients,long -run '^TestKnown' ./...
 //
@@ -12,7 +12,7 @@ import "testing"
 func Expect(t testing.TB, bug string, failure error) {
 	t.Helper()
 	if failure == nil {
-		t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", bug)
+		t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the README", bug)
 	}
 	Allow(t, bug, failure)
 }

@@ -197,7 +197,7 @@ func (s *Store) chain(frames []located, witnessed uint64) error {
 // resume tells the log from the ballast, and goes on in the segment that has the last frame.
 func (s *Store) resume(segments []*segment, frames []located, witnessed uint64) error {
 	l := &s.log
-	used := map[*segment]int{}
+	used, first := map[*segment]int{}, map[*segment]uint64{}
 	// If the last write is not on the disk after all, the log starts at earlierStart.
 	var earlierStart uint64
 	for _, f := range frames {
@@ -206,12 +206,16 @@ func (s *Store) resume(segments []*segment, frames []located, witnessed uint64) 
 		}
 		if f.last >= l.start {
 			used[f.segment] = max(used[f.segment], f.at+f.blocks())
+			first[f.segment] = min(cmp.Or(first[f.segment], f.first), f.first)
 		}
 		if f.last < l.last {
 			earlierStart = max(earlierStart, f.start)
 		}
 	}
-	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
+	// A segment that has only a copy of another's last frame comes after that one.
+	slices.SortStableFunc(segments, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(first[a], first[b]))
+	})
 	var lastFreed []*segment
 	for i, segment := range segments {
 		switch {

@@ -63,11 +63,11 @@ func (c *scrubber) step(s *Store) (err error) {
 	log := s.space.log.Load()
 	spans := log.spans()
 	spans = spans[slices.IndexFunc(spans, func(in span) bool { return in.last >= c.next }):]
-	// A start may have copied a doubtful last frame to the segment after.
-	for _, in := range spans[:min(2, len(spans))] {
-		if c.next <= spans[0].last && err == nil {
-			c.allowed -= int64(in.bytes)
-			err = c.read(s, in)
+	// A start may have copied a doubtful last frame to another segment. So, as for a start, a write is missing only if none has it.
+	for _, in := range spans {
+		c.allowed -= int64(in.bytes)
+		if err = c.read(s, in); err != nil || c.next > spans[0].last || c.next < s.log.needed.Load() {
+			break
 		}
 	}
 	switch needed := s.log.needed.Load(); {

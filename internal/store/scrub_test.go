@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/store/witness"
 )
 
 func flip(t *testing.T, s *user, name string, at int) {
@@ -96,5 +98,30 @@ func TestASegmentThatHasBeenRemovedIsNotMadeAnew(t *testing.T) {
 	}
 	if s.put("seat", "sold") == nil {
 		t.Error("a commit is in a file whose name was never synced")
+	}
+}
+
+// Each start copies the last frame, and dies before the witness has it. So several segments end with the same write.
+func TestStartsThatWereCutShortLeaveASoundLog(t *testing.T) {
+	t.Parallel()
+	for commits := 1; commits <= 24; commits++ {
+		disk := vfs.NewMem()
+		s := mustOpen(t, disk)
+		for i := range commits {
+			b := s.NewBatch()
+			s.save(b, fmt.Sprint(i), strings.Repeat("v", []int{20_000, 40_000}[i%2]))
+			must(t, s.Commit(b))
+		}
+		for starts := 1; starts <= 4; starts++ {
+			must(t, s.Close())
+			rewrite(t, disk, s.dir.join(witness.Name), func([]byte) []byte { return nil })
+			s = mustOpen(t, disk)
+			for c := new(scrubber); c.next <= c.end; {
+				if err := c.look(s.Store); err != nil {
+					t.Fatalf("after %d commits and %d starts: %v", commits, starts, err)
+				}
+			}
+		}
+		must(t, s.Close())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,8 +40,11 @@ func (e echoed) durable() uint64 {
 	return max(e.last, 1) - 1
 }
 
+// open takes a missing file for an empty one. Making it may take ballast, which is not known until the log has been read.
 func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
-	if e.file, err = d.openForWrites(echoName); err != nil {
+	if e.file, err = d.reopen(echoName); errors.Is(err, fs.ErrNotExist) {
+		return echoed{}, nil
+	} else if err != nil {
 		return echoed{}, err
 	}
 	for _, at := range []int{0, echoBytes} {
@@ -54,6 +58,19 @@ func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
 	}
 	bypassCache(e.file)
 	return newest, nil
+}
+
+// make makes the file, if open found none.
+func (e *echo) make(d directory) error {
+	if e.file != nil {
+		return nil
+	}
+	file, err := d.openForWrites(echoName)
+	if err == nil {
+		bypassCache(file)
+		e.file = file
+	}
+	return err
 }
 
 func (e *echo) close() error {

@@ -3,12 +3,16 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/brightgate/tutti/internal/store/witness"
 )
 
 // damageFrom zeroes the first block of every frame in the log that has the given write, or a later one.
@@ -70,5 +74,42 @@ func TestACommitReportsEachSyncThatAnotherFollows(t *testing.T) {
 	must(t, s.put("large", strings.Repeat("v", 4*minUnitBytes)))
 	if parts := int(s.log.last - before); parts < 4 || reports != parts-1 {
 		t.Errorf("a commit of %d parts has made %d reports", parts, reports)
+	}
+}
+
+// fewFiles is a filesystem that has room for only so many files in the store's directory.
+type fewFiles struct {
+	vfs.FS
+	most int
+}
+
+func (d fewFiles) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	if names, _ := d.List(dir); len(names) >= d.most && !slices.Contains(names, d.PathBase(path)) {
+		return nil, errDiskFull
+	}
+	return d.FS.OpenReadWrite(path, category)
+}
+
+// Release 0.3.0 makes no file for echoes.
+func TestTheBallastMakesRoomForAMissingEcho(t *testing.T) {
+	for _, lost := range [][]string{nil, {witness.Name}} {
+		disk, want := killed(t)
+		must(t, disk.Remove(dir+"/"+echoName))
+		for _, name := range lost {
+			rewrite(t, disk, dir+"/"+name, func([]byte) []byte { return nil })
+		}
+		names, err := disk.List(dir)
+		must(t, err)
+		s := mustOpen(t, fewFiles{disk, len(names)})
+		if !maps.Equal(s.want, want) {
+			t.Errorf("a start finds %d of %d keys", len(s.want), len(want))
+		}
+		must(t, s.put("seat", "sold"))
+		after := crash(disk, 0, 0)
+		damageFrom(t, after, s.log.head.salt, s.log.last)
+		if got, err := load(after); got["seat"] != "sold" {
+			t.Errorf("the next commit has no echo: %v", err)
+		}
+		must(t, s.Close())
 	}
 }

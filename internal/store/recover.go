@@ -231,6 +231,9 @@ func (s *Store) resume(segments []*segment, frames []located, witnessed uint64) 
 			}
 		}
 	}
+	if err := s.withRoom(2*echoBytes, func() error { return l.head.echo.make(s.dir) }); err != nil {
+		return err
+	}
 	if len(s.found) > 0 && witnessed < l.last {
 		if err := s.writeAgain(s.found[len(s.found)-1]); err != nil {
 			return err

@@ -69,6 +69,8 @@ var progressBugs = []mutant{
 		[]edit{{"protocol/ensemble", "if p.awaited(from, m.Proven) {", "if false {"}}},
 	{"stranded-by-endless-repairs", "a repair that begins again and again counts as progress",
 		[]edit{{"protocol/ensemble", "if f.restarts <= maxRestarts {", "if true {"}}},
+	{"repair-declines-all-probes", "followers that a stuck leader keeps in repair decline each other's probes",
+		[]edit{{"protocol/ensemble", " && (m.Seq == 0 || p.Mark.Seq < m.Seq)", ""}}},
 	{"stranded-by-own-fault", "a leader hands over although no other could reach the peer either",
 		[]edit{{"protocol/ensemble", "p.send(m.Member, newProbe(reachRound, MinProbeBytes))", "p.send(m.Member, newProbe(reachRound, 1))"}}},
 	{"probes-choke-links", "nodes whose links are congested go on probing",

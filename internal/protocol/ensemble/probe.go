@@ -10,8 +10,8 @@ import (
 
 // A probe finds out whether a peer could commit a write, without its leading. It is a Write of
 // no epoch, which changes nothing, and each member answers it with an Ack of no epoch, or declines
-// it with a Gap. It is not a message of its own kind because it must take a write's path and share
-// a write's fate: the same connection, the same size, the same queue for the disk.
+// it with a Gap. Its Seq is that of the asker's mark, or zero if that is not told. It is not a message of its own
+// kind because it must take a write's path and share a write's fate: the same connection, the same size, the same queue for the disk.
 
 // MinProbeBytes is more than a jumbo frame, since small writes travel together in large packets.
 const MinProbeBytes = 16 << 10
@@ -53,6 +53,7 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 	}
 	pr.sentAt, env.probedAt = env.Now, env.Now
 	m := newProbe(uint64(pr.began), bytes)
+	m.Seq = p.Mark.Seq
 	for _, id := range p.members {
 		if id != pr.without && !pr.answered.Has(id) && env.neighbour(id).Up {
 			p.send(id, m)
@@ -94,8 +95,9 @@ func (w *Watchdog) onProbe(from quorum.NodeID, m *Message) {
 		w.countAnswer(&w.checking().challenge.probe, from, m)
 		w.countAnswer(&w.checking().selfTest, from, m)
 	case p.retired():
-	case p.copying():
-		// A peer in the middle of a long repair could acknowledge no leader's write.
+	case p.copying() && (m.Seq == 0 || p.Mark.Seq < m.Seq):
+		// The asker would have to finish this peer's repair too, before it could commit. That is not
+		// so if all that is being copied is writes that the asker lacks as well.
 		p.reply(from, m, &Message{Kind: Gap, Round: m.Round})
 	default:
 		p.reply(from, m, &Message{Kind: Ack, Round: m.Round})

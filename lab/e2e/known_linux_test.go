@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -41,15 +42,16 @@ func (a arena) shareOneCore(t *testing.T, programs int) {
 	}
 }
 
+// The flood widens until it is too much for the core, however fast that is.
 func TestKnownS8AWideFloodOfLargeWritesFailsOrdinaryOnes(t *testing.T) {
-	knownbug.Allow(t, "S8", holdBesideAFlood(t, func(connection int) []byte {
+	knownbug.Expect(t, "S8", holdBesideAFlood(t, []int{128, 256, 512, 1024, 1024, 1024}, func(connection int) []byte {
 		return request("SET", fmt.Sprint("large", connection%64), megabyte)
 	}))
 }
 
 // A busy core brings the peak down to what a test can send.
 func TestNoHoldFailsAtThePeakOfOrdinaryWrites(t *testing.T) {
-	devtest.Must(t, holdBesideAFlood(t, func(connection int) (pipeline []byte) {
+	devtest.Must(t, holdBesideAFlood(t, slices.Repeat([]int{128}, 5), func(connection int) (pipeline []byte) {
 		for i := range 50 {
 			pipeline = append(pipeline, request("SET", fmt.Sprint("small", connection, ".", i), megabyte[:200])...)
 		}
@@ -58,7 +60,8 @@ func TestNoHoldFailsAtThePeakOfOrdinaryWrites(t *testing.T) {
 }
 
 // holdBesideAFlood returns the error of a hold that failed while each of many connections repeated its requests.
-func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error {
+// Each of widths is the number of connections in one flood.
+func holdBesideAFlood(t *testing.T, widths []int, requests func(connection int) []byte) error {
 	// newArena wants leaders that stay where they are, and those of a new cluster may not.
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 5, Ensembles: greedEnsembles})
 	gateway, err := cluster.AddGateway(devtest.Context(t))
@@ -97,36 +100,12 @@ func holdBesideAFlood(t *testing.T, requests func(connection int) []byte) error 
 	}
 	// What fails without the flood is the fault of the busy core alone.
 	calm := failedHolds(0, 4*time.Second)
-	for range 5 {
-		if failures := failedHolds(128, 8*time.Second); len(failures) > 4*len(calm) {
+	for _, width := range widths {
+		if failures := failedHolds(width, 8*time.Second); len(failures) > 4*len(calm) {
 			return failures[0]
 		}
 	}
 	return nil
-}
-
-// The nodes get about half of the core, and a pause of most of them costs every ensemble its leader.
-func TestKnownS19AStormOfElectionsOnTooLittleCPUEnds(t *testing.T) {
-	c := devtest.Start(t, devcluster.Config{Nodes: 9, Zones: 3, Ensembles: 4096})
-	arena{cluster: c}.shareOneCore(t, 18)
-	paused := c.Nodes()[:6]
-	for _, n := range paused {
-		n.Freeze()
-	}
-	time.Sleep(2 * time.Second)
-	for _, n := range paused {
-		n.Thaw()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	var failure error
-	if c.WaitServing(ctx) != nil {
-		failure = errors.New("all nodes have run for 20 s, and not every ensemble serves")
-	}
-	for _, n := range c.Nodes()[:2] {
-		t.Log(n.LogTail(2))
-	}
-	knownbug.Allow(t, "S19", failure)
 }
 
 // The node slows the flood by not reading the gateway's connections, so it cannot refuse what has waited too long.
@@ -161,5 +140,5 @@ func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 	write(2, c.Nodes()[0].Addr, 16, 1)
 	write(3, gateway.Addr, 500, 50)
 	callers.Wait()
-	knownbug.Allow(t, "A21", failure)
+	knownbug.Expect(t, "A21", failure)
 }

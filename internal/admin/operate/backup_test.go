@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -22,6 +23,8 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
@@ -325,7 +328,8 @@ func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 	devtest.Start(t, devcluster.Config{Nodes: 1, Backup: dir})
 }
 
-// Growth is refused a moment after the limit is passed, and how far each of the two clusters gets by then is chance.
+// Growth is refused only after the limit has been passed. The old cluster passes it with one large write, and the new
+// one is fed slowly, so that it stops sooner.
 func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testing.T) {
 	cfg := devcluster.Config{Nodes: 1, Ensembles: 16, ServeArgs: []string{"--memory-limit", "16MiB"}}
 	c := start(t, cfg)
@@ -337,10 +341,44 @@ func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testi
 		}
 		return wantFull(err)
 	})
-	dir := c.backup()
-	_, err := launch(t, cfg).Admin(devtest.Context(t), "restore", dir)
+	large := []string{"MSET"}
+	for i := range 12 {
+		large = append(large, fmt.Sprint("{large}", i), value)
+	}
+	for {
+		if _, err := cl.Do(devtest.Context(t), large...); err == nil {
+			break
+		} else if keys--; keys < 0 {
+			t.Fatal(err)
+		}
+		c.eventually(func() error { _, err := cl.Do(devtest.Context(t), "DEL", fmt.Sprint(keys)); return err })
+		time.Sleep(300 * time.Millisecond)
+	}
+	dir, restored := c.backup(), launch(t, cfg)
+	err := restored.loadSlowly(dir)
 	if err != nil && !strings.Contains(err.Error(), "raise --memory-limit") {
 		t.Fatal(err)
 	}
-	knownbug.Allow(t, "R12", err)
+	knownbug.Expect(t, "R12", err)
+}
+
+// loadSlowly begins a restore, and sends its batches one by one, each after the node has had time to see how full it is.
+func (c cluster) loadSlowly(dir string) error {
+	ctx := devtest.Context(c.t)
+	b, err := backup.OpenAt(ctx, dir, time.Time{})
+	must(c.t, err)
+	defer b.Close()
+	operator, err := admin.NewClient(c.Addrs(), auth.Client{})
+	must(c.t, err)
+	defer operator.Close()
+	at, _ := address.Parse(c.Addrs()[0])
+	transfer, err := operate.Operator{Client: operator, Out: io.Discard}.BeginRestore(ctx, b, admin.InitRequest{Addrs: []address.Address{at}, Nodes: 1})
+	must(c.t, err)
+	var turn sync.Mutex
+	return b.Load(ctx, transfer.Ensembles, func(ctx context.Context, ensemble int, entries []byte) error {
+		turn.Lock()
+		defer turn.Unlock()
+		wait.For(ctx, 150*time.Millisecond)
+		return transfer.Import(ctx, ensemble, entries)
+	}, func(int) {})
 }

@@ -18,7 +18,8 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-// The operator's link to the nodes carries 1 Mbit/s. This takes three minutes, so it has the build tag of the slow tests.
+// The operator's link to the nodes carries 256 kbit/s, so one value of a megabyte cannot arrive in the 30 s that a
+// node gives a request. This takes over a minute, so it has the build tag of the slow tests.
 func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	if os.Getenv(inOwnNetwork) == "" {
 		repeatInOwnNetwork(t)
@@ -27,8 +28,8 @@ func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	const nodes, firstPort = 5, 20000
 	setUp(t, "ip link set lo mtu 1500 up")
 	old := cluster{devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 64, Port: firstPort + 100}), t}
-	writer, value := old.dial(), make([]byte, 4000)
-	for i := range 2000 {
+	writer, value := old.dial(), make([]byte, 1<<20)
+	for i := range 2 {
 		rand.Read(value)
 		old.eventually(func() error {
 			_, err := writer.Do(devtest.Context(t), "SET", fmt.Sprint("k", i), string(value))
@@ -39,14 +40,14 @@ func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	devcluster.Kill(old.Nodes()...)
 
 	setUp(t, "tc qdisc add dev lo root handle 1: htb")
-	setUp(t, "tc class add dev lo parent 1: classid 1:1 htb rate 1mbit quantum 1500")
+	setUp(t, "tc class add dev lo parent 1: classid 1:1 htb rate 256kbit quantum 1500")
 	setUp(t, "tc qdisc add dev lo parent 1:1 pfifo limit 100")
 	for i := range nodes {
 		for _, end := range []string{"sport", "dport"} {
 			setUp(t, fmt.Sprintf("tc filter add dev lo parent 1: protocol ip u32 match ip %s %d 0xffff flowid 1:1", end, firstPort+3*i+2))
 		}
 	}
-	// The link needs just over a minute for all the keys.
+	// The link needs about 90 s for all the keys.
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
 	restored, err := devcluster.Start(ctx, devcluster.Config{Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Port: firstPort, Backup: backup})
@@ -55,7 +56,7 @@ func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	} else if ctx.Err() == nil && !strings.Contains(err.Error(), "the restore was cut short") {
 		t.Fatal(err)
 	}
-	knownbug.Allow(t, "R18", err)
+	knownbug.Expect(t, "R18", err)
 }
 
 const inOwnNetwork = "TUTTI_TEST_IN_OWN_NETWORK"

@@ -16,6 +16,7 @@ type Fault string
 const (
 	DoubleSale    Fault = "double sale"
 	LostHold      Fault = "lost hold"
+	LateEnd       Fault = "late end"
 	StaleRead     Fault = "stale read"
 	TornGroup     Fault = "torn group"
 	UndoneTimeout Fault = "undone timeout"
@@ -68,7 +69,7 @@ type event struct {
 // told of a write before the write can take effect; otherwise their order does not matter.
 type checker struct {
 	rows []checkedRow
-	hold int64
+	hold time.Duration
 	// copy is the only one whose writes it is told of, or everyCopy.
 	copy int
 
@@ -84,7 +85,7 @@ type checkedRow struct {
 const everyCopy = -1
 
 func newChecker(c *Config, copy int) *checker {
-	return &checker{rows: make([]checkedRow, rowsFor(c.Seats)), hold: earliest(c.Hold), copy: copy}
+	return &checker{rows: make([]checkedRow, rowsFor(c.Seats)), hold: c.Hold, copy: copy}
 }
 
 // earliest returns how soon a timer may end. The store may round its clock to a millisecond, and that clock may run a little fast.
@@ -121,6 +122,7 @@ func (c *checker) observe(e *event) {
 	row := &c.rows[e.block.row]
 	row.Lock()
 	defer row.Unlock()
+	row.uptime.note(e)
 	switch l := &row.ledger; {
 	case e.ended == 0:
 		c.sending(l, e)
@@ -134,7 +136,7 @@ func (c *checker) observe(e *event) {
 func (c *checker) sending(l *ledger, e *event) {
 	if e.kind == Hold {
 		t := tenure{id: e.id, seats: e.block.set(), hold: unsent, sale: unsent,
-			expiry: e.sent + c.hold, releaseSent: never, releaseSettled: never}
+			expiry: e.sent + earliest(c.hold), releaseSent: never, releaseSettled: never}
 		t.hold.sent = e.sent
 		l.asking = append(l.asking, t)
 	} else if t := l.find(e.id); t != nil && e.kind == Confirm {
@@ -154,10 +156,10 @@ func (c *checker) answer(l *ledger, e *event) {
 		c.answerHold(l, t, e)
 	case e.kind == Confirm:
 		c.answerWrite(l, t, &t.sale, e)
-		c.checkFollowUp(t, e)
+		c.checkFollowUp(l, t, e)
 	default:
 		c.answerRelease(t, e)
-		c.checkFollowUp(t, e)
+		c.checkFollowUp(l, t, e)
 	}
 	l.retire(e.ended)
 }
@@ -196,12 +198,14 @@ func (c *checker) answerRelease(t *tenure, e *event) {
 	}
 }
 
-func (c *checker) checkFollowUp(t *tenure, e *event) {
+func (c *checker) checkFollowUp(l *ledger, t *tenure, e *event) {
 	switch {
 	case e.outcome == Refused && e.ended < t.mayEnd():
 		c.wrong(t.blame(LostHold), e, "the owner of hold %x was refused", t.id)
 	case e.outcome == Done && t.left && t.leftBy < e.sent:
 		c.wrong(t.blame(DoubleSale), e, "hold %x was changed after it had lost its seats", t.id)
+	case e.outcome == Done && e.kind == Confirm && l.uptime.passed(t.endsBy, e.sent):
+		c.wrong(LateEnd, e, "hold %x was confirmed more than %v after its time", t.id, lateness)
 	default:
 		c.checkKept(t, e, LostHold)
 	}
@@ -214,6 +218,9 @@ func (c *checker) applied(l *ledger, t *tenure, w *write, version uint64, e *eve
 		c.wrong(BadVersion, e, "a write of hold %x has had versions %d and %d", t.id, w.version, version)
 	case !w.applied() && (version == 0 || version <= l.newest && l.newestBy < w.sent):
 		c.wrong(BadVersion, e, "hold %x got version %d after %d had been given out", t.id, version, l.newest)
+	}
+	if t.endsBy == 0 {
+		t.endsBy = l.uptime.after(c.hold)
 	}
 	w.version, w.known = version, min(w.known, w.settled, e.ended)
 	if version > l.newest {
@@ -318,6 +325,9 @@ func (c *checker) sighted(l *ledger, s sighting, seats seatSet, e *event) {
 		return
 	case !s.sold && t.sale.known < e.sent:
 		c.wrong(t.blame(StaleRead), e, "hold %x is unconfirmed, %v after its confirmation", t.id, time.Duration(e.sent-t.sale.known))
+		return
+	case !s.sold && l.uptime.passed(t.endsBy, e.sent):
+		c.wrong(LateEnd, e, "hold %x is there, more than %v after its time", t.id, lateness)
 		return
 	case seats != t.seats&e.block.set():
 		c.wrong(TornGroup, e, "only some seats of hold %x show its write", t.id)

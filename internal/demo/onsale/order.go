@@ -15,6 +15,8 @@ type order struct {
 	// mayEnd is the earliest that the claim can rightly be gone. It is zero until the claim is granted, and once it is
 	// being released, and never while it is sold.
 	mayEnd int64
+	// endsBy is the latest, on its worker's uptime. It is zero until the claim is granted, and once it is being confirmed.
+	endsBy int64
 	// confirming is set once a confirmation may have applied, and freed once the claim is certainly gone.
 	confirming, freed bool
 	// requests counts those that have been made for it. before is the pool's totals as the last was sent.
@@ -55,7 +57,7 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 	case Hold:
 		more.asked = o.amount
 	case Confirm:
-		o.confirming = true
+		o.confirming, o.endsBy = true, 0
 	case Release:
 		s.retime(o, 0)
 	}
@@ -180,7 +182,9 @@ func (w *worker) finishOrder(op *Op, e *event) {
 			r.outcome = Unsettled
 		}
 	}
-	e.outcome = r.outcome
+	if e.outcome = r.outcome; e.outcome != Refused { // Another slot may have refused.
+		w.uptime.note(e)
+	}
 	for i, p := range o.parts {
 		seats := *e
 		if seats.block, seats.version = p.block, p.version; r.outcome == Refused && r.failed != i {
@@ -206,6 +210,9 @@ func (w *worker) finishOrder(op *Op, e *event) {
 	}
 	if op.errand.purpose == stocking {
 		return
+	}
+	if r.outcome == Done && op.Kind == Hold {
+		o.endsBy = w.uptime.after(s.config.Hold)
 	}
 	if !o.freed && op.Kind != Confirm {
 		w.followUp(o, e)

@@ -89,12 +89,15 @@ func (w *worker) probeClaims(upTo int64, atLeast int, purpose purpose) bool {
 }
 
 func (w *worker) finishProbe(op *Op, e *event) {
+	w.uptime.note(e)
 	for i, o := range w.probes[op] {
 		switch answered := e.outcome == Done && len(op.Found) == len(op.Keys); {
 		case answered && op.Found[i].Version == 0:
 			w.sale.missClaim(o, e)
 		case answered && string(op.Found[i].Value) != strconv.FormatInt(o.amount, 10):
 			w.sale.checker.wrong(Phantom, e, "the claim %s for %d holds %.40q", o.key, o.amount, op.Found[i].Value)
+		case answered && w.uptime.passed(o.endsBy, e.sent):
+			w.sale.checker.wrong(LateEnd, e, "the claim %s is there, more than %v after its time", o.key, lateness)
 		case !answered || op.errand.purpose == probing:
 			w.followUp(o, e)
 		case o.confirming:

@@ -34,6 +34,8 @@ type tenure struct {
 	hold, sale write
 	// expiry is the earliest that the hold may run out.
 	expiry int64
+	// endsBy is the latest, on the row's uptime. It is zero until the hold is known to have applied.
+	endsBy int64
 	// releaseSent is of a release that may have applied, and releaseSettled when it was reported unknown.
 	releaseSent, releaseSettled int64
 	timedOut                    bool
@@ -81,6 +83,7 @@ type ledger struct {
 	// newest is the highest version, and newestBy when it had been given out.
 	newest   uint64
 	newestBy int64
+	uptime   uptime
 }
 
 // keptFor is how long an ended tenure is kept. It exceeds any request's timeout.
@@ -135,7 +138,8 @@ func (l *ledger) contested(id holdID, seats seatSet, since int64) bool {
 	for _, list := range [...][]tenure{l.standing, l.asking, l.over} {
 		for i := range list {
 			t := &list[i]
-			lasted := !t.left || t.leftBy >= since
+			ranOut := t.sale.sent == never && l.uptime.passed(t.endsBy, since)
+			lasted := !ranOut && (!t.left || t.leftBy >= since)
 			if t.id != id && seats&t.seats != 0 && lasted {
 				return true
 			}

@@ -46,6 +46,8 @@ type poolWork struct {
 	// lapsing has the orders whose claims are to be read when their time is up, and probes those being read.
 	lapsing claims
 	probes  map[*Op][]*order
+	// uptime is that of the pool's slot.
+	uptime uptime
 	// lastErr is that of the last request for ask, or of the last that failed in stocking.
 	lastErr error
 }

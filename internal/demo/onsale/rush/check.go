@@ -52,6 +52,15 @@ func (c Config) check(visits []visit, final []client.Item) (wrong []string) {
 	}
 	for i := range visits {
 		v := &visits[i]
+		if v.wrong != "" {
+			fail("fan %s %s", v.order, v.wrong)
+		}
+		for _, r := range v.refusals {
+			explains := func(holder *visit) bool { return (holder != v || v.doubted) && holder.mayHold(r.asked, r.answered) }
+			if !slices.ContainsFunc(slices.Concat(holders[r.first:r.first+v.party]...), explains) {
+				fail("fan %s was refused %d free seats from seat %d", v.order, v.party, r.first)
+			}
+		}
 		rivalMayHold := func(holder *visit) bool { return holder != v && holder.mayHold(v.arrived, v.answered) }
 		mayHold := func(holder *visit) bool { return holder.mayHold(v.lastAsked, v.answered) }
 		if v.hold.Count == 0 {

@@ -79,10 +79,34 @@ type visit struct {
 	err  error
 	// releasing and released bound the release, if there was one.
 	releasing, released time.Duration
+	refusals            []refusal
+	// doubted is set once a hold may have applied unseen.
+	doubted bool
+	// wrong describes an answer that the fan's own requests contradict.
+	wrong string
+}
+
+// refusal is a request for some seats that was told that one of them was taken.
+type refusal struct {
+	first           int
+	asked, answered time.Duration
+}
+
+// mayHaveApplied reports whether a write that has failed may have taken effect.
+func mayHaveApplied(err error) bool {
+	return err != nil && !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrNotApplied)
+}
+
+// store is the part of the client that fans use, apart from the script.
+type store interface {
+	MGet(ctx context.Context, keys ...string) ([]client.Item, error)
+	CompareAndSet(ctx context.Context, ttl time.Duration, items ...client.Item) (client.Version, error)
+	CompareAndDelete(ctx context.Context, items ...client.Item) error
 }
 
 type rush struct {
 	Config
+	store  store
 	client *client.Client
 	block  seating.Block
 	seats  []string
@@ -108,7 +132,7 @@ func Run(ctx context.Context, tutti *client.Client, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
-	r := &rush{Config: c, client: tutti}
+	r := &rush{Config: c, client: tutti, store: tutti}
 	r.block = seating.Block{Name: "{" + strings.ToLower(rand.Text()[:8]) + "}", Rows: c.Rows, RowSeats: c.RowSeats}
 	for row := 1; row <= c.Rows; row++ {
 		r.seats = append(r.seats, r.block.Seats(seating.Hold{Row: row, First: 1, Count: c.RowSeats})...)
@@ -139,7 +163,7 @@ func Run(ctx context.Context, tutti *client.Client, c Config) (*Report, error) {
 
 func (r *rush) readBlock(ctx context.Context) (seats []client.Item, err error) {
 	err = insist(ctx, func() error {
-		seats, err = r.client.MGet(ctx, r.seats...)
+		seats, err = r.store.MGet(ctx, r.seats...)
 		return err
 	})
 	return seats, err
@@ -149,8 +173,8 @@ func (r *rush) readBlock(ctx context.Context) (seats []client.Item, err error) {
 func insist(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; {
 		err := step()
-		refusal, _ := errors.AsType[client.ServerError](err)
-		hopeless := slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "OOM"}, refusal.Code())
+		reply, _ := errors.AsType[client.ServerError](err)
+		hopeless := slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "OOM"}, reply.Code())
 		hopeless = hopeless || errors.Is(err, seating.ErrOrderUsed)
 		if err == nil || hopeless || ctx.Err() != nil || time.Since(began) > patience {
 			return err
@@ -185,12 +209,16 @@ func (r *rush) visit(ctx context.Context, v *visit) {
 		seats = append(seats, client.Item{Key: key, Version: v.hold.Version})
 	}
 	v.releasing = r.now()
+	doubted := false
 	v.err = insist(ctx, func() error {
-		err := r.client.CompareAndDelete(ctx, seats...)
-		if errors.Is(err, client.ErrRefused) {
-			return nil // An earlier try has applied.
+		err := r.store.CompareAndDelete(ctx, seats...)
+		if doubted = doubted || mayHaveApplied(err); !errors.Is(err, client.ErrRefused) {
+			return err
 		}
-		return err
+		if !doubted {
+			v.wrong = "was refused the release of its own seats"
+		}
+		return nil
 	})
 	v.released = r.now()
 }
@@ -206,13 +234,16 @@ func (r *rush) tryScript(ctx context.Context, v *visit) (seating.Hold, error) {
 // tryCAS asks for the first seats that fit. A fan who has lost a race takes any that fit, at random:
 // if all kept asking for the same ones, each round would have only one winner.
 func (r *rush) tryCAS(ctx context.Context, v *visit) (seating.Hold, error) {
-	seats, err := r.client.MGet(ctx, r.seats...)
+	seats, err := r.store.MGet(ctx, r.seats...)
 	if err != nil {
 		return seating.Hold{}, err
 	}
 	value := "hold:" + v.order
 	if at := slices.IndexFunc(seats, func(seat client.Item) bool { return string(seat.Value) == value }); at >= 0 {
-		return r.holdAt(at, v.party, seats[at].Version), nil // A write of unknown outcome has applied.
+		if !v.doubted {
+			v.wrong = "has seats, though it was told that none of its holds had applied"
+		}
+		return r.holdAt(at, v.party, seats[at].Version), nil
 	}
 	places := r.places(v.party, func(at int) bool { return seats[at].Version == 0 })
 	if len(places) == 0 {
@@ -226,8 +257,13 @@ func (r *rush) tryCAS(ctx context.Context, v *visit) (seating.Hold, error) {
 	for _, key := range r.seats[at : at+v.party] {
 		wanted = append(wanted, client.Item{Key: key, Value: []byte(value)})
 	}
-	version, err := r.client.CompareAndSet(ctx, holdFor, wanted...)
+	asked := r.now()
+	version, err := r.store.CompareAndSet(ctx, holdFor, wanted...)
+	if errors.Is(err, client.ErrRefused) {
+		v.refusals = append(v.refusals, refusal{at, asked, r.now()})
+	}
 	if err != nil {
+		v.doubted = v.doubted || mayHaveApplied(err)
 		return seating.Hold{}, err
 	}
 	return r.holdAt(at, v.party, version), nil

@@ -14,15 +14,5 @@ func Expect(t testing.TB, bug string, failure error) {
 	if failure == nil {
 		t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the README", bug)
 	}
-	Allow(t, bug, failure)
-}
-
-// Allow takes the result of a check that a bug breaks only now and then.
-func Allow(t testing.TB, bug string, failure error) {
-	t.Helper()
-	if failure == nil {
-		t.Logf("KNOWN BUG %s did not show in this run", bug)
-		return
-	}
 	t.Logf("KNOWN BUG %s FAILED as expected: %v", bug, failure)
 }

@@ -73,6 +73,14 @@ func (e *echo) make(d directory) error {
 	return err
 }
 
+// without makes a write that has no echo.
+func (e *echo) without(write func() error) error {
+	file := e.file
+	defer func() { e.file = file }()
+	e.file = nil
+	return write()
+}
+
 func (e *echo) close() error {
 	if e.file == nil {
 		return nil

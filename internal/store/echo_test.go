@@ -113,3 +113,27 @@ func TestTheBallastMakesRoomForAMissingEcho(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// The log has zeroes written ahead for a commit and its copy, but the echo has no blocks for it.
+func TestACommitWhoseEchoFoundNoRoomDoesNotStopAStart(t *testing.T) {
+	memory, small := vfs.NewCrashableMem(), newSmallDisk(32<<20)
+	small.FS = memory
+	disk := unlocked{unallocating{small}}
+	dying := mustOpen(t, disk)
+	must(t, dying.put("a", strings.Repeat("v", 30_000)))
+	small.fill(false)
+	if err := dying.put("seat", "sold"); !errors.Is(err, ErrNoRoom) {
+		t.Fatalf("the commit returned %v", err)
+	}
+	s := mustOpen(t, disk)
+	defer s.Close()
+	if !maps.Equal(s.want, dying.want) {
+		t.Fatalf("a start finds %d of %d keys", len(s.want), len(dying.want))
+	}
+	// The node may now tell others of that commit.
+	after := crash(memory, 0, 0)
+	damageFrom(t, after, s.log.head.salt, s.log.last)
+	if got, err := load(after); !errors.Is(err, ErrCorrupt) && got["seat"] != "sold" {
+		t.Errorf("the commit goes missing in silence: %v", err)
+	}
+}

@@ -263,7 +263,7 @@ func (s *Store) writeAgain(f located) error {
 // writeCopy adds a frame to the log under the numbers that it has.
 func (s *Store) writeCopy(f header, records []byte) error {
 	h := &s.log.head
-	err := s.withRoom(f.blocks(), func() error {
+	write := func() error {
 		if h.room() < f.length {
 			next, err := s.ballast.take(f.blocks(), 0)
 			if err != nil {
@@ -277,7 +277,14 @@ func (s *Store) writeCopy(f header, records []byte) error {
 		buffer := h.bufferOf(f.blocks())
 		copy(buffer[headerBytes:], records)
 		return h.write(f, buffer, h.used)
-	})
+	}
+	err := s.withRoom(f.blocks(), write)
+	if isNoRoom(err) {
+		// It may be only the echo that lacks room. The witness has its block, and once synced is as good as a receipt.
+		if err = h.echo.without(write); err == nil {
+			err = cmp.Or(s.witness.Testify(f.last), uninterrupted(s.witness.Sync))
+		}
+	}
 	if isNoRoom(err) {
 		return fmt.Errorf("its last commit must be copied, and the disk is full; free %d KiB outside this directory, and start again: %w",
 			max(f.blocks(), s.space.segmentBytes(0))>>10, err)

@@ -2,6 +2,8 @@ package main
 
 // When a gateway sends a command, and sends it again.
 var admissionBugs = []mutant{
+	{"stalled-tail-stays-outside", "the tail of a pipeline is not fenced although its caller gets no replies",
+		[]edit{{"protocol/admission", "max(tail.until, replied.Add(Stall))", "now.Add(Stall)"}}},
 	{"fence-open-to-reads", "a read passes a write that the gateway has taken in",
 		[]edit{{"protocol/admission", "if !writes && !f.visit(a) {", "if !writes && (f.visit(a) || true) {"}}},
 	{"fence-open-to-writes", "a write passes one that is on its way",

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -43,6 +44,10 @@ type piped struct {
 	// It reached the gateway's socket at arrived, and was read at entered. beside is the writes that were then waiting at the fence.
 	arrived, entered time.Duration
 	beside           []*piped
+	// flowing is the writes that were then in the tail of a caller who had not been kept waiting.
+	flowing []*piped
+	// deferred is set while it is in a tail itself. It counts as read when it leaves that.
+	deferred bool
 	// enteredAt and effectAt are moments. The latter is zero unless it has applied, or a read's reply has been passed on.
 	enteredAt, effectAt int
 	told                admission.Fate
@@ -52,6 +57,9 @@ type piped struct {
 type connection struct {
 	number uint32
 	order  admission.Order[*convoy]
+	tail   admission.Tail
+	// replied is when a command of its was last answered.
+	replied time.Duration
 }
 
 // convoy holds turns, either for commands that follow each other in one slot, or for one across slots.
@@ -68,20 +76,53 @@ const answerWithin = 1400 * time.Millisecond
 
 func (g *gateway) instant(at time.Duration) mono.Time { return mono.Time(time.Hour + at) }
 
-func (g *gateway) takeIn(p *piped) {
+func (g *gateway) noteEntry(p *piped) {
+	p.beside, p.flowing = nil, nil
 	for _, other := range g.commands {
 		if !other.over && other.ticket.Stage() == admission.Waiting {
 			p.beside = append(p.beside, other)
 		}
+		if other.deferred && g.now <= max(other.entered, other.from.replied)+admission.Stall {
+			p.flowing = append(p.flowing, other)
+		}
 	}
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
-	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, Connection: p.from.number, Since: g.instant(p.arrived), Now: g.instant(g.now)})
+}
+
+func (g *gateway) notePromotions() {
+	for _, p := range g.commands {
+		if p.deferred && p.ticket.Stage() != admission.Deferred {
+			p.deferred = false
+			g.noteEntry(p)
+		}
+	}
+}
+
+func (g *gateway) reviewTail(c *connection, after time.Duration) {
+	g.after(after, func() {
+		again := g.fence.Review(&c.tail, g.instant(c.replied), g.instant(g.now))
+		if g.notePromotions(); again > 0 {
+			g.reviewTail(c, again)
+		}
+	})
+}
+
+func (g *gateway) takeIn(p *piped) {
+	g.noteEntry(p)
+	slots, order := p.uses.Slots(), &p.from.order
+	arrival := admission.Arrival{Uses: p.uses, Connection: p.from.number, Since: g.instant(p.arrived), Now: g.instant(g.now)}
+	var review bool
+	if !p.isWrite() || !slices.ContainsFunc(slots, func(slot int) bool { return order.Last(slot) != nil }) {
+		p.ticket = g.fence.Enter(arrival)
+	} else if p.ticket, review = g.fence.Defer(&p.from.tail, arrival); review {
+		g.reviewTail(p.from, admission.Stall)
+	}
+	p.deferred = p.ticket.Stage() == admission.Deferred
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
 	if p.ticket.Stage() == admission.Passed {
 		g.reach("write passed while unread")
 	}
-	slots, order := p.uses.Slots(), &p.from.order
 	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
 		last.Holder.waiting = append(last.Holder.waiting, p)
 		return
@@ -104,6 +145,10 @@ func (g *gateway) takeTurn(c *convoy, answered time.Duration) {
 
 func (g *gateway) advance(c *convoy) {
 	for len(c.waiting) > 0 {
+		for i := 0; i < len(c.waiting) && c.waiting[i].isWrite(); i++ {
+			g.fence.Promote(c.waiting[i].ticket, g.instant(g.now))
+		}
+		g.notePromotions()
 		first := c.waiting[0]
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
 		switch stage := first.ticket.Stage(); {
@@ -204,6 +249,7 @@ func (g *gateway) serveRun(commands []*piped, run []admission.Sent, readAt []int
 func (g *gateway) answer(c *convoy, told admission.Fate) {
 	p := c.waiting[0]
 	c.waiting, p.told, p.over = c.waiting[1:], told, true
+	c.from.replied = g.now
 	g.say(nil, "%v is told %d", p, told)
 	for _, wake := range g.fence.Leave(p.ticket) {
 		wake()

@@ -109,6 +109,8 @@ func (g *gateway) checkPassing(first, second *piped) {
 	case first.from == second.from:
 		g.require(first.id < second.id || !meet(all(first), all(second), len("{a}")), "%v overtakes %v", first, second)
 	case !shows:
+	case slices.Contains(first.flowing, second):
+		g.reach("command passes the tail of a pipeline")
 	case first.enteredAt < second.enteredAt:
 		g.require(first.arrived <= second.arrived+admission.Grace, "%v passes %v, which had long lain unread", first, second)
 	default:

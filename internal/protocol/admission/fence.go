@@ -24,7 +24,7 @@ const (
 //
 // One pair is not ordered: a write does not wait for one that is itself still waiting here, and came within Grace of
 // it. A busy key would otherwise take one write for each commit. Whoever sends the earlier one must then look for its
-// client's hang-up, as it must for a write that has only just been read from a socket.
+// client's hang-up, as it must for a write that has only just been read from a socket, or has been in a Tail.
 //
 // The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have cleared the
 // tickets that were awaited with them, oldest first, and the caller must run them.
@@ -53,6 +53,8 @@ type Ticket struct {
 	entries *entry
 	wake    func()
 	stuck   func() bool
+	// deferred is nil unless the stage is Deferred.
+	deferred *deferral
 }
 
 // Stage is how far a Ticket has got.
@@ -67,6 +69,8 @@ const (
 	Launched
 	// Passed means that a later command has passed the write, which must never be sent.
 	Passed
+	// Deferred means that the write is in a Tail.
+	Deferred
 )
 
 // Stage returns the ticket's.
@@ -110,8 +114,12 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.enter(new(Ticket), a, writes)
+}
+
+func (f *Fence) enter(t *Ticket, a Arrival, writes bool) *Ticket {
 	f.latest = max(f.latest+1, a.Now)
-	t := &Ticket{entered: f.latest, stuck: a.Stuck}
+	t.entered, t.stuck = f.latest, a.Stuck
 	follow := func(name uint64) {
 		if q := f.queues[name]; q != nil {
 			q.follow(t, a.Connection, writes)
@@ -140,6 +148,8 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 		return t
 	case t.awaited == 0:
 		t.clear()
+	default:
+		t.stage.Store(uint32(Waiting))
 	}
 	f.visit(a)
 	return t
@@ -215,7 +225,7 @@ func (f *Fence) remove(t *Ticket, wakes []func()) []func() {
 			f.slots[q.slot].queues.Add(-1)
 		}
 	}
-	t.entries, t.wake = nil, nil
+	t.entries, t.wake, t.deferred = nil, nil, nil
 	return wakes
 }
 

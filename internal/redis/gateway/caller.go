@@ -33,6 +33,8 @@ type caller struct {
 	// lately is the time.Duration that its runs have lately cost, or zero before the first.
 	lately atomic.Int64
 
+	tail admission.Tail
+
 	mu    sync.Mutex
 	order admission.Order[holder]
 }
@@ -43,7 +45,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	cluster, now := c.account.client.Load(), time.Now()
 	g, writes := c.gateway, 0
 	for _, f := range commands {
-		if c.admit(f, now, f.Deaf); f.Writes {
+		if f.Writes {
 			writes++
 		}
 	}
@@ -53,7 +55,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		c.lineUp(f)
+		c.admit(f, c.lineUp(f), now, f.Deaf)
 	}
 	for _, l := range c.opened {
 		l.takeArrivals()
@@ -63,6 +65,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// All start together, so that they share packets.
 	c.bundler.start(now)
 	for _, l := range c.opened {
+		g.promote(now, nextRun(l.waiting)...)
 		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.findPlace(cluster) && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
@@ -77,18 +80,20 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	c.opened, c.calls = c.opened[:0], c.calls[:0]
 }
 
-// lineUp puts a command behind the others of its slot. It is called with mu held.
-func (c *caller) lineUp(f *resp.Forwarded) {
+// lineUp puts a command behind the others of its slot, and reports whether there are none. It is called with mu held.
+func (c *caller) lineUp(f *resp.Forwarded) (first bool) {
 	if last := c.order.Last(f.Slot); last != nil {
 		if l, isLine := last.Holder.(*line); isLine {
 			l.arrivals = append(l.arrivals, f)
-			return
+			return false
 		}
 	}
 	l := newLine(c, f.Slot)
-	if l.waiting = append(l.waiting, f); c.order.Join(&l.turn) {
+	l.waiting = append(l.waiting, f)
+	if first = c.order.Join(&l.turn); first {
 		c.opened = append(c.opened, l)
 	}
+	return first
 }
 
 // refill gives a line the commands that have joined it, and reports whether it has any. If not, its turn is over.

@@ -32,17 +32,44 @@ func (c *caller) endTurn(t *turn, answered time.Time) {
 
 // enter takes in a command that may have reached the gateway at since.
 func (c *caller) enter(uses admission.Footprint, since, now time.Time, stuck func() bool) *admission.Ticket {
-	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, Connection: c.number, Since: g.pauses.instant(since), Now: g.pauses.instant(now), Stuck: stuck})
+	return c.gateway.fence.Enter(c.arrival(uses, since, now, stuck))
 }
 
-// admit takes in a command, which must then be ended by reply or fail.
-func (c *caller) admit(f *resp.Forwarded, now time.Time, stuck func() bool) {
+func (c *caller) arrival(uses admission.Footprint, since, now time.Time, stuck func() bool) admission.Arrival {
+	g := c.gateway
+	return admission.Arrival{Uses: uses, Connection: c.number, Since: g.pauses.instant(since), Now: g.pauses.instant(now), Stuck: stuck}
+}
+
+// admit takes in a command, which must then be ended by reply or fail. It is first if no command of the caller is ahead of it in its slots.
+func (c *caller) admit(f *resp.Forwarded, first bool, now time.Time, stuck func() bool) {
 	since := f.Arrived
 	if f.Writes {
 		since = c.gateway.pauses.unreadSince(f.Arrived, now)
 	}
-	f.Ticket = c.enter(f.Uses, since, now, stuck)
+	if first || !f.Writes {
+		f.Ticket = c.enter(f.Uses, since, now, stuck)
+		return
+	}
+	var review bool
+	if f.Ticket, review = c.gateway.fence.Defer(&c.tail, c.arrival(f.Uses, since, now, stuck)); review {
+		c.reviewTail(admission.Stall, f.LastReply())
+	}
+}
+
+func (c *caller) reviewTail(after time.Duration, lastReply func() time.Time) {
+	time.AfterFunc(after, func() {
+		g := c.gateway
+		if again := g.fence.Review(&c.tail, g.pauses.instant(lastReply()), g.pauses.instant(time.Now())); again > 0 {
+			c.reviewTail(again, lastReply)
+		}
+	})
+}
+
+// promote is for commands that are next to be sent.
+func (g *Gateway) promote(now time.Time, commands ...*resp.Forwarded) {
+	for _, f := range commands {
+		g.fence.Promote(f.Ticket, g.pauses.instant(now))
+	}
 }
 
 func (g *Gateway) reply(f *resp.Forwarded, reply []byte) {

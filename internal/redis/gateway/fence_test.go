@@ -154,3 +154,23 @@ func TestAWriteThatCannotBeSentIsRefusedOnceItHasHeldUpAnotherCaller(t *testing.
 		c.script("GET a => nil")
 	})
 }
+
+// unhurried is a node that takes a while over each request.
+type unhurried struct{ *testNode }
+
+func (n unhurried) Submit(requests []*kv.Request) {
+	time.Sleep(2 * time.Millisecond)
+	n.testNode.Submit(requests)
+}
+
+func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
+	l := listenAnywhere(t)
+	g := gatewayTo(t, unhurried{newTestNode(l)}, l)
+	writer, reader := call(t, g), call(t, g)
+	reader.script("SET k v => OK")
+	const pairs = 700
+	writer.send(slices.Repeat([]string{"SET k v", "GET k"}, pairs)...)
+	writer.expect("OK", "v")
+	reader.script("GET k => v")
+	writer.expect(slices.Repeat([]string{"OK", "v"}, pairs-1)...)
+}

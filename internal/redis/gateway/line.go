@@ -142,6 +142,7 @@ func (l *line) advance() {
 			l.obstacle = account.lastTrouble()
 		}
 		l.failHopeless(now)
+		l.caller.gateway.promote(now, nextRun(l.waiting)...)
 		fenced := len(l.waiting) > 0 && l.waiting[0].Ticket.Stage() == admission.Waiting
 		if cluster == nil || len(l.waiting) == 0 || fenced {
 			l.caller.leave(&l.place, 0)
@@ -261,16 +262,27 @@ func (l *line) prepare(now time.Time) bool {
 	return true
 }
 
-// launchRun launches as many of the commands as can travel as one run. It returns their number, and how many of those write.
-func launchRun(commands []*resp.Forwarded) (length, writes int) {
-	first, size := commands[0], 0
-	for _, f := range commands[:min(len(commands), maxRun)] {
-		size += len(f.Encoded)
-		writeAfterRead := f.Writes && writes < length
+// nextRun returns as many of the commands as can travel as one run.
+func nextRun(commands []*resp.Forwarded) []*resp.Forwarded {
+	size := 0
+	for i, f := range commands {
+		if size += len(f.Encoded); i == 0 {
+			continue
+		}
+		writeAfterRead := f.Writes && !commands[i-1].Writes
 		// A run has one limit for its replies, the first command's, so all must have about that much room.
-		alike := f.RESP3 == first.RESP3 && 2*f.ReplyLimit >= first.ReplyLimit
-		joins := !writeAfterRead && alike && size <= maxRunBytes
-		if length > 0 && !joins || !f.Ticket.Launch() {
+		alike := f.RESP3 == commands[0].RESP3 && 2*f.ReplyLimit >= commands[0].ReplyLimit
+		if writeAfterRead || !alike || size > maxRunBytes || i == maxRun {
+			return commands[:i]
+		}
+	}
+	return commands
+}
+
+// launchRun launches as much of the next run as the fence lets go. It returns the number of commands, and how many of those write.
+func launchRun(commands []*resp.Forwarded) (length, writes int) {
+	for _, f := range nextRun(commands) {
+		if !f.Ticket.Launch() {
 			break
 		}
 		length++

@@ -36,7 +36,6 @@ const valueCopies = 4
 func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 	s := &span{caller: c, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
 	s.call.Done = func(*client.Call) { s.ended() }
-	c.admit(f, time.Now(), func() bool { return f.Deaf() || s.call.MetOutage() })
 	slots := f.Uses.Slots()
 	s.turns, s.awaited = make([]turn, len(slots)), 1
 	c.mu.Lock()
@@ -45,6 +44,7 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 			s.awaited++
 		}
 	}
+	c.admit(f, s.awaited == 1, time.Now(), func() bool { return f.Deaf() || s.call.MetOutage() })
 	c.mu.Unlock()
 	s.takeTurn(f.Arrived)
 }
@@ -67,6 +67,7 @@ func (s *span) start() {
 	c, f := s.caller, s.command
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = time.Until(deadline)
+	c.gateway.promote(time.Now(), f)
 	switch stage := f.Ticket.Stage(); {
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))

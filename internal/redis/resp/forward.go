@@ -201,6 +201,9 @@ func (f *Forwarded) Deaf() bool {
 	return r.writing.Load() && time.Since(r.lastSent()) >= after && f.request.conn.executor.(*forwarder).roomless.Load() > 0
 }
 
+// LastReply returns a function that tells when the caller was last sent a reply. That may outlive the command.
+func (f *Forwarded) LastReply() func() time.Time { return f.request.conn.replies.lastSent }
+
 // Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.

@@ -28,12 +28,12 @@ func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
 	for id, key := range []string{"committed", "undecided"} {
 		write(&tables[0], func(tx *kv.Txn) { tx.Set([]byte(key), large('o'), 0) })
 		write(&tables[0], func(tx *kv.Txn) {
-			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}}
+			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, Place: basket.Place{Number: 1}}
 			participant.Prepare(tx, part, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
 		})
 	}
 	write(&tables[1], func(tx *kv.Txn) {
-		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: make([]basket.Place, 1)}, By: 1})
+		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1})
 	})
 	dir := t.TempDir()
 	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 2}, time.Now, cutOf(func(_ context.Context, ensemble int, keep func(io.Reader) error) error {

@@ -58,11 +58,12 @@ func (s *subscriber) record(event client.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.events = append(s.events, received{event, time.Now()})
-	apply(s.keys, event)
+	apply(s.keys, event, 0)
 }
 
-// apply returns an error if the event cannot follow the earlier ones.
-func apply(keys map[int]map[string]client.Change, event client.Event) (err error) {
+// apply returns an error if the event cannot follow the earlier ones, which had the writes up to last.
+// A message may have several writes, in order.
+func apply(keys map[int]map[string]client.Change, event client.Event, last client.Version) (err error) {
 	if event.Kind == client.Snapshot {
 		keys[event.Ensemble] = make(map[string]client.Change)
 	}
@@ -70,15 +71,16 @@ func apply(keys map[int]map[string]client.Change, event client.Event) (err error
 	if event.Kind == client.Changes && known == nil {
 		return fmt.Errorf("got changes before a snapshot")
 	}
+	least := last + 1
 	for _, item := range event.Items {
 		_, present := known[item.Key]
 		switch {
-		case event.Kind == client.Changes && item.Version != event.Version:
-			err = fmt.Errorf("got %s with version %d in write %d", item.Key, item.Version, event.Version)
+		case event.Kind == client.Changes && (item.Version < least || item.Version > event.Version):
+			err = fmt.Errorf("got %s with version %d among the writes from %d to %d", item.Key, item.Version, least, event.Version)
 		case item.Deleted && !present:
 			err = fmt.Errorf("was told again that %s is gone", item.Key)
 		}
-		known[item.Key] = item
+		known[item.Key], least = item, item.Version
 		if item.Deleted {
 			delete(known, item.Key)
 		}

@@ -58,7 +58,7 @@ type Event struct {
 type Change struct {
 	Key   string
 	Value []byte
-	// Version is that of the write, even if it deleted the key.
+	// Version is that of the write. For a key that is gone, it is the Event's.
 	Version Version
 	// Deleted is set if the key was deleted, or has expired.
 	Deleted bool

@@ -41,7 +41,7 @@ The rejected options were reasoned about and not built, so their figures are est
 
 - A client that gives no sign of leaving is protected only if its timeout is over half a second, and its write was not waiting in the socket behind a blocking command or a backlog of some thousands.
 - On a node, a stock client's write that waits for a turn or runs as a script is not fenced until it reaches the ensemble. Only its hang-up stops it.
-- Deep pipelines on shared keys get refusals on a healthy cluster, which 0.3.0 did not give. In an independent test, one `POOL.GET` had 814 of another connection's 1,500 baskets refused. Twenty connections that each pipelined `INCR` and `GET` of one key 200 times had 2,887 of 4,000 `INCR`s refused. The loads measured below missed this, since none mixes reads and writes of one key in a pipeline. No fix has been tried. Letting commands pass the tail of a connection that is being served would end it, but would reopen the fence for a caller that gives up without a sign.
+- While a connection is being answered, [the tail of its pipeline](s46-tails-of-pipelines.md) is stopped only by its hang-up.
 - `FLUSHALL` waits at the fence, but nothing waits for it.
 
 ## What it cost

@@ -20,3 +20,10 @@ The tests are `TestAWatcherGetsNoWriteWithoutTheRequestThatWasAnsweredBeforeIt` 
 ## The cost
 
 Subscribers hear nothing of an ensemble while a key of it is marked. That is milliseconds as a rule, about 0.4 s after a coordinator's death, and as long as a home is down or a lost request has no verdict. Progress stood still for that time before, too. In a watched ensemble that is never free of marks, new requests across slots wait for about one request's time in each 100 ms. A message may name a key more than once.
+
+## What the fix broke
+
+A delete has no version in a frame, so readers give it that of its message. Once several writes shared a message, a key could be deleted at 304 and then set at 302. An independent test of watches saw that in 396 of 1,296 items, and so did `lab/chaos`.
+A delete is now left out if its key is written again in the same message (`watch.TestNoKeyIsSetAfterItsDeleteInOneMessage`). Keeping only each key's last entry would have told subscribers of the end of keys that they never had.
+
+The checker in `lab/subscribers` required one write for each message. It now requires a message's versions to rise, and to lie between the last message's and its own. It still checks the whole copy after every message.

@@ -71,7 +71,7 @@ func apply(keys map[int]map[string]client.Change, event client.Event, last clien
 	if event.Kind == client.Changes && known == nil {
 		return fmt.Errorf("got changes before a snapshot")
 	}
-	least := last + 1
+	least, gone := last+1, map[string]bool{}
 	for _, item := range event.Items {
 		_, present := known[item.Key]
 		switch {
@@ -80,10 +80,15 @@ func apply(keys map[int]map[string]client.Change, event client.Event, last clien
 		case item.Deleted && !present:
 			err = fmt.Errorf("was told again that %s is gone", item.Key)
 		}
-		known[item.Key], least = item, item.Version
 		if item.Deleted {
 			delete(known, item.Key)
+		} else {
+			known[item.Key], least = item, item.Version
 		}
+		if gone[item.Key] {
+			err = fmt.Errorf("saw the version of %s fall", item.Key)
+		}
+		gone[item.Key] = item.Deleted
 	}
 	return err
 }

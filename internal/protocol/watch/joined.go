@@ -1,0 +1,24 @@
+package watch
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// withoutUndoneDeletes leaves out each delete whose key is written again. A delete gets the version of its
+// message, so that key's version would otherwise seem to fall.
+func withoutUndoneDeletes(changes []byte) []byte {
+	// last has, for each key, how many bytes follow its last entry.
+	last := map[string]int{}
+	for r := codec.NewReader(changes); r.More(); {
+		key := kv.ReadEntry(&r).Key
+		last[string(key)] = r.Len()
+	}
+	kept := make([]byte, 0, len(changes))
+	for r := codec.NewReader(changes); r.More(); {
+		if e := kv.ReadEntry(&r); !e.Deletes() || last[string(e.Key)] == r.Len() {
+			kept = e.Append(kept)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,18 @@
+# S46: the fence had deep pipelines refused on a healthy cluster
+
+**How it showed.** An independent test of [the fence](admission.md) found it before any release. One `POOL.GET` had 814 of another connection's 1,500 baskets refused. Twenty connections that each pipelined `INCR` and `GET` of one key had 2,887 of 4,000 `INCR`s refused.
+
+**The cause.** A whole pipeline entered the fence at once. Other commands waited for all of it, and after a second had the rest refused.
+
+**The fix.** A write that waits for its own connection stays outside the fence until it is next to be sent. Its caller's socket is asked after that, so a hang-up is as final as before.
+If the caller gets no reply for 100 ms, all such writes enter, because that is when a client gives up without a sign.
+
+| Option | Why not |
+|---|---|
+| Let a command pass only writes that are under 250 ms old | A later reader would still have the tail of a long pipeline refused. |
+| Enter late, and refuse what others have passed meanwhile | Every failover would refuse the pipelined writes of a busy slot. |
+| Enter at once, and move a flowing tail to the back when somebody insists | Each command would wait 5 ms, and go through the whole queue. |
+
+**Tests.** `gateway.TestAReadHasNoPartOfADeepPipelineRefused`. The simulator's gateway has tails, and catches the planted bug `stalled-tail-stays-outside`.
+
+**The cost.** A client may give up on a pipeline that is still being answered, and give no sign of that. Its next command can then pass the tail, as in 0.3.0. This is part of W13.

@@ -78,6 +78,8 @@ var basketBugs = []mutant{
 		[]edit{{"protocol/kv", "Pools(ps).noteTake(m)", ""}}},
 	{"command-commit-after-its-own-timer", "a request across slots takes effect after a timer that it sets is due",
 		[]edit{{"protocol/kv", "limit(marks[i].intent.Expiry, timeToCommit)", ""}}},
+	{"look-misses-a-resize", "two looks agree although a pool has had another capacity between them",
+		[]edit{{"protocol/ensemble", "l.lastResize = m.Seq", ""}}},
 	{"count-misses-an-answered-request", "DBSIZE does not wait for a request that may have been answered",
 		[]edit{{"protocol/ensemble", "|| tx.ReadsEverything() && m.hidesBy(w.cameAt)", ""}}},
 }

@@ -29,6 +29,8 @@ type leadership struct {
 	erasures    *kv.Erasures
 	marks       *marks
 	expiry      expiring
+	// lastResize is for kv.Basis.
+	lastResize kv.Seq
 
 	undo undo
 	tail tail
@@ -141,7 +143,7 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	if c.inherited && !p.env.Health.Fit {
 		l.standInSince = p.env.Now
 	}
-	l.lastArrival, l.lastErasure = p.env.Now, p.Mark.Seq
+	l.lastArrival, l.lastErasure, l.lastResize = p.env.Now, p.Mark.Seq, p.Mark.Seq
 	for i := range l.erasures {
 		l.erasures[i] = p.Mark.Seq
 	}
@@ -255,6 +257,9 @@ func (l *leadership) replicate(changes []kv.Entry) {
 			l.expiry.deletes.Note(change.Key)
 		} else {
 			l.expiry.noteChange(change)
+			if change.IsShownPool() && l.basis(env.Instant).Resizes(*change) {
+				l.lastResize = m.Seq
+			}
 		}
 	}
 	p.draftAlong(changes...)

@@ -62,9 +62,7 @@ func (ps Pools) Existing(poolKey, key []byte, amount int64) (version Seq, left i
 		return 0, 0, false
 	}
 	e, _ := ps.load(key)
-	if e.isMark() {
-		e = readMark(e).base
-	}
+	e = e.unmarked()
 	var p pool
 	if c := readClaim(e); c.amount != amount || !bytes.Equal(c.pool, poolKey) {
 		ps.refuse(errOtherClaim)
@@ -128,10 +126,7 @@ func (p *pool) expect(capacity int64) {
 // stamp is Txn.Stamp for a pool or a claim that is present. A pool's version ignores releases, confirms and ends, but a watch must not.
 func (ps Pools) stamp(shown Entry) Seq {
 	stored, _ := ps.load(shown.Key)
-	if stored.isMark() {
-		stored = readMark(stored).base
-	}
-	if !stored.isPool() {
+	if stored = stored.unmarked(); !stored.isPool() {
 		return shown.Version
 	}
 	sums, _ := ps.Sums(shown.Key)

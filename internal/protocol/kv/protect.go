@@ -56,8 +56,8 @@ func (tx *Txn) Unblock() {
 	tx.blocked, tx.refusal = false, nil
 }
 
-// show is Get for an entry that is not Plain.
-func (tx *Txn) show(e Entry) (Entry, bool) {
+// show is Get or GetValue for an entry that is not Plain.
+func (tx *Txn) show(e Entry, withVersion bool) (Entry, bool) {
 	if e.isMark() {
 		m := readMark(e)
 		if e = m.base; m.isWritten() {
@@ -70,9 +70,9 @@ func (tx *Txn) show(e Entry) (Entry, bool) {
 		var p pool
 		if p.read(tx, e); p.mayBeAbsent() {
 			tx.block(e.Key, shortLull)
-		} else if p.taking > 0 {
+		} else if withVersion && p.taking > 0 {
 			tx.block(e.Key, longLull) // A take that has committed has changed the pool's version.
-		} else if !p.isUndecided() {
+		} else if withVersion && !p.isUndecided() {
 			tx.basis.Lulls.served(e.Key, tx.basis.Now.Elapsed)
 		}
 	}

@@ -16,6 +16,8 @@ type Basis struct {
 	// Erasures dates the absence of keys.
 	Erasures *Erasures
 	Deletes  *Deletes
+	// LastResize is at or after the last write that Resizes any pool, or zero if that is not known.
+	LastResize Seq
 	// Epoch is the number of the leader's epoch.
 	Epoch uint64
 	// Generation is the ensemble's. A write of an earlier one may be missing.
@@ -125,7 +127,7 @@ func (tx *Txn) Begin(b Basis) {
 // absent. The entry's slices stay valid for ever.
 func (tx *Txn) Get(key []byte) (e Entry, present bool) {
 	if present = tx.read(key, &e); e.Kind != Plain {
-		return tx.show(e)
+		return tx.show(e, true)
 	}
 	return e, present
 }

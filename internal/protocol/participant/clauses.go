@@ -124,7 +124,7 @@ func apply(tx *kv.Txn, c *basket.Clause, result *basket.Result) (ok bool) {
 }
 
 func find(tx *kv.Txn, c *basket.Clause) basket.Found {
-	e, present := tx.Get(c.Key)
+	e, present := tx.GetValue(c.Key)
 	if c.Verb != basket.Read {
 		e.Value = nil
 	}

@@ -170,11 +170,7 @@ func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
 		if p.Insists {
 			tx.AskForStillness(clauses[i].Key)
 		}
-		e, present := tx.Get(clauses[i].Key)
-		if !present {
-			e.Version = tx.Stamp(clauses[i].Key)
-		}
-		v.Stamps = codec.AppendFixed(v.Stamps, e.Version)
+		v.Stamps = codec.AppendFixed(v.Stamps, tx.ValueStamp(clauses[i].Key))
 		v.Found = append(v.Found, find(tx, &clauses[i]))
 	}
 	return fitted(v, p.Room)

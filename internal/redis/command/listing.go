@@ -32,7 +32,12 @@ func (form Listing) Write(out *wire.Output, keys []kv.Sought) {
 func (form Listing) read(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	form.Begin(out, len(args)-1)
 	for _, key := range args[1:] {
-		e, _ := tx.Get(key)
+		var e kv.Entry
+		if form == ValuesAndVersions {
+			e, _ = tx.Get(key)
+		} else {
+			e, _ = tx.GetValue(key)
+		}
 		form.Add(out, e.Value, e.Version)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 func exists(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	var n int64
 	for _, key := range args[1:] {
-		if _, ok := tx.Get(key); ok {
+		if _, ok := tx.GetValue(key); ok {
 			n++
 		}
 	}
@@ -17,13 +17,13 @@ func exists(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 }
 
 func strlen(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-	e, _ := tx.Get(args[1])
+	e, _ := tx.GetValue(args[1])
 	out.Int(int64(len(e.Value)))
 	return nil
 }
 
 func typeOf(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-	if _, ok := tx.Get(args[1]); ok {
+	if _, ok := tx.GetValue(args[1]); ok {
 		out.Status("string")
 	} else {
 		out.Status("none")

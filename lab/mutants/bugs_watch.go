@@ -25,7 +25,7 @@ var watchBugs = []mutant{
 	{"watch-position-stands-still", "a position leaves out the writes of keys that are not watched",
 		[]edit{{"protocol/watch", "changes, f.delivered = h.release(f, changes), r.seq", "changes = h.release(f, changes)"}}},
 	{"watch-passes-a-mark", "subscribers are sent writes without a request across slots that may have come before them",
-		[]edit{{"protocol/watch", "if r.markedAt != 0 {", "if false {"}}},
+		[]edit{{"protocol/watch", "if r.markedAt != 0 && f.watchesMarks(r) {", "if false {"}}},
 	{"watch-starves-among-marks", "subscribers hear nothing while requests across slots overlap",
 		[]edit{{"protocol/kv", "l == nil || l.admitted == nil", "true"}}},
 	{"wait-misses-earlier-change", "a wait sleeps although its key changed before it arrived",

@@ -271,11 +271,17 @@ func (p *pool) open(tx *Txn, key []byte) bool {
 
 func (p *pool) read(tx *Txn, e Entry) {
 	p.tx, p.key, p.stored, p.held = tx, e.Key, true, newLedger(tx, e.Key)
+	r := p.readSums(e)
+	p.held.read(&r)
+}
+
+// readSums decodes all but the ledger, which it returns.
+func (p *pool) readSums(e Entry) codec.Reader {
 	r := e.fields()
 	r.Bytes()
 	p.version, p.capacity, p.lasting, p.sold = Seq(r.Uint()), r.Int(), r.Bool(), r.Int()
 	p.marked, p.freeing, p.markedDue, p.taking = r.Int(), r.Int(), elapsed.Time(r.Int()), r.Int()
-	p.held.read(&r)
+	return r
 }
 
 func (p *pool) save() {

@@ -51,6 +51,8 @@ type record struct {
 	retires int
 	// markedAt is when the write was made, if it left any key marked, and otherwise zero.
 	markedAt mono.Time
+	// undecided has the keys that the write has made so, and decided those that have ceased to be.
+	undecided, decided []string
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
@@ -109,12 +111,15 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 		retires += n + copiedPerChange + 2*min(n, longestPacked)
 	}
 	encoded := make([]byte, 0, size)
+	r := record{kind: written, feed: f, seq: seq, retires: retires}
 	for _, change := range changes {
+		r.noteMark(change, keys)
 		if shown, visible := asSeen(change, keys, horizon); visible {
 			encoded = dated(shown, now).Append(encoded)
 		}
 	}
-	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, changes: encoded, retires: retires})
+	r.changes = encoded
+	f.uncommitted = append(f.uncommitted, r)
 }
 
 // dated returns an entry as a frame has it, with a time of day for its timer. Now must have one, if only a guess.

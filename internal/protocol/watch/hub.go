@@ -135,7 +135,7 @@ func (h *Hub) Deliver() {
 
 // Mark tells subscribers that they have been sent every write that was acknowledged before now.
 // That is so if each of their feeds still had its lease at some later instant, and if all that was posted by that
-// instant goes first. Current returns that instant, or zero. While a feed has marked keys, the mark names
+// instant goes first. Current returns that instant, or zero. While a watched key is marked, the mark names
 // the time when that began.
 func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 	h.Deliver()
@@ -183,7 +183,7 @@ func (h *Hub) deliverWrite(r *record) {
 		}
 	})
 	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
-	if r.markedAt != 0 {
+	if r.markedAt != 0 && f.watchesMarks(r) {
 		h.withhold(f, changes, r.markedAt)
 		return
 	}

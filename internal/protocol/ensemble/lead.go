@@ -24,13 +24,9 @@ type leadership struct {
 	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
 	// this leader ran it or an earlier one.
 	lastArrival mono.Time
-	// lastErasure is the highest of erasures, and usually spares fetching those.
-	lastErasure kv.Seq
-	erasures    *kv.Erasures
-	marks       *marks
-	expiry      expiring
-	// lastResize is for kv.Basis.
-	lastResize kv.Seq
+	unversioned
+	marks  *marks
+	expiry expiring
 
 	undo undo
 	tail tail
@@ -130,8 +126,17 @@ type progress struct {
 
 func (p *progress) advance(m *AckMessage) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
 
+// unversioned dates the changes that no stored version tells of.
+type unversioned struct {
+	// lastErasure is the highest of erasures, and usually spares fetching those.
+	lastErasure kv.Seq
+	erasures    *kv.Erasures
+	// lastResize is for kv.Basis.
+	lastResize kv.Seq
+}
+
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{peer: p, epoch: c.epoch, erasures: new(kv.Erasures), worriedAt: p.env.Now}
+	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: new(kv.Erasures)}, worriedAt: p.env.Now}
 	l.inherited, l.followers = c.inherited, l.nearFollowers[:0]
 	p.Keys.Lend()
 	l.handover = handover{lead: l}

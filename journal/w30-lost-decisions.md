@@ -20,4 +20,4 @@ A commit that a survivor has is only shown as evidence. It may have been on that
 
 **Cost.** Until the verdict those keys serve nobody. Whatever waits for an ensemble's older marks, as `SCAN` does, waits for these too. We left that so, since the request may have been acknowledged.
 
-**What remains.** A part does not name the request's other slots, so the verdict rests on the operator's records, and a wrong one tears the request. A home that runs 0.3.0 still answers "apply". A backup that is taken before the verdict restores the request only if its commit has survived.
+**What remains.** A part does not name the request's other slots, so the verdict rests on the operator's records, and a wrong one tears the request. A home that runs 0.3.0 still answers "apply". A backup before the verdict [is now refused](w73-backup-before-the-verdicts.md).

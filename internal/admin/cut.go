@@ -298,6 +298,11 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 	}
 	missing := slices.Index(made.Holders, -1)
 	if missing < 0 {
+		for _, p := range c.parts {
+			if err := p.checkResolved(made.Generation); err != nil {
+				return nil, err
+			}
+		}
 		return made, nil
 	}
 	if leaders := c.node.Routes().Leaders; missing < len(leaders) {

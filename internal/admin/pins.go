@@ -80,6 +80,8 @@ type cutResult struct {
 	Late   bool
 	// Generation is that of the earliest meta.Name under which the pinned keys may be saved.
 	Generation uint32 `json:",omitzero"`
+	// Clearance is nil from a node of release 0.3.
+	Clearance *clearance `json:",omitzero"`
 }
 
 // cutName is the argument of the calls that keep and drop a cut. Its id is a secret of the backup that asked for it.
@@ -99,6 +101,7 @@ type keptCut struct {
 	cutClaim
 	// reservation is the id under which the node was reserved: the cut's own, or that of one that it superseded.
 	reservation uint64
+	clearance   *clearance
 	// ordered is set once the reservation has been used. It is guarded by pins.mu.
 	ordered bool
 	// keys is nil until the cut has been made. It is guarded by pins.mu.
@@ -131,6 +134,7 @@ func (p *pins) reserve(ctx context.Context, claim reserveRequest) (none struct{}
 		// Its coordinator went silent. Ending the reservation would make the node rest for as long again.
 		c.reservation = unused
 	}
+	c.clearance = clearanceOf(p.node())
 	c.kept, c.drop = context.WithCancel(context.Background())
 	c.expiry = time.AfterFunc(pinLife, func() { _, _ = p.drop(c.kept, cutName{claim.ID}) })
 	p.cuts[claim.ID] = c
@@ -212,6 +216,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 		return result, core.ErrCutUnreserved
 	}
 	c.keys, c.generation = keys, result.Generation
+	result.Clearance = c.clearance
 	c.expiry.Reset(pinLife)
 	for id := range keys {
 		result.Pinned = append(result.Pinned, id)

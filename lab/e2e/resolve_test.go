@@ -66,6 +66,9 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 	tutti("recover", "--accept-data-loss", "--yes")
 	time.Sleep(time.Second) // The marks have asked their home by now.
 	listing := tutti("resolve")
+	if _, err := cluster.Admin(ctx, "backup", t.TempDir()); err == nil || !strings.Contains(err.Error(), "tutti resolve") {
+		t.Errorf("with a request unresolved, a backup gives %v", err)
+	}
 	for i, verdict := range []struct{ word, owner string }{{"apply", "ann"}, {"release", "free"}} {
 		if _, err := cluster.Admin(ctx, "open"); err == nil || !strings.Contains(err.Error(), "tutti resolve") {
 			t.Fatalf("with a request unresolved, open gives %v", err)
@@ -79,5 +82,6 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 			t.Errorf("after the verdict to %s, the seat is %q: %v", verdict.word, owner, err)
 		}
 	}
+	tutti("backup", t.TempDir())
 	tutti("open")
 }

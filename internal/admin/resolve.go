@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -61,9 +63,12 @@ func (s resolver) own(*http.Request) (own ownDoubts, _ error) {
 
 // inquest is what all the nodes have answered.
 type inquest struct {
+	state     *meta.State
 	ensembles int
 	leaders   map[quorum.EnsembleID]*meta.Node
 	doubts    []participant.Doubt
+	// outdated is set if a node does not know the question, as in release 0.3.
+	outdated atomic.Bool
 }
 
 func (s resolver) inquire(ctx context.Context) (*inquest, error) {
@@ -71,7 +76,7 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 	if err != nil || state.Name().Generation == 0 {
 		return new(inquest), err
 	}
-	q := &inquest{ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
+	q := &inquest{state: state, ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
 	var mu sync.Mutex
 	add := func(n *meta.Node, own ownDoubts) {
 		mu.Lock()
@@ -87,8 +92,10 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		var own ownDoubts
-		if s.peers().Call(ctx, n.PeerAddr, peerDoubtsPath, nil, &own) == nil {
+		if err := s.peers().Call(ctx, n.PeerAddr, peerDoubtsPath, nil, &own); err == nil {
 			add(n, own)
+		} else if answer, ok := errors.AsType[*rpc.Error](err); ok && answer.Code == http.StatusNotFound {
+			q.outdated.Store(true)
 		}
 	})
 	own, _ := s.own(nil)
@@ -143,14 +150,36 @@ func (s resolver) store(ctx context.Context, v participant.Verdict) (done struct
 	return done, err
 }
 
-// beforeOpening refuses while a request is known to be unresolved, and deletes the commits of which no part is left.
+// silence fails if there is something to open, and an ensemble has not answered. One that is being founded does not
+// count: it may wait long for a survivor, and stays closed meanwhile. The root refuses by itself while it awaits a census.
+// Nor does it fail while a node is outdated, which would keep the cluster closed until the end of an upgrade.
+func (q *inquest) silence() error {
+	closed, unheard := false, 0
+	for e := range q.state.Ensembles() {
+		if e.ID != quorum.Root && !e.View.Founding() {
+			closed = closed || e.Closed
+			if q.leaders[e.ID] == nil {
+				unheard++
+			}
+		}
+	}
+	if !closed || unheard == 0 || q.state.AwaitsCensus() || q.outdated.Load() {
+		return nil
+	}
+	// It is no refusal, so that the client outlasts an election.
+	return fmt.Errorf("nothing has been opened, because requests across slots may wait for `tutti resolve` in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
+}
+
+// beforeOpening fails while a request may be unresolved, and deletes the commits of which no part is left.
 func (s resolver) beforeOpening(ctx context.Context) error {
 	q, err := s.inquire(ctx)
 	switch u := q.unresolved(); {
 	case len(u.Requests) > 0:
 		return rpc.Refuse("nothing has been opened, because requests across slots have lost their decisions, and their keys wait for your verdict: tutti resolve")
-	case err != nil || u.Unheard > 0:
+	case err != nil:
 		return err
+	case u.Unheard > 0:
+		return q.silence()
 	}
 	for _, d := range q.doubts {
 		if err := s.deliver(ctx, q, participant.Verdict{Commit: d.Commit, Apply: true}); err != nil {

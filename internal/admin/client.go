@@ -35,6 +35,8 @@ type Client struct {
 	addrs  []address.Address
 	// seen is the newest revision of any plan, and no older one is returned after it.
 	seen meta.Revision
+	// adrift says that a copy of the latest command was sent, and neither confirmed nor refused.
+	adrift bool
 	// credentials are those that caller was made from.
 	credentials auth.Client
 	// series is zero unless the client is a Follower's: see cutClaim.
@@ -114,6 +116,7 @@ func (c *Client) Plan(ctx context.Context) (*Plan, error) { return c.plan(ctx, p
 // Do returns once the root has committed a command, with the plan that results. It keeps
 // trying until ctx ends.
 func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
+	c.adrift = false
 	for {
 		// This also learns the other nodes' addresses, in case the command removes the only known one.
 		before, err := c.Plan(ctx)
@@ -123,7 +126,11 @@ func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
 		if command.Verb.isFenced() {
 			command.Seen = before.Revision
 		}
-		if after, err := c.plan(ctx, commandPath, command); !isOvertaken(err) || !wait.For(ctx, rand.N(retryEvery)) {
+		after, err := c.plan(ctx, commandPath, command)
+		if c.adrift && command.Verb.isFenced() && !command.DryRun && rpc.Refused(err) && !isOvertaken(err) {
+			return nil, c.makeFinal(ctx, err)
+		}
+		if !isOvertaken(err) || !wait.For(ctx, rand.N(retryEvery)) {
 			return after, err
 		}
 	}
@@ -171,6 +178,7 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 		err = c.caller.Call(ctx, c.addrs[0].HTTP(), path, in, out)
 	}
 	if err != nil {
+		c.adrift = c.adrift || path == commandPath && !rpc.Refused(err)
 		c.passOver()
 	}
 	return err

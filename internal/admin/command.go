@@ -99,6 +99,8 @@ const (
 	Finalize         Verb = "finalize"
 	// catchUp changes nothing. A node that asks for it has all that the root had decided by then.
 	catchUp Verb = "catch-up"
+	// shutOut changes nothing either, but is fenced, so no copy of an earlier command takes effect after it.
+	shutOut Verb = "shut-out"
 )
 
 // Command is an operator's request to the root. Every one is safe to repeat, and Seen shuts out late copies: see fence.
@@ -163,7 +165,7 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.Open(c.Generation)
 	case Finalize:
 		return root.Finalize(c.Version)
-	case catchUp:
+	case catchUp, shutOut:
 		return func(*meta.State) ([]meta.Record, error) { return nil, nil }
 	case SetResumeAfter:
 		return root.SetResumeAfter(c.ResumeAfter)

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -24,7 +26,15 @@ func isOvertaken(err error) bool {
 
 // isFenced is false of the verbs that name what they apply to, such as a generation or a backup, and that nothing undoes.
 func (v Verb) isFenced() bool {
-	return !slices.Contains([]Verb{AcceptLoss, ConfirmResumeOff, FinishRestore, Open, Finalize, catchUp}, v)
+	return !slices.Contains([]Verb{AcceptLoss, ConfirmResumeOff, FinishRestore, catchUp}, v)
+}
+
+// makeFinal returns a refusal once no copy of the command can still take effect, or else adds that one may.
+func (c *Client) makeFinal(ctx context.Context, refusal error) error {
+	if _, err := c.plan(ctx, commandPath, Command{Verb: shutOut}); err != nil {
+		return fmt.Errorf("%w; but a node that did not answer may have a copy of the command, which could not be called off: %v", refusal, err)
+	}
+	return refusal
 }
 
 // fence has a decision write the root's own record again, even if it changes nothing. Little else writes that

@@ -15,11 +15,19 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
 // overhear carries out a command, and returns the request as the node got it.
 func (c cluster) overhear(command admin.Command) []byte {
+	request, err := c.intercept(command, false)
+	must(c.t, err)
+	return request
+}
+
+// intercept gives a command, and returns its first copy and its outcome. With withhold, that copy reaches no node.
+func (c cluster) intercept(command admin.Command, withhold bool) (first []byte, outcome error) {
 	target, err := url.Parse(c.Node("n0").URL)
 	must(c.t, err)
 	requests := make(chan []byte, 100)
@@ -27,6 +35,10 @@ func (c cluster) overhear(command admin.Command) []byte {
 		if r.URL.Path == "/v1/command" {
 			body, _ := io.ReadAll(r.Body)
 			requests <- body
+			if withhold && len(requests) == 1 {
+				w.WriteHeader(http.StatusGatewayTimeout)
+				return
+			}
 			r.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
@@ -37,11 +49,13 @@ func (c cluster) overhear(command admin.Command) []byte {
 	for len(requests) == 0 {
 		operator, err := admin.NewClient([]string{at.String()}, auth.Client{})
 		must(c.t, err)
-		_, err = operator.Do(devtest.Context(c.t), command)
+		_, outcome = operator.Do(devtest.Context(c.t), command)
 		operator.Close()
-		must(c.t, err)
+		if !withhold || !rpc.Refused(outcome) {
+			must(c.t, outcome)
+		}
 	}
-	return <-requests
+	return <-requests, outcome
 }
 
 func TestALateCopyOfACommandUndoesNoLaterOne(t *testing.T) {

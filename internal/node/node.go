@@ -159,7 +159,7 @@ func Start(cfg Config) (*Node, error) {
 	n.transport = transport.New(transport.Config{
 		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: receive, TLS: cfg.TLS, Log: cfg.Log,
 		FlashAfter: lease.FlashAfter(cluster.Lease), InUse: cfg.Gate.InUse, MayRead: gatekeeper{n}.mayRead,
-		Refused: func(err error) { n.fail(fmt.Errorf("%w: %w", ErrRemoved, err)) },
+		Refused: func(err error) { n.fail(whyRefused(err)) },
 	})
 	for i, l := range n.lanes {
 		l.core, l.outbox = n.core.Lanes()[i], n.transport.NewOutbox()
@@ -300,6 +300,14 @@ func (n *Node) watch() {
 			return
 		}
 	}
+}
+
+// whyRefused turns another node's refusal into this one's reason to stop.
+func whyRefused(err error) error {
+	if errors.Is(err, transport.ErrExcluded) {
+		return ErrExcluded
+	}
+	return fmt.Errorf("%w: %w", ErrRemoved, err)
 }
 
 func (n *Node) fail(err error) {

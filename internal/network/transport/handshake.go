@@ -83,11 +83,14 @@ func (t *Transport) answer(stream net.Conn) {
 
 // judge welcomes nodes that it has not heard of: news of a join may come from the newcomer.
 func (t *Transport) judge(h hello) verdict {
-	switch {
+	switch state := t.cfg.Meta(); {
 	case h.cluster != t.cfg.Cluster:
 		return wrongCluster
 	case t.isRemoved(h.from):
 		return removed
+	case h.to != t.cfg.Self && state.Excludes(h.from):
+		// It may know no node that would welcome it, and so could not learn this by gossip.
+		return exclusion(state.Era())
 	case h.to != t.cfg.Self:
 		return wrongNode
 	}

@@ -47,7 +47,7 @@ type Config struct {
 	// InUse is asked as each frame leaves, so after its payloads were made. The receiver drops it unless MayRead agrees.
 	InUse   func() compat.Version
 	MayRead func(needs compat.Version) bool
-	// Refused is called, once, if a node of this cluster says that this one has been removed.
+	// Refused is called, once, if a node of this cluster says that this one has been removed or excluded.
 	Refused func(error)
 	// FlashAfter is how long the Beacon may go without a Rest before it flashes.
 	FlashAfter time.Duration

@@ -45,6 +45,9 @@ var (
 	errDamaged  = errors.New("received damaged data")
 )
 
+// ErrExcluded is given to Config.Refused if a later era than this node's has begun without it.
+var ErrExcluded = errors.New("the root has been founded again without the dialling node")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
@@ -106,9 +109,20 @@ const (
 	wrongCluster
 	wrongNode
 	removed
+	// Each verdict above excludedFrom is a wrongNode that adds which era has no record of the dialler.
+	excludedFrom verdict = 128
 )
 
+// exclusion understates an era that does not fit, which can only make the dialler carry on.
+func exclusion(era quorum.Era) verdict { return excludedFrom + verdict(min(era, 127)) }
+
+// era is zero unless v is an exclusion.
+func (v verdict) era() quorum.Era { return quorum.Era(max(v, excludedFrom) - excludedFrom) }
+
 func (v verdict) Error() string {
+	if v.era() > 0 {
+		v = wrongNode
+	}
 	switch v {
 	case wrongVersion:
 		return "the nodes speak different versions of the peer protocol; run the same release on both"

@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+func (n *node) enter(era quorum.Era) {
+	root := &meta.Ensemble{Revision: meta.FirstRevision(era) + 1, ID: quorum.Root}
+	root.View.Version = era.FirstVersion()
+	s, _ := n.meta.Load().Merge(meta.Delta{To: root.Revision, Records: []meta.Record{root}})
+	n.meta.Store(s)
+}
+
+func TestANewMachineAtAnOldAddressStopsOnlyThoseThatALaterEraLeftOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		dialler, machine quorum.Era
+		known, stops     bool
+	}{
+		"left out":                 {dialler: 0, machine: 1, stops: true},
+		"left out the second time": {dialler: 1, machine: 2, stops: true},
+		"a survivor that lags":     {dialler: 0, machine: 1, known: true},
+		"a newcomer":               {dialler: 1, machine: 1},
+		"of a later era":           {dialler: 2, machine: 1},
+	} {
+		a, b := newNode(t, 1), newNode(t, 3)
+		a.enter(c.dialler)
+		b.enter(c.machine)
+		a.learn(2, b, meta.Active)
+		if c.known {
+			b.learn(a.id, a, meta.Active)
+		}
+		serve(b)
+		eventually(t, "the verdict", func() bool {
+			a.say(2, "hello")
+			return a.log.count(wrongNode.Error()) > 0
+		})
+		if stops := len(a.refusals) > 0; stops != c.stops {
+			t.Errorf("%s: told to stop: %v", name, stops)
+		} else if stops && !strings.Contains((<-a.refusals).Error(), "founded again") {
+			t.Errorf("%s: it is not told why", name)
+		}
+	}
+}

@@ -1,12 +1,12 @@
 package allegiance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -33,19 +33,27 @@ func (g *Gateway) Accept(name string) error {
 	if err != nil {
 		return err
 	}
-	dir, err := gatewaysDir(g.Cluster)
-	record, served := Record{filepath.Join(dir, fileName(g.Listen)), g.Listen}, meta.ClusterID(0)
+	all, err := gatewaysDir()
+	dir := filepath.Join(all, fileName(g.Listen))
+	var records []Record
 	if err == nil {
-		served, err = record.Read()
+		records = hostRecords(dir, g.Cluster)
 	}
-	switch {
-	case errors.Is(err, ErrDamaged):
-		return fmt.Errorf("give the cluster's name in --addr, since %w", err)
-	case served != 0 && served != found.Cluster:
-		return fmt.Errorf("it belongs to cluster %s, but this gateway has served cluster %s, whose seats it could sell again. "+
-			"If the new cluster is the one that you mean, give --addr %[1]s@%[3]s, or delete %s", found, served, g.Cluster, record)
-	case err == nil:
-		err = record.Write(found.Cluster)
+	for _, record := range records {
+		served, errRead := record.Read()
+		switch {
+		case errors.Is(errRead, ErrDamaged):
+			return fmt.Errorf("give the cluster's name in --addr, since %w", errRead)
+		case served != 0 && served != found.Cluster:
+			return fmt.Errorf("it belongs to cluster %s, but this gateway has served cluster %s, whose seats it could sell again. "+
+				"If the new cluster is the one that you mean, give --addr %[1]s@%[3]s, or delete %s", found, served, g.Cluster, dir)
+		}
+		err = cmp.Or(err, errRead)
+	}
+	for _, record := range records {
+		if err == nil {
+			err = record.Write(found.Cluster)
+		}
 	}
 	if err != nil {
 		g.Log.Warn("the gateway cannot remember its cluster, so after a restart it would follow a second `tutti init`: "+
@@ -56,17 +64,33 @@ func (g *Gateway) Accept(name string) error {
 
 // FreeGateways lets this user's gateways, once restarted, follow whichever cluster is now at some hosts.
 func FreeGateways(hosts address.Cluster) error {
-	dir, err := gatewaysDir(hosts)
+	all, err := gatewaysDir()
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(dir)
+	gateways, err := os.ReadDir(all)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, g := range gateways {
+		for _, record := range hostRecords(filepath.Join(all, g.Name()), hosts) {
+			err = errors.Join(err, os.RemoveAll(record.path))
+		}
+	}
+	return err
 }
 
-func gatewaysDir(c address.Cluster) (string, error) {
+// gatewaysDir has a directory for each address on which a gateway has listened.
+func gatewaysDir() (string, error) {
 	dir, errDir := stateDir()
 	network, errNetwork := loopbackScope()
-	hosts := strings.Split(c.String(), ",")
-	slices.Sort(hosts)
-	return filepath.Join(dir, "gateways", fileName(fmt.Sprint(network, hosts))), errors.Join(errDir, errNetwork)
+	return filepath.Join(dir, "gateways", fileName(network)), errors.Join(errDir, errNetwork)
+}
+
+// hostRecords returns a gateway's records. Each host has its own, so that none is forgotten when the list changes.
+func hostRecords(dir string, c address.Cluster) (records []Record) {
+	for host := range strings.SplitSeq(c.String(), ",") {
+		records = append(records, Record{filepath.Join(dir, fileName(host)), host})
+	}
+	return records
 }

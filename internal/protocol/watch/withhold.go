@@ -80,7 +80,7 @@ func (h *Hub) release(f *Feed, changes []byte) []byte {
 	if f.withholds.Store(false); len(earlier) == 0 {
 		return changes
 	}
-	return append(earlier, changes...)
+	return withoutUndoneDeletes(append(earlier, changes...))
 }
 
 // Withholds reports whether subscribers are waiting for a state in which no watched key is marked.

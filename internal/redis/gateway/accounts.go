@@ -83,6 +83,7 @@ type accounts struct {
 	guessers           guessers
 	refusals           refusals
 	scout              scout
+	askingLate         sync.Mutex
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
@@ -206,6 +207,7 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		patience = ctx.Done()
 	}
 	if time.Until(deadline) < leastTimeToAsk {
+		a.askForNextTry(from, user, password)
 		return nil, errBusy
 	}
 	if a.full() {
@@ -221,6 +223,20 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 	}
 	a.guessers.remove(from)
 	return a.add(key, created)
+}
+
+// askForNextTry opens the account of a login that has run out of time, unless that is being done for another.
+// In a long queue of callers who try again, no login would otherwise ever have time to ask.
+func (a *accounts) askForNextTry(from netip.Addr, user, password string) {
+	if !a.askingLate.TryLock() {
+		return
+	}
+	go func() {
+		defer a.askingLate.Unlock()
+		if opened, _ := a.login(time.Now().Add(answerWithin), from, user, password); opened != nil {
+			a.release(opened)
+		}
+	}()
 }
 
 // add keeps a new account, unless logins that were under way beside it have opened the same one, or taken the last place.
@@ -400,6 +416,8 @@ func (a *accounts) closeUnused(after time.Duration) {
 }
 
 func (a *accounts) close() {
+	a.askingLate.Lock()
+	defer a.askingLate.Unlock()
 	for _, cluster := range a.clients() {
 		cluster.Close()
 	}

@@ -175,6 +175,15 @@ func TestALoginThatGetsNoAnswerKeepsNoOtherOut(t *testing.T) {
 	<-ended
 }
 
+func TestALoginThatIsAlwaysLateGetsInAtALaterTry(t *testing.T) {
+	t.Parallel()
+	_, a := startJudges(t)
+	await(t, "a login that has waited out its time is accepted", func() bool {
+		_, err := a.login(time.Now(), netip.IPv6Loopback(), "", "right")
+		return err == nil
+	})
+}
+
 func TestARevokedUsersRetriesHardlyDelayOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, key, asked := &newAccounts(Config{}).refusals, [32]byte{1}, 0

@@ -23,3 +23,5 @@ A gateway with no named user asks all the nodes about the first.
 **Tests.** `e2e.TestANodeThatWasStoppedNeverTakesARevokedPassword`, `e2e.TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard`, `admin.TestWhoCanTellANodeThatItHasMissedNoRevocation`, `admin.TestARevocationPassesOverOnlyNodesThatAreStoppedAndWillAsk` and `gateway.TestANewGatewayRefusesWhatOnlyOneNodeKnowsToBeRevoked`. The second used to get its stale node by a restart, and now needs a pause.
 
 **Cost.** A machine that is off fails `revoke` until it is declared lost, though the revocation is saved. If every running node has restarted, and they are under half of the members, only the roles' own passwords work. Beside a silent node, a gateway's first named login takes 0.8 s.
+
+An independent test of the fix found that a stopped node could go back to 0.3.0, and take the password after `revoke` had succeeded. A stopped node is now passed over only if its directory shuts that release out.

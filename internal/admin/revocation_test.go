@@ -47,17 +47,17 @@ func TestARevocationPassesOverOnlyNodesThatAreStoppedAndWillAsk(t *testing.T) {
 	closed, self := conn.LocalAddr().String(), &meta.Node{ID: 1}
 	for name, c := range map[string]struct {
 		members        int
-		release        compat.Range
+		stamp          compat.Version
 		httpAddr       string
 		heard, stopped bool
 	}{
-		"stopped":             {3, compat.Release, closed, false, true},
-		"half of the members": {2, compat.Release, closed, false, false},
-		"an earlier release":  {3, compat.FirstStanding.Range, closed, false, false},
-		"one port is open":    {3, compat.Release, open.Addr().String(), false, false},
-		"heard by others":     {3, compat.Release, closed, true, false},
+		"stopped":             {3, compat.Second, closed, false, true},
+		"half of the members": {2, compat.Second, closed, false, false},
+		"it may go back":      {3, compat.First, closed, false, false},
+		"one port is open":    {3, compat.Second, open.Addr().String(), false, false},
+		"heard by others":     {3, compat.Second, closed, true, false},
 	} {
-		n := &meta.Node{ID: 2, ClientAddr: closed, PeerAddr: closed, HTTPAddr: c.httpAddr, Versions: compat.Standing{Range: c.release}}
+		n := &meta.Node{ID: 2, ClientAddr: closed, PeerAddr: closed, HTTPAddr: c.httpAddr, Versions: compat.Standing{Range: compat.Release, Stamp: c.stamp}}
 		all := []*meta.Node{n, self, {ID: 3}}[:c.members]
 		got := findStopped(t.Context(), NewServer(Config{Self: self}), all, all[:1], func(*meta.Node) bool { return c.heard })
 		if len(got) > 0 != c.stopped {

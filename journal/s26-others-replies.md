@@ -13,3 +13,6 @@
 **Test.** `room.TestAClientAnswersOnlyForWhatItHasTakenAndStillHolds`.
 
 **Cost.** A write that saves a reply takes a lock that all lanes share. After a restart or a change of leaders, a greedy client is a newcomer too, and can again take most of what is free.
+
+**What remains.** An independent test showed how large that cost is. A user that went from one leader to the next had 54 of another's 400 holds refused, where 0.3.0 refused 315. After two rolling restarts it was 367, where 0.3.0 refused none.
+The fix stays, since the old bug needed no restart. Only storing each reply's owner would close both. `room.TestKnownS26AGreedyClientCountsAsNewAfterEachRestart` shows the rest.

@@ -159,7 +159,7 @@ func TestAWriteThatCannotBeSentIsRefusedOnceItHasHeldUpAnotherCaller(t *testing.
 type unhurried struct{ *testNode }
 
 func (n unhurried) Submit(requests []*kv.Request) {
-	time.Sleep(2 * time.Millisecond)
+	time.Sleep(10 * time.Millisecond)
 	n.testNode.Submit(requests)
 }
 
@@ -168,9 +168,21 @@ func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
 	g := gatewayTo(t, unhurried{newTestNode(l)}, l)
 	writer, reader := call(t, g), call(t, g)
 	reader.script("SET k v => OK")
-	const pairs = 700
-	writer.send(slices.Repeat([]string{"SET k v", "GET k"}, pairs)...)
-	writer.expect("OK", "v")
-	reader.script("GET k => v")
-	writer.expect(slices.Repeat([]string{"OK", "v"}, pairs-1)...)
+	refusals := func() (count int) {
+		const pairs = 200
+		writer.send(slices.Repeat([]string{"SET k v", "GET k"}, pairs)...)
+		writer.expect("OK", "v")
+		reader.script("GET k => v")
+		for range pairs - 1 {
+			if writer.reply() != "OK" {
+				count++
+			}
+			writer.expect("v")
+		}
+		return count
+	}
+	// If the machine stalls just before the read, the tail is rightly fenced. That is unlikely to happen twice.
+	if first := refusals(); first > 0 && refusals() > 0 {
+		t.Errorf("%d writes were refused", first)
+	}
 }

@@ -89,6 +89,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [simulator](simulator.md), [chaos](chaos.md), [fleet-tests](fleet-tests.md), [onsale-checker](onsale-checker.md), [checking-baskets](checking-baskets.md) | how each looks for them, and what it cannot see |
 | [ci](ci.md), [long-runs](long-runs.md) | lanes on cores of their own, and what failed by chance; the soaks up to 0.2.0 |
 | [one-list](one-list.md) | why the known issues are in the README, and how they are held to their tests |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | how much slower 0.4.0 is |
 | [invariants](invariants.md) | checking what each peer owes, so that a planted bug needs no script |
 | [audit](audit.md), [review](review.md) | independent audits of the promises, and a review of the code |
 | [scripts and gateways reviewed](second-review-of-scripts-and-gateways.md) | what an independent review found in the sandbox, the gateway and the bounds on strangers |
@@ -138,8 +139,12 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W64](w64-take-from-an-ended-pool.md) | a take committed after its pool had ended |
 | [W65](w65-script-mixes-two-instants.md) | a script had the clock of its start and the keys of its end |
 | [W66](w66-short-foundings.md) | `init` founded ensembles short of peers |
+| [W70](w70-refused-commands.md) | a command that had been refused took effect later |
+| [W71](w71-unknown-nodes-at-new-machines.md) | unknown nodes went on selling beside a new root |
+| [W72](w72-a-gateways-hosts.md) | a gateway forgot its cluster when its hosts changed |
+| [W73](w73-backup-before-the-verdicts.md) | a backup from before the verdicts dropped confirmed baskets |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
-| [S26](s26-others-replies.md) | one user's saved replies were held against the others |
+| [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
 | [S28](s28-copies-paid-too-late.md) | a small transaction made a node copy gigabytes |
 | [S29](s29-long-http-bodies.md) | sixteen HTTP requests took gigabytes (partly open) |
@@ -156,17 +161,26 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
+| [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
+| [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
+| [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
+| [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (partly open) |
+| [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |
 | [R31](r31-metrics-hung-with-the-disk.md) | `/metrics` hung with the disk |
+| [R34](r34-bench-passes-wrong-answers.md) | `tutti bench` passed wrong answers (partly open) |
 | [R35](r35-cuts-during-a-refill.md) | no cut was saved while a replaced node was refilled |
 | [R36](r36-stale-belief-in-a-restore.md) | one node that still believed in a restore stopped all backups |
 | [R37](r37-no-room-for-a-whole-cut.md) | a whole copy that did not fit made no room |
 | [R38](r38-set-cancelled-a-rebalance.md) | `tutti set` called off a rebalance that waited for a node |
 | [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
+| [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links (partly open) |
+| [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
+| [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
 | [L9](l09-generations-that-leapt.md) | versions could repeat as the clock passed a generation that had leapt (partly open) |
@@ -178,6 +192,8 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
+| [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
+| [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |

@@ -242,7 +242,7 @@ func TestInitRefusesEmptiedNodesThatNoMemberHasReached(t *testing.T) {
 	wantError(t, tutti(t, initArgs(c.Addrs()[:3]...)...), "has been in cluster")
 }
 
-// Their data directories are at new paths, so like new machines they remember nothing. docs/known-issues.md has this as a limit.
+// Their data directories are at new paths, so like new machines they remember nothing. The README has this as W21.
 func TestKnownW21InitOnNewMachinesThatNoMemberHasReached(t *testing.T) {
 	t.Parallel()
 	c := startSeeded(t)

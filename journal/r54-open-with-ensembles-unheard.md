@@ -1,4 +1,4 @@
-# R53: `tutti open` passed while unresolved requests were out of reach
+# R54: `tutti open` passed while unresolved requests were out of reach
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,0 +1,17 @@
+# What the fixes of 0.3.0 cost
+
+Release 0.3.0 (80ef626b) and 570f1298 ran in turn on an otherwise idle machine of 32 cores, three times each. The loads are those of [the first table of figures](../docs/performance.md#five-nodes-and-forty).
+
+| Measure | 0.3.0 | 570f1298 |
+|---|---|---|
+| Full on-sale: hold p99, ms | 5.44, 5.95, 5.89 | 10.88, 10.88, 14.46 |
+| Hold p50, ms | 2.37, 2.33, 2.40 | 2.85, 2.91, 2.81 |
+| Hold p99 in the first second, ms | 8.57, 7.93, 8.83 | 9.60, 11.65, 23.3 |
+| Read p99, ms | 3.68, 4.29, 3.36 | 9.09, 8.83, 12.29 |
+| Peak of writes, thousand a second | 398, 391, 397 | 330, 333, 340 |
+| Server CPU for each of those, µs | 30.4, 30.7, 30.4 | 34.2, 33.9, 33.4 |
+
+So the aim of 10 ms for holds is now missed. The fixes stay, since each prevents lost data or a wrong answer.
+
+The causes were not separated. The likely ones are [the second sync of each commit](l23-the-end-of-the-log.md), [the followers' check of each write](l13-damaged-writes.md), [reading the log back](s34-damage-while-running.md) and [the accounts of a disk's room](disk-credit.md).
+Later fixes to baskets and watches are not in these figures. [The gateway's cost](admission.md#what-it-cost) was measured apart.

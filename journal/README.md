@@ -161,7 +161,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
-| [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
+| [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused (partly open) |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |

@@ -16,3 +16,9 @@ If the caller gets no reply for 100 ms, all such writes enter, because that is w
 **Tests.** `gateway.TestAReadHasNoPartOfADeepPipelineRefused`. The simulator's gateway has tails, and catches the planted bug `stalled-tail-stays-outside`.
 
 **The cost.** A client may give up on a pipeline that is still being answered, and give no sign of that. Its next command can then pass the tail, as in 0.3.0. This is part of W13.
+
+**What an independent test of the fix found.** No write applied late in 7,031 hang-ups. But after a pause of the gateway, the first tail to enter counted as a later command against the others, and three quarters of their writes were refused.
+A write's visit to its slot is now dated when it is read (`admission.TestAfterAPauseATailIsPassedOnlyByACommandThatCameMeanwhile`).
+
+**What remains.** Contention alone can put replies over 100 ms apart, and a tail that has entered never leaves again. Twenty connections that each pipelined 20 `MSET`s of the same two keys had about half refused (`admission.TestKnownS46APipelineThatIsAnsweredSlowlyHasItsTailRefused`).
+Taking a tail out again at its caller's next reply is untried. The fence stays, because these refusals are true, and without it answers were wrong.

@@ -114,7 +114,11 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.enter(new(Ticket), a, writes)
+	t := f.enter(new(Ticket), a, writes)
+	if writes && t.Stage() != Passed {
+		f.visit(a)
+	}
+	return t
 }
 
 func (f *Fence) enter(t *Ticket, a Arrival, writes bool) *Ticket {
@@ -151,7 +155,6 @@ func (f *Fence) enter(t *Ticket, a Arrival, writes bool) *Ticket {
 	default:
 		t.stage.Store(uint32(Waiting))
 	}
-	f.visit(a)
 	return t
 }
 

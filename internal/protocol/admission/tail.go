@@ -33,6 +33,8 @@ func (f *Fence) Defer(tail *Tail, a Arrival) (t *Ticket, review bool) {
 		t.stage.Store(uint32(Passed))
 		return t, false
 	}
+	// Its visit is now, and not when it enters, or tails that enter together after a pause would pass each other.
+	f.visit(a)
 	t.deferred = &deferral{a, tail}
 	t.stage.Store(uint32(Deferred))
 	if review = tail.until == 0; review {

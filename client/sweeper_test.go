@@ -8,7 +8,7 @@ import (
 
 // A sweep begins during Dial, and is held up until the client has its routes and its first calls.
 func TestASweepThatBeganDuringDialUsesThePresentRoutes(t *testing.T) {
-	c := &Client{options: Options{}.withDefaults(), born: time.Now(), nodes: map[string]*node{}, life: t.Context()}
+	c := &Client{options: Options{}.withDefaults(), born: time.Now(), nodes: map[string]*node{}, life: t.Context(), home: new(home)}
 	c.poller.init(c)
 	c.sweeper.client = c
 	leader := c.node("n0:7379")

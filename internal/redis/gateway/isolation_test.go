@@ -154,6 +154,7 @@ func (slowWriter) Write(b []byte) (int, error) {
 func TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAccounts(Config{Log: slog.New(slog.NewTextHandler(slowWriter{}, nil))})
+		defer a.close()
 		var logins sync.WaitGroup
 		defer logins.Wait()
 		isAsked := func(from int) bool {

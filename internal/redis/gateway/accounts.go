@@ -83,7 +83,7 @@ type accounts struct {
 	guessers           guessers
 	refusals           refusals
 	scout              scout
-	askingLate         sync.Mutex
+	askingLate         chan struct{}
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
@@ -94,6 +94,7 @@ type accounts struct {
 func newAccounts(cfg Config) *accounts {
 	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
 	a.guessing, a.arriving = make(chan struct{}, 1), make(chan struct{}, 1)
+	a.askingLate = make(chan struct{}, 1)
 	a.refusals.byKey = make(map[[sha256.Size]byte]refused)
 	a.revoked = make(map[[sha256.Size]byte]meta.Revision)
 	a.scout.place.Store(uint64(rand.Int32())) // or all gateways would ask the same node
@@ -228,11 +229,13 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 // askForNextTry opens the account of a login that has run out of time, unless that is being done for another.
 // In a long queue of callers who try again, no login would otherwise ever have time to ask.
 func (a *accounts) askForNextTry(from netip.Addr, user, password string) {
-	if !a.askingLate.TryLock() {
+	select {
+	case a.askingLate <- struct{}{}:
+	default:
 		return
 	}
 	go func() {
-		defer a.askingLate.Unlock()
+		defer func() { <-a.askingLate }()
 		if opened, _ := a.login(time.Now().Add(answerWithin), from, user, password); opened != nil {
 			a.release(opened)
 		}
@@ -416,8 +419,8 @@ func (a *accounts) closeUnused(after time.Duration) {
 }
 
 func (a *accounts) close() {
-	a.askingLate.Lock()
-	defer a.askingLate.Unlock()
+	a.askingLate <- struct{}{}
+	defer func() { <-a.askingLate }()
 	for _, cluster := range a.clients() {
 		cluster.Close()
 	}

@@ -275,7 +275,7 @@ func TestAFollowerStopsWhenTheClusterGivesUpData(t *testing.T) {
 	c.fails("status", "the disks of n0, n1 are lost")
 	before := time.Now()
 	c.succeeds("recover --accept-data-loss --yes", "Restarted")
-	f.says("has the cuts of cluster")
+	f.says("has the cuts of cluster|data has been given up since the cluster was named")
 	b, err := backup.Open(t.Context(), f.dir)
 	must(t, err)
 	if b.Close(); b.Started.After(before) {

@@ -55,6 +55,8 @@ type identity struct {
 type dataDir struct {
 	path string
 	lock io.Closer
+	// disk replaces the identity file.
+	disk vfs.FS
 	identity
 }
 
@@ -73,7 +75,7 @@ func lockDir(path, kind, flag string) (io.Closer, error) {
 }
 
 // openDataDir locks the directory, and makes it and its identity if it is new.
-func openDataDir(path, name string, at address.Address) (*dataDir, error) {
+func openDataDir(disk vfs.FS, path, name string, at address.Address) (*dataDir, error) {
 	if err := durable.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("making the data directory: %w", err)
 	}
@@ -81,7 +83,7 @@ func openDataDir(path, name string, at address.Address) (*dataDir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &dataDir{path: path, lock: lock}
+	d := &dataDir{path: path, lock: lock, disk: disk}
 	if err := d.load(name, at); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -141,13 +143,13 @@ func (d *dataDir) raiseFormat() error {
 	return d.save(raised)
 }
 
-// check fails if the next start would not find the identity, or if the lock no longer keeps others out. Any goroutine may call it.
-func (d *dataDir) check() error {
+// check fails if the next start would not find this node's identity, or if the lock no longer keeps others out. Any goroutine may call it.
+func (d *dataDir) check(self quorum.NodeID) error {
 	text, err := os.ReadFile(filepath.Join(d.path, identityFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if _, intact := checkedLine(text); !intact {
+	if id, intact := parseIdentity(text); !intact || id.ID != self {
 		return d.damaged(errors.New("its identity file has been removed or changed"))
 	}
 	if _, err := os.Stat(filepath.Join(d.path, lockFile)); err != nil {
@@ -181,8 +183,8 @@ func (d *dataDir) removed() error {
 func SetAsideIfRemoved(path string) (aside string, err error) {
 	path = filepath.Clean(path)
 	text, _ := os.ReadFile(filepath.Join(path, identityFile))
-	var id identity
-	if line, intact := checkedLine(text); !intact || json.Unmarshal(line, &id) != nil || !id.Removed {
+	id, intact := parseIdentity(text)
+	if !intact || !id.Removed {
 		return "", nil
 	}
 	aside = fmt.Sprintf("%s.removed-%s", path, id.ID)
@@ -196,13 +198,21 @@ func SetAsideIfRemoved(path string) (aside string, err error) {
 func (d *dataDir) save(id identity) error {
 	err := d.draft(id)
 	if err == nil {
-		err = errors.Join(os.Rename(filepath.Join(d.path, draftFile), filepath.Join(d.path, identityFile)), durable.SyncDir(d.path))
+		err = d.adoptDraft()
 	}
 	if err != nil {
 		return fmt.Errorf("saving the node's identity: %w", err)
 	}
 	d.identity = id
 	return nil
+}
+
+func (d *dataDir) adoptDraft() error {
+	dir, err := d.disk.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.disk.Rename(filepath.Join(d.path, draftFile), filepath.Join(d.path, identityFile)), dir.Sync(), dir.Close())
 }
 
 // draft writes over any earlier draft in place, which therefore reserves the room for the next save.
@@ -221,6 +231,12 @@ func (d *dataDir) draft(id identity) error {
 
 func withChecksum(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
+}
+
+func parseIdentity(text []byte) (id identity, intact bool) {
+	line, intact := checkedLine(text)
+	intact = intact && json.Unmarshal(line, &id) == nil
+	return id, intact
 }
 
 func checkedLine(text []byte) (line []byte, intact bool) {

@@ -31,10 +31,12 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 
 func TestAnIdleNodeStopsWhenItsFilesAreRemoved(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Config{Nodes: 3})
+	c := devtest.Start(t, devcluster.Config{Nodes: 4})
 	for i, name := range []string{identityFile, lockFile, storeDir} {
 		must(t, os.Rename(filepath.Join(c.Nodes()[i].Data, name), filepath.Join(c.Nodes()[i].Data, "aside")))
 	}
+	// The last node gets a sound identity that is another's.
+	must(t, os.Rename(filepath.Join(c.Nodes()[0].Data, "aside"), filepath.Join(c.Nodes()[3].Data, identityFile)))
 	must(t, devcluster.Until(devtest.Context(t), 20*time.Millisecond, func() error {
 		if live := c.Live(); len(live) > 0 {
 			return fmt.Errorf("%v are still running", live)

@@ -157,7 +157,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := s.shareDescriptors(); err != nil {
 		return err
 	}
-	if s.dir, err = openDataDir(cfg.Data, cfg.Name, cfg.Advertise); err != nil {
+	files := vfs.Default
+	if cfg.Faults != nil {
+		files = cfg.Faults.Disk()
+	}
+	if s.dir, err = openDataDir(files, cfg.Data, cfg.Name, cfg.Advertise); err != nil {
 		return err
 	}
 	defer s.dir.lock.Close()
@@ -184,13 +188,13 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer s.listeners.close()
-	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Check: s.dir.check,
+	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Check: func() error { return s.dir.check(s.self.ID) },
 		Convert: node.NewConverter(s.checkEarlierReleaseHasStopped), Converted: s.dir.raiseFormat}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if cfg.Faults != nil {
 		s.Log.Warn("the parent process may inject faults into this node")
-		disk.FS, s.caller.Before = cfg.Faults.Disk(), cfg.Faults.Calling
+		disk.FS, s.caller.Before = files, cfg.Faults.Calling
 	}
 	if s.store, err = store.Open(s.dir.storePath(), disk); err != nil {
 		return s.explain(err)

@@ -17,3 +17,9 @@ So a node stops, as it does after a failed sync.
 `store.TestASoundLogIsNeverCalledDamaged` runs passes without a pause beside 20,000 commits.
 
 **The cost.** Reads of up to 512 KiB a second, or 17 MiB a second for a log of 10 GiB. Directories that are removed under a majority now stop those nodes within two seconds, so there is no longer time to back their memory up.
+
+## Two things that the first fix missed
+
+The check accepted any sound identity, even another node's, which the next start would refuse. It now compares the node's number.
+
+The check also made `TestAnInterruptedFinalizeEndsByItself` fail about once in three runs of the whole suite. That test stood in for a failing disk by putting a directory in the place of the identity file, and the node now rightly stopped at its next look. A pause of 3 s after that step made it fail at once, with "identity: is a directory" in the node's log. The identity is now replaced through the same filesystem as the store's files, and the test has the fault disk fail just that rename. Its steps and checks are otherwise the same.

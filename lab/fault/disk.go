@@ -120,6 +120,9 @@ func (d *disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (v
 }
 
 func (d *disk) Rename(from, to string) error {
+	if filepath.Base(to) == d.hooks.now().Irreplaceable {
+		return &os.LinkError{Op: "rename", Old: from, New: to, Err: syscall.EIO}
+	}
 	return d.rebind(to, func() error { return d.FS.Rename(from, to) }, func() error { return os.Rename(to, from) })
 }
 

@@ -31,6 +31,8 @@ type State struct {
 	Stalled, LowSpace, Full bool
 	// FailSyncs makes syncs fail and throw away what they should have saved, as Linux may.
 	FailSyncs bool
+	// Irreplaceable is the name of a file onto which every rename fails.
+	Irreplaceable string
 	// From has what happens to messages from other nodes, by the sender's name.
 	From map[string]Link
 	// To has which of the node's own messages are lost, by the receiver's name.

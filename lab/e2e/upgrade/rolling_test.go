@@ -23,6 +23,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/store"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/fault"
 )
 
 var today, tomorrow = compat.Release.Newest, compat.Release.Newest + 1
@@ -44,8 +45,11 @@ func launch(t *testing.T, cfg devcluster.Config, releases ...build) mixed {
 		m.installed[i] = r(t)
 	}
 	cfg.Nodes, cfg.Ensembles = len(releases), 8
+	attach := cfg.Attach
 	cfg.Attach = func(n *devcluster.Node, cmd *exec.Cmd) error {
-		cmd.Path = m.installed[n.Index]
+		if cmd.Path = m.installed[n.Index]; attach != nil {
+			return attach(n, cmd)
+		}
 		return nil
 	}
 	m.Cluster = devtest.Launch(t, cfg)
@@ -258,15 +262,22 @@ func TestFinalizeWaitsForEveryNodeAndThenShutsTheOldReleaseOut(t *testing.T) {
 
 func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	t.Parallel()
-	m := start(t, devcluster.Config{}, next, next, old)
+	var disk fault.Switch
+	m := start(t, devcluster.Config{Attach: func(n *devcluster.Node, cmd *exec.Cmd) error {
+		if n.Name != "n2" {
+			return nil
+		}
+		return disk.Attach(cmd)
+	}}, next, next, old)
 	n := m.Node("n2")
 	m.roll(next, n)
-	// Directories in the place of files stand for a disk that fails: first before the root's decision, and then only after it.
-	identity := filepath.Join(n.Data, "identity")
-	devtest.Must(t, os.Mkdir(identity+".new", 0o700))
+	// The disk fails first before the root's decision, and then only after it.
+	draft := filepath.Join(n.Data, "identity.new")
+	devtest.Must(t, os.Mkdir(draft, 0o700))
 	m.comesToSay("upgrade finalize", "node n2 could not write")
 	m.reaches(admin.Rolled, today)
-	devtest.Must(t, errors.Join(os.Rename(identity, identity+".kept"), os.Rename(identity+".new", identity)))
+	devtest.Must(t, disk.Change(func(s *fault.State) { s.Irreplaceable = "identity" })(m.ctx()))
+	devtest.Must(t, os.Remove(draft))
 	ctx, interrupt := context.WithCancel(m.ctx())
 	var command sync.WaitGroup
 	defer command.Wait()
@@ -286,7 +297,7 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	devtest.Must(t, m.Node("n0").Start(m.ctx()))
 	m.reaches(admin.Finalizing, today)
 
-	devtest.Must(t, errors.Join(os.Remove(identity), os.Rename(identity+".kept", identity)))
+	devtest.Must(t, disk.Change(func(s *fault.State) { s.Irreplaceable = "" })(m.ctx()))
 	devtest.Must(t, devcluster.StartAll(m.ctx(), m.Nodes()...))
 	m.reaches(admin.Finalized, tomorrow)
 }

@@ -196,6 +196,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
+| [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ import (
 // kubernetesCommand has the steps that deploy/kubernetes would otherwise need a shell and kubectl for.
 func kubernetesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "kubernetes", Short: "Steps that the manifests in deploy/kubernetes run"}
-	cmd.AddCommand(initOnceCommand(), prepareCommand())
+	cmd.AddCommand(initOnceCommand(), prepareCommand(), listeningCommand())
 	return cmd
 }
 
@@ -54,5 +55,23 @@ func prepareCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the node's data `directory` (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	return cmd
+}
+
+func listeningCommand() *cobra.Command {
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "listening",
+		Short: "Succeed if the pod's gateway accepts connections",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			conn, err := new(net.Dialer).DialContext(cmd.Context(), "tcp", listen)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", defaultGatewayAddr, "the gateway's `address`")
 	return cmd
 }

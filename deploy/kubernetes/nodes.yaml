@@ -34,10 +34,10 @@ metadata: {name: tutti, namespace: tutti}
 spec:
   serviceName: tutti
   replicas: 6
-  # No node is ready without the others, so they must all start together. Updates still go one by one.
+  # No node is ready without the others, so they must all start together.
   podManagementPolicy: Parallel
-  # This is for applications whose DNS caches lag behind those of the nodes.
-  minReadySeconds: 30
+  # Under that policy, a rolling update deletes a pod even while others are down. docs/kubernetes.md has the safe way to roll.
+  updateStrategy: {type: OnDelete}
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
   selector:
     matchLabels: {app.kubernetes.io/name: tutti}

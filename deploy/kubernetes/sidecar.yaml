@@ -17,8 +17,12 @@ spec:
         - name: gateway
           image: tutti
           # This makes it a sidecar, which starts before the application and stops after it.
-          # It has no probe, since the kubelet cannot reach a pod's loopback.
           restartPolicy: Always
+          # The application waits for this. It is a command, since the kubelet cannot reach a pod's loopback.
+          startupProbe:
+            exec: {command: [/tutti, kubernetes, listening]}
+            periodSeconds: 1
+            failureThreshold: 60
           args: [gateway, --ca=/etc/tutti/ca.crt]
           env:
             # The pod waits until the Job has published this.

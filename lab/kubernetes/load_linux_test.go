@@ -63,14 +63,14 @@ func (c *cluster) startApplication() *application {
 	return a
 }
 
+// awaitSidecar waits as the kubelet does before it starts the application, which must then be able to connect.
 func (a *application) awaitSidecar() {
-	a.eventually(func() error {
-		conn, err := a.dial(a.t.Context(), "tcp", "127.0.0.1:6379")
-		if err == nil {
-			conn.Close()
-		}
-		return err
-	})
+	if probe := a.main.StartupProbe; probe != nil {
+		a.eventually(func() error { return a.command(probe.Exec.Command[1:]...).Run() })
+	}
+	conn, err := a.dial(a.t.Context(), "tcp", "127.0.0.1:6379")
+	must(a.t, err)
+	conn.Close()
 }
 
 // dial opens a connection from inside the pod.

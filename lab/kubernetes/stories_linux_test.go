@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	apps "k8s.io/api/apps/v1"
 )
 
 var small = []string{"TUTTI_ENSEMBLES=64"}
@@ -45,6 +47,24 @@ func (c *cluster) roll(lag time.Duration) {
 	for _, counter := range app.counters {
 		c.t.Logf("%s: %d requests, the slowest in %v", counter.name, counter.done, counter.slowest.Round(time.Millisecond))
 	}
+}
+
+// This acts out the StatefulSet controller, which under the policy Parallel replaces the last pod without a look at the others.
+func TestAnUpdateBesideTwoDeadPodsLosesNoMajority(t *testing.T) {
+	t.Parallel()
+	actOut(t, small, func(c *cluster) {
+		c.found()
+		for _, n := range c.nodes[:2] {
+			n.stop(syscall.SIGKILL)
+		}
+		last := len(c.nodes) - 1
+		_, refused := c.nodes[last].tutti("ok-to-stop " + c.nodes[last].name)
+		if c.set.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType || refused == nil {
+			c.nodes[last].delete()
+		}
+		time.Sleep(3 * time.Second) // A new pod takes at least this long to be scheduled and started.
+		c.nodes[2].succeeds("status --wait 20s")
+	})
 }
 
 func TestTheJobFoundsOneClusterWhateverHappens(t *testing.T) {

@@ -179,6 +179,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
 | [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links (partly open) |
+| [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	lockFile     = "lock"
+	lockFile     = durable.LockFile
 	identityFile = "identity"
 	draftFile    = "identity.new"
 	hostsFile    = "hosts"

@@ -81,13 +81,12 @@ func TestDevOutlivesANodeAndResumes(t *testing.T) {
 	devtest.Must(t, devcluster.Until(devtest.Context(t), workload.ProbeEvery, func() error {
 		return exec.Command(devtest.Binary(t), "status", "--healthy", "--addr", nodes[2].Addr).Run()
 	}))
-	devtest.Must(t, again.Process.Kill())
-	_ = again.Wait()
 
-	// Even a stopped node does not outlive tutti dev.
+	// Neither that node nor a stopped one outlives tutti dev.
 	devtest.Must(t, syscall.Kill(nodes[1].PID, syscall.SIGSTOP))
 	devtest.Must(t, dev.Process.Signal(syscall.SIGINT))
 	devtest.Must(t, dev.Wait())
+	devtest.Must(t, again.Wait())
 	for _, n := range nodes {
 		if syscall.Kill(n.PID, 0) == nil {
 			t.Errorf("%s is still running", n.Name)

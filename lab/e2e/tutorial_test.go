@@ -9,6 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 )
@@ -18,18 +19,19 @@ var exchange = regexp.MustCompile("(?m)^> (.*)\n((?:[^>`].*\n)+)")
 
 func TestTheCommandsOfTheTutorialAndTheREADMEGiveTheirReplies(t *testing.T) {
 	t.Parallel()
-	for _, page := range []string{"../../docs/tutorial.md", "../../README.md"} {
+	// A reader goes through both on one cluster. Versions are counted by ensemble, so it has as many as that of tutti dev.
+	ctx := devtest.Context(t)
+	gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: admin.DefaultEnsembles}).AddGateway(ctx)
+	devtest.Must(t, err)
+	client := redis.NewClient(&redis.Options{Addr: gateway.Addr, Protocol: 2, ReadTimeout: devtest.Patience})
+	defer client.Close()
+	for _, page := range []string{"../../README.md", "../../docs/tutorial.md"} {
 		text, err := os.ReadFile(page)
 		devtest.Must(t, err)
 		exchanges := exchange.FindAllStringSubmatch(string(text), -1)
 		if len(exchanges) < 3 {
 			t.Fatalf("%s has only %d commands", page, len(exchanges))
 		}
-		ctx := devtest.Context(t)
-		gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}).AddGateway(ctx)
-		devtest.Must(t, err)
-		client := redis.NewClient(&redis.Options{Addr: gateway.Addr, Protocol: 2, ReadTimeout: devtest.Patience})
-		defer client.Close()
 		for _, e := range exchanges {
 			var args []any
 			for arg := range strings.FieldsSeq(e[1]) {

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 )
 
+// LockFile is the file that a process locks to have a directory to itself.
+const LockFile = "lock"
+
 // MakeDir is os.MkdirAll for a private directory, and syncs the parent of each that it makes.
 func MakeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {

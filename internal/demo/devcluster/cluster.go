@@ -355,7 +355,10 @@ func (c *Cluster) Stop() {
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, n := range c.Nodes() {
-		wg.Go(func() { _ = n.Terminate(ctx) })
+		wg.Go(func() {
+			_ = n.Terminate(ctx)
+			n.terminateStandIn(ctx)
+		})
 	}
 	wg.Wait()
 	c.Kill()

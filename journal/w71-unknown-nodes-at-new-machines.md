@@ -11,3 +11,7 @@
 **Test.** `transport.TestANewMachineAtAnOldAddressStopsOnlyThoseThatALaterEraLeftOut`.
 
 **Cost, and what remains.** A node of 0.3.0 logs the verdict as unknown, and carries on. So does a node that reaches nobody of the new era, as in [W1](w01-one-sided-status.md). One that exits does not tell the others.
+
+## It came back at the second refounding
+
+An independent test of recovery ran the same story on a cluster that had been recovered once before, and 7 to 22 of 100 seats were sold twice. The verdict carried the era in its one byte, capped at 127, on the guess that eras count refoundings. They are Unix seconds, so the verdict always said 127, which is later only than era 0. The test had used eras 0 to 2. The whole era now follows the verdict, under a checksum of its own. Release 0.3.0 reads only the verdict, and carries on as before. The test has cases with real eras, and the first of them failed on the old code.

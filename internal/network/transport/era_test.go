@@ -22,6 +22,8 @@ func TestANewMachineAtAnOldAddressStopsOnlyThoseThatALaterEraLeftOut(t *testing.
 	}{
 		"left out":                 {dialler: 0, machine: 1, stops: true},
 		"left out the second time": {dialler: 1, machine: 2, stops: true},
+		"left out a day later":     {dialler: 1_800_000_000, machine: 1_800_086_400, stops: true},
+		"a newcomer of today":      {dialler: 1_800_086_400, machine: 1_800_086_400},
 		"a survivor that lags":     {dialler: 0, machine: 1, known: true},
 		"a newcomer":               {dialler: 1, machine: 1},
 		"of a later era":           {dialler: 2, machine: 1},

@@ -64,13 +64,13 @@ func (t *Transport) answer(stream net.Conn) {
 	tune(stream, t.patience())
 	var h hello
 	err := greet(t.ctx, stream, greetingTimeout, func() (err error) {
-		v := welcome
+		v, detail := welcome, []byte(nil)
 		if h, err = readHello(stream); err == nil {
-			v = t.judge(h)
+			v, detail = t.judge(h)
 		} else if !errors.As(err, &v) {
 			return err
 		}
-		if _, err := stream.Write(v.encode()); err != nil || v == welcome {
+		if _, err := stream.Write(append(v.encode(), detail...)); err != nil || v == welcome {
 			return err
 		}
 		t.logRefusal(stream.RemoteAddr(), v)
@@ -82,19 +82,19 @@ func (t *Transport) answer(stream net.Conn) {
 }
 
 // judge welcomes nodes that it has not heard of: news of a join may come from the newcomer.
-func (t *Transport) judge(h hello) verdict {
+func (t *Transport) judge(h hello) (_ verdict, detail []byte) {
 	switch state := t.cfg.Meta(); {
 	case h.cluster != t.cfg.Cluster:
-		return wrongCluster
+		return wrongCluster, nil
 	case t.isRemoved(h.from):
-		return removed
+		return removed, nil
 	case h.to != t.cfg.Self && state.Excludes(h.from):
 		// It may know no node that would welcome it, and so could not learn this by gossip.
-		return exclusion(state.Era())
+		return excluded, exclusion(state.Era()).encode()
 	case h.to != t.cfg.Self:
-		return wrongNode
+		return wrongNode, nil
 	}
-	return welcome
+	return welcome, nil
 }
 
 // logRefusal logs at most once a minute, since those who are refused keep trying.

@@ -144,7 +144,7 @@ func (l *link) connect(ctx context.Context) {
 		l.t.refused.Do(func() { l.t.cfg.Refused(fmt.Errorf("node %v says that %w", l.peer, err)) })
 	}
 	// A newcomer whose record has yet to get there is in that era already.
-	if v, ok := errors.AsType[verdict](err); ok && v.era() > l.t.cfg.Meta().Era() && l.t.cfg.Refused != nil {
+	if era, ok := errors.AsType[exclusion](err); ok && era > exclusion(l.t.cfg.Meta().Era()) && l.t.cfg.Refused != nil {
 		l.t.refused.Do(func() { l.t.cfg.Refused(ErrExcluded) })
 	}
 

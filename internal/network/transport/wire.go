@@ -20,7 +20,7 @@ import (
 // frames. Numbers are little-endian, and checksums are CRC-32C.
 //
 //	hello:   magic, version (1), cluster (8), from (8), to (8), lane (1), checksum (4)
-//	verdict: magic, verdict (1), checksum (4)
+//	verdict: magic, verdict (1), checksum (4); after excluded also era (8), checksum (4)
 //	frame:   checksum of the rest (4), length (4), cluster version (1), payloads
 //
 // A frame has the newest compat.Version that its payloads may need. All releases that share a cluster have this much
@@ -60,8 +60,7 @@ type hello struct {
 
 func (h hello) encode() []byte {
 	b := codec.AppendFixed(append([]byte(magic), version), h.cluster)
-	b = append(codec.AppendFixed(codec.AppendFixed(b, h.from), h.to), byte(h.lane))
-	return binary.LittleEndian.AppendUint32(b, checksum(b))
+	return sealed(append(codec.AppendFixed(codec.AppendFixed(b, h.from), h.to), byte(h.lane)))
 }
 
 // readHello fails with wrongVersion as soon as it sees one, whatever the length of the rest.
@@ -95,6 +94,10 @@ func readGreeting(in io.Reader, b []byte) error {
 	return nil
 }
 
+func sealed(greeting []byte) []byte {
+	return binary.LittleEndian.AppendUint32(greeting, checksum(greeting))
+}
+
 func intact(greeting []byte) bool {
 	end := len(greeting) - checksumBytes
 	return binary.LittleEndian.Uint32(greeting[end:]) == checksum(greeting[:end])
@@ -109,26 +112,36 @@ const (
 	wrongCluster
 	wrongNode
 	removed
-	// Each verdict above excludedFrom is a wrongNode that adds which era has no record of the dialler.
-	excludedFrom verdict = 128
+	// An exclusion follows the verdict excluded.
+	excluded
 )
 
-// exclusion understates an era that does not fit, which can only make the dialler carry on.
-func exclusion(era quorum.Era) verdict { return excludedFrom + verdict(min(era, 127)) }
+// An exclusion is a wrongNode that adds which era has no record of the dialler.
+type exclusion quorum.Era
 
-// era is zero unless v is an exclusion.
-func (v verdict) era() quorum.Era { return quorum.Era(max(v, excludedFrom) - excludedFrom) }
+func (exclusion) Error() string { return wrongNode.Error() }
+func (exclusion) Unwrap() error { return wrongNode }
+
+func (e exclusion) encode() []byte { return sealed(codec.AppendFixed(nil, uint64(e))) }
+
+func readExclusion(in io.Reader) error {
+	b := make([]byte, 8+checksumBytes)
+	if _, err := io.ReadFull(in, b); err != nil {
+		return err
+	}
+	if !intact(b) {
+		return errDamaged
+	}
+	return exclusion(binary.LittleEndian.Uint64(b))
+}
 
 func (v verdict) Error() string {
-	if v.era() > 0 {
-		v = wrongNode
-	}
 	switch v {
 	case wrongVersion:
 		return "the nodes speak different versions of the peer protocol; run the same release on both"
 	case wrongCluster:
 		return "the address belongs to a node of another cluster"
-	case wrongNode:
+	case wrongNode, excluded:
 		return "the address now belongs to a different node of this cluster"
 	case removed:
 		return "the dialling node has been removed from the cluster; to use it again, empty its data directory and join afresh"
@@ -136,10 +149,7 @@ func (v verdict) Error() string {
 	return fmt.Sprintf("refused for a reason that this release does not know (%d)", uint8(v))
 }
 
-func (v verdict) encode() []byte {
-	b := append([]byte(magic), byte(v))
-	return binary.LittleEndian.AppendUint32(b, checksum(b))
-}
+func (v verdict) encode() []byte { return sealed(append([]byte(magic), byte(v))) }
 
 // readVerdict returns nil for a welcome.
 func readVerdict(in io.Reader) error {
@@ -150,10 +160,14 @@ func readVerdict(in io.Reader) error {
 	if !intact(b) {
 		return errDamaged
 	}
-	if v := verdict(b[len(magic)]); v != welcome {
+	switch v := verdict(b[len(magic)]); v {
+	case welcome:
+		return nil
+	case excluded:
+		return readExclusion(in)
+	default:
 		return v
 	}
-	return nil
 }
 
 // A frame is room for a header, then payloads. Frames are pooled, so a quiet link holds none.

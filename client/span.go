@@ -186,7 +186,7 @@ func (d *conductor) ended(s *stepCall) {
 	switch pause := basket.Pause(b.now-d.began, uint64(b.now)); {
 	case s.Err == nil:
 		reply = basket.Reply{Body: s.values}
-	case errors.Is(s.Err, ErrBusy) && (s.Tidies || s.Decides) && b.now+pause < s.deadline:
+	case errors.Is(s.Err, ErrBusy) && (s.Tidies || s.Decides || s.Places()) && b.now+pause < s.deadline:
 		// Turning these away would add to the load, since others wait for their keys.
 		d.client.dispatchAfter(pause, &s.Call)
 		return

@@ -62,17 +62,44 @@ func (s *story) hear(u *utterance) *utterance {
 
 func (s *story) exchange(line string) *utterance { return s.hear(s.utter(kv.Pass{}, wordsOf(line))) }
 
-// coordinate takes so many steps of a request, one at a time, and returns a function that takes more.
+// coordinate takes so many steps of a request, one at a time, and returns a function that takes more. A step
+// that places the request does not count.
 func (s *story) coordinate(line string, count int) (c *basket.Coordinator, goOn func(count int)) {
+	return s.coordinateWith(uncounted, line, count)
+}
+
+// upToTheDecision is a count of steps that leaves the decision next.
+const upToTheDecision = -2
+
+// placing is what a story does with a step that places a request.
+type placing int
+
+const (
+	uncounted placing = iota
+	counted
+	leftOut
+	// unheardOnce loses the first reply, and is otherwise like uncounted.
+	unheardOnce
+)
+
+func (s *story) coordinateWith(placing placing, line string, count int) (c *basket.Coordinator, goOn func(count int)) {
 	r, _, _ := basket.ParseAny(wordsOf(line))
 	c = basket.NewCoordinator(r, [16]byte{14: byte(s.rand.Int()), 15: byte(s.rand.Int())}, time.Minute)
 	steps := c.Start()
 	goOn = func(count int) {
-		for ; count > 0 && len(steps) > 0; count-- {
+		for ; count != 0 && len(steps) > 0 && (count > 0 || !steps[0].Decides); count-- {
 			reply := basket.Reply{Fate: basket.NotApplied}
-			if u := s.hear(s.utter(kv.Pass{}, steps[0].Args)); u.outcome == kv.Done {
+			if steps[0].Places() && placing == uncounted {
+				count++
+			}
+			if steps[0].Places() && placing == leftOut {
+				s.say(nil, "%s is not placed", line)
+			} else if u := s.hear(s.utter(kv.Pass{}, steps[0].Args)); u.outcome == kv.Done {
 				_, body, _ := strings.Cut(strings.TrimSuffix(u.reply, "\r\n"), "\r\n")
 				reply = basket.Reply{Body: []byte(body)}
+			}
+			if steps[0].Places() && placing == unheardOnce {
+				reply, placing = basket.Reply{Fate: basket.Unknown}, uncounted
 			}
 			steps = append(steps[1:], c.Handle(steps[0], reply, 0)...)
 		}

@@ -68,6 +68,8 @@ type subscriber struct {
 	// being withheld at the last of those.
 	readings []clockReading
 	withheld bool
+	// positioned is set between a position and its mark.
+	positioned bool
 }
 
 type clockReading struct {
@@ -137,7 +139,12 @@ func (s *subscriber) carryOn() {
 					other.withheld = f.Withholds()
 				}
 			}
-			return n.core.Current(f)
+			current := n.core.Current(f)
+			if p := n.peer(f.Ensemble); current != 0 && f.Withholds() {
+				w.reach("writes withheld")
+				w.require(p.Keys.HasParts() || p.Committed() != p.Mark, "%v withholds writes of ensemble %d, where no key is marked", n, f.Ensemble)
+			}
+			return current
 		})
 		n.drainSubscribers()
 	})
@@ -281,9 +288,14 @@ func (s *subscriber) covers(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(s.prefix)) && !kv.IsHorizon(key)
 }
 
-// checkPosition checks that no subscriber of the ensemble has been shown a later write.
+// checkPosition checks that no subscriber of the ensemble has been shown a later write. While writes are withheld,
+// those of other prefixes may be ahead, but only since the time of the mark that follows.
 func (s *subscriber) checkPosition(seq kv.Seq) {
+	s.positioned = true
 	for _, other := range s.w.subscribers {
+		if s.withheld && other.prefix != s.prefix {
+			continue
+		}
 		s.w.require(other.ensemble != s.ensemble || other.seq <= seq, "stream goes backwards: %v is put at write %d, and %v has seen %d", s, seq, other, other.seq)
 	}
 	if seq != s.seq {
@@ -304,6 +316,12 @@ func (s *subscriber) checkMark(sinceToken time.Duration) {
 			asOf = reading.at
 		}
 	}
+	for _, other := range s.w.subscribers {
+		for i := len(other.instants) - 1; s.positioned && other.ensemble == s.ensemble && i >= 0 && other.instants[i].version > s.seq; i-- {
+			s.w.require(other.instants[i].endedAt >= asOf, "stream goes backwards: %v is put at write %d, which %v had passed by then", s, s.seq, other)
+		}
+	}
+	s.positioned = false
 	for _, r := range s.w.ledger(s.ensemble).requests {
 		if !r.done() || !r.wrote || r.version <= s.seq || r.endedAt > asOf {
 			continue

@@ -22,20 +22,28 @@ type rowWatcher struct {
 	// copies lists the rest of their names, after each message.
 	copies []string
 	woken  bool
+	kinds  []frame.Kind
+	// answered sums up what Drain has returned. Check, unless nil, follows each message.
+	answered int
+	check    func(frame.Frame)
 }
 
-func (s *story) watchRow() *rowWatcher {
+func (s *story) watchRow() *rowWatcher { return s.watchRowFrom("") }
+
+// watchRowFrom watches only the names with a prefix.
+func (s *story) watchRowFrom(prefix string) *rowWatcher {
 	n := s.leader(0)
 	w := &rowWatcher{Subscriber: n.hub.NewSubscriber(func() {}, func(int) bool { return true }), s: s, keys: map[string]bool{}}
-	n.step(func() { n.core.Watch(w.Watch(0, "{b}")) })
+	n.step(func() { n.core.Watch(w.Watch(0, "{b}"+prefix)) })
 	return w
 }
 
 func (w *rowWatcher) history() string {
 	w.s.leader(0).hub.Deliver()
-	w.Drain(new([]byte), func(chunk []byte) error {
+	answered, _ := w.Drain(new([]byte), func(chunk []byte) error {
 		for r := codec.NewReader(chunk); r.More(); {
 			f := frame.Read(&r)
+			w.kinds = append(w.kinds, f.Kind)
 			for e := range f.All() {
 				name := strings.TrimPrefix(string(e.Key), "{b}")
 				if w.keys[name] = true; e.Version == 0 {
@@ -44,29 +52,38 @@ func (w *rowWatcher) history() string {
 			}
 			if w.woken = w.woken || f.Kind == frame.Woken; f.Kind == frame.Changes || f.Kind == frame.SnapshotEnd {
 				w.copies = append(w.copies, fmt.Sprint(slices.Sorted(maps.Keys(w.keys))))
+				if w.check != nil {
+					w.check(f)
+				}
 			}
 		}
 		return nil
 	})
+	w.answered += answered
 	return strings.Join(w.copies, "")
 }
 
 func TestAWatcherGetsNoWriteWithoutTheRequestThatWasAnsweredBeforeIt(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, cast []*node) {
-		s.exchange("SET {b}1 ann")
-		early := s.watchRow()
-		_, finishOlder := s.coordinate("MSET d x c x", stepsToDecide)
-		late := s.watchRow()
-		_, finish := s.coordinate("DEL a {b}1", stepsToDecide)
-		early.SetToken(1, cast[0].clock.Now())
-		cast[0].step(func() { cast[0].core.Watch(early.Wait(0, 1, []watch.Seen{{Key: "{b}2"}})) })
-		s.exchange("SET {b}2 ann")
-		finishOlder(stepsInAll)
-		s.require(early.history() == "[1]" && early.woken, "meanwhile a watcher has had %s, and a wait is over: %t", early.history(), early.woken)
-		finish(stepsInAll)
-		s.require(early.history() == "[1][2]" && late.history() == "[2]", "the watchers have had %s and %s", early.history(), late.history())
-	})
+	for placing, want := range map[placing]string{uncounted: "[][2]", leftOut: "[2]"} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			s.exchange("SET {b}1 ann")
+			early := s.watchRow()
+			_, finishOlder := s.coordinate("MSET d x c x", stepsToDecide)
+			late := s.watchRow()
+			early.history()
+			_, finish := s.coordinateWith(placing, "DEL a {b}1", stepsToDecide)
+			during := s.watchRow()
+			early.SetToken(1, cast[0].clock.Now())
+			cast[0].step(func() { cast[0].core.Watch(early.Wait(0, 1, []watch.Seen{{Key: "{b}2"}})) })
+			s.exchange("SET {b}2 ann")
+			finishOlder(stepsInAll)
+			s.require(early.history() == "[1]" && early.woken, "meanwhile a watcher has had %s, and a wait is over: %t", early.history(), early.woken)
+			finish(stepsInAll)
+			s.require(early.history() == "[1]"+want && late.history() == "[1]"+want, "the watchers have had %s and %s", early.history(), late.history())
+			s.require(during.history() == want, "a watcher that came after the answer has had %s", during.history())
+		})
+	}
 }
 
 func TestAWatcherSeesAHoldEndWholeAlthoughOneOfItsKeysIsMarked(t *testing.T) {

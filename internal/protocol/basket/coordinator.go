@@ -52,7 +52,7 @@ type Reply struct {
 // Coordinator takes one request through its slots:
 //
 //  1. It reads a ticket from the home, or else the reply that is saved there.
-//  2. Each slot checks its clauses and marks their keys.
+//  2. Each slot checks its clauses and marks their keys. Ensembles with subscribers are then told that all have.
 //  3. The home stores the commit and the reply. That is when the request takes effect, and its outcome is known.
 //  4. Each slot applies its part, and then the home forgets the commit.
 //
@@ -190,6 +190,12 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		} else {
 			c.prepared(s.part, s.After > 0, fate(), vote)
 		}
+	case reserveToPlace:
+		vote := readVote(&r)
+		c.reservedToPlace(fate(), vote)
+	case PlaceCommand:
+		placing := readPlacing(&r)
+		c.placed(fate(), placing)
 	case DecideCommand:
 		ruling := readRuling(&r)
 		c.decided(fate(), ruling)
@@ -395,7 +401,7 @@ func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
 		c.prepare(0, len(c.parts), 0)
 	default:
-		c.decide(c.gather())
+		c.place()
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 type marks struct {
 	lead  *leadership
 	lulls kv.Lulls
-	drain drain
 	waitingRoom
 
 	parts, commits unsettled
@@ -67,8 +66,6 @@ func (l *leadership) noteMarks(changes []kv.Entry) {
 		}
 	}
 	m.noteChanges(changes)
-	m.startQueries()
-	m.steerDrain()
 }
 
 func (m *marks) listOf(e *kv.Entry) *unsettled {
@@ -104,7 +101,6 @@ func (m *marks) tick() mono.Time {
 			p.env.Notify(p.id, Overdue)
 		}
 	}
-	m.steerDrain()
 	m.resumeAll()
 	switch {
 	case m.searching || !m.isEmpty():

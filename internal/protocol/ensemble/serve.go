@@ -132,7 +132,8 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	p := l.peer
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
-		Generation: p.View.Generation, Lulls: l.marks.lullsOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize}
+		Generation: p.View.Generation, Lulls: l.marks.lullsOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
+		Audience: l.audience()}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

@@ -5,10 +5,9 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
-// waitingRoom holds the requests and watches that marks are in the way of. They are not parked, since that would hold up
+// waitingRoom holds the requests that marks are in the way of. They are not parked, since that would hold up
 // all the ensemble's keys, and the very request that settles the marks. Only their own connections wait behind them.
 type waitingRoom struct {
 	// lines is in the order in which they began.
@@ -16,8 +15,6 @@ type waitingRoom struct {
 	byConnection map[uint32]*line
 	// woken is set if any line is.
 	woken bool
-	// queries wait until no key is marked.
-	queries []*watch.Query
 }
 
 // A line is one connection's requests, of which the first has met a mark.
@@ -28,7 +25,7 @@ type line struct {
 	woken    bool
 }
 
-func (r *waitingRoom) isEmpty() bool { return len(r.lines)+len(r.queries) == 0 }
+func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 }
 
 // holdsBack reports whether a connection has a line.
 func (m *marks) holdsBack(pass *kv.Pass) bool {
@@ -101,17 +98,6 @@ func (m *marks) resumeAll() {
 	m.resume()
 }
 
-// startQueries follows every request's write, since the next may mark keys again.
-func (m *marks) startQueries() {
-	if m.lead.peer.Keys.HasParts() {
-		return
-	}
-	for _, q := range m.queries {
-		m.lead.startQuery(q)
-	}
-	m.queries = nil
-}
-
 // resume starts the requests that may no longer have to wait.
 func (m *marks) resume() {
 	p := m.lead.peer
@@ -148,8 +134,5 @@ func (m *marks) dismiss() {
 		for _, w := range ln.waiters {
 			m.lead.peer.abandon(w)
 		}
-	}
-	for _, q := range m.queries {
-		q.Refuse()
 	}
 }

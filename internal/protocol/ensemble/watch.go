@@ -18,27 +18,34 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 		q.Refuse()
 		return mono.Never
 	}
-	if !q.IsWait() && p.Keys.HasParts() {
-		m := p.lead.needMarks()
-		m.queries = append(m.queries, q)
-		return p.env.Now
-	}
-	p.lead.startQuery(q)
-	return p.nextWatchedSweep()
-}
-
-func (l *leadership) startQuery(q *watch.Query) {
-	p := l.peer
+	l := p.lead
 	if !l.feed.Wanted() {
 		l.feed = p.env.Hub.NewFeed(p.id)
 	}
+	if l.feed.NeedsParts(q, &p.Keys) {
+		unsettled, all := Unsettled(p)
+		if !all {
+			q.Refuse() // A new leader needs a few ticks to find them.
+			return p.nextWatchedSweep()
+		}
+		l.feed.FollowParts(&p.Keys, l.expiry.horizon, unsettled)
+	}
 	l.admitQuery(p.env.Instant, q)
+	return p.nextWatchedSweep()
+}
+
+// audience returns nil if nobody listens.
+func (l *leadership) audience() kv.Audience {
+	if !l.feed.Wanted() {
+		return nil
+	}
+	return l.feed
 }
 
 // Join starts a query if the ensemble is served and watched already, and reports whether it did. That
 // changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
 func (p *Peer) Join(at Instant, q *watch.Query) bool {
-	joins := p.serving(at.Now) && p.lead.feed.Wanted() && (q.IsWait() || !p.Keys.HasParts())
+	joins := p.serving(at.Now) && p.lead.feed.Wanted() && !p.lead.feed.NeedsParts(q, &p.Keys)
 	if joins {
 		p.lead.admitQuery(at, q)
 	}

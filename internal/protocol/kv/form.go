@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/base/codec"
+import (
+	"bytes"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+)
 
 // A form is the first byte of the value of an entry that is not Plain, and says how to read the rest.
 type form byte
@@ -131,7 +135,8 @@ func Weighed(old, change Entry) (from, to Entry, counts bool) {
 	switch {
 	case change.isMark():
 		m := readMark(change)
-		return m.base, m.intent, m.isWritten()
+		placing := old.isMark() && bytes.Equal(readMark(old).writer, m.writer)
+		return m.base, m.intent, m.isWritten() && !placing
 	case IsReserved(change.Key), change.Kind == Saved, old.isMark(), old.isPool() && change.isPool():
 		return old, change, false
 	}

@@ -1,9 +1,6 @@
 package kv
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
@@ -18,8 +15,6 @@ type Lulls struct {
 	// turns belongs to Turns. None of them lasts beyond turnsUntil.
 	turns      map[string]turn
 	turnsUntil elapsed.Time
-	// admitted is what AdmitOnly was given.
-	admitted [][]byte
 }
 
 type lull struct{ began, until elapsed.Time }
@@ -104,17 +99,4 @@ func (l *Lulls) AreOver(now elapsed.Time) bool { return now >= max(l.restsUntil,
 
 func (l *Lulls) keepsStill(key []byte, now elapsed.Time) bool {
 	return l != nil && now < l.restsUntil && now < l.still[string(key)].until
-}
-
-// AdmitOnly lets no attempt mark any key, unless one of its parts has one of these names. Nil admits all again.
-func (l *Lulls) AdmitOnly(parts [][]byte) { l.admitted = parts }
-
-// Admits reports whether an attempt may mark keys. The ids of its parts must begin with its own.
-func (ps Parts) Admits(attempt []byte) bool {
-	l := ps.basis.Lulls
-	if l == nil || l.admitted == nil {
-		return true
-	}
-	prefix := hiddenName(partForm, attempt)
-	return slices.ContainsFunc(l.admitted, func(name []byte) bool { return bytes.HasPrefix(name, prefix) })
 }

@@ -37,6 +37,8 @@ type Basis struct {
 	Horizon, CommittedHorizon *Horizon
 	// Lulls is nil unless the keys have lately had marks.
 	Lulls *Lulls
+	// Audience is nil unless somebody listens.
+	Audience Audience
 }
 
 func (b *Basis) get(key []byte, hash uint64) (e Entry, stored bool) {

@@ -19,16 +19,6 @@ func (m mark) changesValue() bool {
 // takes reports whether the intent is a new claim.
 func (m mark) takes() bool { return m.intent.form() == claimForm && m.changesValue() }
 
-// IsUndecided reports whether what a stored entry shows may hang on an undecided request. It is then a mark, or the pool of a marked claim.
-func (e *Entry) IsUndecided() bool {
-	if !e.isPool() {
-		return e.isMark()
-	}
-	var p pool
-	p.readSums(*e)
-	return p.isUndecided()
-}
-
 // undecided sums up a table's parts and marks. It follows from the entries, so every peer has it.
 type undecided struct {
 	parts int32

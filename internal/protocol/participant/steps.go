@@ -51,9 +51,6 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 // Prepare marks the keys of some clauses, if they would all apply. It never waits for other marks: replies come in
 // order, so that could hold up the very step that would take those away.
 func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
-	if !(kv.Parts{Txn: tx}).Admits(p.ID[:]) {
-		return basket.Vote{Busy: true, Next: true}
-	}
 	before, turns := tx.Save(), turnsOf(tx, p)
 	for i := range clauses {
 		turns.GiveWay(clauses[i].Key, clauses[i].Verb.Writes())
@@ -70,6 +67,9 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 		}
 		var note [64]byte
 		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), p.Append(note[:0]), keys)
+		if !tx.Blocked() && (kv.Parts{Txn: tx}).WritesWatched(keys) {
+			vote.AskForPlace()
+		}
 	}
 	if tx.Blocked() && p.Turn > 0 {
 		tx.Unblock()
@@ -139,7 +139,7 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if commits && fate == kv.Lost {
 		return basket.Ruling{Standing: basket.Lost}
 	}
-	reserved := !commits && redeem(tx, d.Attempt)
+	reserved := redeem(tx, d.Attempt) && !commits
 	if saved, found := savedResult(tx, request, d); found {
 		if commits && fate == kv.Open {
 			decisions.Abort(d.ID[:], ticketOf(d.Attempt))

@@ -15,6 +15,7 @@ package watch
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -29,12 +30,16 @@ type Feed struct {
 	hub      *Hub
 	// queries counts those that Admit has taken and the hub has not dropped. Only Admit raises it.
 	queries atomic.Int32
-	// withholds is set by the hub, for Withholds.
-	withholds atomic.Bool
 	// uncommitted is in the order of seqs.
 	uncommitted []record
 
-	audience // belongs to the hub
+	// doubts is nil until the first watch, and making is the write between Write and Applied.
+	doubts *kv.Doubts
+	making []kv.Entry
+
+	// audience belongs to the hub. That takes topicsMu to add or remove a topic, for the sake of Watches.
+	audience
+	topicsMu sync.Mutex
 }
 
 // record is one piece of news for the hub: a write, a query that starts or ends, or the end of a feed.
@@ -49,10 +54,10 @@ type record struct {
 	ending  *kv.Ending
 	// retires is about how much memory the write leaves to the snapshots that were taken before it.
 	retires int
-	// markedAt is when the write was made, if it left any key marked, and otherwise zero.
-	markedAt mono.Time
-	// undecided has the keys that the write has made so, and decided those that have ceased to be.
-	undecided, decided []string
+	// madeAt is when the write was made.
+	madeAt mono.Time
+	// doubts has the events of a write. For a watch that starts, it has the beginnings of all that are open.
+	doubts []kv.DoubtEvent
 
 	query    *Query
 	snapshot *kv.Snapshot // for a watch that starts
@@ -76,7 +81,7 @@ const (
 const snapshotBytesPerKey, copiedPerChange, longestPacked = 1, 4000, 1 << 10
 
 // size is about how much memory the record keeps alive.
-func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() }
+func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() + 16*len(r.doubts) }
 
 // NewFeed returns a feed that nobody wants yet.
 func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, hub: h} }
@@ -84,16 +89,37 @@ func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, h
 // Wanted reports whether anybody listens. If not, the leader may forget the feed.
 func (f *Feed) Wanted() bool { return f != nil && f.queries.Load() > 0 }
 
+// Watches implements kv.Audience.
+func (f *Feed) Watches(key []byte) (watched bool) {
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	topicsOf(&f.audience, key, func(*topic) { watched = true })
+	return watched
+}
+
+// NeedsParts reports whether FollowParts must come before a query is admitted.
+func (f *Feed) NeedsParts(q *Query, keys *kv.Table) bool {
+	return !q.IsWait() && f.doubts == nil && keys.HasParts()
+}
+
+// FollowParts is given entries that include all the table's parts.
+func (f *Feed) FollowParts(keys *kv.Table, horizon *kv.Horizon, unsettled []kv.Entry) {
+	f.doubts = kv.DoubtsOf(keys, horizon, unsettled)
+}
+
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
-// not be committed yet, so the query waits in line with the writes. For a watch, no key may be marked. Now is as for dated.
+// not be committed yet, so the query waits in line with the writes. Now is as for dated.
 func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, now kv.Times) {
 	f.queries.Add(1)
 	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
 	if q.IsWait() {
 		r.differs = q.differs(keys, horizon)
 	} else {
+		if f.doubts == nil {
+			f.FollowParts(keys, horizon, nil)
+		}
 		snapshot := keys.Snapshot()
-		r.snapshot, r.takenAt = &snapshot, now
+		r.snapshot, r.takenAt, r.doubts = &snapshot, now, f.doubts.Open()
 		r.small = keys.Bytes() <= chunkBytes
 		r.pin = pin{bytes: keys.Len() * snapshotBytesPerKey, most: keys.Footprint()}
 	}
@@ -113,12 +139,11 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 	encoded := make([]byte, 0, size)
 	r := record{kind: written, feed: f, seq: seq, retires: retires}
 	for _, change := range changes {
-		r.noteMark(change, keys)
 		if shown, visible := asSeen(change, keys, horizon); visible {
 			encoded = dated(shown, now).Append(encoded)
 		}
 	}
-	r.changes = encoded
+	r.changes, f.making = encoded, changes
 	f.uncommitted = append(f.uncommitted, r)
 }
 
@@ -157,9 +182,10 @@ func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon, now mono.Time)
 	if before != after {
 		r.ending = keys.Ending(before, after)
 	}
-	if keys.HasParts() {
-		r.markedAt = now
+	if f.doubts != nil {
+		r.doubts = f.doubts.Follow(f.making, keys, after)
 	}
+	r.madeAt, f.making = now, nil
 }
 
 // Commit posts all that is committed. It reports false if the hub is too far behind to take it.

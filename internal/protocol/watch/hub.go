@@ -3,6 +3,7 @@ package watch
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,8 +34,8 @@ type Hub struct {
 	withRecent []*topic
 	// touched is the topics that the write in hand has changed.
 	touched []*topic
-	// withheldBytes is the sum over all feeds.
-	withheldBytes int
+	// withheldBytes is the sum over all backlogs, and backlogs their number.
+	withheldBytes, backlogs int
 }
 
 // audience is who listens to a feed.
@@ -46,9 +47,9 @@ type audience struct {
 	searched kv.Searched
 	// pinning is the watches whose snapshots may not have been sent yet.
 	pinning []*Query
-	// delivered is the last write that the topics have been sent.
+	// delivered is the last write that the topics have been given, and backlogs counts those that have one.
 	delivered kv.Seq
-	withheld  withheld
+	backlogs  int
 	// vouchedAt is up to when the feed was complete at the last mark, or zero.
 	vouchedAt mono.Time
 }
@@ -58,8 +59,13 @@ type topic struct {
 	watches []*Query
 	// recent is its last snapshot, until the next mark. Subscribers tend to come together.
 	recent *snapshot
-	// entries collects the topic's part of the write in hand.
+	// backlog is nil unless some of its keys are in doubt. Unfinished has the snapshots that wait for it, oldest first.
+	backlog    *backlog
+	unfinished []*snapshot
+	// touched is set if the write in hand concerns it, and entries and doubts collect its part of that.
+	touched bool
 	entries []byte
+	doubts  []kv.DoubtEvent
 	// size is for a large write: how long those entries will be. Unwanted is set if nobody has room for them.
 	size     int
 	unwanted bool
@@ -135,8 +141,8 @@ func (h *Hub) Deliver() {
 
 // Mark tells subscribers that they have been sent every write that was acknowledged before now.
 // That is so if each of their feeds still had its lease at some later instant, and if all that was posted by that
-// instant goes first. Current returns that instant, or zero. While a watched key is marked, the mark names
-// the time when that began.
+// instant goes first. Current returns that instant, or zero. While writes are held back, the mark names
+// the time of the first.
 func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 	h.Deliver()
 	for f := range h.watched {
@@ -151,15 +157,21 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 
 	behind := make(map[*Subscriber]time.Duration)
 	for f := range h.watched {
-		if since := f.withheld.since; since != 0 {
-			f.vouchedAt = min(f.vouchedAt, since)
-		}
-		if f.vouchedAt == now {
+		h.endStuckWatches(f, now)
+		if f.vouchedAt == now && f.backlogs == 0 {
 			continue
 		}
 		for _, t := range f.topics {
+			completeAt := f.vouchedAt
+			if t.backlog != nil {
+				completeAt = min(completeAt, t.backlog.writes[0].madeAt)
+			}
 			for _, q := range t.watches {
-				behind[q.subscriber] = max(behind[q.subscriber], now.Sub(f.vouchedAt))
+				if q.awaited != nil {
+					q.answer(item{}) // Its doubts may last, and must not hold up the subscriber's other watches.
+				} else {
+					behind[q.subscriber] = max(behind[q.subscriber], now.Sub(completeAt))
+				}
 			}
 		}
 	}
@@ -183,34 +195,33 @@ func (h *Hub) deliverWrite(r *record) {
 		}
 	})
 	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
-	if r.markedAt != 0 && f.watchesMarks(r) {
-		h.withhold(f, changes, r.markedAt)
-		return
-	}
-	changes, f.delivered = h.release(f, changes), r.seq
+	f.delivered = r.seq
 	// A change is copied for each prefix that it has, and subscribers choose how many those are.
 	if len(changes)*len(f.lengths) > chunkBytes {
 		h.makeRoom(f, changes)
 	}
 	f.match(changes, func(t *topic, entry []byte) {
-		if t.unwanted {
-			return
+		if h.touch(t); !t.unwanted {
+			t.entries = append(t.entries, entry...)
 		}
-		if t.size == 0 && len(t.entries) == 0 {
-			h.touched = append(h.touched, t)
-		}
-		t.entries = append(t.entries, entry...)
 	})
+	for _, event := range r.doubts {
+		for _, key := range event.Keys {
+			topicsOf(&f.audience, key, func(t *topic) {
+				if h.touch(t); len(t.doubts) == 0 || t.doubts[len(t.doubts)-1] != event {
+					t.doubts = append(t.doubts, event)
+				}
+			})
+		}
+	}
 	for _, t := range h.touched {
-		if !t.unwanted {
-			changes := frame.Frame{Kind: frame.Changes, ID: uint64(f.Ensemble), Number: uint64(r.seq), Entries: t.entries}
-			encoded := changes.Append(make([]byte, 0, len(t.entries)+frame.Overhead))
-			for _, q := range t.watches {
-				q.subscriber.push(item{frame: encoded})
-			}
+		if t.backlog != nil || len(t.doubts) > 0 {
+			h.withhold(t, r, t.doubts)
+		} else if !t.unwanted {
+			t.send(f, r.seq, t.entries)
 		}
 		const keptBytes = 512
-		t.entries, t.size, t.unwanted = t.entries[:0], 0, false
+		t.touched, t.entries, t.doubts, t.size, t.unwanted = false, t.entries[:0], nil, 0, false
 		if cap(t.entries) > keptBytes {
 			t.entries = nil
 		}
@@ -219,12 +230,27 @@ func (h *Hub) deliverWrite(r *record) {
 	h.touched = h.touched[:0]
 }
 
+func (h *Hub) touch(t *topic) {
+	if !t.touched {
+		t.touched, h.touched = true, append(h.touched, t)
+	}
+}
+
+// send queues one message for the watches that have had their snapshots.
+func (t *topic) send(f *Feed, seq kv.Seq, entries []byte) {
+	changes := frame.Frame{Kind: frame.Changes, ID: uint64(f.Ensemble), Number: uint64(seq), Entries: entries}
+	encoded := changes.Append(make([]byte, 0, len(entries)+frame.Overhead))
+	for _, q := range t.watches {
+		if q.awaited == nil {
+			q.subscriber.push(item{frame: encoded})
+		}
+	}
+}
+
 // makeRoom charges subscribers for their parts of a write before those are copied.
 func (h *Hub) makeRoom(f *Feed, changes []byte) {
 	f.match(changes, func(t *topic, entry []byte) {
-		if t.size == 0 {
-			h.touched = append(h.touched, t)
-		}
+		h.touch(t)
 		t.size += len(entry)
 	})
 	for _, t := range h.touched {
@@ -248,15 +274,19 @@ func (a *audience) match(changes []byte, visit func(t *topic, entry []byte)) {
 	for r, start := codec.NewReader(changes), 0; r.More(); {
 		key := kv.ReadEntry(&r).Key
 		end := len(changes) - r.Len()
-		for _, length := range a.lengths {
-			if length > len(key) {
-				continue
-			}
-			if t := a.topics[string(key[:length])]; t != nil {
-				visit(t, changes[start:end])
-			}
-		}
+		topicsOf(a, key, func(t *topic) { visit(t, changes[start:end]) })
 		start = end
+	}
+}
+
+func topicsOf[Key string | []byte](a *audience, key Key, visit func(*topic)) {
+	for _, length := range a.lengths {
+		if length > len(key) {
+			continue
+		}
+		if t := a.topics[string(key[:length])]; t != nil {
+			visit(t)
+		}
 	}
 }
 
@@ -285,13 +315,25 @@ func (h *Hub) start(r *record) {
 	if t.recent == nil {
 		h.withRecent = append(h.withRecent, t)
 	}
+	doubts := slices.DeleteFunc(r.doubts, func(e kv.DoubtEvent) bool {
+		return t.backlog != nil || !slices.ContainsFunc(e.Keys, func(key string) bool { return strings.HasPrefix(key, q.prefix) })
+	})
+	waits := t.backlog != nil || len(doubts) > 0
 	if t.recent == nil || t.recent.seq != r.seq {
 		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, takenAt: r.takenAt, small: r.small}
+		if waits {
+			t.unfinished = append(t.unfinished, t.recent)
+		}
 	}
 	q.pin = &pin{most: r.pin.bytes + r.pin.most}
 	f.pinning = append(f.pinning, q)
 	q.subscriber.grow(q.pin, r.pin.bytes)
-	q.subscriber.push(item{answers: true, snapshot: t.recent, pin: q.pin})
+	if waits {
+		q.awaited = t.recent
+		h.withhold(t, r, doubts)
+	} else {
+		q.answer(item{snapshot: t.recent, pin: q.pin})
+	}
 }
 
 // cancel ends a query that its subscriber has given up or replaced.
@@ -309,11 +351,11 @@ func (h *Hub) drop(q *Query) {
 	if q.IsWait() {
 		f.removeWait(q)
 	} else {
+		h.leave(f, q)
 		f.removeWatch(q)
 		f.pinning = slices.DeleteFunc(f.pinning, func(other *Query) bool { return other == q })
 	}
 	if len(f.topics) == 0 {
-		h.release(f, nil)
 		delete(h.watched, f)
 	}
 	f.queries.Add(-1)
@@ -323,6 +365,7 @@ func (h *Hub) endFeed(f *Feed) {
 	var queries []*Query
 	for _, t := range f.topics {
 		queries = append(queries, t.watches...)
+		h.dropBacklog(f, t)
 	}
 	for _, waits := range f.waits {
 		queries = slices.AppendSeq(queries, maps.Keys(waits))
@@ -331,40 +374,45 @@ func (h *Hub) endFeed(f *Feed) {
 		q.feed = nil
 		q.end()
 	}
-	h.release(f, nil)
+	f.topicsMu.Lock()
 	f.audience = audience{}
+	f.topicsMu.Unlock()
 	delete(h.watched, f)
 }
 
-func (a *audience) addWatch(q *Query) *topic {
-	if a.topics == nil {
-		a.topics = make(map[string]*topic)
+func (f *Feed) addWatch(q *Query) *topic {
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	if f.topics == nil {
+		f.topics = make(map[string]*topic)
 	}
-	t := a.topics[q.prefix]
+	t := f.topics[q.prefix]
 	if t == nil {
 		t = new(topic)
-		a.topics[q.prefix] = t
+		f.topics[q.prefix] = t
 	}
 	t.watches = append(t.watches, q)
-	if !slices.Contains(a.lengths, len(q.prefix)) {
-		a.lengths = append(a.lengths, len(q.prefix))
+	if !slices.Contains(f.lengths, len(q.prefix)) {
+		f.lengths = append(f.lengths, len(q.prefix))
 	}
 	return t
 }
 
-func (a *audience) removeWatch(q *Query) {
-	t := a.topics[q.prefix]
+func (f *Feed) removeWatch(q *Query) {
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	t := f.topics[q.prefix]
 	t.watches = slices.DeleteFunc(t.watches, func(other *Query) bool { return other == q })
 	if len(t.watches) > 0 {
 		return
 	}
-	delete(a.topics, q.prefix)
-	for prefix := range a.topics {
+	delete(f.topics, q.prefix)
+	for prefix := range f.topics {
 		if len(prefix) == len(q.prefix) {
 			return
 		}
 	}
-	a.lengths = slices.DeleteFunc(a.lengths, func(length int) bool { return length == len(q.prefix) })
+	f.lengths = slices.DeleteFunc(f.lengths, func(length int) bool { return length == len(q.prefix) })
 }
 
 func (a *audience) addWait(q *Query) {

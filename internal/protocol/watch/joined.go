@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -21,4 +23,13 @@ func withoutUndoneDeletes(changes []byte) []byte {
 		}
 	}
 	return kept
+}
+
+func deletesAny(changes []byte, keys []string) bool {
+	for r := codec.NewReader(changes); r.More(); {
+		if e := kv.ReadEntry(&r); e.Deletes() && slices.Contains(keys, string(e.Key)) {
+			return true
+		}
+	}
+	return false
 }

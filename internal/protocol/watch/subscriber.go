@@ -49,14 +49,21 @@ type Subscriber struct {
 	onCutOff func()
 	// over is set once it is closed or cut off.
 	over bool
-	// token is the last that the client sent, and tokenAt a time by which it had arrived.
-	token   uint64
-	tokenAt mono.Time
+	// tokens has the last few that the client sent, since a mark that is held back needs one from before its time.
+	tokens []token
 	// markedAt is the time that its last mark named.
 	markedAt mono.Time
 	// wantsPositions is set until the next mark.
 	wantsPositions bool
 }
+
+// A token is a client's number, and a time by which it had arrived.
+type token struct {
+	number uint64
+	at     mono.Time
+}
+
+const keptTokens = 8
 
 // item is frames, which subscribers may share, or else a snapshot that is still to be encoded.
 type item struct {
@@ -74,19 +81,6 @@ type pin struct {
 	sent        bool
 }
 
-type snapshot struct {
-	ensemble quorum.EnsembleID
-	seq      kv.Seq
-	prefix   string
-	keys     *kv.Snapshot
-	takenAt  kv.Times
-
-	// A small snapshot is encoded whole, once for all the subscribers that start at it.
-	small   bool
-	encode  sync.Once
-	encoded []byte
-}
-
 // Query is a watch of a prefix in one ensemble, or a wait for some keys to change.
 type Query struct {
 	Ensemble quorum.EnsembleID
@@ -100,6 +94,9 @@ type Query struct {
 
 	feed *Feed // belongs to the hub; nil unless the query is in its audience
 	pin  *pin  // belongs to the hub; nil until a watch has started
+	// awaited is the snapshot of a watch that has started, until that can be sent. It belongs to the hub, as does answered.
+	awaited  *snapshot
+	answered bool
 }
 
 // queryID is the client's number for a wait, or the ensemble of a watch.
@@ -244,16 +241,16 @@ func (s *Subscriber) forget(q *Query) bool {
 
 // SetToken asks for marks. Each will repeat the token, and say how long after now it was made.
 // So a client that uses its own clock's reading for a token needs no other clock to date a mark.
-func (s *Subscriber) SetToken(token uint64, now mono.Time) {
+func (s *Subscriber) SetToken(number uint64, now mono.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tokenAt == 0 && !s.over {
+	if len(s.tokens) == 0 && !s.over {
 		s.hub.mu.Lock()
 		s.hub.streams[s] = struct{}{}
 		s.hub.mu.Unlock()
 		s.hub.wake()
 	}
-	s.token, s.tokenAt = token, now
+	s.tokens = append(s.tokens[max(len(s.tokens)+1-keptTokens, 0):], token{number, now})
 }
 
 // AskPositions has the next mark preceded by a Position for each watch.
@@ -287,7 +284,11 @@ func (s *Subscriber) close() {
 func (s *Subscriber) mark(now mono.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now < s.tokenAt || now < s.markedAt {
+	for len(s.tokens) > 1 && s.tokens[1].at <= now {
+		s.tokens = s.tokens[1:]
+	}
+	token := s.tokens[0]
+	if now < token.at || now < s.markedAt {
 		return
 	}
 	s.markedAt = now
@@ -295,12 +296,12 @@ func (s *Subscriber) mark(now mono.Time) {
 	if s.wantsPositions {
 		s.wantsPositions = false
 		for id, q := range s.queries {
-			if !id.wait && q.feed != nil {
-				frames = frame.Frame{Kind: frame.Position, ID: id.number, Number: uint64(q.feed.delivered)}.Append(frames)
+			if !id.wait && q.feed != nil && q.awaited == nil {
+				frames = frame.Frame{Kind: frame.Position, ID: id.number, Number: uint64(q.position())}.Append(frames)
 			}
 		}
 	}
-	s.enqueue(item{frame: frame.Frame{Kind: frame.Mark, ID: s.token, Number: uint64(now.Sub(s.tokenAt))}.Append(frames)})
+	s.enqueue(item{frame: frame.Frame{Kind: frame.Mark, ID: token.number, Number: uint64(now.Sub(token.at))}.Append(frames)})
 }
 
 func (s *Subscriber) push(it item) {
@@ -324,7 +325,12 @@ func (s *Subscriber) enqueue(it item) {
 	}
 }
 
-func (it *item) size() int { return itemBytes + len(it.frame) }
+func (it *item) size() int {
+	if it.snapshot != nil {
+		return itemBytes + it.snapshot.amendedBytes
+	}
+	return itemBytes + len(it.frame)
+}
 
 // Drain writes all that is queued, as chunks of whole frames, and returns how many watches that
 // answered for the first time. The chunks are built in buffer. It holds no lock while it encodes or writes.
@@ -415,8 +421,8 @@ func (c *chunker) flushFrom(size int) {
 func (c *chunker) addSnapshot(s *snapshot) {
 	if s.small {
 		s.encode.Do(func() {
-			for e := range s.keys.WithPrefix(s.prefix) {
-				c.entries = dated(e, s.takenAt).Append(c.entries)
+			for e := range s.all {
+				c.entries = e.Append(c.entries)
 			}
 			whole := frame.Frame{Kind: frame.SnapshotEnd, ID: uint64(s.ensemble), Number: uint64(s.seq), Entries: c.entries}
 			s.encoded = whole.Append(make([]byte, 0, len(c.entries)+frame.Overhead))
@@ -433,11 +439,11 @@ func (c *chunker) addSnapshot(s *snapshot) {
 		c.entries = c.entries[:0]
 		c.flushFrom(chunkBytes)
 	}
-	for e := range s.keys.WithPrefix(s.prefix) {
+	for e := range s.all {
 		if !c.makeRoom(&c.entries, len(e.Key)+len(e.Value)+frame.Overhead) {
 			return
 		}
-		c.entries = dated(e, s.takenAt).Append(c.entries)
+		c.entries = e.Append(c.entries)
 		if len(c.entries) >= chunkBytes {
 			emit(frame.SnapshotPart)
 		}
@@ -485,9 +491,21 @@ func (q *Query) Refuse() {
 	s.enqueue(item{frame: q.lastFrame(), answers: !q.IsWait()})
 }
 
+// answer queues an item about a watch that has started. The first lets the subscriber start another, even if it is empty.
+func (q *Query) answer(it item) {
+	if it.answers, q.answered = !q.answered, true; it.answers || it.snapshot != nil {
+		q.subscriber.push(it)
+	}
+}
+
 // end tells the subscriber that a query which had started is over.
 func (q *Query) end() {
 	s := q.subscriber
+	if q.awaited != nil {
+		q.awaited = nil
+		q.answer(item{})
+		s.unpin(q.pin)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if q.pin != nil {

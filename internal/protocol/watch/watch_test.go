@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 // leader stands in for one, and commits each write at once.
@@ -124,4 +126,24 @@ func TestAHubThatFallsBehindTakesNoMore(t *testing.T) {
 		}
 	}
 	t.Error("the inbox has no bound")
+}
+
+func TestAMarkThatIsOlderThanTheLastTokenGoesByAnEarlierOne(t *testing.T) {
+	l := newLeader()
+	s := l.subscriber(new(int))
+	l.admit(s.Watch(0, ""))
+	for number := range uint64(3) {
+		s.SetToken(number, mono.Time(10+10*number))
+	}
+	l.hub.Mark(35, func(*Feed) mono.Time { return 25 })
+	var last frame.Frame
+	s.Drain(new([]byte), func(chunk []byte) error {
+		for r := codec.NewReader(chunk); r.More(); {
+			last = frame.Read(&r)
+		}
+		return nil
+	})
+	if last.Kind != frame.Mark || last.ID != 1 || last.Number != 5 {
+		t.Errorf("the last frame is %+v", last)
+	}
 }

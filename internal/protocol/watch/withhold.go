@@ -2,86 +2,114 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
-// A request across slots takes effect at some instant between the writes that mark and settle its keys, and the
-// ensemble cannot tell which. So all the writes from one state without marks to the next are sent as one.
-// Marks on keys that nobody watches do not count, since the watched keys are the same whenever those requests take effect.
-
-// maxWithheldBytes is the limit for one feed, and maxInboxBytes that for all. Beyond either, its watches start again from snapshots.
+// maxWithheldBytes is the limit for one backlog, and maxInboxBytes that for all. Beyond that, those above the average
+// are given up too. Their topics' watches start again from snapshots.
 const maxWithheldBytes = kv.MaxWriteBytes
 
-// withheld is what a feed's topics have not been sent, because keys are marked.
-type withheld struct {
-	changes []byte
-	// since is when keys were first marked, or zero if none is.
-	since mono.Time
-	// marked has the watched keys that are undecided. It misses none, since a watch starts only while no key at all is marked.
-	marked map[string]struct{}
-}
-
-// noteMark is given each change of a write before that is applied to the keys.
-func (r *record) noteMark(change kv.Entry, keys *kv.Table) {
-	if change.IsUndecided() {
-		r.undecided = append(r.undecided, string(change.Key))
-	} else if keys.HasParts() {
-		if old, _ := keys.Get(change.Key); old.IsUndecided() {
-			r.decided = append(r.decided, string(change.Key))
+// withhold passes a record through a topic's backlog, and sends all that no longer has to wait.
+func (h *Hub) withhold(t *topic, r *record, doubts []kv.DoubtEvent) {
+	f := r.feed
+	if t.backlog == nil {
+		t.backlog = &backlog{doubts: map[*kv.Doubt]span{}}
+		f.backlogs++
+		h.backlogs++
+	}
+	for i := 0; i < len(t.watches) && t.size > 0; i++ {
+		t.watches[i].subscriber.expect(0)
+	}
+	b, before := t.backlog, t.backlog.bytes
+	b.add(r.seq, r.madeAt, t.entries, doubts)
+	for w := b.next(); w != nil && !t.unwanted; w = b.next() {
+		if len(w.entries) > 0 {
+			t.send(f, w.seq, w.entries)
+		}
+		t.finishSnapshots(w)
+	}
+	h.withheldBytes += b.bytes - before
+	switch {
+	case len(b.writes) == 0 && !t.unwanted:
+		h.dropBacklog(f, t)
+	case t.unwanted || b.bytes > maxWithheldBytes || h.withheldBytes > maxInboxBytes && b.bytes*h.backlogs >= h.withheldBytes:
+		for _, q := range slices.Clone(t.watches) {
+			h.cancel(q)
 		}
 	}
 }
 
-// watchesMarks takes in a write, and reports whether any watched key is undecided after it.
-func (a *audience) watchesMarks(r *record) bool {
-	w := &a.withheld
-	for _, key := range r.decided {
-		delete(w.marked, key)
-	}
-	for _, key := range r.undecided {
-		if slices.ContainsFunc(a.lengths, func(n int) bool { return n <= len(key) && a.topics[key[:n]] != nil }) {
-			if w.marked == nil {
-				w.marked = map[string]struct{}{}
-			}
-			w.marked[key] = struct{}{}
-		}
-	}
-	return len(w.marked) > 0
-}
+// longestWithheld is longer than a request can take, unless its home is down.
+const longestWithheld = 2 * time.Second
 
-// withhold keeps the changes of a write that has left keys marked.
-func (h *Hub) withhold(f *Feed, changes []byte, at mono.Time) {
-	w := &f.withheld
-	if w.since == 0 {
-		w.since = at
+// endStuckWatches has them wait for new snapshots instead. A mark covers all of a subscriber's watches on the node, so
+// the others would not be known to be fresh for as long as the doubt lasts.
+func (h *Hub) endStuckWatches(f *Feed, now mono.Time) {
+	if f.backlogs == 0 {
+		return
 	}
-	var last *byte
-	f.match(changes, func(_ *topic, entry []byte) {
-		if last != &entry[0] { // It may belong to several topics.
-			last, w.changes, h.withheldBytes = &entry[0], append(w.changes, entry...), h.withheldBytes+len(entry)
+	for _, t := range f.topics {
+		if t.backlog == nil || now.Sub(t.backlog.writes[0].madeAt) <= longestWithheld {
+			continue
 		}
-	})
-	if len(w.changes) > maxWithheldBytes || h.withheldBytes > maxInboxBytes {
-		for _, t := range f.topics {
-			for _, q := range slices.Clone(t.watches) {
+		for _, q := range slices.Clone(t.watches) {
+			if q.awaited == nil {
 				h.cancel(q)
 			}
 		}
 	}
-	f.withholds.Store(len(f.topics) > 0)
 }
 
-// release returns all that was withheld, followed by the given changes.
-func (h *Hub) release(f *Feed, changes []byte) []byte {
-	earlier := f.withheld.changes
-	f.withheld, h.withheldBytes = withheld{}, h.withheldBytes-len(earlier)
-	if f.withholds.Store(false); len(earlier) == 0 {
-		return changes
+// finishSnapshots adds a message to the snapshots that wait. Each is sent once it has reached the write at which it was taken.
+func (t *topic) finishSnapshots(w *heldWrite) {
+	t.unfinished = slices.DeleteFunc(t.unfinished, func(s *snapshot) bool {
+		if s.amend(w.entries); w.seq < s.seq {
+			return false
+		}
+		s.seq = w.seq
+		for _, q := range t.watches {
+			if q.awaited == s {
+				q.awaited = nil
+				q.answer(item{snapshot: s, pin: q.pin})
+			}
+		}
+		return true
+	})
+}
+
+// leave lets go of what was kept only for a watch that is about to be removed.
+func (h *Hub) leave(f *Feed, q *Query) {
+	t := f.topics[q.prefix]
+	if q.awaited != nil && !slices.ContainsFunc(t.watches, func(other *Query) bool { return other != q && other.awaited == q.awaited }) {
+		t.unfinished = slices.DeleteFunc(t.unfinished, func(s *snapshot) bool { return s == q.awaited })
+		if t.recent == q.awaited {
+			t.recent = nil
+		}
 	}
-	return withoutUndoneDeletes(append(earlier, changes...))
+	if len(t.watches) == 1 {
+		h.dropBacklog(f, t)
+	}
 }
 
-// Withholds reports whether subscribers are waiting for a state in which no watched key is marked.
-func (f *Feed) Withholds() bool { return f.Wanted() && f.withholds.Load() }
+func (h *Hub) dropBacklog(f *Feed, t *topic) {
+	if t.backlog != nil {
+		h.withheldBytes -= t.backlog.bytes
+		t.backlog = nil
+		f.backlogs--
+		h.backlogs--
+	}
+}
+
+// position returns the last write up to which a watch has been sent everything.
+func (q *Query) position() kv.Seq {
+	if b := q.feed.topics[q.prefix].backlog; b != nil {
+		return b.writes[0].first - 1
+	}
+	return q.feed.delivered
+}
+
+// Withholds reports whether any topic has a backlog. It must not overlap with the hub's work.
+func (f *Feed) Withholds() bool { return f.backlogs > 0 }

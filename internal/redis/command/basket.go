@@ -117,3 +117,13 @@ func settle(committed bool) execFunc {
 		return err
 	}
 }
+
+func place(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	p, err := readPart(args)
+	if err == nil {
+		kv.Parts{Txn: tx}.CheckKey(p.Name(), args[1])
+		placing := participant.Place(tx, p)
+		out.Bulk(placing.Append(nil))
+	}
+	return err
+}

@@ -134,6 +134,7 @@ var All = []*Spec{
 	{basket.DecideCommand, 3, writes, oneKey, atHome(participant.Decide)},
 	{basket.ApplyCommand, 3, writes, oneKey, settle(true)},
 	{basket.ReleaseCommand, 3, writes, oneKey, settle(false)},
+	{basket.PlaceCommand, 3, writes, oneKey, place},
 	{basket.ForgetCommand, 3, writes, oneKey, atHome(participant.Forget)},
 
 	{"ping", -1, reads, Keys{}, ping},

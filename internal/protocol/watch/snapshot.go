@@ -1,0 +1,55 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// A snapshot is the keys with a prefix, as they were after write seq. It does not change once it has been queued.
+type snapshot struct {
+	ensemble quorum.EnsembleID
+	seq      kv.Seq
+	prefix   string
+	keys     *kv.Snapshot
+	takenAt  kv.Times
+	// amended takes the place of some of the keys, if any were in doubt when they were taken.
+	amended      map[string]kv.Entry
+	amendedBytes int
+
+	// A small snapshot is encoded whole, once for all the subscribers that start at it.
+	small   bool
+	encode  sync.Once
+	encoded []byte
+}
+
+// amend takes in a message that was held back. It does no harm if the keys had that already, as long as all later ones follow.
+func (s *snapshot) amend(entries []byte) {
+	if s.amended == nil {
+		s.amended = map[string]kv.Entry{}
+	}
+	for r := codec.NewReader(entries); r.More(); {
+		e := kv.ReadEntry(&r)
+		s.amended[string(e.Key)] = e
+	}
+	s.amendedBytes += len(entries)
+	s.small = s.small && s.amendedBytes <= chunkBytes
+}
+
+// all yields the entries as a frame has them.
+func (s *snapshot) all(yield func(kv.Entry) bool) {
+	for e := range s.keys.WithPrefix(s.prefix) {
+		if _, amended := s.amended[string(e.Key)]; !amended && !yield(dated(e, s.takenAt)) {
+			return
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.amended)) {
+		if e := s.amended[key]; !e.Deletes() && !yield(e) {
+			return
+		}
+	}
+}

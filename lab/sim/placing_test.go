@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
+)
+
+// overlapRequests sends requests across slots for a second, each marking its keys before the last has been decided. They
+// share no key, so it is an error if one is not let mark its own.
+func (s *story) overlapRequests(tag string) (failure error) {
+	finishLast := func(int) {}
+	for i, began := 0, s.now; s.now-began < time.Second; i++ {
+		key := fmt.Sprint(tag, i)
+		_, finish := s.coordinate(fmt.Sprintf("MSET {a}%d x %s x", i, key), stepsToPrepare)
+		if e, _ := s.leader(0).peer(0).Keys.Get([]byte(key)); e.Kind != kv.Marked {
+			failure = fmt.Errorf("request %d has to wait, although it shares no key", i)
+		}
+		finishLast(9 * stepsInAll)
+		finishLast = finish
+	}
+	finishLast(9 * stepsInAll)
+	return failure
+}
+
+func TestRequestsAcrossSlotsDoNotWaitForASubscriberOfTheirKeys(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.watchRow()
+		failure := s.overlapRequests("{b}")
+		s.require(failure == nil, "%v", failure)
+	})
+}
+
+// A rowWrite sets a key of its own in the row. It may be taken to have happened at any turn from first to last, and has
+// marks at most from began to ended. Each of those is never until it has come.
+type rowWrite struct {
+	name                      string
+	began, first, last, ended int
+	version                   uint64
+	// step takes its next one.
+	step func(turn int)
+}
+
+const never = math.MaxInt
+
+func (s *story) beginRowWrite(turn int, placing placing) *rowWrite {
+	w := &rowWrite{name: fmt.Sprint(turn), began: turn, first: turn, last: turn, ended: turn}
+	if s.chance(0.4) {
+		fmt.Sscanf(s.exchange("CAS.SET {b}"+w.name+" 0 x").reply, ":%d", &w.version)
+		return w
+	}
+	w.first, w.last, w.ended = never, never, never
+	c, goOn := s.coordinateWith(placing, fmt.Sprintf("MSET {a}%s x {b}%[1]s x", w.name), 0)
+	steps := 0
+	w.step = func(turn int) {
+		goOn(1)
+		switch steps++; steps {
+		case stepsToPrepare:
+			w.first = turn
+		case stepsToDecide + 1:
+			result, _, known := c.Outcome()
+			s.require(known && result.Applied(), "request %s is not decided in its turn", w.name)
+			w.last, w.version = turn, result.Versions[1]
+		case stepsInAll:
+			w.ended = turn
+			goOn(1)
+		}
+	}
+	return w
+}
+
+// interleaveRowWrites takes steps of overlapping writes in a random order, and checks every copy that a watcher has. New ones keep coming.
+func (s *story) interleaveRowWrites(placings ...placing) {
+	const turns, atOnce = 200, 4
+	bounded := !slices.Contains(placings, leftOut)
+	watchers, cameAt := []*rowWatcher{s.watchRow()}, []int{0}
+	watchers[0].history()
+	var all, open []*rowWrite
+	for turn := 1; turn < turns || len(open) > 0; turn++ {
+		if turn < turns && len(open) < atOnce {
+			all = append(all, s.beginRowWrite(turn, pick(s.rand, placings...)))
+			open = append(open, all[len(all)-1])
+		} else {
+			pick(s.rand, open...).step(turn)
+		}
+		open = slices.DeleteFunc(open, func(w *rowWrite) bool { return w.ended != never })
+		if turn%23 == 0 {
+			watchers, cameAt = append(watchers, s.watchRow()), append(cameAt, turn)
+		}
+		isDue := func(turn int) bool { return len(open) == 0 || bounded && open[0].began > turn }
+		for i, watcher := range watchers {
+			watcher.check = func(f frame.Frame) { s.checkRowCopy(watcher, f, all, bounded) }
+			s.require(watcher.history() != "" || !isDue(cameAt[i]), "a snapshot waits for marks that are later than its watch")
+			for _, w := range all {
+				s.require(watcher.keys[w.name] || w.last == never || !isDue(max(w.last, cameAt[i])), "write %s is withheld for later marks", w.name)
+			}
+		}
+	}
+}
+
+func (s *story) checkRowCopy(watcher *rowWatcher, f frame.Frame, writes []*rowWrite, single bool) {
+	for _, had := range writes {
+		s.require(watcher.keys[had.name] == (had.last != never && had.version <= f.Number), "the copy at %d is wrong about write %s, of version %d", f.Number, had.name, had.version)
+		for _, earlier := range writes {
+			s.require(!watcher.keys[had.name] || earlier.last >= had.first || watcher.keys[earlier.name], "a copy has write %s without %s", had.name, earlier.name)
+		}
+	}
+	for e := range f.All() {
+		s.require(!single || f.Kind != frame.Changes || e.Version == f.Number, "write %d has %s with version %d", f.Number, e.Key, e.Version)
+	}
+}
+
+func TestAWatchedWriteWaitsOnlyForTheMarksThatCameBeforeIt(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted) })
+}
+
+func TestAWatcherHasOnlyTrueCopiesAlthoughSomeRequestsAreNotPlaced(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted, counted, leftOut) })
+}
+
+func TestAStuckRequestHoldsUpOnlyTheWatchersOfItsKeys(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		row, early := s.watchRow(), s.watchRowFrom("free")
+		early.history()
+		_, finish := s.coordinate("MSET a x {b}stuck x", stepsToDecide)
+		late, waiting := s.watchRowFrom("fr"), s.watchRowFrom("s")
+		s.exchange("SET {b}free ann")
+		got := fmt.Sprint(row.history(), ",", early.history(), ",", late.history(), ",", waiting.history())
+		s.require(got == "[],[][free],[][free],", "the watchers have had %s", got)
+		n := s.leader(0)
+		n.hub.Mark(n.clock.Now(), n.core.Current)
+		s.require(waiting.history() == "" && waiting.answered == 1, "a watch that waits keeps its subscriber from starting others")
+		finish(stepsInAll)
+		got = row.history() + "," + waiting.history()
+		s.require(got == "[][stuck][free stuck],[stuck]" && waiting.answered == 1, "the watchers have had %s", got)
+	})
+}
+
+func TestAWatcherGetsARequestTogetherWithItsSavedReply(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		w := s.watchRow()
+		w.history()
+		s.coordinate("CAS.DO {b}request SET {b}1 ann SET a ann", 2*stepsInAll)
+		s.require(w.history() == "[][1 request]", "the watcher has had %s", w.history())
+	})
+}
+
+func TestAWatcherSeesAHoldEndWholeBeforeOrAfterARequestIsPlaced(t *testing.T) {
+	t.Parallel()
+	for _, steps := range []int{stepsToPrepare, stepsToPrepare + 2} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			s.exchange("CAS.SET {b}1 0 ann {b}2 0 ann PX 100")
+			w := s.watchRow()
+			w.history()
+			_, finish := s.coordinateWith(counted, "CAS.DO d IFEQ {b}1 ann DEL {b}1 DEL a", steps)
+			s.pass(250 * time.Millisecond)
+			s.require(s.leader(0).peer(0).Keys.HasParts(), "the story needs a mark")
+			finish(9 * stepsInAll)
+			s.require(w.history() == "[1 2][]", "after %d steps the watcher has had %s", steps, w.history())
+		})
+	}
+}
+
+func TestARequestWhosePlacingGoesUnheardIsAnsweredWithTheRightVersion(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		w := s.watchRow()
+		w.history()
+		c, _ := s.coordinateWith(unheardOnce, "MSET a x {b}1 x", 9*stepsInAll)
+		result, fate, _ := c.Outcome()
+		stored, _ := s.leader(0).peer(0).Keys.Get([]byte("{b}1"))
+		s.require(fate == basket.Answered && result.Versions[1] == uint64(stored.Version), "the reply is %v, and the key has version %d", result, stored.Version)
+		s.require(w.history() == "[][1]", "the watcher has had %s", w.history())
+	})
+}
+
+func TestNobodyFindsTheKeyOfARequestAbsentAfterItsPlace(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.exchange("SET {b}1 ann")
+		w := s.watchRow()
+		w.history()
+		_, finish := s.coordinate("CAS.DO d DEL {b}1 DEL a", upToTheDecision)
+		s.exchange("SET {b}2 ann")
+		read := s.exchange("EXISTS d")
+		finish(stepsInAll)
+		s.require(w.history() == "[1][][2]" && read.outcome == kv.Undecided, "the watcher has had %s, and after the last of that EXISTS gave %q", w.history(), read.reply)
+		s.require(s.exchange("EXISTS d").reply == ":1\r\n" && s.unmarked(), "the request's key stays marked")
+	})
+}
+
+func TestAWatchThatIsStuckForLongWaitsForASnapshotAndHoldsNoProgressBack(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 1)
+	p.lease = 5 * time.Second // Marks are left alone for so long.
+	onStageWith(t, p, 2, func(s *story, _ []*node) {
+		w, n := s.watchRow(), s.leader(0)
+		w.history()
+		_, finish := s.coordinate("MSET a x {b}1 x", stepsToDecide)
+		s.pass(3 * time.Second)
+		w.SetToken(1, n.clock.Now())
+		n.hub.Mark(n.clock.Now(), n.core.Current)
+		w.history()
+		s.require(slices.Equal(w.kinds, []frame.Kind{frame.SnapshotEnd, frame.Lost, frame.Mark}), "the watcher has had the frames %v", w.kinds)
+		n.step(func() { n.core.Watch(w.Watch(0, "{b}")) })
+		finish(stepsInAll)
+		s.require(w.history() == "[][1]", "the watcher has had %s", w.history())
+	})
+}

@@ -158,7 +158,7 @@ func (a *audit) checkStream(s *subscriber) {
 			a.streams.Fail("%s went from write %d of ensemble %d to write %d", s.name, last, event.Ensemble, event.Version)
 		}
 		versions[event.Ensemble] = event.Version
-		err := apply(keys, event.Event, last)
+		err := apply(keys, event.Event)
 		for _, pair := range pairsIn[event.Ensemble] {
 			err = cmp.Or(err, a.checkPair(pair, keys[event.Ensemble], event, gone))
 		}

@@ -58,12 +58,11 @@ func (s *subscriber) record(event client.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.events = append(s.events, received{event, time.Now()})
-	apply(s.keys, event, 0)
+	apply(s.keys, event)
 }
 
-// apply returns an error if the event cannot follow the earlier ones, which had the writes up to last.
-// A message may have several writes, in order.
-func apply(keys map[int]map[string]client.Change, event client.Event, last client.Version) (err error) {
+// apply returns an error if the event cannot follow the earlier ones.
+func apply(keys map[int]map[string]client.Change, event client.Event) (err error) {
 	if event.Kind == client.Snapshot {
 		keys[event.Ensemble] = make(map[string]client.Change)
 	}
@@ -71,24 +70,18 @@ func apply(keys map[int]map[string]client.Change, event client.Event, last clien
 	if event.Kind == client.Changes && known == nil {
 		return fmt.Errorf("got changes before a snapshot")
 	}
-	least, gone := last+1, map[string]bool{}
 	for _, item := range event.Items {
 		_, present := known[item.Key]
 		switch {
-		case event.Kind == client.Changes && (item.Version < least || item.Version > event.Version):
-			err = fmt.Errorf("got %s with version %d among the writes from %d to %d", item.Key, item.Version, least, event.Version)
+		case event.Kind == client.Changes && item.Version != event.Version:
+			err = fmt.Errorf("got %s with version %d in write %d", item.Key, item.Version, event.Version)
 		case item.Deleted && !present:
 			err = fmt.Errorf("was told again that %s is gone", item.Key)
 		}
+		known[item.Key] = item
 		if item.Deleted {
 			delete(known, item.Key)
-		} else {
-			known[item.Key], least = item, item.Version
 		}
-		if gone[item.Key] {
-			err = fmt.Errorf("saw the version of %s fall", item.Key)
-		}
-		gone[item.Key] = item.Deleted
 	}
 	return err
 }

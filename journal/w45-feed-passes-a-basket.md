@@ -2,6 +2,8 @@
 
 An independent test of watches found it. A request across slots freed seat a and was answered. Only then was seat b set, and a subscriber's copy had both.
 
+The fix below starved subscribers, and [has been replaced](s55-baskets-starve-subscribers.md) by the third option.
+
 The request takes effect at its home. Its ensemble learns only that this was somewhere between the write that marked the keys and the one that settled them, and the feed placed it at the second.
 
 | Option | Verdict |

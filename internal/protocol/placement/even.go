@@ -45,6 +45,8 @@ func (p *planner) even() {
 			continue
 		}
 		p.shed(excess, room)
+		for p.relay(stock, exactNeed, 0) { // These cost no further move.
+		}
 		p.gather(stock, need)
 		moved = p.relay(excess, room, math.MaxInt) || p.relay(stock, need, math.MaxInt)
 	}

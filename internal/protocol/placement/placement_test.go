@@ -122,6 +122,7 @@ func TestFewPeersMoveWhenZonesBlockDirectMoves(t *testing.T) {
 		"early moves take the seats that others need": {3, 5, 4096, 7, 872, []int{-1}},
 		"the same with seven peers":                   {3, 7, 184, 7, 761, []int{0, -2}},
 		"the same as a fleet grows":                   {4, 3, 13, 8, 399, []int{1, 1}},
+		"short lists fill up from the same nodes":     {3, 5, 2, 1, 3, []int{1}},
 		"the cheapest chain ends in a return":         {3, 5, 129, 10, 305, []int{3, 8, -3}},
 	} {
 		t.Run(name, func(t *testing.T) { h.check(t) })

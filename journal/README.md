@@ -182,6 +182,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
+| [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
 | [L9](l09-generations-that-leapt.md) | versions could repeat as the clock passed a generation that had leapt (partly open) |

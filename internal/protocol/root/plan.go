@@ -283,8 +283,10 @@ type fixer struct {
 	health       *health
 
 	repairable, unbalanced, leaderLeaving bool
-	// missed has the nodes that were to get peers by a rebalance, and may yet take them.
+	// missed has the nodes that were to get peers by a rebalance or from a lost node, and may yet take them.
 	missed quorum.List
+	// absentHeirs is like heirs, for those that a fault keeps from taking peers.
+	absentHeirs map[quorum.NodeID]quorum.NodeID
 	// rezoned has the lost nodes whose names have passed to nodes in other zones, where their peers may not fit.
 	rezoned quorum.List
 	// obstructing has the founders that have been taken out of each list for holding it up, although they run.
@@ -293,7 +295,7 @@ type fixer struct {
 
 func newFixer(s *meta.State, h *health) *fixer {
 	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{},
-		obstructing: map[quorum.EnsembleID]quorum.List{}}
+		absentHeirs: map[quorum.NodeID]quorum.NodeID{}, obstructing: map[quorum.EnsembleID]quorum.List{}}
 	for _, n := range s.Nodes() {
 		fix.active += rank(n.State == meta.Active)
 		if open(n) && h.shunned[n.ID] == 0 {
@@ -305,7 +307,9 @@ func newFixer(s *meta.State, h *health) *fixer {
 			continue
 		}
 		switch heir := named(s, n.Name); {
-		case !open(heir) || h.shunned[heir.ID] != 0:
+		case heir.State == meta.Active && mayReturn(heir, h):
+			fix.absentHeirs[n.ID] = heir.ID
+		case !open(heir):
 		case heir.Zone == n.Zone:
 			fix.heirs[n.ID] = heir.ID
 		case h.bequests[n.ID] == 0:
@@ -359,8 +363,19 @@ func (fix *fixer) list(e *meta.Ensemble) quorum.List {
 			}
 		}
 	}
+	for _, id := range list {
+		if heir, absent := fix.absentHeirs[id]; absent {
+			fix.miss(heir)
+		}
+	}
 	fix.repairable = fix.repairable || len(list) < fix.s.Cluster.Peers && fix.open > 0
 	return list
+}
+
+func (fix *fixer) miss(id quorum.NodeID) {
+	if !fix.missed.Has(id) {
+		fix.missed = append(fix.missed, id)
+	}
 }
 
 // callOff takes an incoming node out of a planned list, and keeps a member that was to go.
@@ -377,8 +392,8 @@ func (fix *fixer) callOff(e *meta.Ensemble, list quorum.List, id quorum.NodeID) 
 	// A healthy member was going only to even out the fleet, which is now to be done afresh.
 	if e.ID != quorum.Root && open(fix.s.Node(kept)) {
 		fix.unbalanced = true
-		if mayReturn(fix.s.Node(id), fix.health) && !fix.missed.Has(id) {
-			fix.missed = append(fix.missed, id)
+		if mayReturn(fix.s.Node(id), fix.health) {
+			fix.miss(id)
 		}
 	}
 	return append(list, kept)

@@ -75,3 +75,17 @@ func TestAReplacementInAnotherZoneGetsItsShare(t *testing.T) {
 		t.Errorf("it has %d peers, and another in its zone %d", got, neighbours)
 	}
 }
+
+func TestAReplacementThatPausesWhileItIsFilledGetsItsShare(t *testing.T) {
+	m := settledModel(t, 9, 3, 900)
+	had := m.load(8).Peers
+	m.join(8, 9)
+	m.kill(8)
+	m.run(time.Minute)
+	clear(m.dead)
+	m.run(time.Minute)
+	m.settle()
+	if got := m.load(8).Peers; 10*got < 9*had {
+		t.Errorf("it has %d of its %d peers", got, had)
+	}
+}

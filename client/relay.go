@@ -33,6 +33,8 @@ type Relay struct {
 	Costly bool
 	// Survey is for questions about whole ensembles, which share a connection with nothing else.
 	Survey bool
+	// Hasty ends the call at the first CLUSTERDOWN, where others wait for the ensemble until their deadline.
+	Hasty bool
 	// Bundle, unless empty, takes the place of Encoded, Args and Commands. It has up to 255 reads of any slots
 	// with the same leader as Slot. They are never sent again: refusals are handed over, and the call fails as soon
 	// as its node seems to have.

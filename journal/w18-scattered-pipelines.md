@@ -1,5 +1,7 @@
 # W18: a node that was cut off scattered a pipeline over its peers
 
+These fixes, and their tests, have been replaced: nodes now [forward commands](steering.md).
+
 **How it showed.** An independent tester cut a leader off from its peers, and had go-redis, rueidis and ioredis send it the pipeline `SET k 1` … `SET k 6`. The last write was answered `OK`, but the key ended as 2 or 4,
 in 14 and 16 pipelines of 30. 47501fc did not do it.
 

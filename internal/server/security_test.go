@@ -105,10 +105,11 @@ func TestSecuredCluster(t *testing.T) {
 	eventually(t, func() error { _, err := s.Node("n3").Views(t.Context()); return err })
 }
 
-// converse sends commands to any node that does not redirect them, and returns the last reply.
+// converse sends commands to every node, of which all but one must forward them, and returns the last reply.
 func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (reply string) {
 	eventually(t, func() error {
-		for _, addr := range s.Addrs() {
+		for i, addr := range s.Addrs() {
+			earlier := reply
 			conn, err := tls.Dial("tcp", addr, c.TLS)
 			if err != nil {
 				return err
@@ -119,11 +120,11 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				fmt.Fprintf(conn, "%s\r\n", command)
 				reply, _ = replies.ReadString('\n')
 			}
-			if !strings.HasPrefix(reply, "-MOVED") && !strings.Contains(reply, "NOTAPPLIED ") {
-				return nil
+			if i > 0 && reply != earlier || strings.Contains(reply, "NOTAPPLIED ") {
+				return fmt.Errorf("%s says %q, after %q", addr, reply, earlier)
 			}
 		}
-		return errors.New(reply)
+		return nil
 	})
 	return reply
 }

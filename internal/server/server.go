@@ -26,6 +26,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/store"
 )
@@ -318,7 +319,7 @@ func (s *server) recordMembership(state *meta.State) error {
 
 func (s *server) newFront(n *node.Node) *resp.Server {
 	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses, Flushable: s.Flushable}
-	cfg.FellowTLS = s.Credentials.PeerTLS()
+	cfg.FellowTLS, cfg.Embed = s.Credentials.PeerTLS(), gateway.Embed
 	if s.Credentials.HasPasswords() {
 		cfg.Authenticate, cfg.AwaitUsers = s.Credentials.Authenticate, s.admin.AwaitUsers
 	}
@@ -362,6 +363,7 @@ func (s *server) leave(m *member) {
 	defer cancel()
 	s.admin.Leave()
 	m.Leave(ctx)
+	m.front.Dismiss()
 	time.Sleep(redirectGrace)
 }
 

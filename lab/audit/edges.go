@@ -108,7 +108,7 @@ func movedWatch(s *story) {
 	}
 	s.require("drain", n.name)
 	for key, c := range watchers {
-		checked("P103", "watched slots that others were redirected for", b2i(codeOf(dial(n.addr()).call("GET", key)) == "MOVED"))
+		checked("P103", "watched slots that others were redirected for", b2i(codeOf(dial(n.addr()).call("TUTTI.RELAY", "2", "100", "2", "GET", key)) == "MOVED"))
 		out, err := c.do(5*time.Second, []string{"GET", key}, []string{"MULTI"}, []string{"SET", key, "1"}, []string{"EXEC"})
 		expect("P103", err == nil && !slices.ContainsFunc(out, func(x any) bool { return codeOf(x) == "MOVED" }), "in %s, a connection that watches %s got %v (%v)", s.name, key, out, err)
 	}

@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -17,7 +18,7 @@ import (
 //	open careful -  makes one with the settings that docs/clients.md gives for sending each write once
 //	count - KEY     adds 4242 to the key
 //	nameByHand - -  sends CLIENT SETNAME keeps-watch as a command
-//	reload - KEY    has a cluster client learn who leads the key
+//	fill - KEY      sets the key to 0, 1 and so on up to 99, each padded to 1,000 digits, in one pipeline
 //	watch FAN KEY   begins the fan's transaction
 //	get FAN KEY     reads within it
 //	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
@@ -40,6 +41,10 @@ var buyerLibraries = []buyerLibrary{
 	{"go-redis", startGoRedisBuyer, eitherWay},
 	{"rueidis", startRueidisBuyer, eitherWay},
 }
+
+const fillWrites = 100
+
+func filler(i int) string { return fmt.Sprintf("%01000d", i) }
 
 func optionsIn(words []string) (name, user, password string) {
 	switch words[1] {
@@ -81,9 +86,13 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			return c.IncrBy(ctx, key, 4242).Result()
 		case "nameByHand":
 			return nil, c.Do(ctx, "CLIENT", "SETNAME", "keeps-watch").Err()
-		case "reload":
-			c.(*redis.ClusterClient).ReloadState(ctx)
-			return nil, nil
+		case "fill":
+			p := c.Pipeline()
+			for i := range fillWrites {
+				p.Set(ctx, key, filler(i), 0)
+			}
+			_, err := p.Exec(ctx)
+			return nil, err
 		case "get":
 			return valueOrNil(tx.Get(ctx, key).Result())
 		case "buy":
@@ -126,6 +135,12 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 			return nil, own.Do(ctx, c.B().Watch().Key(key).Build()).Error()
 		case "count":
 			return c.Do(ctx, c.B().Incrby().Key(key).Increment(4242).Build()).ToInt64()
+		case "fill":
+			var all rueidis.Commands
+			for i := range fillWrites {
+				all = append(all, c.B().Set().Key(key).Value(filler(i)).Build())
+			}
+			return nil, c.DoMulti(ctx, all...)[0].Error()
 		case "nameByHand":
 			return nil, c.Do(ctx, c.B().ClientSetname().ConnectionName("keeps-watch").Build()).Error()
 		case "get":

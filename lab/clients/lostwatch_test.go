@@ -201,14 +201,13 @@ func (s *stall) expectWatchesKept(in setting, how ...string) {
 	}
 }
 
-// expectLeaderFound has a client begin at a node that no longer leads, which must not redirect its WATCH.
+// expectLeaderFound has a client begin at a node that no longer leads, which must forward its transaction.
 func (s *stall) expectLeaderFound(how []string) {
 	seat := s.open(how...)
 	s.must("browse", "-", seat)
 	s.handOver()
 	devtest.Must(s.t, devcluster.Until(devtest.Context(s.t), 20*time.Millisecond, func() error {
 		if _, err := s.step("watch", "ann", seat); err != nil {
-			s.step("reload", "-", seat)
 			return err
 		}
 		if bought, err := s.step("buy", "ann", seat); bought != true {

@@ -72,6 +72,10 @@ type stubNode struct {
 	table  kv.Table
 	// writes counts those that have applied.
 	writes int
+	// applied, unless nil, is told of each change.
+	applied func(kv.Entry)
+	// slowness is how long each request takes at least.
+	slowness time.Duration
 	// fate decides the outcome of a request, which applies if that is Done or Unknown.
 	fate func(slot int) kv.Outcome
 }
@@ -92,7 +96,7 @@ func startStubs(t *testing.T, count int) []*stubNode {
 	state := stateOf(nodes, 1)
 	for i, n := range nodes {
 		n.routes = &meta.Routes{State: state, Leaders: []meta.Route{{Node: 1, Epoch: 1}}}
-		server := resp.NewServer(resp.Config{Backend: n})
+		server := resp.NewServer(resp.Config{Backend: n, Embed: gateway.Embed})
 		go server.Serve(listeners[i])
 		t.Cleanup(func() { server.Shutdown(context.Background()) })
 	}
@@ -144,13 +148,16 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, req := range requests {
+		time.Sleep(n.slowness)
 		outcome := n.fate(req.Slot)
 		if outcome == kv.Done || outcome == kv.Unknown {
 			var tx kv.Txn
 			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: kv.Times{Wall: 1_800_000_000_000_000}})
 			req.Op.Run(&tx)
 			for _, change := range tx.Changes() {
-				n.table.Apply(change)
+				if n.table.Apply(change); n.applied != nil {
+					n.applied(change)
+				}
 			}
 			n.writes += min(len(tx.Changes()), 1)
 		}
@@ -235,7 +242,10 @@ func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
 			send := c.open(t, old.addr)
 			_, err := send(ctx, "INCR", "k")
 			devtest.Must(t, err)
-			old.with(func() { old.fate = func(int) kv.Outcome { return kv.NoQuorum } })
+			old.with(func() {
+				old.fate = func(int) kv.Outcome { return kv.NoQuorum }
+				old.routes = &meta.Routes{State: old.routes.State, Leaders: old.routes.Leaders, Stranded: true}
+			})
 			heir.with(func() {
 				heir.routes = &meta.Routes{State: heir.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}
 			})

@@ -17,7 +17,11 @@ func (c *Core) Routes() *meta.Routes {
 			break
 		}
 	}
-	if last := c.lastRoutes; last == nil || last.State != routes.State || !slices.Equal(last.Leaders, routes.Leaders) {
+	routes.Stranded = len(c.hosted) > 0
+	for _, h := range c.hosted {
+		routes.Stranded = routes.Stranded && h.Route().Node == 0
+	}
+	if last := c.lastRoutes; last == nil || last.State != routes.State || last.Stranded != routes.Stranded || !slices.Equal(last.Leaders, routes.Leaders) {
 		c.lastRoutes = routes
 	}
 	c.routes.Store(c.lastRoutes)

@@ -39,6 +39,8 @@ type Routes struct {
 	// Leaders has an entry for each ensemble, and none is zero. It is empty until the
 	// ensembles exist.
 	Leaders []Route
+	// Stranded is set if the node has peers, and none of them can reach a leader or a majority.
+	Stranded bool
 }
 
 // Route names the node that leads an ensemble or, failing that, is next in succession.

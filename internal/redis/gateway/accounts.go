@@ -124,32 +124,46 @@ func (a *accounts) run(ctx context.Context) {
 }
 
 func (a *accounts) connectAnonymous(ctx context.Context) {
+	cluster := a.anonymous.connect(ctx, a.optionsFor("", ""), func(err error) {
+		a.cfg.Log.Warn("cannot reach the cluster yet; if it has credentials, give --ca", "error", err)
+	})
+	if cluster != nil {
+		a.pinned.Store(cluster)
+		a.cfg.Log.Info("reached the cluster")
+	}
+}
+
+// connect tries until the account has a client, which it returns, or until ctx ends. It tells warn of the first failure.
+func (a *account) connect(ctx context.Context, options client.Options, warn func(error)) *client.Client {
 	for warned := false; ctx.Err() == nil; warned = true {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		cluster, err := a.dial(attempt, "", "")
+		cluster, err := client.Dial(attempt, options)
 		if err == nil {
 			cancel()
-			a.pinned.Store(cluster)
-			a.anonymous.client.Store(cluster)
-			a.cfg.Log.Info("reached the cluster")
-			return
+			a.client.Store(cluster)
+			return cluster
 		}
-		a.anonymous.trouble.Store(&err)
+		a.trouble.Store(&err)
 		if !warned && ctx.Err() == nil {
-			a.cfg.Log.Warn("cannot reach the cluster yet; if it has credentials, give --ca", "error", err)
+			warn(err)
 		}
 		<-attempt.Done()
 		cancel()
 	}
+	return nil
 }
 
-// dial keeps all accounts to one cluster, and so tries every node that any of them knows of. Those of the
-// configuration may be long gone.
 func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
+	return client.Dial(ctx, a.optionsFor(user, password))
+}
+
+// optionsFor keeps all accounts to one cluster, and so has every node tried that any of them knows of. Those of the
+// configuration may be long gone.
+func (a *accounts) optionsFor(user, password string) client.Options {
 	options := client.Options{Addrs: a.cfg.Addrs, Replay: a.cfg.Replay, User: user, Password: password, TLS: a.cfg.ClusterTLS}
 	options.SameCluster, options.CurrentRootCAs = a.pinned.Load(), a.cfg.CurrentRootCAs
 	options.AcceptName = a.cfg.AcceptName
-	return client.Dial(ctx, options)
+	return options
 }
 
 // clients returns those of all accounts.

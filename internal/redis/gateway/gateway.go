@@ -81,11 +81,22 @@ type Gateway struct {
 	sources sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
+	// hasty is client.Relay.Hasty. A node's clients have short timeouts, and replies come in order, so there a command must
+	// not wait for an ensemble that is down.
+	hasty bool
 
 	// stoppedAt is nil until Stop.
 	stoppedAt      atomic.Pointer[time.Time]
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
+}
+
+func newGateway(cfg Config, ledger *fair.Ledger) *Gateway {
+	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
+	g.sources.byAddress = map[netip.Addr]*source{}
+	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
+	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
+	return g
 }
 
 // Start listens, and serves until Stop. The cluster need not be running yet.
@@ -99,10 +110,7 @@ func Start(cfg Config) (*Gateway, error) {
 		return nil, err
 	}
 	ledger := fair.NewLedger()
-	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
-	g.sources.byAddress = map[netip.Addr]*source{}
-	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
-	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})
+	g := newGateway(cfg, ledger)
 	g.listeners, err = listen(cfg)
 	if err != nil {
 		return nil, err

@@ -236,7 +236,7 @@ func (l *line) prepare(now time.Time) bool {
 		return false
 	}
 	relay := client.Relay{Slot: l.turn.Slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Costly = l.costly
+	relay.Costly, relay.Hasty = l.costly, l.caller.gateway.hasty
 	l.length, l.writes = launchRun(l.waiting)
 	if l.length == 0 {
 		return false
@@ -384,7 +384,11 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 // is up, unless the reason will last.
 func (l *line) notSent(err error) {
 	l.obstacle = err
-	if lasting := lastingError(err); lasting != nil {
+	lasting := lastingError(err)
+	if refusal := nodeError(err); l.caller.gateway.hasty && refusal != nil && refusal.Code == wire.ClusterDown {
+		lasting = refusal
+	}
+	if lasting != nil {
 		l.failWhere(func(*resp.Forwarded) *wire.Error { return lasting })
 	}
 	now := time.Now()

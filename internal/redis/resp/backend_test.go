@@ -198,6 +198,7 @@ type fixture struct {
 	*Server
 	t       testing.TB
 	node    *fakeNode
+	onward  fakeOnward
 	address string
 }
 
@@ -207,7 +208,7 @@ func start(t testing.TB, c Config) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{t: t, node: newFakeNode(), address: l.Addr().String()}
-	c.Backend = f.node
+	c.Backend, c.Embed = f.node, f.onward.embed
 	f.Server = NewServer(c)
 	go f.Serve(l)
 	t.Cleanup(func() {

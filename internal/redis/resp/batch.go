@@ -135,7 +135,7 @@ func betweenBatches(c *conn, wait func()) {
 	c.beginBatch()
 }
 
-func (c *conn) failAt(slot int, err *wire.Error) {
+func (c *conn) fail(err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.putTo(c.audienceFor(&c.call), slot, c.arrived, forbidsRedirect(c), err))
+	c.out.Error(c.audienceFor(&c.call).word(err))
 }

@@ -51,10 +51,9 @@ type conn struct {
 	counters    counters
 	sender      kv.Sender
 	outstanding outstanding
-	referrals   referrals
 	card
 
-	executor executor
+	executors
 
 	inbox
 	delays
@@ -137,10 +136,13 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
-		c.executor = &forwarder{conn: c, upstream: s.Gateway.Open(socket, &c.sender, c.budget.account)}
+		upstream := s.Gateway.Open(socket, &c.sender, c.budget.account)
+		c.forwarder = &forwarder{conn: c, passage: upstream, upstream: upstream}
+		c.executor = c.forwarder
 		c.replies.gathers = true
 	} else {
-		c.executor = newLocal(c, id)
+		c.local = newLocal(c, id)
+		c.executor, c.forwarder = c.local, &forwarder{conn: c, passage: &c.local.passage}
 	}
 	return c
 }
@@ -228,7 +230,7 @@ func (c *conn) serve() {
 		c.counters.dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
 		c.beginBatch()
-		c.failAt(command.NoSlot, fatal)
+		c.fail(fatal)
 		c.endBatch()
 	} else if c.hasClock && (c.server.closing.Load() || c.tunnelled.Load()) {
 		// A closed socket looks like a crash. This tells the Go client that the writes which

@@ -36,7 +36,7 @@ func onServer(run func(*Server, *wire.Output, command.Args) *wire.Error) runFunc
 
 // onNode is for nodesOnly commands, which check lets through only where the executor is local.
 func onNode(run func(*local, command.Args) *wire.Error) runFunc {
-	return func(c *conn, args command.Args) *wire.Error { return run(c.executor.(*local), args) }
+	return func(c *conn, args command.Args) *wire.Error { return run(c.local, args) }
 }
 
 // onStream is for streamsOnly commands, which check lets through only if there is a stream.
@@ -177,7 +177,7 @@ func (c *conn) handle(a *lookahead, p *parsed) {
 	if !c.opening.over {
 		c.smart = c.opening.note(p.args)
 	}
-	if p.lookup != nil && c.executor.(*local).answerLookup(a, p) {
+	if p.lookup != nil && c.local.answerLookup(a, p) {
 		return
 	}
 	c.parsed, c.startBy, c.addition = p, 0, false
@@ -204,7 +204,7 @@ func (c *conn) answer(args command.Args) {
 		if err.Verdict() == wire.Passing || err == errCostly {
 			c.terms.refuse()
 		}
-		c.failAt(c.slot, err)
+		c.fail(err)
 	}
 	if !c.queued {
 		c.answered[c.kind]++
@@ -221,8 +221,8 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 	relayed := c.terms.replyLimit > 0
 	switch {
 	case err != nil:
-		if g, isGateway := c.executor.(*forwarder); isGateway && err.Code == wire.CrossSlot && h.MaySpan() && !c.inMulti() {
-			return g.span()
+		if !c.server.isNode() && err.Code == wire.CrossSlot && h.MaySpan() && !c.inMulti() {
+			return c.forwarder.span()
 		}
 		if c.inMulti() {
 			c.multi.fail()
@@ -238,8 +238,6 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return errBareWrite // Its MULTI may have gone out on a connection that has since been lost.
 	case len(c.subscriptions) > 0 && !c.resp3:
 		return pingSubscribed(c.out, args) // No other such command passes the check.
-	case c.call.HasScript():
-		return c.eval(slot)
 	}
 	return c.runCall(slot)
 }

@@ -36,8 +36,6 @@ type executor interface {
 
 	// spellOut makes the call in hand carry the text of its script, if that is to run elsewhere.
 	spellOut() *wire.Error
-	// checkLeader returns a redirect if the client should take this slot elsewhere.
-	checkLeader(slot int) *wire.Error
 
 	// dbsize, scan, subscribe and answerWait write their replies, unless they return an error.
 	dbsize() *wire.Error
@@ -65,6 +63,14 @@ type executor interface {
 	clusterView
 }
 
+// executors are those of one connection.
+type executors struct {
+	// executor is local on a node, and forwarder in a gateway, where local is nil. For a command on keys, see executorFor.
+	executor  executor
+	local     *local
+	forwarder *forwarder
+}
+
 // job is a request that could not be answered on the spot.
 type job struct {
 	slot   int
@@ -83,7 +89,10 @@ type local struct {
 	// apart from its own loan.
 	likelyReply int
 	grouped     bool // by TUTTI.GROUP
-	detours     detours
+	steering    steering
+	passage     latePassage
+	dismissal   dismissal
+	lessons     lessons
 	brevity     brevity
 	warming     warming
 	reader
@@ -91,7 +100,7 @@ type local struct {
 }
 
 func newLocal(c *conn, id uint64) *local {
-	l := &local{reader: reader{server: c.server}, submitter: submitter{conn: c}}
+	l := &local{reader: reader{server: c.server}, submitter: submitter{conn: c}, passage: latePassage{conn: c}}
 	l.tx.Pass = kv.Pass{Connection: uint32(id), Waits: true}
 	return l
 }
@@ -99,14 +108,18 @@ func newLocal(c *conn, id uint64) *local {
 func (l *local) noteInput() {
 	l.catchUp()
 	l.tx.Arrived = l.conn.server.Backend.Now()
-	l.detours.hold()
-	l.detours.inputs.Add(1)
+	l.dismissal.inputs++
+	l.conn.forwarder.noteInput()
+}
+
+func (l *local) submitUnsent() {
+	l.conn.forwarder.submitUnsent()
+	l.submitter.submitUnsent()
 }
 
 func (l *local) slim() {
 	const usualChanges = 32
 	l.gatherLone()
-	l.detours.release()
 	l.warming.release()
 	l.tx.Begin(kv.Basis{})
 	if cap(l.tx.Changes()) > usualChanges {
@@ -116,17 +129,25 @@ func (l *local) slim() {
 
 func (l *local) prepareLogin(user, password string) func() (*auth.Grant, *wire.Error) {
 	l.tx.Pass.Early = false
+	l.closePassage()
 	s := l.conn.server
 	return func() (*auth.Grant, *wire.Error) {
 		refusal := refusalOf(s.Backend, user) // first, so that it claims no newer list than the one that judges
-		return s.Authenticate(user, password), refusal
+		grant := s.Authenticate(user, password)
+		if grant != nil {
+			l.passage.login = Login{User: user, Password: password, Grant: grant}
+		}
+		return grant, refusal
 	}
 }
 
 // logout leaves the connection held to its name, if it has given one.
-func (l *local) logout() { l.tx.Pass.Early = false }
+func (l *local) logout() {
+	l.tx.Pass.Early = false
+	l.closePassage()
+	l.passage.login = Login{}
+}
 
-// A node keeps no credentials apart from the session's role, and runs scripts from its own cache.
-func (*local) cutOff()               {}
-func (*local) close()                {}
-func (*local) spellOut() *wire.Error { return nil }
+// cutOff has nothing to do, since a closed socket counts as a hang-up.
+func (*local) cutOff()  {}
+func (l *local) close() { l.passage.Close() }

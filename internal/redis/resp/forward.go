@@ -35,16 +35,24 @@ type Gateway interface {
 	Address(socket net.Conn) (host string, port int)
 }
 
-// Upstream carries one connection's commands to the cluster, with that connection's credentials
-// and no others. Only the connection's goroutine calls it. Times are those of arrival, from which
-// the Upstream reckons its deadlines.
+// Passage carries one connection's commands to the cluster, with that connection's credentials and no others. Its calls must not overlap.
+type Passage interface {
+	// Forward starts the bundled reads, and then some requests. It keeps no reference to the slice.
+	// Requests that share a slot take effect in the order in which it, Bundle and Span were given them.
+	Forward(requests []*Forwarded)
+	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end. Every request must have finished.
+	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
+	// Close is called when the connection ends, with every request finished.
+	Close()
+}
+
+// Upstream is the Passage of a gateway, which leaves much more to the cluster than a node does. Only the connection's
+// goroutine calls it. Times are those of arrival, from which the Upstream reckons its deadlines.
 type Upstream interface {
+	Passage
 	// Bundle reports whether a read can go by the short path, and if so keeps it for the next Forward. No request
 	// of its slot may be waiting for that call.
 	Bundle(read *Pipelined) bool
-	// Forward starts the bundled reads, and then some requests. It keeps no reference to the slice.
-	// Requests that share a slot take effect in the order in which these three methods were given them.
-	Forward(requests []*Forwarded)
 	// Span starts a request whose keys are in several slots, and has no Encoded. It keeps the arguments.
 	Span(f *Forwarded, call command.Call)
 	// TimeOfDay returns the fleet's.
@@ -58,10 +66,6 @@ type Upstream interface {
 	Login(arrived time.Time, remoteAddr, user, password string) (*auth.Grant, *wire.Error)
 	// Logout gives up the credentials, if any.
 	Logout()
-	// Close is called when the connection ends, with every request finished.
-	Close()
-	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
-	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
 	// Subscribe starts a watch. What waits for the caller is borrowed by setting the size of one loan.
 	Subscribe(prefix string, borrow func(bytes int) bool) (Subscription, *wire.Error)
 	// Count returns the number of keys in the cluster.
@@ -114,15 +118,15 @@ type Forwarded struct {
 // usualBytes is room for most commands, and for most replies.
 const usualBytes = 192
 
-var spareForwarded = sync.Pool{New: func() any {
-	f := new(Forwarded)
-	f.request.init()
-	f.request.forwarded = f
-	return f
-}}
+var spareForwarded sync.Pool
 
 func newForwarded() *Forwarded {
-	f := spareForwarded.Get().(*Forwarded)
+	f, reused := spareForwarded.Get().(*Forwarded)
+	if !reused {
+		f = new(Forwarded)
+		f.request.init()
+		f.request.forwarded = f
+	}
 	prefetch.Value(f)
 	f.Encoded, f.Uses = f.usualEncoding[:0], f.usualUses[:0]
 	f.Args, f.Writes, f.Scripted = 0, false, false
@@ -161,7 +165,7 @@ func (f *Forwarded) Reply(reply []byte) {
 		s.reply.OK()
 	case len(reply) > smallReply:
 		s.reply.Encoded(bytes.Clone(reply))
-		s.conn.executor.(*forwarder).lengths.note(len(reply))
+		s.conn.forwarder.lengths.note(len(reply))
 		if s.replyLoan > 0 {
 			s.conn.budget.cover(&s.replyLoan, len(reply))
 		}
@@ -181,7 +185,7 @@ func (f *Forwarded) Fail(err *wire.Error) {
 	if s.op.err = err; f.Doubt.Conclude(admission.Barred) == admission.Unknown {
 		s.op.err = failures[kv.Unknown]
 	}
-	s.conn.executor.(*forwarder).overdue.Store(true) // Only a forwarder makes a Forwarded.
+	s.conn.forwarder.overdue.Store(true)
 	f.finish()
 }
 
@@ -198,7 +202,7 @@ func (f *Forwarded) Unheard() bool {
 func (f *Forwarded) Deaf() bool {
 	const after = 20 * time.Millisecond
 	r := &f.request.conn.replies
-	return r.writing.Load() && time.Since(r.lastSent()) >= after && f.request.conn.executor.(*forwarder).roomless.Load() > 0
+	return r.writing.Load() && time.Since(r.lastSent()) >= after && f.request.conn.forwarder.roomless.Load() > 0
 }
 
 // LastReply returns a function that tells when the caller was last sent a reply. That may outlive the command.
@@ -221,7 +225,7 @@ func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 		return
 	}
 	waits := r.sending || r.first != s
-	roomless := &s.conn.executor.(*forwarder).roomless
+	roomless := &s.conn.forwarder.roomless
 	roomless.Add(1)
 	f.onTurn = func() {
 		roomless.Add(-1)
@@ -259,9 +263,10 @@ func (r *replies) offerTurn() {
 	r.first.forwarded.onTurn = nil
 }
 
-// forwarder is the executor of a gateway.
+// forwarder is the executor of a gateway. On a node it is given only commands on keys, and has no upstream.
 type forwarder struct {
 	conn     *conn
+	passage  Passage
 	upstream Upstream
 	// unsent is the requests that upstream has not been given yet, and unsentSlots has their slots.
 	unsent      []*Forwarded
@@ -294,9 +299,6 @@ func (g *forwarder) prepare(a *lookahead) { g.pipelines = g.pipelines || len(a.r
 func (*forwarder) slim()            {}
 func (*forwarder) releaseHeldBack() {}
 
-// checkLeader never redirects, since a gateway serves every slot.
-func (*forwarder) checkLeader(int) *wire.Error { return nil }
-
 func (g *forwarder) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
 	if slot != command.NoSlot {
 		return false, nil
@@ -326,7 +328,7 @@ func (g *forwarder) lineUp(f *Forwarded) (room bool) {
 	g.filling = nil
 	g.unsentCost += f.request.cost
 	room = g.conn.keepPlace(&f.request)
-	if f.Args > wire.WrappedLimits.Args || len(f.Encoded) > wire.WrappedLimits.Bytes {
+	if f.tooLarge() {
 		f.Fail(errForwardSize)
 	} else {
 		g.unsent = append(g.unsent, f)
@@ -339,15 +341,21 @@ func (g *forwarder) lineUp(f *Forwarded) (room bool) {
 func (g *forwarder) encode(j job) *Forwarded {
 	f := newForwarded()
 	f.request.fill(g.conn, j)
-	f.Slot = j.slot
-	f.Writes = j.writes
-	f.RESP3 = g.conn.resp3
 	if !j.writes {
 		f.reserved = g.lengths.next()
 		f.request.cost += f.reserved
 	}
-	f.ReplyLimit = smallReply + j.cost + f.reserved
 	f.Received, f.Arrived = g.received, g.arrival()
+	f.describe(j, g.conn.resp3)
+	f.request.cost += f.Uses.Bytes()
+	f.request.op.body = nil
+	return f
+}
+
+// describe fills in what the Passage needs to know of a job, apart from its times.
+func (f *Forwarded) describe(j job, resp3 bool) {
+	f.Slot, f.Writes, f.RESP3 = j.slot, j.writes, resp3
+	f.ReplyLimit = smallReply + j.cost + f.reserved
 	switch body := j.body.(type) {
 	case *command.Call:
 		f.Scripted, f.Doubt.Keep = body.HasScript(), body.Keep()
@@ -362,9 +370,10 @@ func (g *forwarder) encode(j job) *Forwarded {
 		f.addTransaction(body)
 		body.AddTo(&f.Uses)
 	}
-	f.request.cost += f.Uses.Bytes()
-	f.request.op.body = nil
-	return f
+}
+
+func (f *Forwarded) tooLarge() bool {
+	return f.Args > wire.WrappedLimits.Args || len(f.Encoded) > wire.WrappedLimits.Bytes
 }
 
 func (f *Forwarded) addCommand(args command.Args) {
@@ -416,7 +425,7 @@ func (g *forwarder) submitUnsent() {
 		g.conn.budget.member.Charge(perReplyPacket + time.Duration(commands)*perForwarded)
 		g.countWrites(commands)
 		formVolleys(g.unsent)
-		g.upstream.Forward(g.unsent)
+		g.passage.Forward(g.unsent)
 		g.unsent = slices.Delete(g.unsent, 0, len(g.unsent))
 		g.unsentSlots, g.bundled, g.filling = slotSet{}, 0, nil
 	}

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -39,8 +38,6 @@ var (
 	errOverlapped   = wire.Errorf(wire.ExecAbort, "Transaction discarded because two WATCH commands on this connection have overlapped. Start again from WATCH.")
 	errUnwatched    = wire.Errorf(wire.ExecAbort, "Transaction discarded because this connection has no watch, and its client may have lost one. "+
 		"Start again from WATCH, which every transaction of this client needs.")
-	errWatchLost = wire.Errorf(wire.TryAgain, "the keys may have a new leader, and a watched transaction is never redirected; "+
-		"send UNWATCH, have the client reload its map of slots, and start again from WATCH")
 )
 
 // guard decides whether a connection may watch. RESET does not clear it, since other callers may be relying on it.
@@ -130,12 +127,9 @@ func (t *transaction) confine(permit func(*command.Call) *wire.Error) func(*comm
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
-// forbidsRedirect reports whether the call in hand may be a step of a watched transaction. A redirect would part the
-// client from its watch. And go-redis reports success if its last attempt ends in one, even after EXEC has replied null,
-// so there every command may be such a step.
-func forbidsRedirect(c *conn) bool {
-	return c.guard.declared && (c.call.Spec == watchHandler.Spec || c.multi != nil && c.multi.guarded || strings.HasPrefix(c.card.library, "go-redis"))
-}
+// mayBeRedirected reports false if that could part a client from its watch. And go-redis reports success if its last attempt at a
+// watched transaction ends in a redirect, even after EXEC has replied null.
+func (s *session) mayBeRedirected() bool { return !s.heldToWatch() && !s.watching() }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
 func (s *session) graceEnd(server *Server) time.Time {

@@ -83,10 +83,10 @@ func TestAConnectionThatWasRefusedAWatchRunsNoMoreTransactions(t *testing.T) {
 	}
 }
 
-func TestATransactionBehindARefusedWatchIsNotRedirected(t *testing.T) {
+func TestATransactionBehindARefusedWatchIsNotForwarded(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(3)
-	f.dial().script("GET a => MOVED...\nWATCH a => CLUSTERDOWN_NOWATCH...\n" + abortedSale + "\n" + abortedSale)
+	f.dial().script("GET a => forwarded\nWATCH a => CLUSTERDOWN_NOWATCH...\n" + abortedSale + "\n" + abortedSale)
 }
 
 func TestADeclaredConnectionWritesOnlyUnderAWatch(t *testing.T) {
@@ -151,34 +151,34 @@ func TestATransactionWritesOnlyKeysThatItWatches(t *testing.T) {
 }
 
 func TestNoStepOfAWatchedTransactionIsRedirected(t *testing.T) {
-	const refused = " => NOTAPPLIED the keys may have a new leader...\n"
 	f := start(t, Config{})
-	c, goRedis := f.dial().watcher(), f.dial().watcher()
+	c, stranded := f.dial().watcher(), f.dial().watcher()
 	c.script("WATCH a => OK")
-	goRedis.script("CLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK\nWATCH a => OK")
 	f.node.giveAway(0)
 	f.node.giveAway(3)
-	c.script("GET b" + refused + "GET a" + refused + "UNWATCH => OK\nWATCH a" + refused + "GET a => MOVED...")
-	goRedis.script("MULTI => OK\nSET a 1 => QUEUED\nEXEC => nil\nGET a" + refused)
+	c.script("GET b => forwarded\nGET a => forwarded")
+	f.Dismiss()
+	c.script("GET a => forwarded\nMULTI => OK\nSET a 1 => QUEUED\nEXEC => nil\nGET a => forwarded\nWATCH a => OK")
 
-	// Every other refusal for want of a majority would refer a client to another peer.
-	f.node.with(func() { f.node.outcome = kv.NoQuorum })
-	c.script(strings.Repeat("WATCH c => NOTAPPLIED too few...\n", 4))
+	f.leaving.Store(false)
+	f.node.strand()
+	stranded.script(strings.Repeat("WATCH b => NOTAPPLIED too few...\n", 4))
 }
 
-func TestAWaitIsRefusedAndRedirectedLikeAnyRead(t *testing.T) {
+func TestAWaitIsForwardedLikeAnyRead(t *testing.T) {
 	node := &watchedNode{fakeNode: newFakeNode()}
-	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
+	f := &fixture{t: t}
+	f.Server = NewServer(Config{Backend: node, Embed: f.onward.embed})
 	near, far := net.Pipe()
 	f.admit(far)
 	c := f.newClient(near).watcher()
 	node.with(func() { node.outcome = kv.NoQuorum })
-	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...\nCAS.WAIT 0 b 0 => MOVED 3300 10.0.0.2:7379")
+	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED too few...")
+	node.with(func() { node.outcome = kv.Moved })
+	c.script("CAS.WAIT 0 b 0 => [[forwarded 1]]")
 	node.with(func() { node.outcome = kv.Done })
-	c.script("WATCH b => OK")
 	node.giveAway(0)
-	c.script("CAS.WAIT 0 b 0 => NOTAPPLIED the keys may have a new leader...")
-	c.script("UNWATCH => OK\nCAS.WAIT 0 b 0 => MOVED ...")
+	c.script("CAS.WAIT 0 b 0 => [[forwarded 1]]")
 }
 
 func TestAShutdownLetsAWatchedTransactionFinish(t *testing.T) {

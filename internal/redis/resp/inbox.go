@@ -10,7 +10,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/direct"
-	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -152,7 +151,7 @@ func (in *inbox) refuseUnread(err *wire.Error) {
 			err = errNoRoom
 		}
 	}
-	c.failAt(command.NoSlot, err)
+	c.fail(err)
 	c.answered[Other]++
 	c.endBatch()
 }

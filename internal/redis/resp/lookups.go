@@ -48,7 +48,7 @@ func (l *local) prepare(a *lookahead) {
 			continue
 		}
 		id := quorum.EnsembleID(slot.Ensemble(p.slot, cluster.Ensembles))
-		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && a.addLookup(p, id) {
+		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && l.mayLookUp(p.slot) && a.addLookup(p, id) {
 			continue
 		}
 		awaited.add(p.slot)
@@ -95,8 +95,7 @@ func (l *local) answerLookup(a *lookahead, p *parsed) bool {
 	for i := range p.lookup.Keys {
 		bytes += len(p.lookup.Keys[i].Value)
 	}
-	_, detoured := l.ticketFor(p.slot).bound()
-	if !p.lookup.Done || a.outdated.has(p.slot) || detoured || bytes+framingPerKey*len(p.lookup.Keys) > p.replyRoom {
+	if !p.lookup.Done || a.outdated.has(p.slot) || bytes+framingPerKey*len(p.lookup.Keys) > p.replyRoom {
 		a.outdated.add(p.slot)
 		return false
 	}

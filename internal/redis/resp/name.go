@@ -38,6 +38,7 @@ func (l *local) identify(args command.Args) *wire.Error {
 		return err
 	}
 	l.holdTo(state, name)
+	l.closePassage()
 	id := name.Cluster.String()
 	called, generation := name.String(), max(name.Generation, state.Cluster.Generation)
 	if len(args) == 1 {
@@ -103,6 +104,7 @@ func (l *local) replay(command.Args) *wire.Error {
 	}
 	l.holdTo(state, state.Name())
 	l.tx.Pass.Early = true
+	l.closePassage()
 	return confirm(l.conn.out, nil)
 }
 

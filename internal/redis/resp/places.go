@@ -12,6 +12,7 @@ type places struct {
 	byAddress map[netip.Addr]held
 	tunnelled int // the sum of that part of byAddress
 	tunnels   int // open or being opened
+	dialled   int // by DialOnward
 }
 
 func newPlaces(most int) places {
@@ -84,4 +85,4 @@ func (p *places) hoardedPlace(newcomer netip.Addr) *conn {
 }
 
 // placesTaken counts what MaxConnections bounds.
-func (p *places) placesTaken() int { return len(p.conns) - len(p.evicted) + p.tunnels }
+func (p *places) placesTaken() int { return len(p.conns) - len(p.evicted) + p.tunnels + p.dialled }

@@ -223,9 +223,14 @@ func (b *readBatch) commandFor(p *Pipelined) *Forwarded {
 // divide puts next behind s among the replies, to stand for a read and all that follows it. s has not finished,
 // and keeps only reads of the given cost.
 func (s *submitted) divide(cost int, next *submitted, read *Pipelined) {
+	next.Slot, next.spec, next.audience = read.Slot, read.spec, read.audience
+	s.handOn(cost, next, 0)
+}
+
+// handOn puts next behind s among the replies, with all that follows s, and all of its cost but the given. next holds extra bytes besides.
+func (s *submitted) handOn(cost int, next *submitted, extra int) {
 	c := s.conn
 	next.conn, next.arrived = c, s.arrived
-	next.Slot, next.spec, next.audience, next.watched = read.Slot, read.spec, read.audience, false
 	c.outstanding.near(next.Slot).Add(1)
 
 	r := &c.replies
@@ -237,7 +242,7 @@ func (s *submitted) divide(cost int, next *submitted, read *Pipelined) {
 	if r.last == s {
 		r.last = next
 	}
-	r.addCost(next, submittedBytes)
+	r.addCost(next, submittedBytes+extra)
 }
 
 // extend adds a read to what s stands for, and reports whether there is room for more.

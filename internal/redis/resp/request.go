@@ -24,7 +24,7 @@ type operation struct {
 	budget *budget
 	loan   *fair.Loan
 	terms  terms
-	ticket ticket
+	course course
 	toll   toll
 	plenty basket.PlentyHint
 
@@ -55,8 +55,8 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		o.err = errEarlierFirst
 		return false
 	}
-	if _, bound := o.ticket.bound(); bound {
-		o.err = errDetoured
+	if o.course.bound() {
+		o.err = errBounced
 		return false
 	}
 	if o.toll.begin(tx, o.writes) {
@@ -135,9 +135,9 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		return false, nil
 	}
 	c.setOperation(body, writes)
-	c.op.toll, c.op.ticket = tollFor(body, &c.call), l.ticketFor(slot)
+	c.op.toll = tollFor(body, &c.call)
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
-	behind := slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
+	behind := l.staysOn(slot) || slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
 	if call, isCall := body.(*command.Call); writes && isCall && call.Spec.IsStep() {
 		if isSmall(call) && !(*command.Estimate)(call).IsNeeded() {
 			return false, nil
@@ -160,7 +160,6 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 			return true, err
 		}
 	}
-	done = done && c.op.err != errDetoured
 	if !done || behind {
 		copied, shared := c.out.Since(c.op.start)
 		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
@@ -183,10 +182,22 @@ func (l *local) read(slot int) bool {
 
 // runCall answers or submits the command in hand.
 func (c *conn) runCall(slot int) *wire.Error {
+	x, err := executorFor(c, slot)
+	if err != nil {
+		return err
+	}
 	writes := c.call.Spec.Writes
-	done, err := c.executor.try(slot, &c.call, writes)
+	if c.call.HasScript() {
+		if done, err := x.tryScripts(slot, writes, nil); done {
+			return err
+		}
+		if err := x.spellOut(); err != nil {
+			return err
+		}
+	}
+	done, err := x.try(slot, &c.call, writes)
 	if !done {
-		c.executor.submit(job{slot: slot, body: &c.call, writes: writes, cost: c.call.Cost()})
+		x.submit(job{slot: slot, body: &c.call, writes: writes, cost: c.call.Cost()})
 	}
 	return err
 }
@@ -213,8 +224,6 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	if !isPlainWrite(j.body) {
 		s.Pass.Client = uint32(maphash.Comparable(clientSeed, c.chargedAs))
 	}
-	s.op.ticket = l.ticketFor(j.slot)
-	s.op.ticket.hold()
 	s.op.plenty = c.server.plenty.hintFor(j.body)
 	s.cost += l.likelyReply
 	l.likelyReply = 0
@@ -234,6 +243,9 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 
 // keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
 func (c *conn) keepPlace(s *submitted) bool {
+	if steers(c) {
+		c.local.steering.join(s)
+	}
 	room := c.replies.enqueue(c.out, s)
 	c.outstanding.near(s.Slot).Add(1)
 	c.queued = true
@@ -262,6 +274,8 @@ func failureOf(outcome kv.Outcome, tunnelled bool) *wire.Error {
 	}
 	return failures[outcome]
 }
+
+func isMoved(err *wire.Error) bool { return err != nil && err.Code == wire.Moved }
 
 func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {
 	node := state.Node(leader)

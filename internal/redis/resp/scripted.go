@@ -424,6 +424,9 @@ func (s *scripted) freeze() *wire.Error {
 			frozen = nil
 		}
 	})
+	if isMoved(err) && steers(c) {
+		return nil // The next attempt is turned away too, and then forwarded.
+	}
 	if err == nil && frozen != nil {
 		s.frozen = frozen
 		c.budget.store.Adjust(c.budget.account, time.Duration(frozen.Keys.Bytes()/frozenBytesPerNanosecond))
@@ -624,6 +627,14 @@ func (s *scripted) submit(a *attempt) (room bool) {
 	// The attempt may be in line for long, and through these it would keep all the programs alive.
 	a.session = script.Session{}
 	a.draft.Detach()
+	if s.transaction != nil {
+		a.origin = s.transaction
+	} else if steers(c) {
+		call := new(command.Call)
+		call.CopyFrom(&c.call, nil)
+		spell(&c.server.scripts, call)
+		a.origin, a.cost = call, a.cost+call.Bytes()
+	}
 	guarded := s.transaction != nil && s.transaction.guarded
 	request, room := l.lineUp(job{slot: s.slot, body: a, writes: s.writes, cost: a.cost, guarded: guarded})
 	request.Waited = max(s.elapsed()-freeWait, 0)
@@ -660,6 +671,8 @@ type attempt struct {
 	err     *wire.Error
 	cost    int
 	terms   terms
+	// origin is the request, in case it must be forwarded.
+	origin command.Body
 
 	// outdated is set by a run that found that the draft does not hold.
 	outdated bool

@@ -22,18 +22,6 @@ func scriptSlot(call *command.Call) (int, *wire.Error) {
 	return call.Slot()
 }
 
-// eval serves the script in hand.
-func (c *conn) eval(slot int) *wire.Error {
-	done, err := c.executor.tryScripts(slot, c.call.Spec.Writes, nil)
-	if done {
-		return err
-	}
-	if err := c.executor.spellOut(); err != nil {
-		return err
-	}
-	return c.runCall(slot)
-}
-
 // tryScripts runs only scripts without keys, for which a gateway needs no node.
 func (g *forwarder) tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error) {
 	if slot != command.NoSlot {
@@ -51,11 +39,30 @@ func (g *forwarder) spellOut() *wire.Error {
 		_, err := c.load(call.Args[1], false)
 		return err
 	}
-	known := c.server.scripts.BySHA(call.Args[1])
-	if known == nil && c.call.Spec.NamesItself() {
-		return nil // The node may have its reply.
-	} else if known == nil {
+	// The leader may have the reply of a request that names itself. A node's client may have loaded the script there.
+	if !spell(&c.server.scripts, &c.call) && !c.call.Spec.NamesItself() && !c.server.isNode() {
 		return errNoScript
+	}
+	return nil
+}
+
+// spellOut prepares a queued script for being forwarded, which may be decided only when the transaction runs.
+func (l *local) spellOut() *wire.Error {
+	if steers(l.conn) {
+		spell(&l.server.scripts, &l.conn.call)
+	}
+	return nil
+}
+
+// spell replaces the digest in a call with the script's text, and reports whether it did.
+func spell(cache *script.Cache, outer *command.Call) bool {
+	call := outer.Inner()
+	if !call.Spec.BySHA() {
+		return false
+	}
+	known := cache.BySHA(call.Args[1])
+	if known == nil {
+		return false
 	}
 	if call.Spec.Writes {
 		call.Spec = command.Eval
@@ -64,10 +71,10 @@ func (g *forwarder) spellOut() *wire.Error {
 	}
 	call.Args[0] = []byte(call.Spec.Name)
 	call.Args[1] = known.Source
-	if c.call.Spec.IsScript() {
-		c.call = call
+	if outer.Spec.IsScript() {
+		*outer = call
 	}
-	return nil
+	return true
 }
 
 // load makes sure that a script is cached. Loaded says that the client has asked for that.

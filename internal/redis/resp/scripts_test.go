@@ -51,7 +51,7 @@ func TestScriptCommands(t *testing.T) {
 
 	// A client must be sent to the leader before it is told to load the script.
 	f.node.giveAway(slot.Ensemble(slot.Of("k"), fakeEnsembles))
-	c.script("EVALSHA unknown 1 k => MOVED...")
+	c.script("EVALSHA unknown 1 k => forwarded")
 }
 
 func TestScriptsRespectReadOnlyCredentials(t *testing.T) {

@@ -3,7 +3,8 @@
 // A connection has one goroutine, which reads a batch of requests, answers on the spot all
 // that need no waiting, submits the rest, and sends the replies in one write. When a submitted
 // request finishes, a short-lived goroutine sends its reply and those that waited behind it.
-// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor.
+// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor. A node has
+// a gateway inside it, for its stock clients (steering.go).
 // Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
 package resp
 
@@ -60,6 +61,8 @@ type Backend interface {
 type Config struct {
 	Backend Backend
 	Gateway Gateway
+	// Embed returns the gateway inside a node. Without one, stock clients are redirected as smart ones are.
+	Embed func(*Server) Onward
 	// Authenticate checks credentials on a node, and returns nil for wrong ones. Without it, every client is an administrator.
 	Authenticate func(user, password string) *auth.Grant
 	// AwaitUsers, unless nil, comes before Authenticate for a named user, and returns why the node cannot judge one yet.
@@ -67,7 +70,7 @@ type Config struct {
 	// Guesses paces the calls of Authenticate. A node's ports should share one.
 	Guesses *auth.GuessLimiter
 	Log     *slog.Logger
-	// FellowTLS is for opening tunnels to other nodes, if their client ports use TLS.
+	// FellowTLS is for connecting to other nodes, if their client ports use TLS.
 	FellowTLS *tls.Config
 	// Version is Tutti's own, for INFO.
 	Version string
@@ -102,6 +105,10 @@ type Server struct {
 	closedAt   atomic.Pointer[time.Time] // set before closing
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
+	// onward is what Embed has returned, or nil.
+	onward          Onward
+	forwardedWrites forwardedWrites
+	leaving         atomic.Bool // set by Dismiss
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc
@@ -136,6 +143,9 @@ func NewServer(c Config) *Server {
 	s.resources = newResources(c)
 	s.lobby = admit.NewLobby(c.Patience)
 	s.turnstiles.ledger = c.Ledger
+	if c.Embed != nil && s.isNode() {
+		s.onward = c.Embed(s)
+	}
 	return s
 }
 
@@ -265,6 +275,9 @@ func (s *Server) reject(socket net.Conn, reply string) {
 // connections. One that has sent WATCH is first given watchGrace to end its transaction.
 // If ctx ends first, it closes them at once and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
+	if s.onward != nil {
+		defer s.onward.Close()
+	}
 	s.closedAt.CompareAndSwap(nil, new(time.Now()))
 	s.closing.Store(true)
 	s.endLife()

@@ -94,7 +94,7 @@ func TestRoles(t *testing.T) {
 func TestOutcomes(t *testing.T) {
 	f := start(t, Config{})
 	c, watcher := f.dial().smart(), f.dial().watcher()
-	forStock := strings.NewReplacer("MOVED 15495 10.0.0.2:7379", "NOTAPPLIED ...", "TRYAGAIN", "NOTAPPLIED", "CLUSTERDOWN", "NOTAPPLIED")
+	forStock := strings.NewReplacer("MOVED 15495 10.0.0.2:7379", "OK", "CLUSTERDOWN ...", "OK", "TRYAGAIN", "NOTAPPLIED")
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
@@ -113,9 +113,9 @@ func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET b 1 => NOTAPPLIED " + failures[outcome].Text + "\nDBSIZE => NOTAPPLIED ...")
 	}
-	f.node.with(func() { f.node.outcome = kv.NoQuorum })
+	f.node.strand()
 	for range 2 {
-		c.script("SET b 1 => NOTAPPLIED too few...\nSET b 1 => MOVED 3300 10.0.0.2:7379")
+		c.script("SET b 1 => NOTAPPLIED too few...\nSET b 1 => MOVED 3300 10.0.0...")
 		f.dial().script("SET b 1 => NOTAPPLIED too few...")
 	}
 }
@@ -156,7 +156,7 @@ func TestTopology(t *testing.T) {
 		CLUSTER KEYSLOT x{c} => 7365
 		CLUSTER INFO => cluster_state:ok...
 		TUTTI.PEERS 0 => [10.0.0.2:7379 10.0.0.1:7379]
-		GET c => MOVED 7365 10.0.0.2:7379`, one, two))
+		GET c => forwarded`, one, two))
 	c.send("CLUSTER NODES", "TUTTI.MAP "+etag)
 	c.expect(one + " 10.0.0.1:7379@7380 myself,master - 0 0 1 connected 0-4095 8192-16383\n" +
 		two + " 10.0.0.2:7379@7380 master - 0 0 2 connected 4096-8191\n")
@@ -184,8 +184,8 @@ func TestTransactions(t *testing.T) {
 		DEL b => QUEUED
 		EXEC => CROSSSLOT ...
 		MULTI => OK
-		GET c => MOVED ...
-		DISCARD => OK`)
+		GET c => QUEUED
+		EXEC => forwarded`)
 
 	for _, interference := range []string{"SET a x => OK", "SET {a}new 1 => OK\nDEL {a}new => 1"} {
 		c.script("WATCH a {a}new => OK")
@@ -212,7 +212,7 @@ func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
 	}
 	c.script("WATCH c => OK")
 	f.node.giveAway(1)
-	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => NOTAPPLIED ...")
+	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => OK\nMULTI => OK\nSET c ann => QUEUED\nEXEC => forwarded")
 }
 
 func TestScan(t *testing.T) {

@@ -35,8 +35,8 @@ type submitted struct {
 	// guarded is set for the EXEC of a guarded transaction.
 	guarded  bool
 	audience audience
-	// watched is set if it must not be redirected.
-	watched bool
+	// overtaken is set if it has bounced, but a later request of its slot has run.
+	overtaken bool
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -64,12 +64,15 @@ func (s *submitted) init() {
 		prefetch.ToWrite(&s.forwarded, &s.done)
 	}
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
-		s.outcome, s.leader = s.op.ticket.finish(outcome, leader, s.op.err)
+		s.outcome, s.leader = outcome, leader
 		if outcome == kv.Moved || failures[outcome].Verdict() == wire.Passing {
 			s.op.terms.refuse()
 		}
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
+		}
+		if g := s.op.course.steering; g != nil && g.end(s, outcome) {
+			return
 		}
 		s.underWay.End()
 		s.underWay = fair.Writes{}
@@ -101,7 +104,6 @@ func (s *submitted) fill(c *conn, j job) {
 	s.succeeded = j.succeeded
 	s.guarded = j.guarded
 	s.audience = c.audienceFor(&c.call)
-	s.watched = forbidsRedirect(c)
 	s.cost = j.cost + submittedBytes
 }
 
@@ -117,6 +119,9 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	default:
 		kind, err = Other, failureOf(s.outcome, s.conn.tunnelled.Load())
 	}
+	if s.forwarded != nil && s.conn.server.isNode() {
+		kind = Other // The leader counts it as what it is.
+	}
 	if s.guarded && err.Verdict() == wire.Passing {
 		// As when a watched key has changed, the client must start again from WATCH.
 		s.reply.Rewind(wire.Mark{})
@@ -127,7 +132,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		out.Append(&s.reply)
 	} else {
 		s.conn.counters.errors[err.Code].Add(1)
-		out.Error(s.conn.putTo(s.audience, s.Slot, s.arrived, s.watched, err))
+		out.Error(s.audience.word(err))
 	}
 	if s.succeeded != nil {
 		*s.succeeded = err == nil

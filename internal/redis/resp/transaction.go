@@ -3,7 +3,7 @@ package resp
 import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -37,6 +37,9 @@ type transaction struct {
 	confined bool
 	// watched has the keys of Watches, if admitWrite has needed them.
 	watched map[string]bool
+	// route is the slot's as of a node's WATCH, which ends with it. A cluster client may go on to the next leader, and what it
+	// leaves behind must not pass for the watch of a later transaction.
+	route meta.Route
 
 	split    bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes   bool
@@ -125,17 +128,21 @@ func (c *conn) watch(args command.Args) *wire.Error {
 	if c.transaction().excludes(at) {
 		return command.ErrCrossSlot
 	}
+	x, err := executorFor(c, at)
+	if err != nil {
+		return err
+	}
 	t := c.multi
 	costBefore, keysBefore := t.cost, t.keys
 	if err := t.makeRoom(&c.call); err != nil {
 		return err
 	}
 	w := command.NewWatch(args[1:])
-	done, err := c.executor.try(at, w, false)
+	done, err := x.try(at, w, false)
 	watching := done && err == nil
 	if !done {
 		// What the next requests mean depends on how this one ends.
-		c.executor.submit(job{slot: at, body: w, succeeded: &watching})
+		x.submit(job{slot: at, body: w, succeeded: &watching})
 		c.settle()
 	}
 	if !watching {
@@ -144,7 +151,7 @@ func (c *conn) watch(args command.Args) *wire.Error {
 		return err
 	}
 	t.guarded, t.confined = true, true
-	t.slot = at
+	t.slot, t.route = at, steeredRoute(c, at)
 	if !t.failed {
 		t.Watches = append(t.Watches, w)
 	}
@@ -193,9 +200,9 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if t.followsWatch() && err.Verdict() == wire.Passing {
 		err = errNoRoom
 	}
-	if err == nil && at != command.NoSlot && !t.followsWatch() {
+	if err == nil && at != command.NoSlot && !t.followsWatch() && steers(c) {
 		// Stock clients expect the redirect here, not from EXEC.
-		err = c.executor.checkLeader(at)
+		err = sendAway(c, c.server.Backend.Routes(), at)
 	}
 	if err != nil {
 		t.fail()
@@ -207,24 +214,6 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	t.addSlot(at)
 	c.out.Status("QUEUED")
 	return nil
-}
-
-func (l *local) checkLeader(at int) *wire.Error {
-	s := l.conn.server
-	routes := s.Backend.Routes()
-	if len(routes.Leaders) == 0 {
-		return nil
-	}
-	leader := routes.Leaders[slot.Ensemble(at, len(routes.Leaders))].Node
-	t := l.ticketFor(at)
-	if _, bound := t.bound(); !bound && leader == s.Backend.Self() {
-		return nil
-	}
-	outcome, leader := t.turnAway(kv.Moved, leader)
-	if outcome != kv.Moved {
-		return failures[outcome]
-	}
-	return s.redirect(routes.State, at, leader)
 }
 
 // addCall queues a copy of a call.
@@ -263,22 +252,26 @@ func (c *conn) exec(command.Args) *wire.Error {
 	case t.failed:
 		return errAborted
 	case t.failedWatches > 0:
+		fallthrough
+	case t.guarded && t.route != steeredRoute(c, t.slot):
 		c.out.NullArray()
 		return nil
 	}
+	x, err := executorFor(c, t.slot)
 	var done bool
-	var err *wire.Error
-	if t.scripted {
-		done, err = c.executor.tryScripts(t.slot, t.writes, t)
+	if err != nil {
+		done = true
+	} else if t.scripted {
+		done, err = x.tryScripts(t.slot, t.writes, t)
 	} else {
-		done, err = c.executor.try(t.slot, t, t.writes)
+		done, err = x.try(t.slot, t, t.writes)
 	}
 	if t.guarded && err.Verdict() == wire.Passing {
 		c.out.NullArray()
 		return nil
 	}
 	if !done {
-		c.executor.submit(job{slot: t.slot, body: t, writes: t.writes, cost: t.cost, guarded: t.guarded})
+		x.submit(job{slot: t.slot, body: t, writes: t.writes, cost: t.cost, guarded: t.guarded})
 	}
 	return err
 }

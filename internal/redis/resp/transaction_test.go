@@ -24,7 +24,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 		"a long key":         "WATCH " + strings.Repeat("a", kv.MaxKeyBytes+1) + " => ERR a key may hold...",
 		"too many keys":      "WATCH" + strings.Repeat(" a", command.MaxKeys+1) + " => ERR a command may name...",
 		"no memory":          "WATCH" + strings.Repeat(" a", command.MaxKeys) + " => NOTAPPLIED...",
-		"a redirect":         "WATCH c => NOTAPPLIED...",
+		"no leader":          "WATCH c => NOTAPPLIED...",
 		"caching":            "CLIENT CACHING YES => ERR...\nWATCH a => ERR Tutti does not support client-side caching...",
 		"a bad deadline":     "TUTTI.BY clock soon WATCH a => ERR...",
 		"nested deadlines":   "TUTTI.BY clock 1 TUTTI.BY clock 1 watch a => ERR...",
@@ -32,6 +32,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, Config{BufferBytes: 100 << 10})
 			f.node.giveAway(1)
+			f.onward.refuses.Store(true)
 			c := f.dial().watcher()
 			c.script(script)
 			c.expectNothingApplies()
@@ -42,6 +43,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 func TestNoWatchThatTheEnsembleFailedLetsItsTransactionApply(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial().watcher()
+	f.onward.refuses.Store(true)
 	for outcome := kv.Moved; outcome <= kv.Unknown; outcome++ {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.send("WATCH a")

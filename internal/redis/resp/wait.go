@@ -77,8 +77,16 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 		defer c.endWait.Store(nil)
 	}
 
+	x, err := executorFor(c, c.slot)
+	if err != nil {
+		return err
+	}
 	c.budget.member.Stop()
-	entries, err := c.executor.wait(ctx, end, seen)
+	entries, err := x.wait(ctx, end, seen)
+	if isMoved(err) && steers(c) {
+		x = c.forwarder
+		entries, err = x.wait(ctx, end, seen)
+	}
 	c.budget.member.Start()
 	// The time of later commands starts now, and the wait is not counted as latency.
 	c.breakBatch()
@@ -96,7 +104,7 @@ func (c *conn) casWait(args command.Args) *wire.Error {
 		c.out.NullArray()
 		return nil
 	}
-	return c.executor.answerWait(entries)
+	return x.answerWait(entries)
 }
 
 // whileConnected returns a context that ends at a shutdown or an eviction, and soon after the client hangs up.
@@ -161,7 +169,7 @@ func (c *conn) writeEntries(entries []kv.Entry, free int) *wire.Error {
 }
 
 func (g *forwarder) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
-	return g.upstream.Wait(ctx, end, seen)
+	return g.passage.Wait(ctx, end, seen)
 }
 
 func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {

@@ -7,6 +7,7 @@ import { createInterface } from "node:readline";
  * @property {(key: string) => Promise<unknown>} watch
  * @property {(key: string) => Promise<unknown>} get
  * @property {(key: string) => Promise<unknown>} [count]
+ * @property {(key: string) => Promise<unknown>} [fill]
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
  * @property {(key: string, fan: string) => Promise<unknown>} [buyUnbatched]
  * @property {() => Promise<unknown>} [unwatch]
@@ -19,6 +20,7 @@ const [library, address, kind] = process.argv.slice(2);
 const [host, port] = address.split(":");
 const url = `redis://${address}`;
 const ignore = () => {};
+const fillers = Array.from({ length: 100 }, (_, i) => String(i).padStart(1000, "0"));
 
 /** @type {(options: Options) => Promise<Buyer>} */
 async function openIoredis({ name, login, careful, timeout }) {
@@ -37,6 +39,7 @@ async function openIoredis({ name, login, careful, timeout }) {
       return tutti.exec();
     },
     count: (key) => tutti.incrby(key, 4242),
+    fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
     unwatch: () => tutti.unwatch(),
     nameByHand: () => tutti.client("SETNAME", "keeps-watch"),
   };
@@ -49,6 +52,7 @@ async function openNodeRedis({ name, login, careful }) {
     const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name, ...login } }).on("error", ignore).connect();
     return {
       watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
+      fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
       get: (key) => tutti.get(key),
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
@@ -72,6 +76,11 @@ async function openGlide({ name, login }) {
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
   return {
     watch: (key) => tutti.watch([key]),
+    fill: async (key) => {
+      const batch = new ClusterBatch(false);
+      for (const value of fillers) batch.set(key, value);
+      return tutti instanceof GlideClient ? null : tutti.exec(batch, true);
+    },
     count: (key) => tutti.incrBy(key, 4242),
     nameByHand: () => tutti.customCommand(["CLIENT", "SETNAME", "keeps-watch"]),
     get: (key) => tutti.get(key),
@@ -90,7 +99,7 @@ async function take(step, fan, key) {
     buyer = await open({ user: { login: { username: key, password: "any" } }, careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 } }[fan] ?? { name: key });
     return null;
   }
-  const method = /** @type {keyof Buyer} */ (step === "browse" || step === "reload" ? "get" : step);
+  const method = /** @type {keyof Buyer} */ (step === "browse" ? "get" : step);
   const reply = await buyer[method]?.(key, fan);
   return step.startsWith("buy") ? reply !== null : reply;
 }

@@ -32,7 +32,7 @@ while (($line = fgets(STDIN)) !== false) {
             'exec' => $tutti->multi()->set($key, $fan)->exec(),
             'lastError' => $tutti->getLastError(),
             'nameByHand' => $tutti->client('setname', 'keeps-watch'),
-            'get', 'browse', 'reload' => $tutti->get($key) ?: null,
+            'get', 'browse' => $tutti->get($key) ?: null,
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],
         }];
     } catch (Throwable $error) {

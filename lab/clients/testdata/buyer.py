@@ -36,7 +36,11 @@ class Buyer:
     def browse(self, _fan: str, key: str) -> Any:
         return self.tutti.get(key)
 
-    reload = browse
+    def fill(self, _fan: str, key: str) -> None:
+        pipeline = self.tutti.pipeline(transaction=False)
+        for number in range(100):
+            pipeline.set(key, f"{number:01000}")
+        pipeline.execute()
 
     def count(self, _fan: str, key: str) -> Any:
         return self.tutti.incrby(key, 4242)

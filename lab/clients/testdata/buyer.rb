@@ -18,7 +18,8 @@ $stdin.each_line do |line|
     when "watch" then tutti.watch(key)
     when "count" then tutti.incrby(key, 4242)
     when "nameByHand" then tutti.call("CLIENT", "SETNAME", "keeps-watch")
-    when "get", "browse", "reload" then tutti.get(key)
+    when "get", "browse" then tutti.get(key)
+    when "fill" then tutti.pipelined { |pipeline| 100.times { |i| pipeline.set(key, format("%01000d", i)) } }
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
     end
   puts({ reply: reply }.to_json)

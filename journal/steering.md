@@ -1,0 +1,73 @@
+# Nodes forward their stock clients' commands
+
+## The problem
+
+[W18](w18-scattered-pipelines.md): a node redirects the first commands of a pipeline, becomes the leader, and runs the rest. The client then follows the redirects, and the first writes apply last. An independent test saw that in 4 of 1,350
+pipelines during `tutti prefer`. The old proof that no node can prevent it assumed that the node redirects. A review pointed out that it need not.
+
+## The options
+
+Only the last two were built.
+
+| Design | Verdict |
+|---|---|
+| Refuse stock clients' writes on nodes | It breaks every cluster client. |
+| Serve the whole connection as a gateway, through the Go client, even where the node leads | It is the least code. But the node would no longer see who floods it, every write would pay for a hop, and its time limit would no longer follow the lease. |
+| Run what the node leads, forward the rest, and never redirect | The order holds by construction, but clients keep their first map for ever. See below. |
+| The same, with redirects that nothing can overtake | Chosen |
+
+## The design
+
+A node has a gateway inside it (`gateway.Embed`), with the same lines, fence and deadlines as any other. It logs in to other nodes with its caller's password, so it adds no rights, and nodes of 0.3.0 serve it. It opens as the Go client does, and such connections are
+never forwarded, so nothing goes round in circles. Its connections take places from the node's clients, and at most a quarter of them.
+
+`resp/steering.go` keeps one connection's commands on one slot going one way at a time. A command that the backend turns away takes all the later ones with it, and they are forwarded in order once the earlier ones have ended.
+One that ran, and was given up while it waited for a commit, is refused if a later one has run. A node that has just become the leader waits for the writes that it is still forwarding. A watch still ends with its leader.
+
+Unlike a gateway, a node does not wait for an ensemble without a majority. Replies come in order, so 1.4 s for one dead slot would time out every command on the connection.
+
+## When a redirect is safe
+
+A node's replies come in order, so all earlier commands have ended when a client reads `MOVED`. The redirected command can then be overtaken only by a later one that runs here, or is sent to a third node.
+So if *every* later command of that slot on that connection is refused, or redirected to the same node, the order holds, however late its packets are. The next node forwards, so the commands do not part there. There are three such cases.
+
+| Case | What is redirected | How that ends |
+|---|---|---|
+| The node is stopping, and has handed over. | Each slot, to its leader as of that instant | The process exits. |
+| None of its peers can reach a majority, and the connection has been refused once. | Each slot, to one fixed peer | The node closes the connection, 0.5 s after its last redirect. |
+| A *lesson*: the connection has been forwarded to one leader for 5 s. | One slot, to that leader | It lapses once the leader has changed, and nothing has been redirected for 0.5 s. |
+
+## Wrong guesses
+
+- **We meant to give no lessons.** We took an old map for a cost in speed only. But a client reloads its map when a node dies, and redis-py, ioredis and rueidis then wait for a redirect. Their `SCAN` and `DBSIZE` go to the nodes in the map,
+  so after any restart they would miss that node's keys for ever. That is a commoner wrong answer than the one that we were fixing. This is from reading, and was not run.
+- **We meant a lesson to last as long as its connection.** It would then name a dead node for ever, and two nodes could send a client to each other.
+- **Closing the connection when a lesson must end** would keep the proof whole. But other slots' commands of that pipeline may have run, and libraries would [send those again](w07-pipelines-sent-again.md).
+- Our first test of libraries failed on the old code for only one of nine, since redirects were too quick to meet a handover. With slower stubs, each of the nine has failed there.
+
+## What is left
+
+- A lesson lapses. So a pipeline still loses its order if it is redirected by one, then stalls for half a second, and the leader changes meanwhile. `resp.TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder` shows it.
+- A library that changes its map between two commands for which it has not waited puts them on two connections. No server can order those.
+- A node sees its own clients' hang-ups, and the leader does not. A forwarded write that is already on its way can apply until its deadline, normally 0.2 s after it was sent. Commands at the same node wait for it, but those that go straight to the leader do not.
+  This widens [W13](w13-late-holds.md), for as long as a client's map is old. Closing it would take a second round between the two nodes, with the key held meanwhile.
+- The leader charges forwarded commands to their user, and to the forwarding node's address. Without passwords, a client can so pass for several, as it can through several gateways.
+
+## What it cost
+
+Five nodes and `redis-benchmark` shared four cores of a busy machine, with 32 connections and 10,000 keys of one slot. These are thousands of commands a second, in three alternating runs.
+
+| | Before, at the leader | After, at the leader | After, forwarded |
+|---|---|---|---|
+| `GET`, in pipelines of 16 | 808, 819, 751 | 722, 750, 783 | 303, 335, 343 |
+| `SET`, in pipelines of 16 | 104, 98, 99 | 94, 109, 110 | 67, 66, 71 |
+| `SET`, one at a time | 12, 11, 11 | 10, 10, 12 | 13, 11, 11 |
+
+A client now takes 5 s or more to learn a new map, where one command did it, and its scans can miss a returned node for that long. Nodes keep their stock clients' passwords in memory, as gateways do.
+
+## Tests
+
+`clients.TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange` uses nine libraries. `steering_test.go`, `dismissal_test.go` and `lessons_test.go` in `resp` have the rules, and catch six planted bugs. The simulator does not run this code.
+
+On real processes, pipelines of up to 600 reads, writes, scripts and transactions went through handovers, pauses, a kill and the loss of a majority, once with two nodes of 0.3.0. None of about 900,000 replies was out of order.
+That run came before the lessons. Under the race detector it found one race, on a bounced request's cost.

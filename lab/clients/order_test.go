@@ -1,0 +1,63 @@
+package clients
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+func TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	for _, library := range buyerLibraries {
+		if library.name != "phpredis" { // Its cluster client has no pipelines.
+			t.Run(library.name, func(t *testing.T) { testOrder(t, library) })
+		}
+	}
+}
+
+func testOrder(t *testing.T, library buyerLibrary) {
+	s := newStall(t, library, clusterAtNodes)
+	key := s.open()
+	s.must("browse", "-", key)
+	var mu sync.Mutex
+	applied := map[string][]int{}
+	for _, n := range s.nodes {
+		n.with(func() {
+			n.slowness = 100 * time.Microsecond // Each pipeline then meets handovers.
+			n.applied = func(e kv.Entry) {
+				mu.Lock()
+				defer mu.Unlock()
+				number, _ := strconv.Atoi(string(e.Value))
+				applied[string(e.Key)] = append(applied[string(e.Key)], number)
+			}
+		})
+	}
+	// On a busy machine a command may run out of time, and be refused. The others must keep their order even then.
+	for try, whole := 0, 0; whole < 5; try++ {
+		var handovers sync.WaitGroup
+		handovers.Go(func() {
+			for range 5 {
+				time.Sleep(15 * time.Millisecond)
+				s.handOver()
+			}
+		})
+		_, err := s.step("fill", "-", key+strconv.Itoa(try))
+		handovers.Wait()
+		mu.Lock()
+		order := slices.Clone(applied[key+strconv.Itoa(try)])
+		mu.Unlock()
+		switch {
+		case !slices.IsSorted(order) || len(slices.Compact(slices.Clone(order))) < len(order):
+			t.Fatalf("the writes applied in the order %v", order)
+		case len(order) == fillWrites:
+			whole++
+		case try > 20:
+			t.Fatalf("%d writes applied: %v", len(order), err)
+		}
+	}
+}
